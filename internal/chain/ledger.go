@@ -1,0 +1,52 @@
+package chain
+
+import "io"
+
+// Ledger is one ledger in canonical XDR, without record marks. The byte slices
+// are immutable. As engine input it has no Results and no Meta.
+type Ledger struct {
+	Sequence     Sequence
+	Hash         Hash // SHA-256 of the LedgerHeader, always recomputed
+	PreviousHash Hash
+	StateHash    Hash // bucketListHash
+
+	Header       []byte // LedgerHeaderHistoryEntry
+	Transactions []byte // TransactionHistoryEntry; nil if the archive has no record
+	Results      []byte // TransactionHistoryResultEntry; nil if the archive has no record
+	Meta         []byte // LedgerCloseMeta; nil if the engine computes none
+}
+
+// Bucket is the immutable content of one bucket. It is safe for concurrent use.
+type Bucket interface {
+	Hash() Hash
+	// WriteTo writes the uncompressed content, record marks included.
+	io.WriterTo
+	// Release drops this reference. The holder calls it exactly once.
+	Release()
+}
+
+// Snapshot is the state that the archive publishes for a checkpoint ledger.
+type Snapshot struct {
+	// State is the canonical history archive state file.
+	State []byte
+	// NewBuckets holds each non-empty bucket that State references and the
+	// previous checkpoint's state does not, once, in ascending hash order.
+	NewBuckets []Bucket
+}
+
+// Release releases every bucket of s. A nil s is allowed.
+func (s *Snapshot) Release() {
+	if s == nil {
+		return
+	}
+	for _, bucket := range s.NewBuckets {
+		bucket.Release()
+	}
+}
+
+// Batch is consecutive closed ledgers within one checkpoint.
+type Batch struct {
+	Ledgers []Ledger
+	// Snapshot is set exactly when the last ledger is a checkpoint ledger.
+	Snapshot *Snapshot
+}

@@ -1,0 +1,68 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// Boundary identifies the chain and its state after one ledger. Both hashes
+// are zero before genesis.
+type Boundary struct {
+	HeaderHash Hash `json:"header_hash"`
+	StateHash  Hash `json:"state_hash"`
+}
+
+// Receipt describes a segment. It depends only on the segment's uncompressed
+// content, so equal receipts mean equal content.
+type Receipt struct {
+	Range Range    `json:"range"`
+	Start Boundary `json:"start"` // after ledger Range.First-1
+	End   Boundary `json:"end"`   // after ledger Range.Last, as computed by the engine
+	// CheckpointDigests has one element for each checkpoint that Range
+	// intersects: the running digest of its last ledger within Range.
+	CheckpointDigests []Hash `json:"checkpoint_digests"`
+	CloseTime         int64  `json:"close_time"` // of Range.Last, in Unix seconds
+	TransactionCount  uint64 `json:"transaction_count"`
+}
+
+// Equal reports whether r and other describe the same content.
+func (r *Receipt) Equal(other *Receipt) bool {
+	return r.Range == other.Range && r.Start == other.Start && r.End == other.End &&
+		r.CloseTime == other.CloseTime && r.TransactionCount == other.TransactionCount &&
+		slices.Equal(r.CheckpointDigests, other.CheckpointDigests)
+}
+
+// Watermark is the end of a stitched prefix. The zero value is the empty prefix.
+type Watermark struct {
+	Ledger        Sequence
+	Boundary      Boundary
+	ContentDigest Hash
+	CloseTime     int64 // Unix seconds
+}
+
+// ComputeRunningDigest returns the running digest of ledger, which covers the
+// ledgers of its checkpoint up to and including it. previous is the running
+// digest of the ledger before; it is ignored for the first ledger of a
+// checkpoint. The header hash covers transactions, results and state.
+func ComputeRunningDigest(previous Hash, ledger *Ledger) Hash {
+	if ledger.Sequence == ledger.Sequence.CheckpointRange().First {
+		previous = Hash{}
+	}
+	var digest Hash
+	hasher := sha256.New()
+	hasher.Write(previous[:])
+	hasher.Write(ledger.Hash[:])
+	hasher.Write(ledger.Meta)
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+// ComputeContentDigest returns the content digest as of a ledger, from the
+// content digest at the previous checkpoint ledger (zero in the first
+// checkpoint) and the ledger's running digest.
+func ComputeContentDigest(previousCheckpoint, running Hash) Hash {
+	var input [2 * len(Hash{})]byte
+	copy(input[:], previousCheckpoint[:])
+	copy(input[len(Hash{}):], running[:])
+	return sha256.Sum256(input[:])
+}

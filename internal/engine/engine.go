@@ -1,0 +1,74 @@
+// Package engine defines how a worker turns anchored input into closed ledgers.
+// The subpackages implement it; nothing outside them knows transaction semantics.
+package engine
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/chain"
+)
+
+// Engine names, as given to --engine.
+const (
+	NameReplay = "replay"
+	NameNone   = "none"
+)
+
+// Source supplies archive data that is proven against anchored headers. It
+// retries and fails over by itself and is safe for concurrent use. Engines
+// return its errors wrapped with %w.
+type Source interface {
+	// GetState returns a state file of the checkpoint ledger whose bucket list
+	// hash equals checkpoint.StateHash. Its other fields are not proven.
+	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
+	// GetResults sets Results in ledgers, the anchored prefix of one checkpoint.
+	GetResults(ctx context.Context, ledgers []chain.Ledger) error
+	// GetBucket calls consume with the uncompressed content of a bucket. The
+	// reader returns io.EOF only after the content matched hash; after any
+	// other read error consume discards its output and may be called again.
+	GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
+}
+
+// Engine opens sessions. It is safe for concurrent use.
+type Engine interface {
+	// Open loads the snapshot of start, an anchored checkpoint ledger of which
+	// only the header fields are set. With a nil start, the session's first
+	// input ledger is genesis. ctx bounds only the call.
+	Open(ctx context.Context, start *chain.Ledger) (Session, error)
+}
+
+// Session closes consecutive ledgers. It is not safe for concurrent use.
+type Session interface {
+	// Advance closes input: consecutive anchored ledgers of one checkpoint that
+	// follow the last closed ledger. Every returned ledger has the anchored
+	// hash, and all its signatures are checked. horizon is the last ledger that
+	// the caller expects to close; it only limits background work.
+	//
+	// The caller owns the batch and may use it during later calls and after
+	// Close. With an error the batch holds the ledgers closed before it, and
+	// only Close may follow.
+	Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error)
+	Close()
+}
+
+// UnsupportedError reports a protocol version or feature that an engine does not implement.
+type UnsupportedError struct {
+	Ledger  chain.Sequence
+	Feature string // such as "protocol 22" or "operation ManageSellOffer"
+}
+
+func (e *UnsupportedError) Error() string {
+	return fmt.Sprintf("ledger %d uses %s, which the replay engine does not implement; use --engine none", e.Ledger, e.Feature)
+}
+
+// DivergenceError reports that replay of anchored input did not produce the anchored header.
+type DivergenceError struct {
+	Ledger chain.Sequence
+	Detail string // the header fields that differ, with expected and actual values
+}
+
+func (e *DivergenceError) Error() string {
+	return fmt.Sprintf("replay of ledger %d diverged from the anchored header: %s", e.Ledger, e.Detail)
+}
