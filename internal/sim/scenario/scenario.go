@@ -1,0 +1,162 @@
+// Package scenario reads and validates scenario files: the JSON description of
+// a synthetic chain, its mirrors, a cluster and the faults to inject.
+package scenario
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"ledgersync/internal/chain"
+)
+
+// Scenario is a parsed scenario file. It marshals back to an equivalent file.
+type Scenario struct {
+	Name          string         `json:"name,omitempty"`
+	Chain         Chain          `json:"chain"`
+	Live          *Live          `json:"live"` // nil: the chain does not grow
+	Cluster       Cluster        `json:"cluster"`
+	Mirrors       []Mirror       `json:"mirrors"`
+	NoGoodCopy    []NoGoodCopy   `json:"no_good_copy,omitempty"`
+	ProcessFaults []ProcessFault `json:"process_faults,omitempty"`
+	Queries       *Queries       `json:"queries"` // nil: no query load
+	Expected      Expected       `json:"expected"`
+}
+
+// Chain holds every parameter that determines a generated chain.
+type Chain struct {
+	Seed             int64          `json:"seed"`
+	Ledgers          chain.Sequence `json:"ledgers"`
+	Accounts         int            `json:"accounts"`
+	Zipf             float64        `json:"zipf"`
+	FailedTxFraction float64        `json:"failed_tx_fraction"`
+	Load             []LoadPoint    `json:"load"`
+}
+
+// LoadPoint is a fraction of the chain and the mean transactions per ledger there.
+type LoadPoint [2]float64
+
+// UnmarshalJSON implements json.Unmarshaler. It rejects any length but two.
+func (p *LoadPoint) UnmarshalJSON(data []byte) error {
+	var values []float64
+	if err := json.Unmarshal(data, &values); err != nil || len(values) != len(p) {
+		return fmt.Errorf("chain.load has the point %.60q, expected [fraction of chain, mean transactions per ledger]", data)
+	}
+	copy(p[:], values)
+	return nil
+}
+
+// GetMeanLoad returns the mean transaction count of a ledger. The curve is
+// linear between points and constant outside them, also beyond c.Ledgers.
+func (c *Chain) GetMeanLoad(sequence chain.Sequence) float64 {
+	fraction := float64(sequence) / float64(c.Ledgers)
+	previous := c.Load[0]
+	if fraction <= previous[0] {
+		return previous[1]
+	}
+	for _, point := range c.Load[1:] {
+		if fraction < point[0] {
+			// The conversion prevents a fused multiply-add, whose rounding differs between architectures.
+			return previous[1] + float64((point[1]-previous[1])*((fraction-previous[0])/(point[0]-previous[0])))
+		}
+		previous = point
+	}
+	return previous[1]
+}
+
+// GetLedgerAt returns the ledger at a fraction of the chain, in 1..c.Ledgers.
+func (c *Chain) GetLedgerAt(fraction float64) chain.Sequence {
+	return min(max(chain.Sequence(fraction*float64(c.Ledgers)), 1), c.Ledgers)
+}
+
+// GetCheckpointAt returns the checkpoint that contains the ledger at a fraction
+// of the chain, or the last complete checkpoint if that one is incomplete.
+func (c *Chain) GetCheckpointAt(fraction float64) chain.Sequence {
+	return min(c.GetLedgerAt(fraction).Checkpoint(), c.Ledgers.LastCheckpoint())
+}
+
+// Live describes a chain that grows during the run.
+type Live struct {
+	CloseIntervalMilliseconds int `json:"close_interval_ms"`
+}
+
+// GetCloseInterval returns the time between ledgers, or 0 for a nil l.
+func (l *Live) GetCloseInterval() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(l.CloseIntervalMilliseconds) * time.Millisecond
+}
+
+// Cluster is the number of processes of each role and their limits.
+type Cluster struct {
+	Coordinators                        int     `json:"coordinators"`
+	Stores                              int     `json:"stores"`
+	Workers                             int     `json:"workers"`
+	WorkerMemoryMB                      int     `json:"worker_memory_mb,omitempty"` // 0: the worker's default
+	EmulatedReplayMillisecondsPerLedger float64 `json:"emulated_replay_ms_per_ledger,omitempty"`
+}
+
+// Values of NoGoodCopy.Category.
+const (
+	CategoryLedger       = "ledger"
+	CategoryTransactions = "transactions"
+)
+
+// NoGoodCopy names a file that is bad on every mirror: the file of Category in
+// the checkpoint Chain.GetCheckpointAt(At).
+type NoGoodCopy struct {
+	Category string  `json:"category"`
+	At       float64 `json:"at"`
+}
+
+// Values of ProcessFault.Action.
+const (
+	ActionKill           = "kill"
+	ActionPause          = "pause"
+	ActionPartition      = "partition"
+	ActionWipeDisk       = "wipe_disk"
+	ActionRestoreOldDisk = "restore_old_disk"
+)
+
+// Values of ProcessFault.Role.
+const (
+	RoleCoordinator = "coordinator"
+	RoleStore       = "store"
+	RoleWorker      = "worker"
+)
+
+// ProcessFault is a fault of Count processes of one role.
+type ProcessFault struct {
+	AtProgress float64 `json:"at_progress"`
+	Action     string  `json:"action"`
+	Role       string  `json:"role"`
+	Count      int     `json:"count"`
+	// DurationMilliseconds is nil if the processes never return.
+	DurationMilliseconds *int `json:"duration_ms"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler. Count defaults to 1.
+func (f *ProcessFault) UnmarshalJSON(data []byte) error {
+	type plain ProcessFault
+	*f = ProcessFault{Count: 1}
+	return decodeStrictly(data, (*plain)(f))
+}
+
+// Queries is the client load.
+type Queries struct {
+	PerSecond float64 `json:"per_second"`
+	Zipf      float64 `json:"zipf"`
+}
+
+// Values of Expected.Outcome.
+const (
+	OutcomeSynced = "synced"
+	OutcomeHalted = "halted"
+)
+
+// Expected is the outcome that makes a run pass.
+type Expected struct {
+	Outcome string `json:"outcome"`
+	Notes   string `json:"notes,omitempty"`
+}

@@ -1,0 +1,146 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// Limits of a scenario.
+const (
+	MinLedgers               = 63 // one checkpoint
+	MaxLedgers               = 100_000_000
+	MaxAccounts              = 50_000_000
+	MaxTransactionsPerLedger = 5000
+	MaxLoadPoints            = 1000
+	MaxZipf                  = 5
+	MaxMirrors               = 64
+	MaxProcessesPerRole      = 1000
+	MaxMilliseconds          = 24 * 60 * 60 * 1000
+)
+
+// validator keeps the first error of a series of checks.
+type validator struct{ err error }
+
+func (v *validator) fail(format string, arguments ...any) {
+	if v.err == nil {
+		v.err = fmt.Errorf(format, arguments...)
+	}
+}
+
+func checkRange[T ~int | ~uint32 | ~float64](v *validator, key string, value, minimum, maximum T) {
+	if !(value >= minimum && value <= maximum) { // also rejects NaN
+		v.fail("%s=%v is out of range, expected %s to %s", key, value, formatBound(float64(minimum)), formatBound(float64(maximum)))
+	}
+}
+
+func formatBound(bound float64) string { return strconv.FormatFloat(bound, 'f', -1, 64) }
+
+func checkChoice[T ~string](v *validator, key string, value T, choices ...T) {
+	if !slices.Contains(choices, value) {
+		v.fail("%s=%.60q is unknown, expected one of %q", key, value, choices)
+	}
+}
+
+// Validate returns an error that names the first invalid key and its value.
+func (s *Scenario) Validate() error {
+	v := &validator{err: s.Chain.Validate()}
+	if s.Live != nil {
+		checkRange(v, "live.close_interval_ms", s.Live.CloseIntervalMilliseconds, 1, MaxMilliseconds)
+	}
+	if count := s.Cluster.Coordinators; count != 1 && count != 3 {
+		v.fail("cluster.coordinators=%d is invalid, expected 1 or 3", count)
+	}
+	checkRange(v, "cluster.stores", s.Cluster.Stores, 1, MaxProcessesPerRole)
+	checkRange(v, "cluster.workers", s.Cluster.Workers, 1, MaxProcessesPerRole)
+	checkRange(v, "cluster.worker_memory_mb", s.Cluster.WorkerMemoryMB, 0, 1<<24)
+	checkRange(v, "cluster.emulated_replay_ms_per_ledger", s.Cluster.EmulatedReplayMillisecondsPerLedger, 0, 60_000)
+	checkRange(v, "length of mirrors", len(s.Mirrors), 1, MaxMirrors)
+	for index := range s.Mirrors {
+		s.Mirrors[index].validate(v, fmt.Sprintf("mirrors[%d].", index))
+	}
+	for index, file := range s.NoGoodCopy {
+		prefix := fmt.Sprintf("no_good_copy[%d].", index)
+		checkChoice(v, prefix+"category", file.Category, CategoryLedger, CategoryTransactions)
+		checkRange(v, prefix+"at", file.At, 0, 1)
+	}
+	processCounts := map[string]int{RoleCoordinator: s.Cluster.Coordinators, RoleStore: s.Cluster.Stores, RoleWorker: s.Cluster.Workers}
+	for index, fault := range s.ProcessFaults {
+		prefix := fmt.Sprintf("process_faults[%d].", index)
+		checkRange(v, prefix+"at_progress", fault.AtProgress, 0, 1)
+		checkChoice(v, prefix+"action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk)
+		checkChoice(v, prefix+"role", fault.Role, RoleCoordinator, RoleStore, RoleWorker)
+		checkRange(v, prefix+"count", fault.Count, 1, processCounts[fault.Role])
+		if fault.DurationMilliseconds != nil {
+			checkRange(v, prefix+"duration_ms", *fault.DurationMilliseconds, 0, MaxMilliseconds)
+		}
+	}
+	if s.Queries != nil {
+		checkRange(v, "queries.per_second", s.Queries.PerSecond, 0.001, 1_000_000)
+		checkRange(v, "queries.zipf", s.Queries.Zipf, 0, MaxZipf)
+	}
+	checkChoice(v, "expected.outcome", s.Expected.Outcome, OutcomeSynced, OutcomeHalted)
+	return v.err
+}
+
+// Validate returns an error that names the first invalid key and its value.
+func (c *Chain) Validate() error {
+	if c.Ledgers == 0 {
+		return errors.New("chain.ledgers is 0 or missing, expected the number of ledgers to generate")
+	}
+	v := &validator{}
+	checkRange(v, "chain.ledgers", c.Ledgers, MinLedgers, MaxLedgers)
+	checkRange(v, "chain.accounts", c.Accounts, 1, MaxAccounts)
+	checkRange(v, "chain.zipf", c.Zipf, 0, MaxZipf)
+	checkRange(v, "chain.failed_tx_fraction", c.FailedTxFraction, 0, 1)
+	checkRange(v, "length of chain.load", len(c.Load), 1, MaxLoadPoints)
+	for index, point := range c.Load {
+		checkRange(v, fmt.Sprintf("chain.load[%d][0]", index), point[0], 0, 1)
+		checkRange(v, fmt.Sprintf("chain.load[%d][1]", index), point[1], 0, MaxTransactionsPerLedger)
+		if index > 0 && point[0] < c.Load[index-1][0] {
+			v.fail("chain.load[%d][0]=%v is below the previous fraction %v, expected ascending order", index, point[0], c.Load[index-1][0])
+		}
+	}
+	return v.err
+}
+
+func (m *Mirror) validate(v *validator, prefix string) {
+	if m.MegabitsPerSecond != 0 {
+		checkRange(v, prefix+"mbit_s", m.MegabitsPerSecond, 0.001, 1_000_000)
+	}
+	checkRange(v, prefix+"latency_ms", m.LatencyMilliseconds, 0, MaxMilliseconds)
+	checkRange(v, prefix+"lag_checkpoints", m.LagCheckpoints, 0, MaxLedgers/64)
+	if m.ForkFrom != nil {
+		checkRange(v, prefix+"fork_from", *m.ForkFrom, 0, 1)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(m.Faults)) {
+		checkChoice(v, "key of "+prefix+"faults", kind, slices.Concat(PermanentFaults, RequestFaults)...)
+		checkRange(v, prefix+"faults."+string(kind), m.Faults[kind], 0, 1)
+	}
+	m.checkFaultSum(v, prefix, "permanent", PermanentFaults)
+	m.checkFaultSum(v, prefix, "per-request", RequestFaults)
+	checkRange(v, prefix+"max_concurrent_requests", m.MaxConcurrentRequests, 0, 1_000_000)
+	if m.RootState != "" {
+		checkChoice(v, prefix+"root_state", m.RootState, RootStateFrozen, RootStateAlternating)
+	}
+	checkRange(v, prefix+"cached_404_ms", m.Cached404Milliseconds, 0, MaxMilliseconds)
+	for index, outage := range m.Outages {
+		checkRange(v, fmt.Sprintf("%soutages[%d].start_ms", prefix, index), outage.StartMilliseconds, 0, MaxMilliseconds)
+		checkRange(v, fmt.Sprintf("%soutages[%d].duration_ms", prefix, index), outage.DurationMilliseconds, 1, MaxMilliseconds)
+	}
+	if m.MissingShard != nil && (len(m.MissingShard) != 2 || m.MissingShard[0] < 0 || m.MissingShard[0] >= m.MissingShard[1]) {
+		v.fail("%smissing_shard=%.40s is invalid, expected [index, count] with 0 <= index < count", prefix, fmt.Sprint(m.MissingShard))
+	}
+}
+
+func (m *Mirror) checkFaultSum(v *validator, prefix, class string, kinds []FaultKind) {
+	sum := 0.0
+	for _, kind := range kinds {
+		sum += m.Faults[kind]
+	}
+	if sum > 1+1e-9 {
+		v.fail("%sfaults: the %s fractions sum to %.6g, expected at most 1", prefix, class, sum)
+	}
+}
