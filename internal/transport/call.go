@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+)
+
+const maxMessageBytes = 256 << 20
+
+var (
+	handlerOptions = []connect.HandlerOption{
+		connect.WithCodec(Codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompression("gzip", nil, nil),
+	}
+	clientOptions = []connect.ClientOption{
+		connect.WithCodec(Codec{}), connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil),
+	}
+)
+
+// RefusedError is an error that a retry cannot fix. A handler returns it, and
+// the caller receives it with the same reason.
+type RefusedError struct{ Reason string }
+
+func (e *RefusedError) Error() string { return e.Reason }
+
+func encodeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, refused := errors.AsType[*RefusedError](err); refused {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func decodeError(err error) error {
+	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeFailedPrecondition {
+		return &RefusedError{Reason: remote.Message()}
+	}
+	return err
+}
+
+// HandleCall registers handler for a unary procedure.
+func HandleCall[Request, Reply any](mux *http.ServeMux, procedure string, handler func(context.Context, *Request) (*Reply, error)) {
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, func(ctx context.Context, request *Request) (*Reply, error) {
+		reply, err := handler(ctx, request)
+		return reply, encodeError(err)
+	}, handlerOptions...))
+}
+
+// Call makes one attempt at a unary procedure of the process at address (host:port).
+func Call[Request, Reply any](ctx context.Context, client *http.Client, address, procedure string, request *Request) (*Reply, error) {
+	caller := connect.NewClient[Request, Reply](client, "https://"+address+procedure, clientOptions...)
+	reply, err := caller.CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, decodeError(err)
+	}
+	return reply.Msg, nil
+}

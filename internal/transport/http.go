@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	dialTimeout      = 3 * time.Second
+	handshakeTimeout = 5 * time.Second
+	bulkBufferBytes  = 64 << 10
+)
+
+// pingConfig closes an HTTP/2 connection whose peer is paused or cut off.
+var pingConfig = http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second}
+
+// Serve serves handler with mutual TLS, over HTTP/1.1 and HTTP/2, until ctx
+// ends. It then closes the listener and every connection, and returns nil.
+func Serve(ctx context.Context, listener net.Listener, credentials *Credentials, handler http.Handler) error {
+	http2Config := pingConfig
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         credentials.NewTLSConfig(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		HTTP2:             &http2Config,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.ServeTLS(listener, "", "")
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// NewBulkClient returns an HTTP/1.1 client for https URLs of internal
+// endpoints. It limits only connection set-up; callers bound each request.
+func NewBulkClient(credentials *Credentials) *http.Client {
+	transport := newTransport(credentials)
+	transport.MaxIdleConnsPerHost = 64
+	transport.ReadBufferSize = bulkBufferBytes
+	transport.WriteBufferSize = bulkBufferBytes
+	return &http.Client{Transport: transport}
+}
+
+// NewCallClient returns an HTTP/2 client for calls and streams. It closes a
+// connection whose peer stops answering pings.
+func NewCallClient(credentials *Credentials) *http.Client {
+	transport := newTransport(credentials)
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
+	http2Config := pingConfig
+	transport.HTTP2 = &http2Config
+	return &http.Client{Transport: transport}
+}
+
+func newTransport(credentials *Credentials) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     credentials.NewTLSConfig(),
+		TLSHandshakeTimeout: handshakeTimeout,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// leaderWarningInterval is how often a process without a leader logs why.
+const leaderWarningInterval = 10 * time.Second
+
+// Stream is one end of a session. One goroutine may send while another receives.
+type Stream[Outgoing, Incoming any] interface {
+	Send(*Outgoing) error
+	Receive() (*Incoming, error)
+}
+
+// HandleSession registers handler for a streaming procedure. The handler must
+// not call Send after it returns; a pending Receive then fails.
+func HandleSession[Report, Command any](mux *http.ServeMux, procedure string, handler func(context.Context, Stream[Command, Report]) error) {
+	mux.Handle(procedure, connect.NewBidiStreamHandler(procedure, func(ctx context.Context, stream *connect.BidiStream[Report, Command]) error {
+		return encodeError(handler(ctx, stream))
+	}, handlerOptions...))
+}
+
+// SessionHandler runs the two directions of one session on two goroutines.
+type SessionHandler[Report, Command any] struct {
+	// SendReports sends the hello and then reports, until ctx ends or send fails.
+	SendReports func(ctx context.Context, send func(*Report) error) error
+	// ApplyCommand handles each message of the leader in order. An error ends the session.
+	ApplyCommand func(ctx context.Context, command *Command) error
+}
+
+// RunSessions keeps a session with the leader open, and calls newHandler for
+// each one. A session ends when the leader is silent for two seconds.
+// RunSessions returns nil when ctx ends, and a RefusedError when the leader or
+// the handler returns one.
+func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, procedure string, newHandler func() SessionHandler[Report, Command]) error {
+	for ctx.Err() == nil {
+		findContext, cancel := context.WithTimeout(ctx, leaderWarningInterval)
+		leader, err := c.findLeader(findContext)
+		cancel()
+		if err != nil {
+			if ctx.Err() == nil {
+				slog.Warn("waiting for a coordinator", "error", err)
+			}
+			continue
+		}
+		err = runSession(ctx, c.client, "https://"+*leader+procedure, newHandler())
+		if _, refused := errors.AsType[*RefusedError](err); refused {
+			return err
+		}
+		if ctx.Err() == nil {
+			slog.Info("session with the coordinator ended", "address", *leader, "error", err)
+		}
+		c.leader.CompareAndSwap(leader, nil)
+		sleep(ctx, retryInterval)
+	}
+	return nil
+}
+
+var errLeaderSilent = errors.New("no message from the coordinator within " + leaderSilenceTimeout.String())
+
+func runSession[Report, Command any](ctx context.Context, client *http.Client, url string, handler SessionHandler[Report, Command]) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stream := connect.NewClient[Report, Command](client, url, clientOptions...).CallBidiStream(ctx)
+	// HTTP/2 observes ctx only between reads of the request body, so the body is closed too.
+	context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
+	senderDone := make(chan struct{})
+	go func() {
+		defer close(senderDone)
+		var sendError error
+		err := handler.SendReports(ctx, func(report *Report) error {
+			sendError = stream.Send(report)
+			return sendError
+		})
+		if sendError == nil { // otherwise Receive returns the cause
+			cancel(err)
+		}
+	}()
+	silence := time.AfterFunc(leaderSilenceTimeout, func() { cancel(errLeaderSilent) })
+	for ctx.Err() == nil {
+		silence.Reset(leaderSilenceTimeout)
+		command, err := stream.Receive()
+		silence.Stop()
+		if err == nil {
+			err = handler.ApplyCommand(ctx, command)
+		}
+		if err != nil {
+			cancel(decodeError(err))
+		}
+	}
+	<-senderDone
+	_ = stream.CloseResponse()
+	return context.Cause(ctx)
+}
