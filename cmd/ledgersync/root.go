@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// Each command's file appends its constructor to one of these in its init function.
+var (
+	rootCommands []func() *cobra.Command
+	simCommands  []func() *cobra.Command
+)
+
+func newRootCommand() *cobra.Command {
+	root := newParentCommand("ledgersync", "Sync a full-history Stellar node from history archives in parallel", rootCommands)
+	root.Long = `ledgersync replays ranges of Stellar history in parallel, proves them against
+trusted hashes, stitches them into one node and serves queries.
+
+Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.`
+	root.Example = `  ledgersync demo
+  ledgersync sync --data node --mirror https://archive.example --trusted-hashes hashes.json`
+	root.SilenceErrors = true
+	root.SilenceUsage = true
+	root.AddCommand(newParentCommand("sim", "Generate chains, serve faulty mirrors and run fault scenarios", simCommands))
+
+	flags := root.PersistentFlags()
+	format := flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
+	level := flags.String("log-level", getEnvironmentValue("LEDGERSYNC_LOG_LEVEL", "info"), "lowest `level` to log: debug, info, warn or error")
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		return configureLogging(command.ErrOrStderr(), *format, *level)
+	}
+	return root
+}
+
+// newParentCommand returns a command that only groups others. An unknown
+// subcommand is a usage error.
+func newParentCommand(name, summary string, constructors []func() *cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:                        name,
+		Short:                      summary,
+		SuggestionsMinimumDistance: 2,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return nil
+			}
+			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+				return fmt.Errorf("unknown command %q; did you mean %s?", arguments[0], strings.Join(suggestions, " or "))
+			}
+			return fmt.Errorf("unknown command %q", arguments[0])
+		},
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	for _, newCommand := range constructors {
+		parent.AddCommand(newCommand())
+	}
+	return parent
+}
+
+// observeStart sets started when command or a descendant passes cobra's validation and runs.
+func observeStart(command *cobra.Command, started *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*started = true
+			return run(command, arguments)
+		}
+	}
+	for _, child := range command.Commands() {
+		observeStart(child, started)
+	}
+}
+
+func getEnvironmentValue(name, defaultValue string) string {
+	if value := os.Getenv(name); value != "" {
+		return value
+	}
+	return defaultValue
+}
+
+func configureLogging(output io.Writer, format, levelName string) error {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		slog.SetDefault(slog.New(slog.NewTextHandler(output, options)))
+	case "json":
+		slog.SetDefault(slog.New(slog.NewJSONHandler(output, options)))
+	default:
+		return fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+	return nil
+}

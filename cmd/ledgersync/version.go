@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/buildinfo"
+	"ledgersync/internal/protocol"
+)
+
+func init() { rootCommands = append(rootCommands, newVersionCommand) }
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this binary and of its formats",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			info := buildinfo.GetInfo()
+			_, err := fmt.Fprintf(command.OutOrStdout(), "ledgersync %s (%s %s/%s), on-disk format %d, cluster protocol %d\n",
+				info.Version, info.GoVersion, runtime.GOOS, runtime.GOARCH, protocol.FormatVersion, protocol.Version)
+			return err
+		},
+	}
+}
