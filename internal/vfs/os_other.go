@@ -1,0 +1,10 @@
+//go:build !linux
+
+package vfs
+
+import "os"
+
+// startWriteback has no equivalent outside Linux.
+func startWriteback(*os.File, int64, int64) {}
+
+func syncData(file *os.File) error { return file.Sync() }
