@@ -1,0 +1,204 @@
+package bucketlist
+
+import (
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"sort"
+	"unsafe"
+)
+
+// slot is the index entry of one record. Merges copy slots, so that a key is
+// parsed and a checksum is computed only when its record enters the list.
+type slot struct {
+	tag         tag
+	offsetWords uint32 // offset of the record in units of 4 bytes
+	checksum    uint32 // CRC-32C of the record's payload
+}
+
+const (
+	slotSizeBytes = int(unsafe.Sizeof(slot{}))
+	// maxBucketSizeBytes follows from the width of slot.offsetWords.
+	maxBucketSizeBytes = 4 * (1<<32 - 1)
+	// A filter is built in anonymous memory, so a bucket with more records has none.
+	maxFilteredRecordCount = 16 << 20
+	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
+	minInterpolatedRecordCount = 128
+	entryTypeCount             = 16
+)
+
+func (s slot) getOffset() int { return 4 * int(s.offsetWords) }
+
+// index locates the records of one bucket.
+type index struct {
+	// slots has one element per record, and a last one with the end offset.
+	slots  []slot
+	filter filter
+	// typeStarts holds the position of the first record of each entry type. It
+	// is set only from minInterpolatedRecordCount records.
+	typeStarts [entryTypeCount + 1]uint32
+}
+
+func (x *index) computeTypeStarts() {
+	count := len(x.slots) - 1
+	if count < minInterpolatedRecordCount {
+		return
+	}
+	for entryType := 1; entryType <= entryTypeCount; entryType++ {
+		x.typeStarts[entryType] = uint32(x.bisect(int(x.typeStarts[entryType-1]), count, uint64(entryType)<<tagFieldBits))
+	}
+}
+
+// bisect returns the first position in [low, high) whose prefix is at least prefix, or high.
+func (x *index) bisect(low, high int, prefix uint64) int {
+	for low < high {
+		if middle := (low + high) / 2; x.slots[middle].tag.getPrefix() < prefix {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// findPrefix returns the first position whose prefix is at least prefix.
+// Within an entry type most prefixes are uniform, so it interpolates and then
+// widens the range exponentially, which bounds the cost for any distribution.
+func (x *index) findPrefix(prefix uint64) int {
+	count := len(x.slots) - 1
+	if count < minInterpolatedRecordCount {
+		return x.bisect(0, count, prefix)
+	}
+	entryType := prefix >> tagFieldBits
+	start, end := int(x.typeStarts[entryType]), int(x.typeStarts[entryType+1])
+	if start == end {
+		return start
+	}
+	density := float64(end-start) / (1 << tagFieldBits)
+	position, positionPrefix := start, entryType<<tagFieldBits
+	for range 3 {
+		position = min(max(position+int(float64(int64(prefix-positionPrefix))*density), start), end-1)
+		positionPrefix = x.slots[position].tag.getPrefix()
+	}
+	low, high := position, position
+	for step := 2; low > start && x.slots[low].tag.getPrefix() >= prefix; step *= 2 {
+		low, high = max(low-step, start), low
+	}
+	for step := 2; high < end && x.slots[high].tag.getPrefix() < prefix; step *= 2 {
+		low, high = high, min(high+step, end)
+	}
+	return x.bisect(low, high, prefix)
+}
+
+// probe is a key prepared for lookups in several buckets.
+type probe struct {
+	key        key
+	tag        tag
+	filterHash filterHash
+}
+
+func newProbe(target key, targetTag tag) probe {
+	return probe{target, targetTag, computeFilterHash(targetTag)}
+}
+
+// findRecord returns the record of a key, or nil. The caller guards against faults.
+func (b *bucket) findRecord(target *probe) record {
+	if b.getRecordCount() == 0 || !b.filter.mayContain(target.filterHash) {
+		return nil
+	}
+	prefix, count := target.tag.getPrefix(), b.getRecordCount()
+	position := b.findPrefix(prefix)
+	// Entries of one account share a prefix. Short runs are scanned by tag.
+	const maxScannedSlotCount = 32
+	for limit := position + maxScannedSlotCount; position < limit; position++ {
+		if position == count || b.slots[position].tag.getPrefix() != prefix {
+			return nil
+		}
+		if b.slots[position].tag == target.tag {
+			if found := b.getCheckedRecord(position); found.getKey().compare(target.key) == 0 {
+				return found
+			}
+		}
+	}
+	offset, found := sort.Find(b.bisect(position, count, prefix+1)-position, func(offset int) int {
+		return target.key.compare(b.getCheckedRecord(position + offset).getKey())
+	})
+	if !found {
+		return nil
+	}
+	return b.getRecord(position + offset)
+}
+
+// getCheckedRecord returns a record, and panics if its file no longer matches the slot's checksum.
+func (b *bucket) getCheckedRecord(position int) record {
+	found := b.getRecord(position)
+	if b.file != nil && crc32.Checksum(found.getPayload(), checksumTable) != b.slots[position].checksum {
+		panic(fmt.Errorf("record %d of bucket %s does not match its checksum", position, b.hash))
+	}
+	return found
+}
+
+// scanRecords passes the slot of each record of data to emit, and then the end slot.
+func scanRecords(data []byte, emit func(slot)) error {
+	_, offset := parseMetadata(data)
+	for offset < len(data) {
+		current, err := readRecord(data[offset:])
+		if err != nil {
+			return fmt.Errorf("offset %d: %w", offset, err)
+		}
+		parsed, err := parsePayloadKey(current.getKind(), current.getPayload())
+		if err != nil {
+			return fmt.Errorf("offset %d: %w", offset, err)
+		}
+		emit(slot{parsed.computeTag(), uint32(offset / 4), crc32.Checksum(current.getPayload(), checksumTable)})
+		offset += len(current)
+	}
+	emit(slot{offsetWords: uint32(offset / 4)})
+	return nil
+}
+
+// filter is a Bloom filter with 16 bits a key, in which each key sets 4 bits
+// of one word. An empty filter admits every key.
+type filter []uint64
+
+type filterHash struct{ word, mask uint64 }
+
+func getFilterWordCount(recordCount int) int {
+	if recordCount > maxFilteredRecordCount {
+		return 0
+	}
+	return (recordCount + 3) / 4
+}
+
+func computeFilterHash(keyTag tag) filterHash {
+	high, low := bits.Mul64(uint64(keyTag), 0x9e3779b97f4a7c15)
+	mixed := high ^ low
+	return filterHash{low, 1<<(mixed&63) | 1<<(mixed>>6&63) | 1<<(mixed>>12&63) | 1<<(mixed>>18&63)}
+}
+
+func (f filter) addSlots(slots []slot) {
+	if len(f) == 0 {
+		return
+	}
+	for _, current := range slots {
+		hash := computeFilterHash(current.tag)
+		position, _ := bits.Mul64(hash.word, uint64(len(f)))
+		f[position] |= hash.mask
+	}
+}
+
+func (f filter) mayContain(hash filterHash) bool {
+	position, _ := bits.Mul64(hash.word, uint64(len(f)))
+	return len(f) == 0 || f[position]&hash.mask == hash.mask
+}
+
+// castSlice reinterprets a slice of a pointer-free type that is aligned for To.
+func castSlice[To, From any](values []From) []To {
+	var to To
+	var from From
+	count := len(values) * int(unsafe.Sizeof(from)) / int(unsafe.Sizeof(to))
+	if count == 0 {
+		return nil
+	}
+	return unsafe.Slice((*To)(unsafe.Pointer(&values[0])), count)
+}

@@ -1,0 +1,225 @@
+package bucketlist
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+)
+
+// maxRunRecordCount bounds one copy, so that a file builder's block stays small.
+const maxRunRecordCount = 512
+
+var errMergeCanceled = errors.New("merge canceled")
+
+// merge describes one merge. It does not own its buckets.
+type merge struct {
+	older, newer *bucket
+	// shadows holds the newer buckets whose keys a merge below version 12 omits.
+	shadows  []*bucket
+	dropDead bool
+}
+
+func (m *merge) getOutputVersion() uint32 {
+	version := max(m.older.getVersion(), m.newer.getVersion())
+	for _, shadow := range m.shadows {
+		if shadow.getVersion() < versionWithoutShadows {
+			version = max(version, shadow.getVersion())
+		}
+	}
+	return version
+}
+
+func (m *merge) isFiltered() bool { return m.dropDead || len(m.shadows) > 0 }
+
+func (m *merge) getInputSizeBytes() int { return m.older.getSizeBytes() + m.newer.getSizeBytes() }
+
+// findIdenticalInput returns the input that equals the output, if one does.
+func (m *merge) findIdenticalInput() (input *bucket, found bool) {
+	version := m.getOutputVersion()
+	switch {
+	case m.older.getRecordCount() == 0 && m.newer.getVersion() == version:
+		input = m.newer
+	case m.newer.getRecordCount() == 0 && m.older.getVersion() == version:
+		input = m.older
+	default:
+		return nil, false
+	}
+	return input, !m.isFiltered() || input.getRecordCount() == 0
+}
+
+// run returns a new reference to the output. It stops early once canceled, which may be nil, is set.
+func (m *merge) run(directory *Directory, canceled *atomic.Bool) (result *bucket, err error) {
+	if input, found := m.findIdenticalInput(); found {
+		return input.retain(), nil
+	}
+	defer recoverFault(debug.SetPanicOnFault(true), &err, func() error {
+		return verifyBuckets(append([]*bucket{m.older, m.newer}, m.shadows...))
+	})
+	sizeBytes, recordCount := m.getInputSizeBytes(), m.older.getRecordCount()+m.newer.getRecordCount()
+	var output builder
+	if directory == nil || sizeBytes <= directory.options.MaxMemoryBucketBytes {
+		output = newMemoryBuilder(m.getOutputVersion(), sizeBytes, recordCount)
+	} else if output, err = newFileBuilder(directory, m.getOutputVersion(), sizeBytes, recordCount); err != nil {
+		return nil, err
+	}
+	defer output.close()
+	if err := m.mergeRecords(&output, canceled); err != nil {
+		return nil, err
+	}
+	return output.finish()
+}
+
+func (m *merge) mergeRecords(output *builder, canceled *atomic.Bool) error {
+	older, newer := m.older, m.newer
+	olderCount, newerCount := older.getRecordCount(), newer.getRecordCount()
+	for olderPosition, newerPosition := 0, 0; olderPosition < olderCount || newerPosition < newerCount; {
+		olderPrefix, newerPrefix := ^uint64(0), ^uint64(0)
+		if olderPosition < olderCount {
+			olderPrefix = older.slots[olderPosition].tag.getPrefix()
+		}
+		if newerPosition < newerCount {
+			newerPrefix = newer.slots[newerPosition].tag.getPrefix()
+		}
+		switch {
+		case olderPrefix < newerPrefix:
+			olderPosition = m.copyRun(output, older, olderPosition, newerPrefix)
+		case newerPrefix < olderPrefix:
+			newerPosition = m.copyRun(output, newer, newerPosition, olderPrefix)
+		default:
+			olderRecord, newerRecord := older.getRecord(olderPosition), newer.getRecord(newerPosition)
+			switch order := olderRecord.getKey().compare(newerRecord.getKey()); {
+			case order < 0:
+				olderPosition = m.copyRun(output, older, olderPosition, 0)
+			case order > 0:
+				newerPosition = m.copyRun(output, newer, newerPosition, 0)
+			default:
+				if err := m.mergeEqualKeys(output, olderRecord.getKind(), newerRecord, newer.slots[newerPosition]); err != nil {
+					return err
+				}
+				olderPosition++
+				newerPosition++
+			}
+		}
+		if output.isBlockFull() {
+			if canceled != nil && canceled.Load() {
+				return errMergeCanceled
+			}
+			if err := output.flushBlock(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyRun copies the record of source at start and following records whose
+// prefix is below limit. It returns the next position.
+func (m *merge) copyRun(output *builder, source *bucket, start int, limit uint64) int {
+	if m.isFiltered() {
+		current := source.getRecord(start)
+		m.appendUnlessOmitted(output, current.getKind(), current, source.slots[start])
+		return start + 1
+	}
+	end, maxEnd := start+1, min(len(source.slots)-1, start+maxRunRecordCount)
+	for end < maxEnd && source.slots[end].tag.getPrefix() < limit {
+		end++
+	}
+	output.appendRun(source, start, end)
+	return end
+}
+
+func (m *merge) mergeEqualKeys(output *builder, olderKind Kind, newer record, newerSlot slot) error {
+	kind := newer.getKind()
+	switch {
+	case kind == Init && olderKind != Dead:
+		duplicate := newer.getKey()
+		return fmt.Errorf("entry of type %d with key %x is created although it exists", duplicate.entryType, duplicate.fields)
+	case kind == Init:
+		kind = Live
+	case olderKind == Init && kind == Dead:
+		return nil
+	case olderKind == Init:
+		kind = Init
+	}
+	m.appendUnlessOmitted(output, kind, newer, newerSlot)
+	return nil
+}
+
+// appendUnlessOmitted appends source with the given kind, unless it is a dropped tombstone or shadowed.
+func (m *merge) appendUnlessOmitted(output *builder, kind Kind, source record, sourceSlot slot) {
+	if kind == Dead && m.dropDead {
+		return
+	}
+	if len(m.shadows) > 0 && (kind == Live || output.version < versionWithMetadata) {
+		target := newProbe(source.getKey(), sourceSlot.tag)
+		for _, shadow := range m.shadows {
+			if shadow.findRecord(&target) != nil {
+				return
+			}
+		}
+	}
+	output.appendRecord(kind, source.getPayload(), sourceSlot)
+}
+
+// pendingMerge is a merge that runs at most once: in the background, or when
+// its output is needed. Clones of a list share it. It owns its buckets.
+type pendingMerge struct {
+	merge
+	referenceCount atomic.Int32
+	canceled       atomic.Bool
+	started        atomic.Bool
+	background     sync.WaitGroup
+
+	once   sync.Once
+	output *bucket
+	err    error
+}
+
+// newPendingMerge retains the inputs of description.
+func newPendingMerge(description merge) *pendingMerge {
+	description.older.retain()
+	description.newer.retain()
+	for _, shadow := range description.shadows {
+		shadow.retain()
+	}
+	return (&pendingMerge{merge: description}).retain()
+}
+
+// getOutput runs the merge or waits for it. p owns the result.
+func (p *pendingMerge) getOutput(directory *Directory) (*bucket, error) {
+	p.once.Do(func() { p.output, p.err = p.run(directory, &p.canceled) })
+	return p.output, p.err
+}
+
+// minBackgroundMergeBytes is the input size from which a merge costs much more than a goroutine.
+const minBackgroundMergeBytes = 64 << 10
+
+func (p *pendingMerge) startIfLarge(directory *Directory) {
+	if p.getInputSizeBytes() >= minBackgroundMergeBytes && !p.started.Swap(true) {
+		// The error is kept for the caller that commits the merge.
+		p.background.Go(func() { _, _ = p.getOutput(directory) })
+	}
+}
+
+func (p *pendingMerge) retain() *pendingMerge {
+	if p != nil {
+		p.referenceCount.Add(1)
+	}
+	return p
+}
+
+func (p *pendingMerge) release() {
+	if p == nil || p.referenceCount.Add(-1) > 0 {
+		return
+	}
+	p.canceled.Store(true)
+	p.background.Wait()
+	p.older.Release()
+	p.newer.Release()
+	for _, shadow := range p.shadows {
+		shadow.Release()
+	}
+	p.output.Release()
+}
