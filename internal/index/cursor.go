@@ -1,0 +1,160 @@
+package index
+
+import (
+	"sort"
+	"sync"
+)
+
+// scanReadBytes is the read size of a cursor that scans a whole run.
+const scanReadBytes = 64 << 10
+
+// cursor is a position in a run. After an error it is invalid and err is set.
+type cursor struct {
+	reader *runReader
+	err    error
+	// isScan makes the cursor read ahead of the current block.
+	isScan bool
+
+	partition    int // whose fences are loaded, or -1
+	fences       []byte
+	blockOffsets []int64 // of each block of the partition, and of their end
+	block        int     // whose entries are loaded, or -1
+	entries      []Entry
+	position     int // in entries
+
+	window       []byte // the most recently read data blocks
+	windowOffset int64
+}
+
+var cursorPool = sync.Pool{New: func() any { return new(cursor) }}
+
+func newCursor(reader *runReader, isScan bool) *cursor {
+	c := cursorPool.Get().(*cursor)
+	*c = cursor{
+		reader: reader, isScan: isScan, partition: -1, block: -1,
+		fences: c.fences, blockOffsets: c.blockOffsets, entries: c.entries[:0], window: c.window[:0],
+	}
+	return c
+}
+
+func (c *cursor) release() {
+	c.reader = nil
+	cursorPool.Put(c)
+}
+
+// getEntry returns the current entry. It is valid until the cursor moves.
+func (c *cursor) getEntry() *Entry { return &c.entries[c.position] }
+
+func (c *cursor) loadPartition(index int) bool {
+	if c.err != nil || index < 0 || index >= len(c.reader.partitions) {
+		return false
+	}
+	if index == c.partition {
+		return true
+	}
+	current := &c.reader.partitions[index]
+	if _, c.err = c.reader.readBlock(&c.fences, current.fenceOffset, current.getFenceBytes()); c.err != nil {
+		return false
+	}
+	offset := current.dataOffset
+	c.blockOffsets = append(c.blockOffsets[:0], offset)
+	for i := range int(current.blockCount) {
+		sizeBytes := byteOrder.Uint32(c.fences[i*fenceBytes+fixedEntryBytes:])
+		offset += int64(sizeBytes)
+		if sizeBytes <= checksumBytes || sizeBytes > maxBlockBytes || offset > current.fenceOffset {
+			c.err = newCorruptionError("block %d of partition %d has size %d", i, index, sizeBytes)
+			return false
+		}
+		c.blockOffsets = append(c.blockOffsets, offset)
+	}
+	c.partition, c.block = index, -1
+	return true
+}
+
+func (c *cursor) getBlockCount() int { return len(c.blockOffsets) - 1 }
+
+func (c *cursor) loadBlock(index int) bool {
+	if index == c.block {
+		return true
+	}
+	start, end := c.blockOffsets[index], c.blockOffsets[index+1]
+	if start < c.windowOffset || end > c.windowOffset+int64(len(c.window)) {
+		readEnd := end
+		if c.isScan {
+			readEnd = min(start+scanReadBytes, c.blockOffsets[c.getBlockCount()])
+		}
+		if _, c.err = c.reader.readBytes(&c.window, start, int(readEnd-start)); c.err != nil {
+			return false
+		}
+		c.windowOffset = start
+	}
+	var payload []byte
+	if payload, c.err = verifyBlock(c.window[start-c.windowOffset:end-c.windowOffset], start); c.err != nil {
+		return false
+	}
+	c.entries, c.err = appendBlockEntries(c.entries[:0], payload)
+	c.block = index
+	return c.err == nil
+}
+
+// seekFirst moves to the first entry of the run.
+func (c *cursor) seekFirst() bool {
+	c.position = 0
+	return c.loadPartition(0) && c.loadBlock(0)
+}
+
+// seekAtOrBelow moves to the last entry that is at most target.
+func (c *cursor) seekAtOrBelow(target *Entry) bool {
+	if !c.loadPartition(c.reader.findPartition(target)) {
+		return false
+	}
+	block := sort.Search(c.getBlockCount(), func(i int) bool {
+		first := parseFixedEntry(c.fences[i*fenceBytes:])
+		return target.isLess(&first)
+	})
+	if !c.loadBlock(max(block-1, 0)) {
+		return false
+	}
+	c.position = sort.Search(len(c.entries), func(i int) bool { return target.isLess(&c.entries[i]) }) - 1
+	if c.position < 0 {
+		c.err = newCorruptionError("block %d of partition %d starts above its fence", c.block, c.partition)
+	}
+	return c.err == nil
+}
+
+// seekAtOrAbove moves to the first entry that is at least target.
+func (c *cursor) seekAtOrAbove(target *Entry) bool {
+	if !c.seekAtOrBelow(target) {
+		return c.seekFirst()
+	}
+	return *c.getEntry() == *target || c.moveNext()
+}
+
+func (c *cursor) moveNext() bool {
+	if c.position++; c.position < len(c.entries) {
+		return true
+	}
+	return c.moveToNextBlock()
+}
+
+func (c *cursor) moveToNextBlock() bool {
+	c.position = 0
+	if c.block+1 < c.getBlockCount() {
+		return c.loadBlock(c.block + 1)
+	}
+	return c.loadPartition(c.partition+1) && c.loadBlock(0)
+}
+
+func (c *cursor) movePrevious() bool {
+	if c.position--; c.position >= 0 {
+		return true
+	}
+	var isLoaded bool
+	if c.block > 0 {
+		isLoaded = c.loadBlock(c.block - 1)
+	} else {
+		isLoaded = c.loadPartition(c.partition-1) && c.loadBlock(c.getBlockCount()-1)
+	}
+	c.position = len(c.entries) - 1
+	return isLoaded
+}

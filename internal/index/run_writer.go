@@ -1,0 +1,124 @@
+package index
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+)
+
+// runWriter encodes ascending entries as a run. It buffers one partition.
+type runWriter struct {
+	output io.Writer
+	err    error // the first write error; later writes are skipped
+
+	buffer       []byte // the unwritten bytes, from bufferOffset on
+	bufferOffset int64
+	blockStart   int // offset in buffer of the open data block
+	previous     Entry
+	fences       []byte
+	prefixes     []uint64 // distinct, of the open partition
+	directory    []byte
+}
+
+// addEntry adds an entry that is not less than the one before. It drops duplicates.
+func (w *runWriter) addEntry(entry *Entry) {
+	if len(w.buffer) > w.blockStart {
+		if *entry == w.previous {
+			return
+		}
+		if len(w.buffer)-w.blockStart >= targetBlockBytes {
+			w.finishBlock()
+			if len(w.fences) == blocksPerPartition*fenceBytes {
+				w.finishPartition()
+			}
+		}
+	}
+	switch {
+	case len(w.buffer) == w.blockStart:
+		w.fences = appendFixedEntry(w.fences, entry)
+		w.startGroup(entry)
+	case entry.Key == w.previous.Key:
+		w.buffer = binary.AppendUvarint(w.buffer, uint64(entry.Ledger-w.previous.Ledger))
+	default:
+		w.buffer = append(w.buffer, 0)
+		w.startGroup(entry)
+	}
+	w.previous = *entry
+}
+
+func (w *runWriter) startGroup(entry *Entry) {
+	if entry.Key.hasSuffix() {
+		w.buffer = appendFixedEntry(w.buffer, entry)
+	} else {
+		w.buffer = byteOrder.AppendUint32(byteOrder.AppendUint64(w.buffer, entry.Key.Prefix), uint32(entry.Ledger))
+	}
+	if len(w.prefixes) == 0 || entry.Key.Prefix != w.previous.Key.Prefix {
+		w.prefixes = append(w.prefixes, entry.Key.Prefix)
+	}
+}
+
+// appendBlock appends the end of the open block's payload and its checksum.
+func (w *runWriter) appendBlock(payload []byte) {
+	w.buffer = append(w.buffer, payload...)
+	w.buffer = byteOrder.AppendUint32(w.buffer, computeChecksum(w.buffer[w.blockStart:], w.bufferOffset+int64(w.blockStart)))
+	w.blockStart = len(w.buffer)
+}
+
+func (w *runWriter) finishBlock() {
+	start := w.blockStart
+	w.appendBlock([]byte{0})
+	w.fences = byteOrder.AppendUint32(w.fences, uint32(len(w.buffer)-start))
+}
+
+func (w *runWriter) finishPartition() {
+	lineCount := (len(w.prefixes) + filterKeysPerLine - 1) / filterKeysPerLine
+	w.directory = append(w.directory, w.fences[:fixedEntryBytes]...)
+	w.directory = byteOrder.AppendUint64(w.directory, uint64(w.bufferOffset)+uint64(len(w.buffer)))
+	w.directory = byteOrder.AppendUint32(w.directory, uint32(len(w.fences)/fenceBytes))
+	w.directory = byteOrder.AppendUint32(w.directory, uint32(lineCount))
+	w.appendBlock(w.fences)
+
+	filterStart := len(w.buffer)
+	w.buffer = slices.Grow(w.buffer, lineCount*filterLineBytes)[:filterStart+lineCount*filterLineBytes]
+	filter := w.buffer[filterStart:]
+	clear(filter)
+	for _, prefix := range w.prefixes {
+		probe := filterProbe(prefix)
+		probe.setBits(filter[probe.getLine(lineCount)*filterLineBytes:])
+	}
+	for start := 0; start < len(filter); start += filterLineBytes {
+		end := start + filterLineBytes - checksumBytes
+		byteOrder.PutUint32(filter[end:], computeChecksum(filter[start:end], w.bufferOffset+int64(filterStart+start)))
+	}
+	w.fences, w.prefixes = w.fences[:0], w.prefixes[:0]
+	w.flush()
+}
+
+func (w *runWriter) flush() {
+	if w.err == nil {
+		_, w.err = w.output.Write(w.buffer)
+	}
+	w.bufferOffset += int64(len(w.buffer))
+	w.buffer, w.blockStart = w.buffer[:0], 0
+}
+
+// finish ends the run. segments are those whose entries it holds; the run
+// inside a segment lists none.
+func (w *runWriter) finish(segments []SegmentID) error {
+	if len(w.buffer) > w.blockStart {
+		w.finishBlock()
+		w.finishPartition()
+	}
+	trailer := byteOrder.AppendUint32([]byte(runMagic), runVersion)
+	trailer = byteOrder.AppendUint32(trailer, uint32(len(w.directory)/partitionRowBytes))
+	trailer = byteOrder.AppendUint32(trailer, uint32(len(segments)))
+	for _, id := range segments {
+		w.directory = byteOrder.AppendUint32(w.directory, uint32(id.Range.First))
+		w.directory = byteOrder.AppendUint32(w.directory, uint32(id.Range.Last))
+		w.directory = byteOrder.AppendUint64(w.directory, id.Digest)
+	}
+	w.appendBlock(w.directory)
+	w.appendBlock(trailer)
+	w.flush()
+	return w.err
+}

@@ -1,0 +1,221 @@
+package segment
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sort"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+)
+
+// Reader reads a segment. It caches nothing but the footer and is safe for
+// concurrent use. Damage gives an error that matches ErrCorrupt; other errors
+// of the file are passed on.
+type Reader struct {
+	pages  pageReader
+	footer footer
+	info   Info
+}
+
+// Open reads the last page of a segment file, and nothing else.
+func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
+	r := &Reader{pages: pageReader{file: file, fileBytes: sizeBytes}}
+	pageNumber := (sizeBytes - 1) / pageBytes
+	page := make([]byte, max(sizeBytes-pageNumber*pageBytes, 0))
+	if len(page) < headerBytes+checksumBytes {
+		return nil, newCorruptionError("file of %d bytes has no footer", sizeBytes)
+	}
+	if err := r.pages.readFile(page, pageNumber*pageBytes); err != nil {
+		return nil, err
+	}
+	trailer := parseIdentity(page[len(page)-checksumBytes-headerBytes:])
+	r.pages.first = trailer.First
+	payload, err := verifyPage(page, trailer.First, pageNumber)
+	if err != nil {
+		return nil, err
+	}
+	if err := trailer.validate(); err != nil {
+		return nil, err
+	}
+	if r.footer, r.info, err = parseFooter(payload, getContentBytes(sizeBytes)); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Info describes the segment. The caller must not modify it.
+func (r *Reader) Info() *Info { return &r.info }
+
+func (r *Reader) readExtent(part extent) ([]byte, error) {
+	content := make([]byte, part.sizeBytes)
+	if _, err := r.pages.ReadAt(content, part.offset); err != nil {
+		return nil, err
+	}
+	return content, nil
+}
+
+// checkExtent checks a table's reference to a block or file.
+func (r *Reader) checkExtent(part extent) error {
+	if part.offset < headerBytes || part.sizeBytes < 0 || part.sizeBytes > r.footer.IndexOffset-part.offset {
+		return newCorruptionError("%d bytes at offset %d are outside the data, which ends at %d", part.sizeBytes, part.offset, r.footer.IndexOffset)
+	}
+	return nil
+}
+
+// readLedgerRows returns the encoded table rows of ledgers.
+func (r *Reader) readLedgerRows(ledgers chain.Range) ([]byte, error) {
+	own := r.info.Receipt.Range
+	if ledgers.Count() == 0 || !own.Covers(ledgers) {
+		return nil, fmt.Errorf("ledgers %s are %w %s", ledgers, ErrNotFound, own)
+	}
+	return r.readExtent(extent{
+		offset:    r.footer.TableOffset + int64(ledgers.First-own.First)*ledgerRowBytes,
+		sizeBytes: int64(ledgers.Count()) * ledgerRowBytes,
+	})
+}
+
+// ReadSummary returns the running digest and close time of a ledger without decompressing it.
+func (r *Reader) ReadSummary(sequence chain.Sequence) (Summary, error) {
+	row, err := r.readLedgerRows(chain.Range{First: sequence, Last: sequence})
+	if err != nil {
+		return Summary{}, err
+	}
+	return parseLedgerRow(row).Summary, nil
+}
+
+// FindLedgerByTime returns the last ledger of the segment that closed at or
+// before unixSeconds, or 0 if there is none.
+func (r *Reader) FindLedgerByTime(unixSeconds int64) (chain.Sequence, error) {
+	ledgers := r.info.Receipt.Range
+	rows, err := r.readLedgerRows(ledgers)
+	if err != nil {
+		return 0, err
+	}
+	count := sort.Search(ledgers.Count(), func(i int) bool { return parseLedgerRow(rows[i*ledgerRowBytes:]).CloseTime > unixSeconds })
+	if count == 0 {
+		return 0, nil
+	}
+	return ledgers.First + chain.Sequence(count-1), nil
+}
+
+// ReadLedger returns one ledger. Its byte slices keep its whole block alive:
+// 64 KiB, or more if the ledger is larger.
+func (r *Reader) ReadLedger(sequence chain.Sequence) (ledger chain.Ledger, err error) {
+	err = r.visitLedgers(chain.Range{First: sequence, Last: sequence}, func(current chain.Ledger, _ Summary) bool {
+		ledger = current
+		return true
+	})
+	return ledger, err
+}
+
+// ReadLedgers yields ledgers in ascending order and decompresses each block
+// once. It ends after yielding an error.
+func (r *Reader) ReadLedgers(ledgers chain.Range) iter.Seq2[chain.Ledger, error] {
+	return func(yield func(chain.Ledger, error) bool) {
+		if err := r.visitLedgers(ledgers, func(ledger chain.Ledger, _ Summary) bool { return yield(ledger, nil) }); err != nil {
+			yield(chain.Ledger{}, err)
+		}
+	}
+}
+
+func (r *Reader) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summary) bool) error {
+	rows, err := r.readLedgerRows(ledgers)
+	if err != nil {
+		return err
+	}
+	var loaded extent
+	var block []byte
+	for i := range ledgers.Count() {
+		row := parseLedgerRow(rows[i*ledgerRowBytes:])
+		if row.block != loaded {
+			if block, err = r.readBlock(row.block); err != nil {
+				return err
+			}
+			loaded = row.block
+		}
+		ledger, err := parseRecord(block, row.recordOffset, ledgers.First+chain.Sequence(i))
+		if err != nil || !visit(ledger, row.Summary) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) readBlock(part extent) ([]byte, error) {
+	if err := r.checkExtent(part); err != nil {
+		return nil, err
+	}
+	buffer := transferPool.Get().(*[transferBytes]byte)
+	defer transferPool.Put(buffer)
+	compressed := slices.Grow(buffer[:0], int(part.sizeBytes))[:part.sizeBytes]
+	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
+		return nil, err
+	}
+	block, err := getDecoder().DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
+	}
+	return block, nil
+}
+
+func (r *Reader) readFileRows() ([]fileRow, error) {
+	table, err := r.readExtent(extent{offset: r.footer.getFileTableOffset(), sizeBytes: int64(r.footer.FileCount) * fileRowBytes})
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]fileRow, r.footer.FileCount)
+	for i := range rows {
+		rows[i] = parseFileRow(table[i*fileRowBytes:])
+		if rows[i].kind > kindBucket {
+			return nil, newCorruptionError("file %d has unknown kind %d", i, rows[i].kind)
+		}
+		if err := r.checkExtent(rows[i].extent); err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func (r *fileRow) getFile() archive.File {
+	if r.kind == kindBucket {
+		return archive.File{Category: archive.CategoryBucket, Bucket: r.hash}
+	}
+	return archive.File{Category: checkpointCategories[r.kind], Checkpoint: r.checkpoint}
+}
+
+func (r *Reader) openExtent(part extent) *io.SectionReader {
+	return io.NewSectionReader(&r.pages, part.offset, part.sizeBytes)
+}
+
+// OpenFile returns the bytes that an archive serves for file, or ErrNotFound.
+// They are verified as they are read, so any read may report ErrCorrupt.
+func (r *Reader) OpenFile(file archive.File) (*io.SectionReader, error) {
+	rows, err := r.readFileRows()
+	if err != nil {
+		return nil, err
+	}
+	for i := range rows {
+		if rows[i].getFile() == file {
+			return r.openExtent(rows[i].extent), nil
+		}
+	}
+	return nil, fmt.Errorf("%s is %w %s", file.Path(), ErrNotFound, r.info.Receipt.Range)
+}
+
+// OpenCheckpointFile is OpenFile for a file of a checkpoint that ends in the segment.
+func (r *Reader) OpenCheckpointFile(category archive.Category, checkpoint chain.Sequence) (*io.SectionReader, error) {
+	return r.OpenFile(archive.File{Category: category, Checkpoint: checkpoint})
+}
+
+// OpenBucket is OpenFile for a bucket that is new at a checkpoint of the segment.
+func (r *Reader) OpenBucket(hash chain.Hash) (*io.SectionReader, error) {
+	return r.OpenFile(archive.File{Category: archive.CategoryBucket, Bucket: hash})
+}
+
+// ReadIndexRun returns the segment's run, for index.Index.Add.
+func (r *Reader) ReadIndexRun() ([]byte, error) {
+	return r.readExtent(extent{offset: r.footer.IndexOffset, sizeBytes: r.footer.TableOffset - r.footer.IndexOffset})
+}
