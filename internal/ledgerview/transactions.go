@@ -62,8 +62,7 @@ func VisitHashes(results []byte, visit func(chain.Hash)) error {
 
 // FindTransaction returns the transaction of ledger with the given hash, which
 // may be the inner hash of a fee bump. If several match, as when one transaction
-// is wrapped twice, it returns the first in apply order, the only one that can
-// have consumed the sequence number.
+// is wrapped twice, it returns the first in apply order.
 func FindTransaction(ledger *chain.Ledger, networkID, hash chain.Hash) (Transaction, bool, error) {
 	var found []Transaction
 	err := walkResults(ledger.Results, func(transaction Transaction) bool {

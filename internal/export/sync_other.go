@@ -1,0 +1,11 @@
+//go:build !linux
+
+package export
+
+import "syscall"
+
+// syncFileSystem flushes every file system, since only Linux can select one.
+func syncFileSystem(string) error {
+	syscall.Sync()
+	return nil
+}
