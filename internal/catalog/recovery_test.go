@@ -1,0 +1,206 @@
+package catalog
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// startCluster returns a running cluster that has saved the value "first".
+func startCluster(t *testing.T, memberCount int) (*testCluster, leadership) {
+	t.Parallel()
+	c := newTestCluster(t, memberCount)
+	c.startAll()
+	leader := c.saveValue(c.waitForLeader(), "first")
+	if memberCount > 1 {
+		c.waitForAllVoters()
+	}
+	return c, leader
+}
+
+func TestFailoverKeepsContentAndFencesTheOldTerm(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	for _, value := range []string{"second", "third", "fourth"} {
+		leader = c.saveValue(leader, value)
+		c.stopMember(leader.index)
+		next := c.requireValue(value)
+		if leader.Confirm(t.Context()) == nil || leader.Save(t.Context(), Entry{Key: "key"}) == nil {
+			t.Fatal("the old term still succeeds")
+		}
+		c.startMember(leader.index)
+		c.waitForAllVoters()
+		leader = next
+	}
+}
+
+func TestRestartOfAllMembersKeepsContent(t *testing.T) {
+	for name, change := range map[string]func(*testCluster){
+		"unchanged":       func(*testCluster) {},
+		"new addresses":   (*testCluster).assignAddresses,
+		"one empty disk":  func(c *testCluster) { c.wipeDirectory(0) },
+		"two empty disks": func(c *testCluster) { c.wipeDirectory(1); c.wipeDirectory(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startCluster(t, 3)
+			c.stopAll()
+			change(c)
+			c.startAll()
+			if !c.requireValue("first").IsColdStart() {
+				t.Error("IsColdStart: expected true, actual false")
+			}
+			c.waitForAllVoters()
+		})
+	}
+}
+
+func TestMembersWithOldDirectoriesCatchUp(t *testing.T) {
+	for name, oldIndexes := range map[string][]int{"one": {1}, "two": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startCluster(t, 3)
+			c.stopAll()
+			var restorers []func()
+			for _, index := range oldIndexes {
+				restorers = append(restorers, c.copyDirectory(index))
+			}
+			c.startAll()
+			leader := c.waitForLeader()
+			c.waitForAllVoters()
+			for range 20 {
+				leader = c.saveValue(leader, "second")
+			}
+			for position, index := range oldIndexes {
+				c.stopMember(index)
+				restorers[position]()
+			}
+			for _, index := range oldIndexes {
+				c.startMember(index)
+			}
+			c.waitForAllVoters()
+			c.stopAll()
+			c.startMember(1)
+			c.startMember(2)
+			c.requireValue("second")
+		})
+	}
+}
+
+func TestEmptyMemberDoesNotVote(t *testing.T) {
+	c, _ := startCluster(t, 3)
+	c.stopAll()
+	c.wipeDirectory(1)
+	c.startMember(1)
+	c.startMember(2)
+	for timeout := time.After(electionWait + 2*electionTimeout); timeout != nil; {
+		select {
+		case leader := <-c.leaderships:
+			if leader.Confirm(t.Context()) == nil {
+				t.Fatalf("member %d leads with one intact directory of three", leader.index)
+			}
+		case <-timeout:
+			timeout = nil
+		}
+	}
+	c.startMember(0)
+	c.requireValue("first")
+	c.waitForAllVoters()
+}
+
+func TestReformLeadsAloneAndAdmitsTheOthers(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	c.stopAll()
+	c.options[leader.index].Reform = true
+	c.startMember(leader.index)
+	leader = c.saveValue(c.requireValue("first"), "second")
+	c.wipeDirectory((leader.index + 1) % 3)
+	c.startMember((leader.index + 1) % 3)
+	c.startMember((leader.index + 2) % 3)
+	c.waitForAllVoters()
+	c.stopMember(leader.index)
+	c.requireValue("second")
+}
+
+func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {
+	getDatabasePath := func(dataPath string) string { return datadir.ToBackendFileName(dataPath) }
+	getLogPath := func(dataPath string) string {
+		return filepath.Join(datadir.ToWALDir(dataPath), "0000000000000000-0000000000000000.wal")
+	}
+	overwrite := func(offset int) func([]byte) []byte {
+		return func(content []byte) []byte {
+			copy(content[offset:], bytes.Repeat([]byte{0xa5}, 1<<20))
+			return content
+		}
+	}
+	changeValue := func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("first"), []byte("fxrst")) }
+	for name, test := range map[string]struct {
+		getPath  func(dataPath string) string
+		damage   func(content []byte) []byte
+		expected string
+	}{
+		"intact":             {getDatabasePath, bytes.Clone, "first"},
+		"database header":    {getDatabasePath, overwrite(0), ""},
+		"database pages":     {getDatabasePath, overwrite(2 * os.Getpagesize()), ""},
+		"database truncated": {getDatabasePath, func(content []byte) []byte { return content[:2*os.Getpagesize()] }, ""},
+		"database value":     {getDatabasePath, changeValue, ""},
+		"log header":         {getLogPath, overwrite(0), ""},
+		"log record":         {getLogPath, changeValue, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startCluster(t, 1)
+			c.stopAll()
+			path := test.getPath(directory(c.options[0].Directory).getDataPath())
+			file, err := os.Open(path)
+			requireNoError(t, err)
+			defer file.Close()
+			content, err := io.ReadAll(io.LimitReader(file, 1<<20)) // the rest is preallocated
+			requireNoError(t, err)
+			requireNoError(t, os.WriteFile(path, test.damage(content), 0o600))
+			c.startAll()
+			c.saveValue(c.requireValue(test.expected), "second")
+		})
+	}
+}
+
+func TestRepeatedUnfinishedStartsDiscardTheDirectory(t *testing.T) {
+	c, _ := startCluster(t, 1)
+	c.stopAll()
+	for range maxUnfinishedStarts {
+		directory(c.options[0].Directory).incrementStartCount()
+	}
+	c.startAll()
+	c.requireValue("")
+}
+
+func BenchmarkStart(b *testing.B) {
+	for name, memberCount := range map[string]int{"one": 1, "three": 3} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c := newTestCluster(b, memberCount)
+				c.startAll()
+				c.waitForLeader()
+				b.StopTimer()
+				c.stopAll()
+				b.StartTimer()
+			}
+		})
+	}
+}
+
+func BenchmarkFailover(b *testing.B) {
+	c := newTestCluster(b, 3)
+	c.startAll()
+	leader := c.waitForLeader()
+	for b.Loop() {
+		b.StopTimer()
+		c.waitForAllVoters()
+		b.StartTimer()
+		stopped := leader.index
+		c.stopMember(stopped)
+		leader = c.waitForLeader()
+		c.startMember(stopped)
+	}
+}

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+const (
+	// vacancyDelay outlasts a stale observation of a peer that has just been elected.
+	vacancyDelay = 2 * probeInterval
+	// rankDelay separates the campaigns of two members, so that they do not split the vote.
+	rankDelay = 250 * time.Millisecond
+	// exclusionDelay outlasts a stale observation of the leader's membership.
+	exclusionDelay = probeTimeout + 4*probeInterval
+	// deadlockTimeout is how long all members may answer and elect nobody before one re-forms the catalog.
+	deadlockTimeout = 10 * electionTimeout
+	// startDuration is how long a server runs before its start counts as finished.
+	startDuration = time.Second
+)
+
+// stopwatch measures how long a condition has held.
+type stopwatch struct{ since time.Time }
+
+// hasHeldFor records the present value of the condition and reports whether it has held for duration.
+func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
+	switch {
+	case !condition:
+		w.since = time.Time{}
+	case w.since.IsZero():
+		w.since = time.Now()
+	}
+	return condition && time.Since(w.since) >= duration
+}
+
+// superviseServer shortens elections, and returns errMustRejoin or
+// errMustReform when raft alone cannot make s part of a working catalog.
+func (m *member) superviseServer(ctx context.Context, s *server) error {
+	var vacancy, exclusion, deadlock, abandonment stopwatch
+	var lastLeader uint64
+	hasCampaigned, hasStarted := false, false
+	for delay := pollInterval; sleep(ctx, delay); {
+		view, self, raftLeader := m.peers.getView(), m.getStatus(), s.etcd.Lead()
+		if !hasStarted && time.Since(s.startTime) > startDuration {
+			hasStarted, delay = true, probeInterval/2
+			m.directory.resetStartCount()
+		}
+		if raftLeader != 0 && raftLeader != lastLeader {
+			lastLeader, hasCampaigned, vacancy = raftLeader, false, stopwatch{}
+		}
+		leader := view.findLeader()
+		isIncluded := leader != nil && slices.Contains(leader.MemberIDs, uint64(s.etcd.MemberID()))
+		if isIncluded && self.IsVoter && raftLeader != 0 && !s.isRaftLeader() {
+			m.sawLeadership.Store(true)
+		}
+		if exclusion.hasHeldFor(leader != nil && !isIncluded && (!self.IsLeading || leader.takesPrecedence(self)), exclusionDelay) {
+			return errMustRejoin
+		}
+
+		isLeaderless := leader == nil && !s.isRaftLeader()
+		rank := view.getRank(self)
+		if isLeaderless && self.IsVoter && self.VoterCount == 1 {
+			s.startElection(ctx)
+			continue
+		}
+		// A silent leader may only be slow, so raft's own timeout decides about it.
+		isVacant := isLeaderless && self.IsVoter && !isLeaderSilent(s, view) &&
+			1+view.countPeers(func(peer observation) bool { return peer.IsVoter }) > self.VoterCount/2
+		if vacancy.hasHeldFor(isVacant, vacancyDelay+time.Duration(rank)*rankDelay) && !hasCampaigned {
+			hasCampaigned = true
+			s.startElection(ctx)
+		}
+
+		// Every member answers, so no quorum can be at work unobserved.
+		isCandidate := isLeaderless && view.haveAllAnswered() && rank == 0
+		isDeadlocked := deadlock.hasHeldFor(isCandidate, deadlockTimeout)
+		if abandonment.hasHeldFor(isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), 2*vacancyDelay+rankDelay) || isDeadlocked {
+			return errMustReform
+		}
+	}
+	return nil
+}
+
+func isLeaderSilent(s *server, view peerView) bool {
+	leader := s.etcd.Cluster().Member(s.etcd.Leader())
+	return leader != nil && slices.ContainsFunc(view, func(peer observation) bool {
+		return peer.Name == leader.Name && peer.reachability == silent
+	})
+}
+
+// hasObsoleteMembership reports whether a majority of the stored members has an address that is no longer configured.
+func (m *member) hasObsoleteMembership(s *server) bool {
+	members := s.etcd.Cluster().Members()
+	memberCount := len(members)
+	obsolete := slices.DeleteFunc(members, func(stored *membership.Member) bool {
+		return slices.Contains(m.options.Peers, Peer{Name: stored.Name, Address: getPeerAddress(stored)})
+	})
+	return len(obsolete) > memberCount/2
+}
