@@ -12,11 +12,12 @@ import (
 	"fmt"
 	"runtime/debug"
 
+	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
 // LevelCount is the number of levels in a bucket list.
-const LevelCount = 11
+const LevelCount = archive.LevelCount
 
 // Change is the net change to one entry in one ledger.
 type Change struct {

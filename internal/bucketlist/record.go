@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+
+	"ledgersync/internal/archive"
 )
 
 // Kind is the BucketEntryType of a record.
@@ -26,7 +28,6 @@ const (
 )
 
 const (
-	recordMarkFlag        = 1 << 31
 	recordHeaderSizeBytes = 8 // record mark and kind
 	maxMetadataSizeBytes  = recordHeaderSizeBytes + 12
 )
@@ -62,18 +63,15 @@ func (r record) getKey() key {
 
 // readRecord returns the record at the start of data.
 func readRecord(data []byte) (record, error) {
-	if len(data) < recordHeaderSizeBytes {
-		return nil, fmt.Errorf("record header has %d bytes, expected %d", len(data), recordHeaderSizeBytes)
+	_, rest, err := archive.SplitRecord(data)
+	if err != nil {
+		return nil, err
 	}
-	size := 4 + int(binary.BigEndian.Uint32(data)&^recordMarkFlag)
-	if size < recordHeaderSizeBytes || size > len(data) || size%4 != 0 {
-		return nil, fmt.Errorf("record size %d is invalid with %d bytes remaining", size, len(data))
-	}
-	return data[:size], nil
+	return data[:len(data)-len(rest)], nil
 }
 
 func appendRecordHeader(destination []byte, kind Kind, payloadSize int) []byte {
-	destination = binary.BigEndian.AppendUint32(destination, recordMarkFlag|uint32(4+payloadSize))
+	destination = archive.AppendRecordMark(destination, 4+payloadSize)
 	return binary.BigEndian.AppendUint32(destination, uint32(kind))
 }
 
