@@ -202,11 +202,15 @@ func (m *member) newHandler() http.Handler {
 	})
 	transport.HandleCall(mux, joinProcedure, m.admitPeer)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		if s := m.server.Load(); s != nil {
+		switch s := m.server.Load(); {
+		case s == nil:
+			http.Error(writer, "the catalog member has not started", http.StatusServiceUnavailable)
+		case request.URL.Path == "/members" && (!s.isLeading() || s.etcd.LinearizableReadNotify(request.Context()) != nil):
+			// A joining member takes its ID from this reply. A stale one would give it its former, voting ID.
+			http.Error(writer, "only the leader lists the members", http.StatusServiceUnavailable)
+		default:
 			s.peerHandler.ServeHTTP(writer, request)
-			return
 		}
-		http.Error(writer, "the catalog member has not started", http.StatusServiceUnavailable)
 	})
 	return mux
 }

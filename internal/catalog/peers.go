@@ -25,9 +25,9 @@ type status struct {
 	Name string
 	// AppliedIndex is 0 exactly if the directory is empty.
 	AppliedIndex uint64
-	IsRunning    bool // etcd has started
 	IsVoter      bool
-	IsLeading    bool
+	IsRaftLeader bool
+	IsLeading    bool // IsRaftLeader, and a quorum has answered it recently
 	VoterCount   int
 	MemberIDs    []uint64
 }
@@ -39,7 +39,7 @@ func (m *member) getStatus() status {
 	}
 	result := status{
 		Name: m.options.Name, AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
-		IsRunning: true, IsVoter: s.isVoter(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
+		IsVoter: s.isVoter(), IsRaftLeader: s.isRaftLeader(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
 	}
 	for _, other := range s.etcd.Cluster().Members() {
 		result.MemberIDs = append(result.MemberIDs, uint64(other.ID))
