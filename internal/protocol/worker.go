@@ -5,7 +5,7 @@ import "ledgersync/internal/chain"
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
 
-// A worker holds at most one LeaseFollow and one lease of another kind.
+// A worker runs all its leases at once: at most one LeaseFollow and two others.
 const (
 	// LeaseReplay closes Range and uploads its segments. Range.First starts an
 	// aligned range. If Range.Last does not end one, the last segment is short.
@@ -29,8 +29,7 @@ type Lease struct {
 	// Anchors is in ascending order. For LeaseReplay it holds Range.First-1
 	// (unless that is 0), each checkpoint ledger in Range, and Range.Last. For
 	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
-	// empty. The coordinator sends each anchor of a lease once per session; the
-	// worker keeps the union.
+	// empty. Only the message that starts the lease has anchors.
 	Anchors []chain.Anchor
 	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
 	// uses only if no other mirror answers.
@@ -45,7 +44,7 @@ type WorkerCommand struct {
 	// Settings and Stores are sent before the first lease and when they change.
 	Settings *Settings
 	Stores   []StoreInfo
-	// Leases starts each lease with a new ID and sets Range.Last of the others.
+	// Leases starts each lease with a new ID and lowers Range.Last of the others.
 	// A worker that has passed the new end stops at its next segment boundary.
 	Leases []Lease
 	// Cancel lists leases to abandon at once, without a Result.
