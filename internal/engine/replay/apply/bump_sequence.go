@@ -1,0 +1,20 @@
+package apply
+
+import (
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/engine/replay/state"
+)
+
+func (a *Applier) applyBumpSequence(op *envelope.Operation, source state.Account) xdr.BumpSequenceResultCode {
+	bumpTo := op.Amount
+	if bumpTo < 0 {
+		return xdr.BumpSequenceResultCodeBumpSequenceBadSeq
+	}
+	a.stampSequence(source)
+	if bumpTo > source.Sequence() {
+		source.SetSequence(bumpTo)
+	}
+	return xdr.BumpSequenceResultCodeBumpSequenceSuccess
+}

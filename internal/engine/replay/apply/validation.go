@@ -1,0 +1,148 @@
+package apply
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/engine/replay/state"
+)
+
+// validateTransaction runs the checks that precede the operations. It consumes
+// the sequence number and pre-authorized signers where the rules require it.
+func (a *Applier) validateTransaction(tx *envelope.Transaction, source state.Account) xdr.TransactionResultCode {
+	a.signatures.reset(tx)
+	code := a.checkBeforeSequence(tx, source)
+	if code == xdr.TransactionResultCodeTxSuccess {
+		code = a.checkAfterSequence(tx, source)
+		if !a.rules.isLegacy {
+			source.SetSequence(tx.Sequence)
+			a.stampSequence(source)
+		}
+	}
+
+	checksOperations := code == xdr.TransactionResultCodeTxSuccess ||
+		code == xdr.TransactionResultCodeTxInsufficientBalance && !a.rules.removesSignersOnFailure
+	if checksOperations {
+		if !a.checkOperationSignatures(tx, source) {
+			code = xdr.TransactionResultCodeTxFailed
+		} else if !a.signatures.areAllUsed() {
+			code = xdr.TransactionResultCodeTxBadAuthExtra
+		}
+	}
+	if checksOperations || a.rules.removesSignersOnFailure {
+		removePreAuthorizedSigner(source, &tx.InnerHash)
+		for index := range tx.Operations {
+			if op := &tx.Operations[index]; op.HasSource {
+				removePreAuthorizedSigner(a.state.LoadAccount(op.Source), &tx.InnerHash)
+			}
+		}
+	}
+	return code
+}
+
+func (a *Applier) stampSequence(account state.Account) {
+	if a.rules.hasV2Preconditions {
+		account.SetSequenceStamp(a.ledger.Sequence, a.ledger.CloseTime)
+	}
+}
+
+// checkBeforeSequence runs the checks whose failure leaves the sequence number unused.
+func (a *Applier) checkBeforeSequence(tx *envelope.Transaction, source state.Account) xdr.TransactionResultCode {
+	conditions, ledger := &tx.Preconditions, &a.ledger
+	isV0 := tx.Type == xdr.EnvelopeTypeEnvelopeTypeTxV0
+	switch {
+	case isV0 == a.rules.hasV1Envelopes, tx.HasMuxedAccount && !a.rules.hasV1Envelopes,
+		conditions.IsV2 && !a.rules.hasV2Preconditions:
+		return xdr.TransactionResultCodeTxNotSupported
+	case areExtraSignersMalformed(conditions.ExtraSigners):
+		return xdr.TransactionResultCodeTxMalformed
+	case len(tx.Operations) == 0:
+		return xdr.TransactionResultCodeTxMissingOperation
+	case conditions.MinTime > ledger.CloseTime, conditions.MinLedger > ledger.Sequence:
+		return xdr.TransactionResultCodeTxTooEarly
+	case conditions.MaxTime != 0 && conditions.MaxTime < ledger.CloseTime,
+		conditions.MaxLedger != 0 && conditions.MaxLedger <= ledger.Sequence:
+		return xdr.TransactionResultCodeTxTooLate
+	case !tx.IsFeeBump() && tx.FeeBid < int64(ledger.BaseFee)*int64(len(tx.Operations)):
+		return xdr.TransactionResultCodeTxInsufficientFee
+	case !source.Exists():
+		return xdr.TransactionResultCodeTxNoAccount
+	case !a.rules.isLegacy && !a.isSequenceValid(tx, source.Sequence()):
+		return xdr.TransactionResultCodeTxBadSeq
+	}
+	return xdr.TransactionResultCodeTxSuccess
+}
+
+func areExtraSignersMalformed(keys []envelope.SignerKey) bool {
+	for _, key := range keys {
+		if key.HasEmptyPayload() {
+			return true
+		}
+	}
+	return len(keys) == 2 && bytes.Equal(keys[0], keys[1])
+}
+
+func (a *Applier) isSequenceValid(tx *envelope.Transaction, accountSequence int64) bool {
+	if tx.Sequence == a.getStartingSequence() {
+		return false
+	}
+	if tx.Preconditions.HasMinSequence {
+		return tx.Preconditions.MinSequence <= accountSequence && accountSequence < tx.Sequence
+	}
+	return accountSequence != math.MaxInt64 && accountSequence+1 == tx.Sequence
+}
+
+// checkAfterSequence runs the checks whose failure still consumes the sequence number.
+func (a *Applier) checkAfterSequence(tx *envelope.Transaction, source state.Account) xdr.TransactionResultCode {
+	switch {
+	case a.rules.hasV2Preconditions && a.isTooEarlyForAccount(&tx.Preconditions, source):
+		return xdr.TransactionResultCodeTxBadMinSeqAgeOrGap
+	case !a.signatures.checkAccount(tx.Source, source, xdr.ThresholdIndexesThresholdLow),
+		!a.signatures.checkExtraSigners(tx.Preconditions.ExtraSigners):
+		return xdr.TransactionResultCodeTxBadAuth
+	case !tx.IsFeeBump() && a.getAvailableBalance(source) < a.getUnpaidFee(tx):
+		return xdr.TransactionResultCodeTxInsufficientBalance
+	}
+	return xdr.TransactionResultCodeTxSuccess
+}
+
+// getUnpaidFee returns the amount that must be available. Legacy protocols count the paid fee again.
+func (a *Applier) getUnpaidFee(tx *envelope.Transaction) int64 {
+	if a.rules.isLegacy {
+		return tx.FeeBid
+	}
+	return 0
+}
+
+func (a *Applier) isTooEarlyForAccount(conditions *envelope.Preconditions, source state.Account) bool {
+	stampLedger, stampTime := source.SequenceStamp()
+	age, gap := conditions.MinSequenceAge, conditions.MinSequenceLedgerGap
+	return age > a.ledger.CloseTime || a.ledger.CloseTime-age < stampTime ||
+		gap > a.ledger.Sequence || a.ledger.Sequence-gap < stampLedger
+}
+
+// checkOperationSignatures checks every operation against the state before the first one.
+func (a *Applier) checkOperationSignatures(tx *envelope.Transaction, transactionSource state.Account) (areValid bool) {
+	areValid = true
+	for index := range tx.Operations {
+		op := &tx.Operations[index]
+		if !a.signatures.checkAccount(op.Source, a.loadOperationSource(op, transactionSource), getThresholdLevel(op)) {
+			a.operationResults[index].code = xdr.OperationResultCodeOpBadAuth
+			areValid = false
+		}
+	}
+	return areValid
+}
+
+func getThresholdLevel(op *envelope.Operation) xdr.ThresholdIndexes {
+	switch {
+	case op.Type == xdr.OperationTypeBumpSequence:
+		return xdr.ThresholdIndexesThresholdLow
+	case op.Type == xdr.OperationTypeAccountMerge, op.Type == xdr.OperationTypeSetOptions && changesAuthorization(op.Options):
+		return xdr.ThresholdIndexesThresholdHigh
+	}
+	return xdr.ThresholdIndexesThresholdMed
+}

@@ -1,0 +1,55 @@
+package replay
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine/replay/envelope"
+)
+
+const (
+	genesisTotalCoins   = 1_000_000_000_000_000_000
+	genesisBaseFee      = 100
+	genesisBaseReserve  = 100_000_000
+	genesisMaxTxSetSize = 100
+)
+
+// ComputeGenesisHash returns the hash of ledger 1 of the network with the given passphrase.
+func ComputeGenesisHash(passphrase string) chain.Hash {
+	c := newCloser(Options{Passphrase: passphrase})
+	defer c.close()
+	genesis, err := c.closeGenesis(newGenesisHeader())
+	if err != nil {
+		panic(fmt.Sprintf("close genesis in memory: %v", err))
+	}
+	return genesis.Hash
+}
+
+func newGenesisHeader() header {
+	return header{
+		sequence:     1,
+		value:        newConsensusValue(chain.Hash{}, 0, nil),
+		totalCoins:   genesisTotalCoins,
+		baseFee:      genesisBaseFee,
+		baseReserve:  genesisBaseReserve,
+		maxTxSetSize: genesisMaxTxSetSize,
+		extension:    []byte(emptyExtension),
+	}
+}
+
+// closeGenesis closes ledger 1, which creates the root account. Its meta has no transactions.
+func (c *closer) closeGenesis(genesis header) (chain.Ledger, error) {
+	networkID := archive.ComputeNetworkID(c.options.Passphrase)
+	rootKey := ed25519.NewKeyFromSeed(networkID[:]).Public().(ed25519.PublicKey)
+	c.state.LoadAccount((*envelope.AccountID)(rootKey)).Create(genesis.totalCoins, 0)
+	c.state.EndStep(uint32(genesis.sequence), nil)
+	c.state.Commit()
+	ledger, err := c.sealLedger(&genesis)
+	if err == nil && !c.options.SkipMeta {
+		ledger.Meta = encodeMeta(&ledger, binary.BigEndian.AppendUint32(nil, 0), nil)
+	}
+	return ledger, err
+}

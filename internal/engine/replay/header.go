@@ -1,0 +1,164 @@
+package replay
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine/replay/envelope"
+)
+
+// Layout of a LedgerHeader, whose only fields of variable size are scpValue and ext.
+const (
+	hashBytes            = len(chain.Hash{})
+	consensusValueOffset = 4 + hashBytes
+	// fixedTailBytes covers the fields from txSetResultHash to skipList.
+	fixedTailBytes = 2*hashBytes + 4 + 8 + 8 + 4 + 8 + 4 + 4 + 4 + 4*hashBytes
+)
+
+// consensusValue is a valid xdr(StellarValue).
+type consensusValue []byte
+
+func newConsensusValue(setHash chain.Hash, closeTime uint64, upgrades [][]byte) consensusValue {
+	value := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), setHash[:]...), closeTime)
+	value = binary.BigEndian.AppendUint32(value, uint32(len(upgrades)))
+	for _, upgrade := range upgrades {
+		value = append(binary.BigEndian.AppendUint32(value, uint32(len(upgrade))), upgrade...)
+		value = append(value, make([]byte, envelope.PadLength(len(upgrade))-len(upgrade))...)
+	}
+	return binary.BigEndian.AppendUint32(value, uint32(xdr.StellarValueTypeStellarValueBasic))
+}
+
+func (v consensusValue) getSetHash() *chain.Hash { return (*chain.Hash)(v) }
+func (v consensusValue) getCloseTime() uint64    { return binary.BigEndian.Uint64(v[hashBytes:]) }
+
+func (v consensusValue) listUpgrades() (upgrades [][]byte) {
+	rest := v[hashBytes+8+4:]
+	for range binary.BigEndian.Uint32(v[hashBytes+8:]) {
+		length := int(binary.BigEndian.Uint32(rest))
+		upgrades = append(upgrades, rest[4:4+length])
+		rest = rest[4+envelope.PadLength(length):]
+	}
+	return upgrades
+}
+
+// header is a LedgerHeader.
+type header struct {
+	version           uint32
+	previousHash      chain.Hash
+	value             consensusValue
+	resultSetHash     chain.Hash
+	stateHash         chain.Hash
+	sequence          chain.Sequence
+	totalCoins        int64
+	feePool           int64
+	inflationSequence uint32
+	idPool            uint64
+	baseFee           uint32
+	baseReserve       uint32
+	maxTxSetSize      uint32
+	skipList          [4]chain.Hash
+	extension         []byte // the encoded union
+}
+
+// parseHeader reads a LedgerHeaderHistoryEntry. The header aliases record.
+func parseHeader(record []byte) (header, error) {
+	common, err := archive.ParseHeader(record)
+	if err != nil {
+		return header{}, err
+	}
+	value, err := xdr.StellarValueView(common.XDR[consensusValueOffset:]).Raw()
+	if err != nil {
+		return header{}, fmt.Errorf("parse scpValue of ledger %d: %w", common.Sequence, err)
+	}
+	tail := common.XDR[consensusValueOffset+len(value):]
+	numbers := tail[2*hashBytes+4:]
+	h := header{
+		version: common.Version, previousHash: common.PreviousHash, value: value,
+		resultSetHash: common.ResultSetHash, stateHash: common.StateHash, sequence: common.Sequence,
+		totalCoins:        int64(binary.BigEndian.Uint64(numbers)),
+		feePool:           common.FeePool,
+		inflationSequence: binary.BigEndian.Uint32(numbers[16:]),
+		idPool:            binary.BigEndian.Uint64(numbers[20:]),
+		baseFee:           common.BaseFee,
+		baseReserve:       binary.BigEndian.Uint32(numbers[32:]),
+		maxTxSetSize:      binary.BigEndian.Uint32(numbers[36:]),
+		extension:         tail[fixedTailBytes:],
+	}
+	for index := range h.skipList {
+		h.skipList[index] = chain.Hash(numbers[40+index*hashBytes:])
+	}
+	return h, nil
+}
+
+func (h *header) appendXDR(buffer []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint32(buffer, h.version), h.previousHash[:]...)
+	buffer = append(append(append(buffer, h.value...), h.resultSetHash[:]...), h.stateHash[:]...)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(h.sequence))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.totalCoins))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.feePool))
+	buffer = binary.BigEndian.AppendUint32(buffer, h.inflationSequence)
+	buffer = binary.BigEndian.AppendUint64(buffer, h.idPool)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.baseFee)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.baseReserve)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.maxTxSetSize)
+	for index := range h.skipList {
+		buffer = append(buffer, h.skipList[index][:]...)
+	}
+	return append(buffer, h.extension...)
+}
+
+// updateSkipList follows the update of stateHash.
+func (h *header) updateSkipList() {
+	intervals := [len(h.skipList)]int64{50, 5000, 50000, 500000}
+	remainder := int64(h.sequence)
+	if remainder%intervals[0] != 0 {
+		return
+	}
+	shiftCount := 0
+	for ; shiftCount < len(intervals)-1; shiftCount++ {
+		if remainder -= intervals[shiftCount]; remainder <= 0 || remainder%intervals[shiftCount+1] != 0 {
+			break
+		}
+	}
+	copy(h.skipList[1:], h.skipList[:shiftCount])
+	h.skipList[0] = h.stateHash
+}
+
+// describeDifferences lists the fields in which actual differs from expected, by their XDR names.
+func describeDifferences(expected, actual *header) string {
+	var differences []string
+	expectedFields, actualFields := expected.formatFields(), actual.formatFields()
+	for index, field := range expectedFields {
+		if field != actualFields[index] {
+			differences = append(differences, fmt.Sprintf("%s: expected %s, actual %s", field.name, field.text, actualFields[index].text))
+		}
+	}
+	return strings.Join(differences, "; ")
+}
+
+type formattedField struct{ name, text string }
+
+func (h *header) formatFields() []formattedField {
+	return []formattedField{
+		{"ledgerVersion", fmt.Sprint(h.version)},
+		{"previousLedgerHash", h.previousHash.String()},
+		{"scpValue", fmt.Sprintf("%x", h.value)},
+		{"txSetResultHash", h.resultSetHash.String()},
+		{"bucketListHash", h.stateHash.String()},
+		{"ledgerSeq", fmt.Sprint(h.sequence)},
+		{"totalCoins", fmt.Sprint(h.totalCoins)},
+		{"feePool", fmt.Sprint(h.feePool)},
+		{"inflationSeq", fmt.Sprint(h.inflationSequence)},
+		{"idPool", fmt.Sprint(h.idPool)},
+		{"baseFee", fmt.Sprint(h.baseFee)},
+		{"baseReserve", fmt.Sprint(h.baseReserve)},
+		{"maxTxSetSize", fmt.Sprint(h.maxTxSetSize)},
+		{"skipList", fmt.Sprint(h.skipList)},
+		{"ext", fmt.Sprintf("%x", h.extension)},
+	}
+}

@@ -1,0 +1,88 @@
+// Package replay is the engine that executes transactions. It closes ledgers as
+// stellar-core does, for the protocol versions and operations that
+// docs/engines.md lists, and refuses everything else with an
+// *engine.UnsupportedError.
+//
+// Engine replays anchored ledgers and checks every header hash. Producer closes
+// new ledgers with the same code.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/bucketlist"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay/apply"
+	"ledgersync/internal/engine/replay/signature"
+)
+
+const (
+	defaultCacheBytes = 64 << 20
+	// keyCacheDivisor sizes the cache of decompressed public keys relative to the entry cache.
+	keyCacheDivisor = 4
+)
+
+// Options configures an Engine or a Producer.
+type Options struct {
+	Passphrase string
+	// Buckets holds the large buckets. If it is nil, all buckets stay in memory.
+	Buckets *bucketlist.Directory
+	// CacheBytes bounds the ledger entry cache of each session, at about 320
+	// bytes an entry. An Engine uses a quarter as much again for public keys.
+	// The default is 64 MiB.
+	CacheBytes int64
+	// SignatureConcurrency bounds the goroutines that verify signatures beside
+	// the apply loops of an Engine. The default is GOMAXPROCS.
+	SignatureConcurrency int
+	// TrustSignatures makes a Producer accept every 64-byte signature whose
+	// hint matches. It saves most of the cost of a ledger, and is correct only
+	// if the caller made the signatures. An Engine ignores it. See journal/signatures.md.
+	TrustSignatures bool
+	// SkipMeta leaves Ledger.Meta nil, for a Producer whose caller needs only the archive.
+	SkipMeta bool
+}
+
+func (o *Options) getCacheBytes() int64 { return cmp.Or(o.CacheBytes, defaultCacheBytes) }
+
+// IsProtocolSupported reports whether ledgers whose header has the given ledgerVersion can be replayed.
+func IsProtocolSupported(version uint32) bool { return apply.IsProtocolSupported(version) }
+
+func checkProtocol(version uint32) error {
+	if !IsProtocolSupported(version) {
+		return &engine.UnsupportedError{Feature: fmt.Sprintf("protocol %d", version)}
+	}
+	return nil
+}
+
+// Engine implements engine.Engine. Its errors may also wrap a
+// *bucketlist.DiskError or bucketlist.ErrMergeNotRestartable.
+type Engine struct {
+	options    Options
+	source     engine.Source
+	signatures *signature.Pool
+}
+
+// NewEngine returns an engine that loads snapshots from source.
+func NewEngine(options Options, source engine.Source) *Engine {
+	concurrency := cmp.Or(options.SignatureConcurrency, runtime.GOMAXPROCS(0))
+	return &Engine{options: options, source: source, signatures: signature.NewPool(concurrency, options.getCacheBytes()/keyCacheDivisor)}
+}
+
+// Open implements engine.Engine.
+func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
+	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures}
+	if start == nil {
+		s.closer = newCloser(e.options)
+		return s, nil
+	}
+	var err error
+	if s.closer, err = openCloser(ctx, e.options, e.source, start); err != nil {
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,151 @@
+package replay
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay/apply"
+	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/engine/replay/signature"
+)
+
+// Layout of a legacy TransactionHistoryEntry.
+const (
+	transactionSetOffset = 4
+	envelopesOffset      = transactionSetOffset + hashBytes + 4
+)
+
+// session implements engine.Session.
+type session struct {
+	closer     *closer
+	networkID  chain.Hash
+	signatures *signature.Pool
+	// parsed holds the transactions of the current ledger, and is reused for the next.
+	parsed []*envelope.Transaction
+}
+
+func (s *session) Close() { s.closer.close() }
+
+func (s *session) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
+	if len(input) == 0 {
+		return chain.Batch{}, nil
+	}
+	first, last := s.closer.previous.sequence+1, s.closer.previous.sequence+chain.Sequence(len(input))
+	if input[0].Sequence != first || input[len(input)-1].Sequence != last || last > first.Checkpoint() {
+		return chain.Batch{}, fmt.Errorf("input has %d ledgers from %d to %d, expected consecutive ledgers from %d to at most %d",
+			len(input), input[0].Sequence, input[len(input)-1].Sequence, first, first.Checkpoint())
+	}
+	s.closer.list.SetHorizon(horizon)
+	ledgers, err := s.replayAndVerify(ctx, input)
+	if err != nil {
+		return chain.Batch{Ledgers: ledgers}, err
+	}
+	snapshot, err := s.closer.getSnapshot()
+	if err != nil {
+		return chain.Batch{Ledgers: ledgers[:len(ledgers)-1]}, err
+	}
+	return chain.Batch{Ledgers: ledgers, Snapshot: snapshot}, nil
+}
+
+// replayAndVerify first assumes that every signature whose hint matches is
+// valid, and verifies those signatures in batches meanwhile. If a batch or any
+// ledger fails, it starts again by the exact rule, which alone decides a failure.
+func (s *session) replayAndVerify(ctx context.Context, input []chain.Ledger) ([]chain.Ledger, error) {
+	c := s.closer
+	savedList, savedHeader, savedHash := c.list.Clone(), c.previous, c.lastHash
+	defer savedList.Close()
+	deferred := s.signatures.NewDeferred()
+	ledgers, err := s.replayLedgers(ctx, input, deferred)
+	if err != nil {
+		deferred.Discard()
+	} else if deferred.Wait() {
+		return ledgers, nil
+	}
+
+	c.replaceList(savedList.Clone(), &savedHeader, savedHash)
+	ledgers, err = s.replayLedgers(ctx, input, signature.Exact{})
+	if err != nil && ctx.Err() == nil {
+		// A damaged bucket file can cause any failure, and is a fault of the local disk.
+		if diskErr := errors.Join(savedList.Verify(), c.list.Verify()); diskErr != nil {
+			return ledgers, diskErr
+		}
+	}
+	return ledgers, err
+}
+
+// replayLedgers returns the ledgers that were closed with their anchored hash before any error.
+func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verifier signature.Verifier) ([]chain.Ledger, error) {
+	ledgers := make([]chain.Ledger, 0, len(input))
+	for index := range input {
+		if err := ctx.Err(); err != nil {
+			return ledgers, err
+		}
+		ledger, err := s.replayLedger(&input[index], verifier)
+		if err != nil {
+			return ledgers, err
+		}
+		ledgers = append(ledgers, ledger)
+	}
+	return ledgers, nil
+}
+
+func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifier) (ledger chain.Ledger, err error) {
+	expected, err := parseHeader(anchored.Header)
+	if err == nil {
+		err = checkProtocol(expected.version)
+	}
+	if err != nil {
+		return chain.Ledger{}, attributeToLedger(err, anchored.Sequence)
+	}
+	var advice string
+	if s.closer.previous.sequence == 0 {
+		advice = fmt.Sprintf("; check the network passphrase %q", s.closer.options.Passphrase)
+		ledger, err = s.closer.closeGenesis(newGenesisHeader())
+	} else {
+		input := ledgerInput{value: expected.value, record: anchored.Transactions}
+		if input.transactions, err = s.parseTransactions(input.record, input.value.getSetHash()); err != nil {
+			return chain.Ledger{}, attributeToLedger(err, anchored.Sequence)
+		}
+		ledger, err = s.closer.closeLedger(input, verifier)
+	}
+	switch {
+	case errors.Is(err, apply.ErrInvalidSet):
+		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: err.Error()}
+	case err == nil && ledger.Hash != anchored.Hash:
+		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice}
+	}
+	return ledger, err
+}
+
+// parseTransactions parses a canonical legacy record, which may be nil. It checks
+// the set hash, since the header copies that hash and would not reveal a wrong record.
+func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) ([]*envelope.Transaction, error) {
+	var envelopes []byte
+	var expectedCount int
+	if len(record) >= envelopesOffset+len(emptyExtension) {
+		envelopes = record[envelopesOffset : len(record)-len(emptyExtension)]
+		expectedCount = int(binary.BigEndian.Uint32(record[envelopesOffset-4:]))
+	}
+	if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
+		return nil, fmt.Errorf("transaction set: %w: expected %s, actual %s", archive.ErrHashMismatch, expectedSetHash, actual)
+	}
+	count := 0
+	for ; len(envelopes) > 0; count++ {
+		if count == len(s.parsed) {
+			s.parsed = append(s.parsed, new(envelope.Transaction))
+		}
+		if err := s.parsed[count].Parse(&s.networkID, envelopes); err != nil {
+			return nil, fmt.Errorf("parse transaction %d: %w", count, err)
+		}
+		envelopes = envelopes[len(s.parsed[count].Envelope):]
+	}
+	if count != expectedCount || count == 0 && record != nil {
+		return nil, fmt.Errorf("transactions record is not canonical: it states %d envelopes and holds %d", expectedCount, count)
+	}
+	return s.parsed[:count], nil
+}
