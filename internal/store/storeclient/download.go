@@ -37,8 +37,10 @@ func (c *Client) FetchState(ctx context.Context, stores []protocol.StoreInfo, ch
 }
 
 // FetchSegment calls consume with the segment of exactly ledgers that the store at address holds.
-func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain.Range, consume func(io.Reader) error) error {
-	return c.fetch(ctx, address, fmt.Sprintf("%s/%d/%d", SegmentsPath, ledgers.First, ledgers.Last), nil, consume)
+func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain.Range, consume func(content io.Reader, sizeBytes int64) error) error {
+	return c.fetch(ctx, address, fmt.Sprintf("%s/%d/%d", SegmentsPath, ledgers.First, ledgers.Last), nil, func(transfer *download) error {
+		return consume(transfer, transfer.sizeBytes)
+	})
 }
 
 // maxStoreAttempts bounds the time that a caller loses before it falls back to the mirrors.
@@ -52,7 +54,7 @@ func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, 
 	ranked := protocol.RankStores(readable, key)
 	err := fmt.Errorf("fetch %s: no store is connected: %w", path, ErrNotFound)
 	for _, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
-		err = c.fetch(ctx, store.Address, path, onProgress, consume)
+		err = c.fetch(ctx, store.Address, path, onProgress, func(transfer *download) error { return consume(transfer) })
 		if err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
 			break
 		}
@@ -60,7 +62,7 @@ func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, 
 	return err
 }
 
-func (c *Client) fetch(ctx context.Context, address, path string, onProgress func(), consume func(io.Reader) error) error {
+func (c *Client) fetch(ctx context.Context, address, path string, onProgress func(), consume func(*download) error) error {
 	transfer := &download{ctx: ctx, client: c, url: "https://" + address + path, onProgress: onProgress}
 	defer transfer.close()
 	err := transfer.open()
@@ -83,6 +85,7 @@ type download struct {
 
 	entityTag           string
 	offset, startOffset int64
+	sizeBytes           int64
 	watchdog            *watchdog
 	body                io.ReadCloser
 	err                 error // sticky
@@ -105,6 +108,7 @@ func (d *download) open() error {
 	}
 	d.watchdog.timer.Stop()
 	d.body, d.entityTag = response.Body, response.Header.Get("ETag")
+	d.sizeBytes = d.offset + response.ContentLength
 	if d.offset > 0 && response.StatusCode != http.StatusPartialContent {
 		return fmt.Errorf("resume at offset %d: the file has changed", d.offset)
 	}

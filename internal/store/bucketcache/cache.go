@@ -1,0 +1,224 @@
+// Package bucketcache is a store's read-through cache of snapshot buckets. It
+// lets a bucket that many workers need leave the mirrors once.
+//
+// The cache lasts as long as the process: its checksums are in memory, so its
+// files need no sync and a crash cannot leave a damaged one in use.
+package bucketcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/vfs"
+)
+
+const (
+	// idleTimeout evicts a bucket. By then segments usually have it.
+	idleTimeout = 30 * time.Minute
+	// defaultStallTimeout abandons a fetch, so that the workers ask the mirrors
+	// themselves and report which of them fail.
+	defaultStallTimeout = 20 * time.Second
+)
+
+// Options configures a Cache.
+type Options struct {
+	FS vfs.FS
+	// Directory holds only the files of the cache.
+	Directory     string
+	CapacityBytes int64
+	// StallTimeout ends a fetch that writes nothing for that long. Zero means 20 s.
+	StallTimeout time.Duration
+	// Fetch writes the gzip file of a bucket and returns nil only if it has
+	// verified the hash. It calls restart for the output of each attempt.
+	Fetch func(ctx context.Context, hash chain.Hash, restart func() (io.Writer, error)) error
+	// ReportDamage receives the cause whenever a file is discarded as damaged.
+	ReportDamage func(error)
+}
+
+// entry is a bucket that is cached or being fetched.
+type entry struct {
+	hash chain.Hash
+	path string
+	done chan struct{} // closed when content or err is set
+	content
+	err error
+
+	// Guarded by Cache.mutex.
+	isComplete bool
+	usedAt     time.Time
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	fetches sync.WaitGroup
+	// removeLeftovers deletes the files of an earlier process.
+	removeLeftovers func()
+
+	mutex     sync.Mutex
+	entries   map[chain.Hash]*entry
+	sizeBytes int64 // of the complete entries
+	fileCount int
+}
+
+// New returns an empty cache. It does not touch the disk.
+func New(options Options) *Cache {
+	if options.StallTimeout == 0 {
+		options.StallTimeout = defaultStallTimeout
+	}
+	c := &Cache{options: options, entries: map[chain.Hash]*entry{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.removeLeftovers = sync.OnceFunc(func() {
+		names, _ := options.FS.List(options.Directory) // the directory may be absent
+		for _, name := range names {
+			c.removeFile(filepath.Join(options.Directory, name))
+		}
+	})
+	return c
+}
+
+// Close ends the fetches and deletes the files.
+func (c *Cache) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.fetches.Wait()
+	c.evict(func(*entry) bool { return true })
+}
+
+// Contains reports whether a bucket is cached or being fetched.
+func (c *Cache) Contains(hash chain.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[hash] != nil
+}
+
+// Open returns the gzip file of a bucket, after fetching it if need be.
+// Concurrent callers share one fetch, which continues if ctx ends.
+func (c *Cache) Open(ctx context.Context, hash chain.Hash) (*File, error) {
+	file, err := c.openOnce(ctx, hash)
+	if errors.Is(err, errLost) {
+		return c.openOnce(ctx, hash)
+	}
+	return file, err
+}
+
+func (c *Cache) openOnce(ctx context.Context, hash chain.Hash) (*File, error) {
+	cached, err := c.findOrFetch(hash)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-cached.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if cached.err != nil {
+		return nil, cached.err
+	}
+	return c.openFile(cached)
+}
+
+func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.ctx.Err(); err != nil {
+		return nil, err
+	}
+	cached := c.entries[hash]
+	if cached == nil {
+		c.fileCount++
+		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d.xdr.gz", hash, c.fileCount))}
+		c.entries[hash] = cached
+		c.fetches.Go(func() { c.fill(cached) })
+	}
+	cached.usedAt = time.Now()
+	return cached, nil
+}
+
+func (c *Cache) fill(added *entry) {
+	defer close(added.done)
+	c.removeLeftovers()
+	if added.content, added.err = c.fetch(added.hash, added.path); added.err != nil {
+		c.removeFile(added.path)
+	}
+	c.mutex.Lock()
+	if added.err != nil {
+		delete(c.entries, added.hash)
+	} else {
+		added.isComplete, added.usedAt = true, time.Now()
+		c.sizeBytes += added.sizeBytes
+	}
+	c.mutex.Unlock()
+	c.evict(func(cached *entry) bool { return cached != added && c.sizeBytes > c.options.CapacityBytes })
+}
+
+// evict visits the complete entries under the mutex, least recently used first,
+// removes those that shouldEvict selects, and returns their number. Open files stay readable.
+func (c *Cache) evict(shouldEvict func(*entry) bool) int {
+	var paths []string
+	c.mutex.Lock()
+	for _, cached := range slices.SortedFunc(maps.Values(c.entries), func(a, b *entry) int { return a.usedAt.Compare(b.usedAt) }) {
+		if cached.isComplete && shouldEvict(cached) {
+			delete(c.entries, cached.hash)
+			c.sizeBytes -= cached.sizeBytes
+			paths = append(paths, cached.path)
+		}
+	}
+	c.mutex.Unlock()
+	for _, path := range paths {
+		c.removeFile(path)
+	}
+	return len(paths)
+}
+
+func (c *Cache) removeFile(path string) {
+	if err := c.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.options.ReportDamage(fmt.Errorf("delete cached bucket: %w", err))
+	}
+}
+
+// EvictIdle deletes the buckets that no worker has used recently.
+func (c *Cache) EvictIdle() {
+	c.removeLeftovers()
+	c.evict(func(cached *entry) bool { return time.Since(cached.usedAt) > idleTimeout })
+}
+
+// Purge deletes every cached bucket, to make room for segments.
+func (c *Cache) Purge() {
+	c.removeLeftovers()
+	c.evict(func(*entry) bool { return true })
+}
+
+// Scrub rereads every file, discards the damaged ones and returns their errors.
+func (c *Cache) Scrub(ctx context.Context) error {
+	c.mutex.Lock()
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(c.entries)), func(cached *entry) bool { return !cached.isComplete })
+	c.mutex.Unlock()
+	var failures []error
+	for _, cached := range entries {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		file, err := c.openFile(cached)
+		if err == nil {
+			_, err = io.Copy(io.Discard, file)
+			_ = file.Close() // read-only
+		}
+		if errors.Is(err, errDamaged) {
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
+}

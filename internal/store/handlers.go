@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/storeclient"
+)
+
+const (
+	// identityTimeout is how long an upload waits for a new store to hear from the leader.
+	identityTimeout = 2 * time.Second
+	// checkpointParameter names the segment of a bucket in a redirect between stores.
+	checkpointParameter = "checkpoint"
+)
+
+func (s *server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.reader.RegisterHandlers(mux)
+	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"PUT " + storeclient.SegmentsPath:                     s.handleUpload,
+		"GET " + storeclient.SegmentsPath + "/{first}/{last}": s.handleSegment,
+		"GET " + storeclient.BucketsPath + "/{hash}":          s.handleBucket,
+		"GET " + storeclient.StatesPath + "/{checkpoint}":     s.handleState,
+	} {
+		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
+			if err := handle(response, request); err != nil {
+				storeclient.WriteError(response, err)
+			}
+		})
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		s.requestGate.RLock()
+		defer s.requestGate.RUnlock()
+		if s.ctx.Err() != nil {
+			storeclient.WriteError(response, fmt.Errorf("store %s is stopping", s.options.Name))
+			return
+		}
+		mux.ServeHTTP(response, request)
+	})
+}
+
+func (s *server) waitForSegments(ctx context.Context) (*segmentstore.Store, error) {
+	select {
+	case <-s.hasIdentity:
+		return s.segments.Load(), nil
+	case <-time.After(identityTimeout):
+		return nil, fmt.Errorf("store %s has not joined the cluster yet", s.options.Name)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *server) handleUpload(response http.ResponseWriter, request *http.Request) error {
+	keepAlive := startKeepAlive(response)
+	defer keepAlive.stop()
+	body := &uploadBody{body: request.Body, keepAlive: keepAlive, deadline: transferDeadline{set: http.NewResponseController(response).SetReadDeadline}}
+	segments, err := s.waitForSegments(request.Context())
+	if err == nil {
+		err = s.putSegment(segments, originUpload, body, request.ContentLength)
+	}
+	if err != nil {
+		// Closing a connection with unread data resets it, and the client would lose the reason.
+		_, _ = io.Copy(io.Discard, body)
+	}
+	return err
+}
+
+func (s *server) putSegment(segments *segmentstore.Store, origin string, content io.Reader, sizeBytes int64) error {
+	start := time.Now()
+	err := segments.Put(content, sizeBytes)
+	s.metrics.recordPut(origin, sizeBytes, time.Since(start), err)
+	if conflict, isConflict := errors.AsType[*segmentstore.ConflictError](err); isConflict {
+		s.logger.Error("segment refused", "error", err)
+		s.problems.addConflict(conflict.Range)
+		s.requestReport()
+	} else if errors.Is(err, storeclient.ErrDiskFull) {
+		s.bucketCache.Purge()
+		s.requestReport()
+	}
+	return err
+}
+
+func parseSequence(text string) (chain.Sequence, error) {
+	value, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %.20q is not a ledger sequence", storeclient.ErrNotFound, text)
+	}
+	return chain.Sequence(value), nil
+}
+
+func (s *server) handleSegment(response http.ResponseWriter, request *http.Request) error {
+	first, firstError := parseSequence(request.PathValue("first"))
+	last, lastError := parseSequence(request.PathValue("last"))
+	segments, err := s.waitForSegments(request.Context())
+	if err := errors.Join(firstError, lastError, err); err != nil {
+		return err
+	}
+	ledgers := chain.Range{First: first, Last: last}
+	var isStarted bool
+	err = segments.WriteSegment(ledgers, newDownloadResponse(response), func(sizeBytes int64) {
+		isStarted = true
+		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
+	})
+	switch {
+	case err == nil:
+		return nil
+	case isStarted:
+		panic(http.ErrAbortHandler)
+	default:
+		return fmt.Errorf("segment %s is %w: %w", ledgers, storeclient.ErrNotFound, err)
+	}
+}
+
+func (s *server) handleState(response http.ResponseWriter, request *http.Request) error {
+	checkpoint, err := parseSequence(request.PathValue("checkpoint"))
+	if err != nil {
+		return err
+	}
+	state, isFound := s.reader.ReadSegmentState(request.Context(), checkpoint)
+	if !isFound {
+		return fmt.Errorf("state of checkpoint %d is %w", checkpoint, storeclient.ErrNotFound)
+	}
+	_, _ = response.Write(state) // fails only if the client is gone
+	return nil
+}
+
+// handleBucket supplies a bucket from the cache, a local segment, a peer's
+// segment by redirect, or the mirrors, in this order.
+func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
+	hash, err := chain.ParseHash(request.PathValue("hash"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+	}
+	if text := request.URL.Query().Get(checkpointParameter); text != "" {
+		checkpoint, err := parseSequence(text)
+		if err != nil {
+			return err
+		}
+		return s.serveSegmentBucket(response, request, hash, checkpoint)
+	}
+	if !s.bucketCache.Contains(hash) {
+		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
+		case isFound && location.Address == "":
+			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
+		case isFound:
+			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, checkpointParameter, location.Checkpoint)
+			http.Redirect(response, request, target, http.StatusTemporaryRedirect)
+			return nil
+		case !s.mirrors.isEnabled():
+			return fmt.Errorf("bucket %s is %w", hash, storeclient.ErrNotFound)
+		}
+	}
+	keepAlive := startKeepAlive(response)
+	keepAlive.disableLimit() // the cache abandons a fetch that stalls
+	cached, err := s.bucketCache.Open(request.Context(), hash)
+	keepAlive.stop()
+	if err != nil {
+		// The worker asks the mirrors itself, and reports their answers.
+		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
+	}
+	defer cached.Close()
+	serveBucket(response, request, "cache-"+cached.ContentTag, cached)
+	return nil
+}
+
+func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {
+	file, err := s.reader.OpenSegmentFile(request.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, checkpoint)
+	if err == nil {
+		serveBucket(response, request, fmt.Sprint("segment-", file.SizeBytes), file)
+	}
+	return err
+}
+
+func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {
+	response.Header().Set("Content-Type", "application/gzip")
+	response.Header().Set("ETag", strconv.Quote(entityTag))
+	http.ServeContent(newDownloadResponse(response), request, "", time.Time{}, content)
+}

@@ -1,0 +1,85 @@
+package reader
+
+import (
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"ledgersync/internal/chain"
+)
+
+const (
+	cacheShardCount = 8
+	// ledgerOverheadBytes approximates the structures around a cached ledger.
+	ledgerOverheadBytes = 400
+	// sharedBlockBytes is how much of other ledgers a segment's block may hold beside one ledger.
+	sharedBlockBytes = 64 << 10
+)
+
+// ledgerCache holds the most recently used stitched ledgers, decompressed.
+type ledgerCache struct {
+	shardCapacityBytes int64
+	shards             [cacheShardCount]cacheShard
+}
+
+type cacheShard struct {
+	mutex     sync.Mutex
+	ledgers   *simplelru.LRU[chain.Sequence, *Ledger]
+	sizeBytes int64
+}
+
+func newLedgerCache(capacityBytes int64) *ledgerCache {
+	c := &ledgerCache{shardCapacityBytes: capacityBytes / cacheShardCount}
+	for i := range c.shards {
+		c.shards[i].ledgers, _ = simplelru.NewLRU[chain.Sequence, *Ledger](math.MaxInt, nil) // fails only for a size below 1
+	}
+	return c
+}
+
+func (c *ledgerCache) get(sequence chain.Sequence) *Ledger {
+	shard := &c.shards[sequence%cacheShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	ledger, _ := shard.ledgers.Get(sequence)
+	return ledger
+}
+
+func (c *ledgerCache) add(ledger *Ledger) {
+	shard := &c.shards[ledger.Sequence%cacheShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.ledgers.Contains(ledger.Sequence) || ledger.getMemoryBytes() > c.shardCapacityBytes {
+		return
+	}
+	shard.ledgers.Add(ledger.Sequence, ledger)
+	for shard.sizeBytes += ledger.getMemoryBytes(); shard.sizeBytes > c.shardCapacityBytes; {
+		_, evicted, _ := shard.ledgers.RemoveOldest()
+		shard.sizeBytes -= evicted.getMemoryBytes()
+	}
+}
+
+func (l *Ledger) getSizeBytes() int {
+	return len(l.Header) + len(l.Transactions) + len(l.Results) + len(l.Meta)
+}
+
+func (l *Ledger) getMemoryBytes() int64 {
+	if sizeBytes := l.getSizeBytes(); sizeBytes < sharedBlockBytes {
+		return int64(sizeBytes) + ledgerOverheadBytes
+	}
+	return int64(l.getSizeBytes()) + sharedBlockBytes
+}
+
+// detachFromBlock copies a small ledger, so that it does not keep its block alive.
+func (l *Ledger) detachFromBlock() {
+	if l.getSizeBytes() >= sharedBlockBytes {
+		return
+	}
+	buffer := make([]byte, 0, l.getSizeBytes())
+	for _, field := range []*[]byte{&l.Header, &l.Transactions, &l.Results, &l.Meta} {
+		if *field != nil {
+			buffer = append(buffer, *field...)
+			*field = buffer[len(buffer)-len(*field) : len(buffer) : len(buffer)]
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package reader
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgersync/internal/chain"
+)
+
+const encodedRangeBytes = 8
+
+// coverage is the set of ledgers that one store's index covers. It is immutable.
+type coverage struct {
+	// version is a hash of the content, so it stays valid across restarts. It is never zero.
+	version uint64
+	encoded []byte
+	ranges  []chain.Range // ascending and disjoint
+	// fullRanges has a bit for each aligned range that is covered entirely.
+	fullRanges []uint64
+}
+
+func encodeRanges(ranges []chain.Range) []byte {
+	encoded := make([]byte, 0, len(ranges)*encodedRangeBytes)
+	for _, ledgers := range ranges {
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(ledgers.First))
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(ledgers.Last))
+	}
+	return encoded
+}
+
+func parseCoverage(encoded []byte, size chain.SegmentSize) (*coverage, error) {
+	if len(encoded)%encodedRangeBytes != 0 {
+		return nil, fmt.Errorf("coverage has %d bytes, expected a multiple of %d", len(encoded), encodedRangeBytes)
+	}
+	c := &coverage{version: xxhash.Sum64(encoded) | 1, encoded: encoded, ranges: make([]chain.Range, len(encoded)/encodedRangeBytes)}
+	var previous chain.Sequence
+	for i := range c.ranges {
+		fields := encoded[i*encodedRangeBytes:]
+		ledgers := chain.Range{First: chain.Sequence(binary.LittleEndian.Uint32(fields)), Last: chain.Sequence(binary.LittleEndian.Uint32(fields[4:]))}
+		if ledgers.First <= previous || ledgers.Last < ledgers.First {
+			return nil, fmt.Errorf("coverage range %s is empty or not after ledger %d", ledgers, previous)
+		}
+		c.ranges[i], previous = ledgers, ledgers.Last
+	}
+	c.fullRanges = make([]uint64, size.Index(previous)/64+1)
+	for _, ledgers := range c.ranges {
+		for i := size.Index(ledgers.First); i <= size.Index(ledgers.Last); i++ {
+			if ledgers.Covers(size.Range(i)) {
+				c.fullRanges[i/64] |= 1 << (i % 64)
+			}
+		}
+	}
+	return c, nil
+}
+
+// findRunEnd returns the last ledger of the covered run that contains sequence, or 0.
+func (c *coverage) findRunEnd(sequence chain.Sequence) chain.Sequence {
+	i := sort.Search(len(c.ranges), func(i int) bool { return c.ranges[i].Last >= sequence })
+	if i == len(c.ranges) || c.ranges[i].First > sequence {
+		return 0
+	}
+	return c.ranges[i].Last
+}
+
+// findGap returns the first ledger of within that none of coverages has, or 0.
+// It tests 64 aligned ranges at a time.
+func findGap(coverages []*coverage, within chain.Range, size chain.SegmentSize) chain.Sequence {
+	for next := uint64(max(within.First, 1)); next <= uint64(within.Last); {
+		rangeIndex := size.Index(chain.Sequence(next))
+		var word uint64
+		for _, c := range coverages {
+			if rangeIndex/64 < len(c.fullRanges) {
+				word |= c.fullRanges[rangeIndex/64]
+			}
+		}
+		if fullCount := bits.TrailingZeros64(^(word >> (rangeIndex % 64))); fullCount > 0 {
+			next = uint64(rangeIndex+fullCount) * uint64(size)
+			continue
+		}
+		var end chain.Sequence
+		for _, c := range coverages {
+			end = max(end, c.findRunEnd(chain.Sequence(next)))
+		}
+		if end == 0 {
+			return chain.Sequence(next)
+		}
+		next = uint64(end) + 1
+	}
+	return 0
+}

@@ -1,0 +1,75 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/transport"
+)
+
+// leaderTimeout is as long as a failover may take.
+const leaderTimeout = 3 * time.Second
+
+// batchedCall shares calls to the leader among concurrent callers. A caller
+// joins the next call, never the one in flight: that one may have been answered
+// before the caller arrived, which would not be linearizable.
+type batchedCall[Reply any] struct {
+	ctx       context.Context
+	leader    *transport.LeaderClient
+	procedure string
+
+	mutex     sync.Mutex
+	next      *callBatch[Reply]
+	isRunning bool
+}
+
+type callBatch[Reply any] struct {
+	done  chan struct{}
+	reply *Reply
+	err   error
+}
+
+func (c *batchedCall[Reply]) call(ctx context.Context) (*Reply, error) {
+	c.mutex.Lock()
+	if c.next == nil {
+		c.next = &callBatch[Reply]{done: make(chan struct{})}
+	}
+	batch := c.next
+	if !c.isRunning {
+		c.isRunning = true
+		go c.runBatches()
+	}
+	c.mutex.Unlock()
+
+	var err error
+	select {
+	case <-batch.done:
+		if err = batch.err; err == nil {
+			return batch.reply, nil
+		}
+	case <-time.After(leaderTimeout):
+		err = fmt.Errorf("no reply within %v", leaderTimeout)
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	return nil, fmt.Errorf("%w: no coordinator quorum confirmed the watermark: %w", ErrUnavailable, err)
+}
+
+func (c *batchedCall[Reply]) runBatches() {
+	for {
+		c.mutex.Lock()
+		batch := c.next
+		c.next, c.isRunning = nil, batch != nil
+		c.mutex.Unlock()
+		if batch == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, leaderTimeout)
+		batch.reply, batch.err = transport.CallLeader[protocol.Empty, Reply](ctx, c.leader, c.procedure, &protocol.Empty{})
+		cancel()
+		close(batch.done)
+	}
+}

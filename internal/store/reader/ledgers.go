@@ -1,0 +1,178 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/segment"
+)
+
+// A scan reads batches that grow between these sizes, so that a short scan
+// decompresses little and a long one makes few calls.
+const (
+	minBatchBytes = 32 << 10
+	maxBatchBytes = 2 << 20
+)
+
+// Ledger is a stitched ledger. It is immutable and shared with the cache.
+type Ledger struct {
+	chain.Ledger
+	segment.Summary
+}
+
+type readLedgersRequest struct {
+	Range chain.Range
+	// TargetBytes ends the reply, which has at least the first ledger.
+	TargetBytes int
+}
+
+var readLedgersOperation = operation[readLedgersRequest, []*Ledger]{"ReadLedgers", execution.readLedgers}
+
+// readLedgers returns a prefix of the range, from the cache or from one segment.
+func (e execution) readLedgers(request *readLedgersRequest) (*[]*Ledger, error) {
+	var ledgers []*Ledger
+	var sizeBytes int
+	needsMore := func() bool {
+		return len(ledgers) == 0 || (len(ledgers) < request.Range.Count() && sizeBytes < request.TargetBytes)
+	}
+	for needsMore() {
+		cached := e.reader.cache.get(request.Range.First + chain.Sequence(len(ledgers)))
+		if cached == nil {
+			break
+		}
+		ledgers, sizeBytes = append(ledgers, cached), sizeBytes+cached.getSizeBytes()
+	}
+	if len(ledgers) > 0 {
+		return &ledgers, nil
+	}
+	err := e.segments.Read(request.Range.First, func(source *segment.Reader) error {
+		ledgers, sizeBytes = nil, 0
+		for stored, err := range source.ReadLedgers(chain.Range{First: request.Range.First, Last: min(request.Range.Last, source.Info().Receipt.Range.Last)}) {
+			ledger := &Ledger{Ledger: stored}
+			if err == nil {
+				ledger.Summary, err = source.ReadSummary(stored.Sequence)
+			}
+			if err != nil {
+				return err
+			}
+			ledger.detachFromBlock()
+			if ledgers, sizeBytes = append(ledgers, ledger), sizeBytes+ledger.getSizeBytes(); !needsMore() {
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	e.reader.cacheLedgers(ledgers)
+	return &ledgers, nil
+}
+
+func (r *Reader) cacheLedgers(ledgers []*Ledger) {
+	for _, ledger := range ledgers {
+		if ledger.Sequence <= r.GetReportedLedger() {
+			r.cache.add(ledger)
+		}
+	}
+}
+
+// ReadLedger returns a ledger at or below the watermark.
+func (r *Reader) ReadLedger(ctx context.Context, sequence chain.Sequence) (ledger *Ledger, err error) {
+	for ledger, err = range r.ReadLedgers(ctx, chain.Range{First: sequence, Last: sequence}) {
+		break
+	}
+	return ledger, err
+}
+
+// ReadLedgers yields ledgers in ascending order, and ends after yielding an
+// error. It reads lazily, but the whole range must be at or below the watermark.
+func (r *Reader) ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*Ledger, error] {
+	return func(yield func(*Ledger, error) bool) {
+		err := r.CheckSynced(ctx, ledgers.Last)
+		if ledgers.First == 0 {
+			err = fmt.Errorf("ledger 0 is %w: genesis is ledger 1", ErrNotFound)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		remaining := ledgers
+		for targetBytes := minBatchBytes; remaining.Count() > 0; targetBytes = min(2*targetBytes, maxBatchBytes) {
+			batch, err := readLedgersOperation.route(ctx, r, remaining.First, &readLedgersRequest{Range: remaining, TargetBytes: targetBytes})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			r.cacheLedgers(*batch)
+			for _, ledger := range *batch {
+				if !yield(ledger, nil) {
+					return
+				}
+			}
+			remaining.First += chain.Sequence(len(*batch))
+		}
+	}
+}
+
+// GetContentDigest returns the content digest as of ledger.
+func (r *Reader) GetContentDigest(ctx context.Context, ledger *Ledger) (chain.Hash, error) {
+	var previous chain.Hash
+	if checkpointIndex := ledger.Sequence.CheckpointIndex(); checkpointIndex > 0 {
+		ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+		defer cancel()
+		var err error
+		if previous, err = r.options.Digests.WaitForDigest(ctx, checkpointIndex-1); err != nil {
+			return chain.Hash{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+	return chain.ComputeContentDigest(previous, ledger.RunningDigest), nil
+}
+
+type findTimeRequest struct {
+	Ledger      chain.Sequence // selects the segment
+	UnixSeconds int64
+}
+
+type findTimeReply struct {
+	Range  chain.Range    // of the segment
+	Ledger chain.Sequence // its last ledger that closed at or before the time, or 0
+}
+
+var findTimeOperation = operation[findTimeRequest, findTimeReply]{"FindTime", execution.findTime}
+
+func (e execution) findTime(request *findTimeRequest) (*findTimeReply, error) {
+	var reply findTimeReply
+	return &reply, e.segments.Read(request.Ledger, func(source *segment.Reader) (err error) {
+		reply.Range = source.Info().Receipt.Range
+		reply.Ledger, err = source.FindLedgerByTime(request.UnixSeconds)
+		return err
+	})
+}
+
+// FindLedgerByTime returns the last ledger at or below last that closed at or
+// before unixSeconds, or 0 if there is none. It bisects over segments.
+func (r *Reader) FindLedgerByTime(ctx context.Context, unixSeconds int64, last chain.Sequence) (chain.Sequence, error) {
+	if err := r.CheckSynced(ctx, last); err != nil {
+		return 0, err
+	}
+	// The result is in low..high.
+	low, high := chain.Sequence(0), last
+	for low < high {
+		probe := high - (high-low)/2
+		reply, err := findTimeOperation.route(ctx, r, probe, &findTimeRequest{Ledger: probe, UnixSeconds: unixSeconds})
+		switch {
+		case err != nil:
+			return 0, err
+		case reply.Ledger == 0:
+			high = reply.Range.First - 1
+		case reply.Ledger < reply.Range.Last:
+			return min(reply.Ledger, last), nil
+		default:
+			low = min(reply.Ledger, high)
+		}
+	}
+	return low, nil
+}

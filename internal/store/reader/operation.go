@@ -1,0 +1,184 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/index"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/transport"
+)
+
+// localStore is the segments of this store.
+type localStore struct {
+	segments     *segmentstore.Store
+	networkID    chain.Hash
+	segmentSize  chain.SegmentSize
+	identityHash uint64
+	coverage     atomic.Pointer[snapshotCoverage] // of the latest snapshot
+}
+
+type snapshotCoverage struct {
+	snapshot *index.Snapshot // only compared
+	*coverage
+}
+
+// SetSegments supplies the segments of this store, once it has an identity.
+func (r *Reader) SetSegments(segments *segmentstore.Store) {
+	identity := segments.GetIdentity()
+	r.local.Store(&localStore{
+		segments: segments, networkID: archive.ComputeNetworkID(identity.Passphrase), segmentSize: identity.SegmentSize,
+		identityHash: xxhash.Sum64String(fmt.Sprintf("%d %q %q %d", identity.FormatVersion, identity.Engine, identity.Passphrase, identity.SegmentSize)),
+	})
+}
+
+func (l *localStore) getCoverage(snapshot *index.Snapshot) (*coverage, error) {
+	if cached := l.coverage.Load(); cached != nil && cached.snapshot == snapshot {
+		return cached.coverage, nil
+	}
+	covered, err := parseCoverage(encodeRanges(snapshot.Coverage()), l.segmentSize)
+	if err == nil {
+		l.coverage.Store(&snapshotCoverage{snapshot, covered})
+	}
+	return covered, err
+}
+
+// peer is another store.
+type peer struct {
+	protocol.Member
+	isConnected atomic.Bool
+	// coverage is that of its latest reply. It is a hint for routing.
+	coverage atomic.Pointer[coverage]
+	// failedAt is when it last failed or was overtaken by a hedged request.
+	failedAt atomic.Pointer[time.Time]
+}
+
+// SetStores sets the members of the cluster, which may include this store.
+func (r *Reader) SetStores(stores []protocol.StoreInfo) {
+	previous := *r.peers.Load()
+	var peers []*peer
+	for _, store := range stores {
+		if store.Name == r.options.Name {
+			continue
+		}
+		current := &peer{Member: store.Member}
+		if i := slices.IndexFunc(previous, func(p *peer) bool { return p.Member == store.Member }); i >= 0 {
+			current = previous[i]
+		}
+		current.isConnected.Store(store.Connected)
+		peers = append(peers, current)
+	}
+	r.peers.Store(&peers)
+}
+
+// execution is the context of an operation on one store's own data.
+type execution struct {
+	ctx    context.Context
+	reader *Reader
+	*localStore
+	snapshot *index.Snapshot // nil in a local read that uses no index
+}
+
+// operation is a read of one store's own data, called in process or by a peer.
+type operation[Request, Reply any] struct {
+	name    string
+	execute func(execution, *Request) (*Reply, error)
+}
+
+type peerRequest[Request any] struct {
+	_               struct{} `cbor:",toarray"`
+	IdentityHash    uint64
+	CoverageVersion uint64 // of the coverage that the caller has cached
+	Request         *Request
+}
+
+type peerReply[Reply any] struct {
+	_               struct{} `cbor:",toarray"`
+	CoverageVersion uint64
+	Coverage        []byte // empty if the caller has this version
+	Reply           *Reply // nil if the store does not hold the segment
+}
+
+// outcome is one store's answer to an operation.
+type outcome[Reply any] struct {
+	peer     *peer // nil for this store
+	reply    *Reply
+	coverage *coverage // of the index snapshot that gave the reply
+	err      error
+}
+
+func (o operation[Request, Reply]) getProcedure() string { return "/ledgersync.Store/" + o.name }
+
+// callLocal executes the operation on an index snapshot of this store.
+func (o operation[Request, Reply]) callLocal(ctx context.Context, r *Reader, local *localStore, request *Request) (result outcome[Reply]) {
+	snapshot := local.segments.AcquireIndex()
+	defer snapshot.Release()
+	if result.coverage, result.err = local.getCoverage(snapshot); result.err == nil {
+		result.reply, result.err = o.execute(execution{ctx, r, local, snapshot}, request)
+	}
+	return result
+}
+
+func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
+	transport.HandleCall(mux, o.getProcedure(), func(ctx context.Context, request *peerRequest[Request]) (*peerReply[Reply], error) {
+		local, err := r.getLocal()
+		if err != nil {
+			return nil, err
+		}
+		if request.IdentityHash != local.identityHash {
+			return nil, fmt.Errorf("store %s holds data of another chain, engine or format", r.options.Name)
+		}
+		if request.Request == nil {
+			return nil, errors.New("the request is empty")
+		}
+		result := o.callLocal(ctx, r, local, request.Request)
+		if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
+			return nil, result.err
+		}
+		reply := &peerReply[Reply]{CoverageVersion: result.coverage.version}
+		if result.err == nil {
+			reply.Reply = result.reply
+		}
+		if request.CoverageVersion != reply.CoverageVersion {
+			reply.Coverage = result.coverage.encoded
+		}
+		return reply, nil
+	})
+}
+
+// callPeer makes one attempt. The outcome has an error or both a reply and a coverage.
+func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
+	envelope := peerRequest[Request]{IdentityHash: local.identityHash, Request: request}
+	covered := target.coverage.Load()
+	if covered != nil {
+		envelope.CoverageVersion = covered.version
+	}
+	reply, err := transport.Call[peerRequest[Request], peerReply[Reply]](ctx, r.httpClient, target.Address, o.getProcedure(), &envelope)
+	if err == nil && (covered == nil || reply.CoverageVersion != covered.version) {
+		if covered, err = parseCoverage(reply.Coverage, local.segmentSize); err == nil {
+			target.coverage.Store(covered)
+		}
+	}
+	switch {
+	case err != nil && !errors.Is(ctx.Err(), context.Canceled):
+		target.markFailed()
+	case err == nil && reply.Reply == nil:
+		err = segmentstore.ErrNotHeld
+	}
+	if err != nil {
+		return outcome[Reply]{peer: target, err: fmt.Errorf("store %s: %w", target.Name, err)}
+	}
+	return outcome[Reply]{peer: target, reply: reply.Reply, coverage: covered}
+}
+
+func (p *peer) markFailed() { p.failedAt.Store(new(time.Now())) }

@@ -1,0 +1,180 @@
+// Package reader reads the data of the whole cluster from any one store.
+//
+// A read of a ledger or an archive file goes to a store that holds its segment.
+// A search goes to every store, and its result is complete once the indexes that
+// replied together cover the searched range. Neither waits for a store whose
+// reply is not needed.
+//
+// Stitched data is immutable, so it is served up to the highest watermark that
+// the store knows to be reported, without a quorum. ErrNotSynced and ErrNotFound
+// depend on the present watermark and are returned only after the leader has
+// confirmed it.
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/transport"
+)
+
+// Every error of a Reader matches exactly one of these.
+var (
+	// ErrNotFound reports an item that does not exist at or below the watermark.
+	ErrNotFound = errors.New("not found")
+	// ErrNotSynced reports a ledger above the watermark.
+	ErrNotSynced = errors.New("not synced")
+	// ErrUnavailable reports that the answer is unknown at present. A retry may succeed.
+	ErrUnavailable = errors.New("unavailable")
+)
+
+// maxPeerConnections bounds the connection attempts that a paused peer can accumulate.
+const maxPeerConnections = 4
+
+// Options configures a Reader.
+type Options struct {
+	Name        string // of this store
+	Credentials *transport.Credentials
+	Leader      *transport.LeaderClient
+	Digests     *statefile.DigestLog
+	// CacheBytes bounds the cache of decompressed ledgers.
+	CacheBytes int64
+	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
+	CheckCache func(context.Context) error
+}
+
+// Reader answers for the whole cluster. It is safe for concurrent use. Except
+// for the Check methods, each call and each step of an iterator takes bounded time.
+type Reader struct {
+	options    Options
+	httpClient *http.Client
+	cancel     context.CancelFunc
+	cache      *ledgerCache
+
+	local     atomic.Pointer[localStore] // nil until the store has an identity
+	peers     atomic.Pointer[[]*peer]
+	reported  atomic.Uint32
+	watermark *batchedCall[protocol.WatermarkReply]
+	status    *batchedCall[protocol.Status]
+}
+
+// New returns a Reader without segments or peers.
+func New(options Options) *Reader {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &Reader{
+		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel,
+		cache:     newLedgerCache(options.CacheBytes),
+		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
+		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},
+	}
+	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
+	r.peers.Store(new([]*peer))
+	return r
+}
+
+// Close ends the calls to the leader and closes the idle connections.
+func (r *Reader) Close() {
+	r.cancel()
+	r.httpClient.CloseIdleConnections()
+}
+
+// RegisterHandlers adds the procedures that the readers of other stores call.
+func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
+	readLedgersOperation.register(mux, r)
+	findTimeOperation.register(mux, r)
+	readFileOperation.register(mux, r)
+	findBucketOperation.register(mux, r)
+	findTransactionOperation.register(mux, r)
+	searchOperation.register(mux, r)
+	searchTrustLinesOperation.register(mux, r)
+	checkSegmentsOperation.register(mux, r)
+	checkDerivedOperation.register(mux, r)
+}
+
+func (r *Reader) getLocal() (*localStore, error) {
+	if local := r.local.Load(); local != nil {
+		return local, nil
+	}
+	return nil, fmt.Errorf("%w: store %s has not joined the cluster yet", ErrUnavailable, r.options.Name)
+}
+
+// GetIdentity returns the identity of the node. It is unavailable until a new
+// store has reached the leader once.
+func (r *Reader) GetIdentity() (protocol.Identity, error) {
+	local, err := r.getLocal()
+	if err != nil {
+		return protocol.Identity{}, err
+	}
+	return local.segments.GetIdentity(), nil
+}
+
+// GetReportedLedger returns the highest watermark that this store knows to be
+// reported. It needs no quorum and may be stale, so it is not for replies.
+func (r *Reader) GetReportedLedger() chain.Sequence { return chain.Sequence(r.reported.Load()) }
+
+// RaiseReportedLedger records that a leader has reported ledger as stitched.
+func (r *Reader) RaiseReportedLedger(ledger chain.Sequence) {
+	for {
+		known := r.reported.Load()
+		if known >= uint32(ledger) || r.reported.CompareAndSwap(known, uint32(ledger)) {
+			return
+		}
+	}
+}
+
+// GetWatermark returns the watermark. It is linearizable.
+func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
+	reply, err := r.watermark.call(ctx)
+	if err != nil {
+		return protocol.WatermarkReply{}, err
+	}
+	r.RaiseReportedLedger(reply.Watermark.Ledger)
+	return *reply, nil
+}
+
+// GetStatus returns the status of the node. It is linearizable. Concurrent
+// callers share the result and must not modify it.
+func (r *Reader) GetStatus(ctx context.Context) (*protocol.Status, error) {
+	status, err := r.status.call(ctx)
+	if err == nil {
+		r.RaiseReportedLedger(status.Watermark)
+	}
+	return status, err
+}
+
+// CheckSynced returns nil if sequence is at or below the watermark. It asks the
+// leader only if sequence is above GetReportedLedger.
+func (r *Reader) CheckSynced(ctx context.Context, sequence chain.Sequence) error {
+	if sequence <= r.GetReportedLedger() {
+		return nil
+	}
+	reply, err := r.GetWatermark(ctx)
+	if err == nil && sequence > reply.Watermark.Ledger {
+		return fmt.Errorf("%w: ledger %d is above the watermark %d", ErrNotSynced, sequence, reply.Watermark.Ledger)
+	}
+	return err
+}
+
+// findStitched calls find for the ledgers that are known to be stitched and, if
+// that gives ErrNotFound, for those that the leader has stitched since.
+func findStitched[Result any](ctx context.Context, r *Reader, find func(chain.Range) (Result, error)) (Result, error) {
+	known := r.GetReportedLedger()
+	result, err := find(chain.Range{First: 1, Last: known})
+	if !errors.Is(err, ErrNotFound) {
+		return result, err
+	}
+	reply, watermarkError := r.GetWatermark(ctx)
+	if watermarkError != nil {
+		return result, watermarkError
+	}
+	if reply.Watermark.Ledger <= known {
+		return result, err
+	}
+	return find(chain.Range{First: known + 1, Last: reply.Watermark.Ledger})
+}

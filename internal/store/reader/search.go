@@ -1,0 +1,204 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/index"
+	"ledgersync/internal/ledgerview"
+)
+
+const maxSearchBatchSize = 4096
+
+// Transaction is a stitched transaction. Its byte slices are immutable.
+type Transaction struct {
+	ledgerview.Transaction
+	Ledger    chain.Sequence
+	CloseTime int64 // Unix seconds
+}
+
+type findHashRequest struct {
+	Hash   chain.Hash
+	Within chain.Range
+}
+
+// The reply has Ledger 0 if the store has no such transaction.
+var findTransactionOperation = operation[findHashRequest, Transaction]{"FindTransaction", execution.findTransaction}
+
+func (e execution) findTransaction(request *findHashRequest) (*Transaction, error) {
+	for sequence, err := range e.snapshot.Search(index.NewTransactionKey(request.Hash), request.Within, index.Ascending) {
+		if err != nil {
+			return nil, err
+		}
+		ledgers, err := e.readLedgers(&readLedgersRequest{Range: chain.Range{First: sequence, Last: sequence}})
+		if err != nil {
+			return nil, err
+		}
+		ledger := (*ledgers)[0]
+		found, isFound, err := ledgerview.FindTransaction(&ledger.Ledger, e.networkID, request.Hash)
+		if err != nil || isFound {
+			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime}, err
+		}
+	}
+	return &Transaction{}, nil
+}
+
+// FindTransaction returns the transaction with hash, which may be the inner
+// hash of a fee bump. A hit needs no quorum; ErrNotFound is linearizable.
+func (r *Reader) FindTransaction(ctx context.Context, hash chain.Hash) (*Transaction, error) {
+	return findStitched(ctx, r, func(within chain.Range) (*Transaction, error) { return r.findTransaction(ctx, hash, within) })
+}
+
+// FindTransactionUpTo is FindTransaction among the ledgers up to last.
+func (r *Reader) FindTransactionUpTo(ctx context.Context, hash chain.Hash, last chain.Sequence) (*Transaction, error) {
+	if err := r.CheckSynced(ctx, last); err != nil {
+		return nil, err
+	}
+	return r.findTransaction(ctx, hash, chain.Range{First: 1, Last: last})
+}
+
+func (r *Reader) findTransaction(ctx context.Context, hash chain.Hash, within chain.Range) (*Transaction, error) {
+	var found *Transaction
+	err := findTransactionOperation.search(ctx, r, within, &findHashRequest{hash, within}, func(_ *peer, reply *Transaction) chain.Range {
+		if reply.Ledger != 0 && (found == nil || reply.Ledger < found.Ledger) {
+			found = reply
+		}
+		switch {
+		case found == nil:
+			return within
+		case found.Hash == hash:
+			return noLedgers
+		default: // several fee bumps may wrap one transaction, and every store must name the first
+			return chain.Range{First: within.First, Last: found.Ledger - 1}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if found == nil {
+		return nil, fmt.Errorf("transaction %s is %w up to ledger %d", hash, ErrNotFound, within.Last)
+	}
+	return found, nil
+}
+
+type searchRequest struct {
+	Key    index.Key
+	Within chain.Range
+	Order  index.Order
+	Limit  int
+}
+
+type searchReply struct{ Ledgers []chain.Sequence }
+
+var searchOperation = operation[searchRequest, searchReply]{"Search", execution.searchLedgers}
+
+func (e execution) searchLedgers(request *searchRequest) (*searchReply, error) {
+	var reply searchReply
+	for sequence, err := range e.snapshot.Search(request.Key, request.Within, request.Order) {
+		if err != nil {
+			return nil, err
+		}
+		if reply.Ledgers = append(reply.Ledgers, sequence); len(reply.Ledgers) >= request.Limit {
+			break
+		}
+	}
+	return &reply, nil
+}
+
+// SearchLedgers yields, once each and in order, the ledgers within a range that
+// have an index entry for key. They are candidates that the caller confirms. It
+// never skips a ledger: it yields one only when all before it were searched, and
+// it ends after yielding an error. batchSize is how many the caller expects to need.
+func (r *Reader) SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error] {
+	return func(yield func(chain.Sequence, error) bool) {
+		if err := r.CheckSynced(ctx, within.Last); err != nil {
+			yield(0, err)
+			return
+		}
+		remaining := chain.Range{First: max(within.First, 1), Last: within.Last}
+		for limit := min(max(batchSize, 1), maxSearchBatchSize); ; limit = min(2*limit, maxSearchBatchSize) {
+			batch, err := r.searchBatch(ctx, &searchRequest{Key: key, Within: remaining, Order: order, Limit: limit})
+			if err != nil {
+				yield(0, err)
+				return
+			}
+			for _, sequence := range batch {
+				if !yield(sequence, nil) {
+					return
+				}
+			}
+			switch {
+			case len(batch) < limit:
+				return
+			case order == index.Ascending:
+				remaining.First = batch[limit-1] + 1
+			default:
+				remaining.Last = batch[limit-1] - 1
+			}
+		}
+	}
+}
+
+// searchBatch returns the first request.Limit ledgers over all stores. Each
+// store returns its own first Limit, so none has omitted one before the last of
+// the result, and only the ledgers up to that one must be covered.
+func (r *Reader) searchBatch(ctx context.Context, request *searchRequest) (merged []chain.Sequence, err error) {
+	err = searchOperation.search(ctx, r, request.Within, request, func(_ *peer, reply *searchReply) chain.Range {
+		merged = append(merged, reply.Ledgers...)
+		slices.Sort(merged)
+		if merged = slices.Compact(merged); request.Order == index.Descending {
+			slices.Reverse(merged)
+		}
+		if len(merged) < request.Limit {
+			return request.Within
+		}
+		if merged = merged[:request.Limit]; request.Order == index.Descending {
+			return chain.Range{First: merged[request.Limit-1], Last: request.Within.Last}
+		}
+		return chain.Range{First: request.Within.First, Last: merged[request.Limit-1]}
+	})
+	return merged, err
+}
+
+type trustLinesRequest struct {
+	Account [32]byte
+	AsOf    chain.Sequence
+}
+
+type trustLinesReply struct{ Entries []index.Entry }
+
+var searchTrustLinesOperation = operation[trustLinesRequest, trustLinesReply]{"SearchTrustLines", execution.searchTrustLines}
+
+func (e execution) searchTrustLines(request *trustLinesRequest) (*trustLinesReply, error) {
+	entries, err := e.snapshot.SearchTrustLines(request.Account, request.AsOf)
+	return &trustLinesReply{entries}, err
+}
+
+// SearchTrustLines returns, in key order, the newest change at or below asOf of
+// each trust line that account has had.
+func (r *Reader) SearchTrustLines(ctx context.Context, account [32]byte, asOf chain.Sequence) ([]index.Entry, error) {
+	if err := r.CheckSynced(ctx, asOf); err != nil {
+		return nil, err
+	}
+	within := chain.Range{First: 1, Last: asOf}
+	newest := map[index.Key]chain.Sequence{}
+	err := searchTrustLinesOperation.search(ctx, r, within, &trustLinesRequest{account, asOf}, func(_ *peer, reply *trustLinesReply) chain.Range {
+		for _, entry := range reply.Entries {
+			newest[entry.Key] = max(newest[entry.Key], entry.Ledger)
+		}
+		return within
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]index.Entry, 0, len(newest))
+	for key, ledger := range newest {
+		entries = append(entries, index.Entry{Key: key, Ledger: ledger})
+	}
+	// The keys of one account differ only in their suffix.
+	slices.SortFunc(entries, func(a, b index.Entry) int { return slices.Compare(a.Key.Suffix[:], b.Key.Suffix[:]) })
+	return entries, nil
+}

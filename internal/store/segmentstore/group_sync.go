@@ -1,0 +1,42 @@
+package segmentstore
+
+import "sync"
+
+// groupSync lets concurrent writers share one sync of a directory.
+type groupSync struct {
+	syncDirectory func() error
+	syncMutex     sync.Mutex // held during a sync
+	mutex         sync.Mutex
+	next          *syncGroup // the group whose sync has not started
+}
+
+type syncGroup struct {
+	done chan struct{}
+	err  error
+}
+
+func newGroupSync(syncDirectory func() error) *groupSync {
+	return &groupSync{syncDirectory: syncDirectory}
+}
+
+// wait returns the result of a sync that starts after the call.
+func (g *groupSync) wait() error {
+	g.mutex.Lock()
+	if group := g.next; group != nil {
+		g.mutex.Unlock()
+		<-group.done
+		return group.err
+	}
+	group := &syncGroup{done: make(chan struct{})}
+	g.next = group
+	g.mutex.Unlock()
+
+	g.syncMutex.Lock()
+	defer g.syncMutex.Unlock()
+	g.mutex.Lock()
+	g.next = nil
+	g.mutex.Unlock()
+	group.err = g.syncDirectory()
+	close(group.done)
+	return group.err
+}

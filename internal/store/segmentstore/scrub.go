@@ -1,0 +1,119 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"ledgersync/internal/chain"
+)
+
+const (
+	scrubBurstBytes = 1 << 20
+	// fileCostBytes charges the rate limit for opening a file.
+	fileCostBytes = 32 << 10
+)
+
+// rateLimitedSink discards data at a limited rate.
+type rateLimitedSink struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (w rateLimitedSink) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, scrubBurstBytes) {
+		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// ScrubSegments verifies the checksums of every segment once, at no more than
+// bytesPerSecond, and discards the damaged ones. It starts at a random segment,
+// so that a store that restarts often still reaches all of them.
+func (s *Store) ScrubSegments(ctx context.Context, bytesPerSecond int64) {
+	sink := rateLimitedSink{ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)}
+	entries := s.listEntries()
+	start := rand.IntN(len(entries) + 1)
+	for _, held := range slices.Concat(entries[start:], entries[:start]) {
+		if sink.limiter.WaitN(ctx, fileCostBytes) != nil {
+			return
+		}
+		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && ctx.Err() == nil {
+			s.reportProblem(&held.id.Range, fmt.Errorf("scrub segment: %w", err))
+		}
+	}
+}
+
+// ScrubIndex verifies the index files. A damaged one is reported and rebuilt.
+func (s *Store) ScrubIndex(ctx context.Context) error { return s.index.Scrub(ctx) }
+
+// DiscardMissing discards the segments whose files were deleted. It reads only the directory.
+func (s *Store) DiscardMissing() {
+	entries := s.listEntries()
+	names, err := s.options.FS.List(s.segmentDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.options.FS.MkdirAll(s.segmentDirectory)
+	}
+	if err != nil {
+		s.reportProblem(nil, fmt.Errorf("list segments: %w", err))
+		return
+	}
+	slices.Sort(names)
+	for _, held := range entries {
+		if _, isPresent := slices.BinarySearch(names, held.getName()); !isPresent {
+			_ = s.discardIfDamaged(held, s.readUncached(held, func(*handle) error { return nil }))
+		}
+	}
+}
+
+// Check is the result of the deep check of one segment.
+type Check struct {
+	Range   chain.Range
+	Receipt *chain.Receipt // nil if the check failed
+	Damage  string         // empty if the segment is intact
+}
+
+// CheckSegments reopens each segment that intersects within, recomputes all its
+// checksums and hashes, and discards it if it is damaged.
+func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check, error) {
+	entries := slices.DeleteFunc(s.listEntries(), func(held *entry) bool {
+		return held.id.Range.Last < within.First || within.Last < held.id.Range.First
+	})
+	checks := make([]Check, len(entries))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, held := range entries {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			receipt, err := s.validate(held, io.Discard)
+			if err == nil {
+				err = s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error { return opened.reader.CheckContent(ctx) }))
+			}
+			switch damage, isDamaged := errors.AsType[*damageError](err); {
+			case err == nil:
+				checks[i] = Check{Range: held.id.Range, Receipt: receipt}
+			case isDamaged:
+				checks[i] = Check{Range: held.id.Range, Damage: damage.message}
+			case !errors.Is(err, ErrNotHeld):
+				return fmt.Errorf("check segment %s: %w", held.id.Range, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(checks, func(check Check) bool { return check.Range.First == 0 }), nil
+}

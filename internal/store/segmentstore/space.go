@@ -1,0 +1,67 @@
+package segmentstore
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"ledgersync/internal/store/storeclient"
+)
+
+const (
+	// reservedBytes stays free for the index and the digest log.
+	reservedBytes = 8 << 20
+	// minFullDuration paces the attempts under a quota, which the free space does not show.
+	minFullDuration = 500 * time.Millisecond
+)
+
+// Space is the condition of the disk.
+type Space struct {
+	FreeBytes uint64
+	// FullError, while not nil, is the error of every Put. It matches storeclient.ErrDiskFull.
+	FullError error
+	FullSince time.Time
+}
+
+type spaceState struct {
+	mutex         sync.Mutex
+	fullError     error
+	fullSince     time.Time
+	requiredBytes uint64
+}
+
+// GetSpace returns the condition of the disk. A full disk accepts segments
+// again once the segment that did not fit would.
+func (s *Store) GetSpace() Space {
+	freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	if err == nil && freeBytes >= s.space.requiredBytes && time.Since(s.space.fullSince) >= minFullDuration {
+		s.space.fullError = nil
+	}
+	return Space{FreeBytes: freeBytes, FullError: s.space.fullError, FullSince: s.space.fullSince}
+}
+
+func computeRequiredBytes(sizeBytes int64) uint64 { return uint64(max(sizeBytes, 0)) + reservedBytes }
+
+func (s *Store) checkSpace(sizeBytes int64) error {
+	if space := s.GetSpace(); space.FullError != nil {
+		return space.FullError
+	}
+	// If the free space is unknown, the write decides.
+	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < computeRequiredBytes(sizeBytes) {
+		return s.markFull(sizeBytes, fmt.Errorf("%s free", humanize.IBytes(freeBytes)))
+	}
+	return nil
+}
+
+func (s *Store) markFull(sizeBytes int64, cause error) error {
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	s.space.requiredBytes, s.space.fullSince = computeRequiredBytes(sizeBytes), time.Now()
+	s.space.fullError = fmt.Errorf("%w: no space left in %s (%w); the next segment needs %s, and uploads resume once that is free",
+		storeclient.ErrDiskFull, s.options.Directory, cause, humanize.IBytes(s.space.requiredBytes))
+	return s.space.fullError
+}

@@ -1,0 +1,324 @@
+// Package segmentstore keeps the segments of one store on its disk, with their
+// merged index. It publishes a segment only when it is validated, durable and
+// searchable, and discards a segment as soon as a read finds it damaged.
+//
+// A file name holds the segment's range, ID and size, so Open reads one
+// directory and no segment.
+package segmentstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/index"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment"
+	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/vfs"
+)
+
+const (
+	segmentDirectoryName = "segments"
+	indexDirectoryName   = "index"
+	segmentSuffix        = ".segment"
+	defaultMaxOpenFiles  = 512
+)
+
+// ErrNotHeld reports that this store has no intact segment for a request.
+var ErrNotHeld = errors.New("this store holds no such segment")
+
+// Options configures a Store.
+type Options struct {
+	FS        vfs.FS
+	Directory string // the store's directory
+	Identity  protocol.Identity
+	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512.
+	MaxOpenFiles int
+	// ReportProblem receives each fault of the local disk. It must not block.
+	ReportProblem func(protocol.Problem)
+}
+
+// entry is one segment file. It is immutable and identified by its address.
+type entry struct {
+	id        index.SegmentID
+	sizeBytes int64
+}
+
+func (e *entry) getName() string {
+	return fmt.Sprintf("%010d-%010d-%016x-%d%s", e.id.Range.First, e.id.Range.Last, e.id.Digest, e.sizeBytes, segmentSuffix)
+}
+
+func parseName(name string) (*entry, bool) {
+	fields := strings.Split(strings.TrimSuffix(name, segmentSuffix), "-")
+	if len(fields) != 4 {
+		return nil, false
+	}
+	first, firstError := strconv.ParseUint(fields[0], 10, 32)
+	last, lastError := strconv.ParseUint(fields[1], 10, 32)
+	digest, digestError := strconv.ParseUint(fields[2], 16, 64)
+	sizeBytes, sizeError := strconv.ParseInt(fields[3], 10, 64)
+	parsed := &entry{index.SegmentID{Range: chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}, Digest: digest}, sizeBytes}
+	return parsed, cmp.Or(firstError, lastError, digestError, sizeError) == nil && first > 0 && first <= last && parsed.getName() == name
+}
+
+// Store is the segments of one directory. It is safe for concurrent use.
+type Store struct {
+	options          Options
+	networkID        chain.Hash
+	segmentDirectory string
+	index            *index.Index
+	directorySync    *groupSync
+	temporaryCount   atomic.Uint64
+	// rangeMutexes serializes the additions and removals within an aligned range.
+	rangeMutexes [1024]sync.Mutex
+	handles      *handleCache
+	space        spaceState
+
+	mutex        sync.RWMutex
+	entries      map[int][]*entry // by aligned range, longest first
+	segmentCount int
+	storedBytes  int64
+	subscription *Subscription
+}
+
+// Open opens or creates the segment and index directories. The caller holds the
+// lock of options.Directory.
+func Open(options Options) (*Store, error) {
+	s := &Store{
+		options:          options,
+		networkID:        archive.ComputeNetworkID(options.Identity.Passphrase),
+		segmentDirectory: filepath.Join(options.Directory, segmentDirectoryName),
+		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)),
+		entries:          map[int][]*entry{},
+	}
+	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
+	ids, err := s.loadEntries()
+	if err != nil {
+		return nil, fmt.Errorf("open segments in %s: %w", s.segmentDirectory, err)
+	}
+	// A segment cannot be discarded from an index that is still opening.
+	var isOpen atomic.Bool
+	var unreadable sync.Map
+	s.index, err = index.Open(index.Options{
+		FS: options.FS, Directory: filepath.Join(options.Directory, indexDirectoryName),
+		ReportDamage: func(err error) {
+			s.reportProblem(nil, fmt.Errorf("index file is damaged and is being rebuilt: %w", err))
+		},
+		LoadRun: func(id index.SegmentID) (run []byte, err error) {
+			held := s.findExact(id.Range)
+			if held == nil || held.id != id {
+				return nil, ErrNotHeld
+			}
+			err = s.readUncached(held, func(h *handle) (err error) {
+				run, err = h.reader.ReadIndexRun()
+				return err
+			})
+			if isOpen.Load() {
+				return run, s.discardIfDamaged(held, err)
+			}
+			if err != nil {
+				unreadable.Store(held, err)
+			}
+			return run, err
+		},
+	}, ids)
+	if err != nil {
+		return nil, err
+	}
+	isOpen.Store(true)
+	for held, cause := range unreadable.Range {
+		if err := s.discardIfDamaged(held.(*entry), cause.(error)); !errors.Is(err, ErrNotHeld) {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+func (s *Store) loadEntries() ([]index.SegmentID, error) {
+	if err := s.options.FS.MkdirAll(s.segmentDirectory); err != nil {
+		return nil, err
+	}
+	// A process that was killed may have renamed files without syncing the directory.
+	if err := s.directorySync.wait(); err != nil {
+		return nil, err
+	}
+	names, err := s.options.FS.List(s.segmentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]index.SegmentID, 0, len(names))
+	for _, name := range names {
+		parsed, isSegment := parseName(name)
+		switch {
+		case isSegment && s.findExact(parsed.id.Range) == nil:
+			s.insertEntry(parsed)
+			ids = append(ids, parsed.id)
+		case isSegment, strings.HasSuffix(name, vfs.TemporarySuffix): // an unsynced removal, or an unfinished upload
+			if err := s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ids, nil
+}
+
+// CheckAdoption returns an error if options.Directory, which has lost its
+// identity file, holds segments of another identity. It modifies nothing.
+func CheckAdoption(options Options) error {
+	s := &Store{options: options, networkID: archive.ComputeNetworkID(options.Identity.Passphrase)}
+	s.segmentDirectory = filepath.Join(options.Directory, segmentDirectoryName)
+	names, err := options.FS.List(s.segmentDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if parsed, isSegment := parseName(name); isSegment {
+			if err := s.readUncached(parsed, func(h *handle) error { return s.checkIdentity(h.reader.Info()) }); err != nil && !isDamage(err) {
+				return fmt.Errorf("%s: %w", s.getPath(parsed), err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) checkIdentity(info *segment.Info) error {
+	size, ledgers := s.options.Identity.SegmentSize, info.Receipt.Range
+	switch {
+	case info.NetworkID != s.networkID:
+		return fmt.Errorf("%w: network ID is %s, expected %s", storeclient.ErrOtherIdentity, info.NetworkID, s.networkID)
+	case info.Engine != s.options.Identity.Engine:
+		return fmt.Errorf("%w: engine is %q, expected %q", storeclient.ErrOtherIdentity, info.Engine, s.options.Identity.Engine)
+	case size.Index(ledgers.First) != size.Index(ledgers.Last):
+		return fmt.Errorf("%w: range %s crosses a boundary of %d-ledger segments", storeclient.ErrOtherIdentity, ledgers, size)
+	}
+	return nil
+}
+
+// Close closes the index and the idle files. Reads in progress may finish.
+func (s *Store) Close() error {
+	err := s.index.Close()
+	s.handles.close()
+	return err
+}
+
+// GetIdentity returns the identity of the segments.
+func (s *Store) GetIdentity() protocol.Identity { return s.options.Identity }
+
+// AcquireIndex returns a snapshot of the index, which the caller releases.
+func (s *Store) AcquireIndex() *index.Snapshot { return s.index.Acquire() }
+
+// GetUsage returns the number and total size of the segments.
+func (s *Store) GetUsage() (segmentCount int, storedBytes int64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.segmentCount, s.storedBytes
+}
+
+// Holds reports whether the store has the segment of exactly ledgers.
+func (s *Store) Holds(ledgers chain.Range) bool { return s.findExact(ledgers) != nil }
+
+// Delete removes the segment of exactly ledgers, if there is one. Reads in
+// progress finish from the open file. The removal is not synced: a segment that
+// reappears after a power loss is in the next inventory.
+func (s *Store) Delete(ledgers chain.Range) {
+	if held := s.findExact(ledgers); held != nil {
+		s.remove(held)
+	}
+}
+
+// remove reports whether held was still a member.
+func (s *Store) remove(held *entry) bool {
+	rangeMutex := s.getRangeMutex(held.id.Range)
+	rangeMutex.Lock()
+	defer rangeMutex.Unlock()
+	if s.findExact(held.id.Range) != held {
+		return false
+	}
+	s.index.Remove(held.id)
+	key := s.options.Identity.SegmentSize.Index(held.id.Range.First)
+	s.mutex.Lock()
+	if s.entries[key] = slices.DeleteFunc(s.entries[key], func(e *entry) bool { return e == held }); len(s.entries[key]) == 0 {
+		delete(s.entries, key)
+	}
+	s.segmentCount--
+	s.storedBytes -= held.sizeBytes
+	s.subscription.add(protocol.SegmentChange{Removed: held.id.Range})
+	s.mutex.Unlock()
+	s.handles.remove(held)
+	if err := s.options.FS.Remove(s.getPath(held)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reportProblem(&held.id.Range, fmt.Errorf("delete segment: %w", err))
+	}
+	return true
+}
+
+// insertEntry requires the mutex, or exclusive access.
+func (s *Store) insertEntry(added *entry) {
+	key := s.options.Identity.SegmentSize.Index(added.id.Range.First)
+	position, _ := slices.BinarySearchFunc(s.entries[key], added, func(a, b *entry) int {
+		return cmp.Compare(b.id.Range.Count(), a.id.Range.Count())
+	})
+	s.entries[key] = slices.Insert(s.entries[key], position, added)
+	s.segmentCount++
+	s.storedBytes += added.sizeBytes
+}
+
+// find returns the longest segment in the aligned range of sequence that matches, or nil.
+func (s *Store) find(sequence chain.Sequence, matches func(chain.Range) bool) *entry {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, held := range s.entries[s.options.Identity.SegmentSize.Index(sequence)] {
+		if matches(held.id.Range) {
+			return held
+		}
+	}
+	return nil
+}
+
+func (s *Store) findExact(ledgers chain.Range) *entry {
+	return s.find(ledgers.First, func(held chain.Range) bool { return held == ledgers })
+}
+
+// listEntries returns the segments in ascending order of their first ledger.
+func (s *Store) listEntries() []*entry {
+	s.mutex.RLock()
+	entries := s.collectEntries()
+	s.mutex.RUnlock()
+	sortEntries(entries)
+	return entries
+}
+
+// collectEntries requires the mutex.
+func (s *Store) collectEntries() []*entry {
+	entries := make([]*entry, 0, s.segmentCount)
+	for _, group := range s.entries {
+		entries = append(entries, group...)
+	}
+	return entries
+}
+
+func sortEntries(entries []*entry) {
+	slices.SortFunc(entries, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.id.Range.First, b.id.Range.First), cmp.Compare(a.id.Range.Last, b.id.Range.Last))
+	})
+}
+
+func (s *Store) getPath(held *entry) string { return filepath.Join(s.segmentDirectory, held.getName()) }
+
+func (s *Store) getRangeMutex(ledgers chain.Range) *sync.Mutex {
+	return &s.rangeMutexes[s.options.Identity.SegmentSize.Index(ledgers.First)%len(s.rangeMutexes)]
+}
+
+func (s *Store) reportProblem(ledgers *chain.Range, err error) {
+	s.options.ReportProblem(protocol.Problem{Party: protocol.PartyLocalDisk, Message: err.Error(), Range: ledgers, Time: time.Now()})
+}

@@ -1,0 +1,128 @@
+package segmentstore
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+const (
+	inventoryBatchSize   = 4096
+	inventoryConcurrency = 32
+)
+
+// Subscription is the segments at one instant and every change after it.
+type Subscription struct {
+	store     *Store
+	inventory []*entry
+	notify    func()
+	changes   []protocol.SegmentChange // guarded by store.mutex
+}
+
+// Subscribe starts a subscription and ends the previous one. notify is called
+// after each change and must not block.
+func (s *Store) Subscribe(notify func()) *Subscription {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscription = &Subscription{store: s, inventory: s.collectEntries(), notify: notify}
+	return s.subscription
+}
+
+// add requires store.mutex. A nil u is allowed.
+func (u *Subscription) add(change protocol.SegmentChange) {
+	if u != nil {
+		u.changes = append(u.changes, change)
+		u.notify()
+	}
+}
+
+// Close stops collecting changes.
+func (u *Subscription) Close() {
+	u.store.mutex.Lock()
+	defer u.store.mutex.Unlock()
+	if u.store.subscription == u {
+		u.store.subscription = nil
+	}
+}
+
+// TakeChanges returns the oldest changes that were not taken yet, at most
+// protocol.MaxBatchItems, and notifies again if more remain.
+func (u *Subscription) TakeChanges() []protocol.SegmentChange {
+	u.store.mutex.Lock()
+	defer u.store.mutex.Unlock()
+	count := min(len(u.changes), protocol.MaxBatchItems)
+	taken := u.changes[:count:count]
+	if u.changes = u.changes[count:]; len(u.changes) > 0 {
+		u.notify()
+	} else {
+		u.changes = nil
+	}
+	return taken
+}
+
+// InventoryBatch is the inventory fields of one protocol.StoreReport.
+type InventoryBatch struct {
+	Held    []chain.Range
+	Changes []protocol.SegmentChange
+}
+
+// ReadInventory yields the segments at the start of the subscription, as
+// protocol.InventoryRequest specifies. It omits those whose receipt cannot be
+// read because they were lost or deleted since. It may be called once.
+func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[InventoryBatch, error] {
+	return func(yield func(InventoryBatch, error) bool) {
+		entries := u.inventory
+		u.inventory = nil
+		sortEntries(entries)
+		var runs []chain.Range
+		var described []*entry
+		for _, held := range entries {
+			switch ledgers := held.id.Range; {
+			case ledgers.Last >= receiptsFrom || !u.store.options.Identity.SegmentSize.IsFull(ledgers):
+				described = append(described, held)
+			case len(runs) > 0 && runs[len(runs)-1].Last+1 == ledgers.First:
+				runs[len(runs)-1].Last = ledgers.Last
+			default:
+				runs = append(runs, ledgers)
+			}
+		}
+		for batch := range slices.Chunk(runs, protocol.MaxBatchItems) {
+			if !yield(InventoryBatch{Held: batch}, nil) {
+				return
+			}
+		}
+		for batch := range slices.Chunk(described, inventoryBatchSize) {
+			changes, err := u.store.readReceipts(batch)
+			if !yield(InventoryBatch{Changes: changes}, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error) {
+	changes := make([]protocol.SegmentChange, len(entries))
+	var group errgroup.Group
+	group.SetLimit(inventoryConcurrency)
+	for i, held := range entries {
+		group.Go(func() error {
+			err := s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error {
+				changes[i].Receipt = &opened.reader.Info().Receipt
+				return nil
+			}))
+			if errors.Is(err, ErrNotHeld) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(changes, func(change protocol.SegmentChange) bool { return change.Receipt == nil }), nil
+}

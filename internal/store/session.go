@@ -1,0 +1,214 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/transport"
+)
+
+// reportInterval leaves a margin below the longest allowed silence.
+const reportInterval = protocol.HeartbeatInterval * 4 / 5
+
+// session is one stream to a leader.
+type session struct {
+	*server
+	inventoryRequests chan protocol.InventoryRequest
+	isRecordDue       atomic.Bool
+
+	// Used only by applyCommand.
+	unpublished *protocol.Record // failed to write, and is tried again with each command
+	isDrained   bool
+
+	// Used only by sendReports.
+	sentMirrors   []protocol.MirrorStats
+	sentMirrorsAt time.Time
+}
+
+func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
+	current := &session{server: s, inventoryRequests: make(chan protocol.InventoryRequest, 1)}
+	return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: current.sendReports, ApplyCommand: current.applyCommand}
+}
+
+func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand) error {
+	if command.Epoch != 0 {
+		if err := s.record.CheckEpoch(command.Epoch); err != nil {
+			return err
+		}
+	}
+	if command.Settings != nil {
+		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
+			return err
+		}
+		s.mirrors.configure(command.Settings)
+	}
+	if command.Stores != nil {
+		s.reader.SetStores(command.Stores)
+	}
+	segments := s.segments.Load()
+	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete) > 0) {
+		return errors.New("the coordinator sent a segment command before its settings")
+	}
+	if command.Inventory != nil {
+		select {
+		case s.inventoryRequests <- *command.Inventory:
+		default:
+			return errors.New("the coordinator requested the inventory twice")
+		}
+	}
+	if len(command.Digests) > 0 {
+		if err := s.digests.Append(command.DigestStart, command.Digests); err != nil {
+			return err
+		}
+		// Written before the record, so that a killed process has the digests of what it may serve.
+		s.reportDiskError(s.digests.Flush())
+	}
+	if err := s.publish(command.Publish); err != nil {
+		return err
+	}
+	s.reader.RaiseReportedLedger(command.Reported)
+	for _, request := range command.Copy {
+		s.startCopy(segments, request)
+	}
+	for _, ledgers := range command.Delete {
+		segments.Delete(ledgers)
+	}
+	if command.Drained && !s.isDrained {
+		s.isDrained = true
+		s.logger.Info("store is drained and may be stopped")
+	}
+	return nil
+}
+
+// publish persists record, or with nil the latest one that could not be written.
+func (s *session) publish(record *protocol.Record) error {
+	if record != nil {
+		s.unpublished = record
+	}
+	if s.unpublished == nil {
+		return nil
+	}
+	switch err := s.record.Update(s.unpublished, s.reader.GetReportedLedger()); {
+	case errors.Is(err, statefile.ErrStaleEpoch):
+		return err
+	case err != nil:
+		s.reportDiskError(err)
+	default:
+		s.unpublished = nil
+		s.isRecordDue.Store(true)
+		s.requestReport()
+	}
+	return nil
+}
+
+// inventoryStep is a batch, an error, or with neither the end of the inventory.
+type inventoryStep struct {
+	batch *segmentstore.InventoryBatch
+	err   error
+}
+
+func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) error {
+	hello := &protocol.StoreHello{
+		Hello:   protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: s.options.Name},
+		Address: s.options.Address,
+	}
+	if segments := s.segments.Load(); segments != nil {
+		hello.Identity = new(segments.GetIdentity())
+	}
+	s.isRecordDue.Store(true)
+	report := &protocol.StoreReport{Hello: hello}
+
+	var subscription *segmentstore.Subscription
+	defer func() {
+		if subscription != nil {
+			subscription.Close()
+		}
+	}()
+	var isInventorySent bool
+	requests, steps := s.inventoryRequests, make(chan inventoryStep)
+	heartbeat := time.NewTicker(reportInterval)
+	defer heartbeat.Stop()
+	for {
+		if report != nil {
+			s.addCondition(report)
+			if err := send(report); err != nil {
+				return err
+			}
+		}
+		report = &protocol.StoreReport{}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-heartbeat.C:
+		case <-s.wakeSession:
+		case request := <-requests:
+			subscription, requests, report = s.segments.Load().Subscribe(s.requestReport), nil, nil
+			s.background.Go(func() { readInventory(ctx, subscription, request, steps) })
+		case step := <-steps:
+			if step.err != nil {
+				s.reportDiskError(step.err)
+				return step.err
+			}
+			if step.batch != nil {
+				report.Held, report.Changes = step.batch.Held, step.batch.Changes
+			} else {
+				report.InventoryComplete, isInventorySent = true, true
+			}
+		}
+		if isInventorySent {
+			report.Changes = subscription.TakeChanges()
+		}
+	}
+}
+
+// readInventory runs beside the heartbeats, since the receipts of a large store take long to read.
+func readInventory(ctx context.Context, subscription *segmentstore.Subscription, request protocol.InventoryRequest, steps chan<- inventoryStep) {
+	deliver := func(step inventoryStep) bool {
+		select {
+		case steps <- step:
+			return step.err == nil
+		case <-ctx.Done():
+			return false
+		}
+	}
+	for batch, err := range subscription.ReadInventory(request.ReceiptsFrom) {
+		if !deliver(inventoryStep{&batch, err}) {
+			return
+		}
+	}
+	deliver(inventoryStep{})
+}
+
+// addCondition sets the fields of report that do not describe segments.
+func (s *session) addCondition(report *protocol.StoreReport) {
+	if s.isRecordDue.Swap(false) {
+		report.Record = new(s.record.GetState().Record)
+	}
+	report.DigestCount = s.digests.GetCount()
+	report.Problems, report.Conflicts = s.problems.getRecent(), s.problems.takeConflicts()
+	if time.Since(s.sentMirrorsAt) >= reportInterval {
+		if stats := s.mirrors.getStats(); !reflect.DeepEqual(stats, s.sentMirrors) {
+			report.Mirrors, s.sentMirrors = stats, stats
+		}
+		s.sentMirrorsAt = time.Now()
+	}
+	segments := s.segments.Load()
+	if segments == nil {
+		report.FreeBytes, _ = s.options.FS.GetFreeBytes(s.options.Directory) // zero if unknown
+		return
+	}
+	space := segments.GetSpace()
+	_, storedBytes := segments.GetUsage()
+	report.FreeBytes, report.StoredBytes, report.DiskFull = space.FreeBytes, uint64(storedBytes), space.FullError != nil
+	if report.DiskFull {
+		report.Problems = append(report.Problems, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: space.FullError.Error(), Time: space.FullSince,
+		})
+	}
+}

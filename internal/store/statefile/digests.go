@@ -1,0 +1,123 @@
+package statefile
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/vfs"
+)
+
+const (
+	digestFileName = "digests"
+	// An entry is the digest, then the CRC-32C of the digest seeded with its index.
+	digestEntryBytes = len(chain.Hash{}) + 4
+)
+
+// DigestLog holds the content digest of each checkpoint, by checkpoint index.
+// After a crash it keeps its longest intact prefix. It is safe for concurrent use.
+type DigestLog struct {
+	fileSystem vfs.FS
+	path       string
+
+	flushMutex sync.Mutex
+	mutex      sync.RWMutex
+	digests    []chain.Hash
+	// flushedCount is the length of the prefix that the file has.
+	flushedCount int
+	changed      chan struct{} // closed and replaced by each Append
+}
+
+// OpenDigestLog reads the digests of directory. It modifies nothing.
+func OpenDigestLog(fileSystem vfs.FS, directory string) (*DigestLog, error) {
+	l := &DigestLog{fileSystem: fileSystem, path: filepath.Join(directory, digestFileName), changed: make(chan struct{})}
+	content, err := vfs.ReadFile(fileSystem, l.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read checkpoint digests: %w", err)
+	}
+	l.digests = make([]chain.Hash, 0, len(content)/digestEntryBytes)
+	for ; len(content) >= digestEntryBytes; content = content[digestEntryBytes:] {
+		digest := content[:len(chain.Hash{})]
+		if computeDigestChecksum(len(l.digests), digest) != binary.LittleEndian.Uint32(content[len(digest):]) {
+			break
+		}
+		l.digests = append(l.digests, chain.Hash(digest))
+	}
+	l.flushedCount = len(l.digests)
+	return l, nil
+}
+
+func computeDigestChecksum(checkpointIndex int, digest []byte) uint32 {
+	return crc32.Update(uint32(checkpointIndex), castagnoli, digest)
+}
+
+// GetCount returns the number of digests.
+func (l *DigestLog) GetCount() int {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return len(l.digests)
+}
+
+// WaitForDigest returns the digest of a checkpoint as soon as the log has it.
+func (l *DigestLog) WaitForDigest(ctx context.Context, checkpointIndex int) (chain.Hash, error) {
+	for {
+		l.mutex.RLock()
+		if checkpointIndex < len(l.digests) {
+			defer l.mutex.RUnlock()
+			return l.digests[checkpointIndex], nil
+		}
+		changed := l.changed
+		l.mutex.RUnlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return chain.Hash{}, fmt.Errorf("wait for the digest of checkpoint index %d: %w", checkpointIndex, ctx.Err())
+		}
+	}
+}
+
+// Append sets the digests from index start on, in memory. start is at most GetCount.
+func (l *DigestLog) Append(start int, digests []chain.Hash) error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if start < 0 || start > len(l.digests) {
+		return fmt.Errorf("checkpoint digests start at index %d, expected at most %d", start, len(l.digests))
+	}
+	overwrittenCount := copy(l.digests[start:], digests)
+	l.digests = append(l.digests, digests[overwrittenCount:]...)
+	l.flushedCount = min(l.flushedCount, start)
+	close(l.changed)
+	l.changed = make(chan struct{})
+	return nil
+}
+
+// Flush writes the digests that the file lacks, without a sync.
+func (l *DigestLog) Flush() error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	if l.flushedCount == len(l.digests) {
+		return nil
+	}
+	content := make([]byte, 0, (len(l.digests)-l.flushedCount)*digestEntryBytes)
+	for i := l.flushedCount; i < len(l.digests); i++ {
+		content = binary.LittleEndian.AppendUint32(append(content, l.digests[i][:]...), computeDigestChecksum(i, l.digests[i][:]))
+	}
+	file, err := l.fileSystem.OpenReadWrite(l.path)
+	if err == nil {
+		_, err = file.WriteAt(content, int64(l.flushedCount*digestEntryBytes))
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("write checkpoint digests: %w", err)
+	}
+	l.flushedCount = len(l.digests)
+	return nil
+}

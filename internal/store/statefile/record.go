@@ -1,0 +1,206 @@
+package statefile
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"reflect"
+	"sync"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/vfs"
+)
+
+// The record file has a fixed size and is overwritten in place, so an update
+// takes one sync and works on a full disk. Generation g is in slots g%2 and
+// g%2+2: a torn write leaves the previous generation, and a flipped bit leaves
+// the other copy of the same one.
+const (
+	recordFileName  = "record"
+	slotCount       = 4
+	slotBytes       = 64 << 10
+	slotHeaderBytes = 8 // CRC-32C of the rest, then the payload size; little-endian
+)
+
+var (
+	// ErrRecordDamaged reports a record file without an intact slot.
+	ErrRecordDamaged = errors.New("record file has no intact copy")
+	// ErrStaleEpoch reports a command of a leadership that has been superseded.
+	ErrStaleEpoch = errors.New("stale epoch")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// State is the content of the record file.
+type State struct {
+	Generation uint64
+	Record     protocol.Record
+	// Reported is a ledger that a leader has reported as stitched.
+	Reported chain.Sequence
+}
+
+// ReadState returns the newest intact state of directory, which is zero if
+// there is no record file. It modifies nothing.
+func ReadState(fileSystem vfs.FS, directory string) (State, error) {
+	path := filepath.Join(directory, recordFileName)
+	content, err := vfs.ReadFile(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return State{}, nil
+	}
+	if err != nil {
+		return State{}, fmt.Errorf("read record: %w", err)
+	}
+	var newest State
+	for offset := 0; offset < len(content); offset += slotBytes {
+		if state, isIntact := decodeSlot(content[offset:min(offset+slotBytes, len(content))]); isIntact && state.Generation > newest.Generation {
+			newest = state
+		}
+	}
+	if newest.Generation == 0 {
+		return State{}, fmt.Errorf("%s: %w", path, ErrRecordDamaged)
+	}
+	return newest, nil
+}
+
+func decodeSlot(slot []byte) (state State, isIntact bool) {
+	if len(slot) < slotHeaderBytes {
+		return State{}, false
+	}
+	end := slotHeaderBytes + int64(binary.LittleEndian.Uint32(slot[4:]))
+	if end > int64(len(slot)) || crc32.Checksum(slot[4:end], castagnoli) != binary.LittleEndian.Uint32(slot) {
+		return State{}, false
+	}
+	err := json.Unmarshal(slot[slotHeaderBytes:end], &state)
+	return state, err == nil
+}
+
+func encodeSlot(state State) ([]byte, error) {
+	payload, err := json.Marshal(state)
+	if err != nil {
+		return nil, err
+	}
+	if slotHeaderBytes+len(payload) > slotBytes {
+		return nil, fmt.Errorf("record with %d members has %d bytes, limit %d", len(state.Record.Members), len(payload), slotBytes-slotHeaderBytes)
+	}
+	slot := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(len(payload))), payload...)
+	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:], castagnoli))
+	return slot, nil
+}
+
+// RecordFile is the durable State of a store. It is safe for concurrent use.
+type RecordFile struct {
+	fileSystem vfs.FS
+	directory  string
+
+	writeMutex sync.Mutex
+	mutex      sync.Mutex
+	state      State
+}
+
+// OpenRecordFile reads the state of directory and makes it durable. If the file
+// is damaged, it returns ErrRecordDamaged and a RecordFile with the zero state,
+// as on an empty disk.
+func OpenRecordFile(fileSystem vfs.FS, directory string) (*RecordFile, error) {
+	state, err := ReadState(fileSystem, directory)
+	if err != nil && !errors.Is(err, ErrRecordDamaged) {
+		return nil, err
+	}
+	f := &RecordFile{fileSystem: fileSystem, directory: directory, state: state}
+	if state.Generation > 0 {
+		// A process that was killed may have written this state without syncing it.
+		file, err := fileSystem.Open(f.getPath())
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close(), fileSystem.SyncDirectory(directory))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("sync record: %w", err)
+		}
+	}
+	return f, err
+}
+
+func (f *RecordFile) getPath() string { return filepath.Join(f.directory, recordFileName) }
+
+// GetState returns the durable state.
+func (f *RecordFile) GetState() State {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state
+}
+
+// CheckEpoch returns ErrStaleEpoch if epoch is below the durable one.
+func (f *RecordFile) CheckEpoch(epoch uint64) error {
+	if durable := f.GetState().Record.Epoch; epoch < durable {
+		return fmt.Errorf("%w %d: this store has accepted epoch %d", ErrStaleEpoch, epoch, durable)
+	}
+	return nil
+}
+
+// Update durably stores record, if it is not nil, and raises State.Reported to
+// reported. It keeps the present watermark if that of record is lower, and
+// refuses a lower epoch with ErrStaleEpoch.
+func (f *RecordFile) Update(record *protocol.Record, reported chain.Sequence) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	previous := f.GetState()
+	next := previous
+	next.Reported = max(previous.Reported, reported)
+	if record != nil {
+		if err := f.CheckEpoch(record.Epoch); err != nil {
+			return err
+		}
+		next.Record = *record
+		if record.Watermark.Ledger < previous.Record.Watermark.Ledger {
+			next.Record.Watermark = previous.Record.Watermark
+		}
+	}
+	if reflect.DeepEqual(next, previous) {
+		return nil
+	}
+	next.Generation++
+	if err := f.write(next); err != nil {
+		return fmt.Errorf("write record %s: %w", f.getPath(), err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.state = next
+	return nil
+}
+
+func (f *RecordFile) write(state State) error {
+	slot, err := encodeSlot(state)
+	if err != nil {
+		return err
+	}
+	if state.Generation > 1 && f.hasFullSize() {
+		file, err := f.fileSystem.OpenReadWrite(f.getPath())
+		if err != nil {
+			return err
+		}
+		for i := int64(state.Generation % 2); i < slotCount && err == nil; i += 2 {
+			_, err = file.WriteAt(slot, i*slotBytes)
+		}
+		return errors.Join(err, file.Sync(), file.Close())
+	}
+	content := make([]byte, slotCount*slotBytes)
+	for i := range slotCount {
+		copy(content[i*slotBytes:], slot)
+	}
+	return vfs.WriteFile(f.fileSystem, f.getPath(), content)
+}
+
+// hasFullSize reports false if the file was deleted or truncated.
+func (f *RecordFile) hasFullSize() bool {
+	file, err := f.fileSystem.Open(f.getPath())
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	return err == nil && sizeBytes == slotCount*slotBytes
+}

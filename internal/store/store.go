@@ -1,0 +1,266 @@
+// Package store runs the store role. A store holds segments, reports them to
+// the leading coordinator, persists the watermark as the backstop of the
+// catalog, supplies snapshots to workers, and answers queries for the whole
+// cluster through package reader. docs/store.md describes its directory.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/store/bucketcache"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/transport"
+	"ledgersync/internal/vfs"
+)
+
+// Defaults of Options.
+const (
+	DefaultCacheBytes          = 512 << 20
+	DefaultBucketCacheBytes    = 32 << 30
+	DefaultScrubBytesPerSecond = 32 << 20
+	DefaultScrubInterval       = 20 * time.Second
+)
+
+const bucketCacheDirectoryName = "bucket-cache"
+
+// Options configures a store. A zero limit means its default.
+type Options struct {
+	Name      string // unique among the stores
+	Directory string // created if absent
+	// Listener is the internal endpoint. Run closes it.
+	Listener net.Listener
+	// Address is the host:port at which other processes reach Listener. It defaults to Listener's own.
+	Address      string
+	Coordinators []string // host:port
+	Credentials  *transport.Credentials
+	// ServeQueries, if not nil, runs beside the store until its context ends. An error stops the store.
+	ServeQueries func(context.Context, *reader.Reader) error
+	// Registerer, if not nil, receives the store's metrics.
+	Registerer prometheus.Registerer
+	// FS defaults to vfs.OS.
+	FS vfs.FS
+
+	CacheBytes          int64 // of decompressed ledgers in memory
+	BucketCacheBytes    int64 // of snapshot buckets from the mirrors, on disk
+	ScrubBytesPerSecond int64
+	ScrubInterval       time.Duration // between two passes of the scrub
+}
+
+// DirectoryInfo is what a store's directory states about itself.
+type DirectoryInfo struct {
+	Identity *protocol.Identity // nil if the directory is new or absent
+	Record   protocol.Record
+}
+
+// ReadDirectory reads the identity and the record of a store's directory, which
+// may be in use. It modifies nothing. An unknown format version is an error.
+func ReadDirectory(directory string) (DirectoryInfo, error) {
+	identity, err := statefile.ReadIdentity(vfs.OS{}, directory)
+	if err != nil {
+		return DirectoryInfo{}, err
+	}
+	state, err := statefile.ReadState(vfs.OS{}, directory)
+	if err != nil && !errors.Is(err, statefile.ErrRecordDamaged) { // the store treats it as empty too
+		return DirectoryInfo{}, err
+	}
+	return DirectoryInfo{Identity: identity, Record: state.Record}, nil
+}
+
+// server is a running store.
+type server struct {
+	options Options
+	ctx     context.Context // ends when the store stops
+	logger  *slog.Logger
+	metrics *metrics
+
+	record       *statefile.RecordFile
+	digests      *statefile.DigestLog
+	reader       *reader.Reader
+	client       *storeclient.Client
+	bucketCache  *bucketcache.Cache
+	mirrors      mirrorSource
+	problems     problemList
+	problemCount atomic.Uint64
+	copies       copyQueue
+
+	// segments is nil until the store has an identity; hasIdentity is then closed.
+	segments    atomic.Pointer[segmentstore.Store]
+	hasIdentity chan struct{}
+	// wakeSession makes the session send a report at once.
+	wakeSession chan struct{}
+	// background is the goroutines that commands start.
+	background sync.WaitGroup
+	// requestGate is read-locked by each request, so that none outlives Run.
+	requestGate sync.RWMutex
+}
+
+// Run runs a store until ctx ends, and then returns nil. It fails with
+// vfs.ErrLocked if the directory is in use, statefile.ErrUnknownVersion if it has
+// another format, and a transport.RefusedError if its identity is not the cluster's.
+func Run(ctx context.Context, options Options) error {
+	defer options.Listener.Close()
+	options.Address = cmp.Or(options.Address, options.Listener.Addr().String())
+	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	options.BucketCacheBytes = cmp.Or(options.BucketCacheBytes, DefaultBucketCacheBytes)
+	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, DefaultScrubInterval)
+	if options.FS == nil {
+		options.FS = vfs.OS{}
+	}
+	if err := run(ctx, options); err != nil {
+		return fmt.Errorf("store %s in %s: %w", options.Name, options.Directory, err)
+	}
+	return nil
+}
+
+func run(ctx context.Context, options Options) error {
+	if err := options.FS.MkdirAll(options.Directory); err != nil {
+		return err
+	}
+	lock, err := options.FS.Lock(options.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	leader := transport.NewLeaderClient(options.Credentials, options.Coordinators)
+	defer leader.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	s, err := openServer(ctx, options, leader)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
+	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })
+	if options.ServeQueries != nil {
+		group.Go(func() error { return options.ServeQueries(ctx, s.reader) })
+	}
+	s.startMaintenance()
+	<-ctx.Done()
+	return group.Wait()
+}
+
+func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
+	s := &server{
+		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
+		hasIdentity: make(chan struct{}), wakeSession: make(chan struct{}, 1), copies: newCopyQueue(),
+	}
+	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if s.record, err = statefile.OpenRecordFile(options.FS, options.Directory); errors.Is(err, statefile.ErrRecordDamaged) {
+		s.reportDiskError(err)
+	} else if err != nil {
+		return nil, err
+	}
+	if s.digests, err = statefile.OpenDigestLog(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
+	s.bucketCache = bucketcache.New(bucketcache.Options{
+		FS: options.FS, Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: options.BucketCacheBytes,
+		Fetch: s.mirrors.fetchBucket, ReportDamage: s.reportDiskError,
+	})
+	s.reader = reader.New(reader.Options{
+		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,
+		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub,
+	})
+	// These let the store serve stitched data before it reaches a leader.
+	state := s.record.GetState()
+	s.reader.RaiseReportedLedger(state.Reported)
+	var members []protocol.StoreInfo
+	for _, member := range state.Record.Members {
+		members = append(members, protocol.StoreInfo{Member: member, Connected: true})
+	}
+	s.reader.SetStores(members)
+
+	if s.metrics, err = registerMetrics(s); err == nil && identity != nil {
+		err = s.openSegments(*identity)
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Options {
+	return segmentstore.Options{FS: s.options.FS, Directory: s.options.Directory, Identity: identity, ReportProblem: s.reportProblem}
+}
+
+func (s *server) openSegments(identity protocol.Identity) error {
+	segments, err := segmentstore.Open(s.getSegmentOptions(identity))
+	if err != nil {
+		return err
+	}
+	s.reader.SetSegments(segments)
+	s.segments.Store(segments)
+	close(s.hasIdentity)
+	segmentCount, storedBytes := segments.GetUsage()
+	s.logger.Info("store opened", "directory", s.options.Directory, "segments", segmentCount, "bytes", storedBytes)
+	return nil
+}
+
+// acceptIdentity persists the identity of the cluster, or checks it against that of the directory.
+func (s *server) acceptIdentity(identity protocol.Identity) error {
+	refuse := func(cause error) error {
+		return &transport.RefusedError{Reason: fmt.Sprintf("the directory does not belong to this cluster: %v", cause)}
+	}
+	if segments := s.segments.Load(); segments != nil {
+		if err := identity.CheckMatch(segments.GetIdentity()); err != nil {
+			return refuse(err)
+		}
+		return nil
+	}
+	if identity.FormatVersion != protocol.FormatVersion {
+		return refuse(fmt.Errorf("this build writes format version %d, expected %d", protocol.FormatVersion, identity.FormatVersion))
+	}
+	if err := segmentstore.CheckAdoption(s.getSegmentOptions(identity)); err != nil {
+		return refuse(err)
+	}
+	err := statefile.WriteIdentity(s.options.FS, s.options.Directory, identity)
+	if err == nil {
+		err = s.openSegments(identity)
+	}
+	s.reportDiskError(err)
+	return err
+}
+
+// close requires that no session runs.
+func (s *server) close() {
+	s.reader.Close()
+	s.bucketCache.Close()
+	s.requestGate.Lock()
+	defer s.requestGate.Unlock()
+	s.background.Wait()
+	s.flushState()
+	if segments := s.segments.Load(); segments != nil {
+		s.reportDiskError(segments.Close())
+	}
+	s.client.Close()
+	s.mirrors.close()
+}
+
+func (s *server) requestReport() {
+	select {
+	case s.wakeSession <- struct{}{}:
+	default:
+	}
+}
