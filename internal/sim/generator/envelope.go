@@ -1,0 +1,207 @@
+package generator
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/stellar/go-stellar-sdk/xdr"
+)
+
+var (
+	assetCodes = [assetCount + 1]string{"USD", "EURC", "BTC", "CARBON2030", "VOID"}
+	// The names sort differently as values and as XDR, which puts the length first.
+	dataNames = [dataNameCount + 1]xdr.String64{"kyc", "config.memo_required", "device", "a.recovery.contact", "expired"}
+)
+
+// envelopeBuilder turns plans into signed envelopes. It is not safe for concurrent use.
+type envelopeBuilder struct {
+	keys    *keyring
+	encoder *xdr.EncodingBuffer
+	source  rand.PCG
+	random  *rand.Rand
+	payload []byte
+}
+
+func newEnvelopeBuilder(keys *keyring) *envelopeBuilder {
+	builder := &envelopeBuilder{keys: keys, encoder: xdr.NewEncodingBuffer()}
+	builder.random = rand.New(&builder.source)
+	return builder
+}
+
+// buildEnvelope returns xdr(TransactionEnvelope) and the number of signatures in it.
+func (b *envelopeBuilder) buildEnvelope(plan *transactionPlan, closeTime uint64) (encoded []byte, signatureCount int, err error) {
+	b.source.Seed(plan.variation, closeTime)
+	inner := &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
+		SourceAccount: b.keys.getMuxedAccount(plan.source.account),
+		Fee:           xdr.Uint32(plan.feeRate * uint32(len(plan.operations))),
+		SeqNum:        xdr.SequenceNumber(plan.sequenceNumber),
+		Cond:          b.drawPreconditions(closeTime),
+		Memo:          b.drawMemo(),
+		Operations:    make([]xdr.Operation, len(plan.operations)),
+	}}
+	for index, operation := range plan.operations {
+		inner.Tx.Operations[index].Body = b.buildOperationBody(plan.source.account, operation)
+		if operation.bySecondary {
+			inner.Tx.Operations[index].SourceAccount = new(b.keys.getMuxedAccount(plan.secondary.account))
+		}
+	}
+	parties := []party{plan.source, plan.secondary}
+	if !plan.hasSecondary {
+		parties = parties[:1]
+	}
+	if inner.Signatures, err = b.signTransaction(xdr.EnvelopeTypeEnvelopeTypeTx, &inner.Tx, parties...); err != nil {
+		return nil, 0, err
+	}
+	signatureCount = len(inner.Signatures)
+	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: inner}
+	if plan.isFeeBump {
+		outer := &xdr.FeeBumpTransactionEnvelope{Tx: xdr.FeeBumpTransaction{
+			FeeSource: b.keys.getMuxedAccount(plan.feeSource.account),
+			Fee:       xdr.Int64(plan.getFeeBid()),
+			InnerTx:   xdr.FeeBumpTransactionInnerTx{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: inner},
+		}}
+		if outer.Signatures, err = b.signTransaction(xdr.EnvelopeTypeEnvelopeTypeTxFeeBump, &outer.Tx, plan.feeSource); err != nil {
+			return nil, 0, err
+		}
+		signatureCount += len(outer.Signatures)
+		envelope = xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTxFeeBump, FeeBump: outer}
+	}
+	encoded, err = b.encoder.MarshalBinary(&envelope)
+	return encoded, signatureCount, err
+}
+
+// signTransaction returns exactly the signatures that parties need, since an
+// unneeded signature makes a transaction invalid.
+func (b *envelopeBuilder) signTransaction(envelopeType xdr.EnvelopeType, transaction xdr.EncoderTo, parties ...party) ([]xdr.DecoratedSignature, error) {
+	body, err := b.encoder.UnsafeMarshalBinary(transaction)
+	if err != nil {
+		return nil, err
+	}
+	b.payload = append(b.payload[:0], b.keys.networkID[:]...)
+	b.payload = append(binary.BigEndian.AppendUint32(b.payload, uint32(envelopeType)), body...)
+	hash := sha256.Sum256(b.payload)
+	var signatures []xdr.DecoratedSignature
+	for _, party := range parties {
+		keyCount := 1 + party.signerCount
+		first := uint8(b.random.IntN(int(keyCount)))
+		for offset := range min(keyCount, 2) {
+			key := b.keys.getKey(party.account, (first+offset)%keyCount)
+			signatures = append(signatures, xdr.DecoratedSignature{
+				Hint:      xdr.SignatureHint(key.public[len(key.public)-len(xdr.SignatureHint{}):]),
+				Signature: ed25519.Sign(key.private, hash[:]),
+			})
+		}
+	}
+	return signatures, nil
+}
+
+func (b *envelopeBuilder) drawPreconditions(closeTime uint64) xdr.Preconditions {
+	choice := b.random.IntN(20)
+	if choice < 5 {
+		return xdr.Preconditions{}
+	}
+	bounds := &xdr.TimeBounds{MaxTime: xdr.TimePoint(closeTime + 20 + b.random.Uint64N(300))}
+	if choice < 19 {
+		return xdr.Preconditions{Type: xdr.PreconditionTypePrecondTime, TimeBounds: bounds}
+	}
+	bounds.MinTime = xdr.TimePoint(closeTime - 60)
+	return xdr.Preconditions{Type: xdr.PreconditionTypePrecondV2, V2: &xdr.PreconditionsV2{
+		TimeBounds: bounds, LedgerBounds: &xdr.LedgerBounds{MinLedger: upgradeLedger},
+	}}
+}
+
+func (b *envelopeBuilder) drawMemo() xdr.Memo {
+	switch choice := b.random.IntN(50); {
+	case choice < 7:
+		return xdr.MemoText("invoice " + strconv.Itoa(b.random.IntN(1_000_000)))
+	case choice < 12:
+		return xdr.MemoID(b.random.Uint64N(1_000_000_000))
+	case choice < 13:
+		return xdr.MemoHash(xdr.Hash(b.drawBytes(len(xdr.Hash{}))))
+	default:
+		return xdr.Memo{}
+	}
+}
+
+func (b *envelopeBuilder) drawBytes(length int) []byte {
+	data := make([]byte, 0, length+8)
+	for len(data) < length {
+		data = binary.BigEndian.AppendUint64(data, b.random.Uint64())
+	}
+	return data[:length]
+}
+
+// drawDestination returns the address of an account, sometimes a multiplexed one.
+func (b *envelopeBuilder) drawDestination(account uint32) xdr.MuxedAccount {
+	address := b.keys.getMuxedAccount(account)
+	if b.random.IntN(50) > 0 {
+		return address
+	}
+	return xdr.MuxedAccount{Type: xdr.CryptoKeyTypeKeyTypeMuxedEd25519, Med25519: &xdr.MuxedAccountMed25519{
+		Id: xdr.Uint64(b.random.Uint32()), Ed25519: *address.Ed25519,
+	}}
+}
+
+func (b *envelopeBuilder) buildAsset(asset uint8) xdr.Asset {
+	issuer, code := uint32(asset), assetCodes[asset]
+	if asset == unissuedAsset {
+		issuer = absentAccount
+	}
+	if len(code) <= len(xdr.AssetCode4{}) {
+		credit := &xdr.AlphaNum4{Issuer: b.keys.getAccountID(issuer)}
+		copy(credit.AssetCode[:], code)
+		return xdr.Asset{Type: xdr.AssetTypeAssetTypeCreditAlphanum4, AlphaNum4: credit}
+	}
+	credit := &xdr.AlphaNum12{Issuer: b.keys.getAccountID(issuer)}
+	copy(credit.AssetCode[:], code)
+	return xdr.Asset{Type: xdr.AssetTypeAssetTypeCreditAlphanum12, AlphaNum12: credit}
+}
+
+func (b *envelopeBuilder) buildOperationBody(source uint32, plan operationPlan) xdr.OperationBody {
+	amount := xdr.Int64(plan.amount)
+	switch plan.kind {
+	case createAccount:
+		return xdr.OperationBody{Type: xdr.OperationTypeCreateAccount, CreateAccountOp: &xdr.CreateAccountOp{
+			Destination: b.keys.getAccountID(plan.destination), StartingBalance: amount,
+		}}
+	case payNative, payCredit:
+		payment := &xdr.PaymentOp{Destination: b.drawDestination(plan.destination), Amount: amount}
+		if plan.kind == payCredit {
+			payment.Asset = b.buildAsset(plan.item)
+		}
+		return xdr.OperationBody{Type: xdr.OperationTypePayment, PaymentOp: payment}
+	case changeTrust:
+		return xdr.OperationBody{Type: xdr.OperationTypeChangeTrust, ChangeTrustOp: &xdr.ChangeTrustOp{
+			Line: b.buildAsset(plan.item).ToChangeTrustAsset(), Limit: amount,
+		}}
+	case setData, deleteData:
+		data := &xdr.ManageDataOp{DataName: dataNames[plan.item]}
+		if plan.kind == setData {
+			data.DataValue = new(xdr.DataValue(b.drawBytes(1 + b.random.IntN(64))))
+		}
+		return xdr.OperationBody{Type: xdr.OperationTypeManageData, ManageDataOp: data}
+	case mergeAccount:
+		return xdr.OperationBody{Type: xdr.OperationTypeAccountMerge, Destination: new(b.drawDestination(plan.destination))}
+	case bumpSequence:
+		return xdr.OperationBody{Type: xdr.OperationTypeBumpSequence, BumpSequenceOp: &xdr.BumpSequenceOp{BumpTo: xdr.SequenceNumber(amount)}}
+	case setHomeDomain:
+		domain := xdr.String32("wallet" + strconv.Itoa(b.random.IntN(100)) + ".example")
+		return xdr.OperationBody{Type: xdr.OperationTypeSetOptions, SetOptionsOp: &xdr.SetOptionsOp{HomeDomain: &domain}}
+	case setSigner:
+		key := xdr.SignerKey{Type: xdr.SignerKeyTypeSignerKeyTypeEd25519, Ed25519: &b.keys.getKey(source, plan.item).public}
+		return xdr.OperationBody{Type: xdr.OperationTypeSetOptions, SetOptionsOp: &xdr.SetOptionsOp{
+			Signer: &xdr.Signer{Key: key, Weight: xdr.Uint32(amount)},
+		}}
+	case setThresholds:
+		threshold := new(xdr.Uint32(amount))
+		return xdr.OperationBody{Type: xdr.OperationTypeSetOptions, SetOptionsOp: &xdr.SetOptionsOp{
+			LowThreshold: threshold, MedThreshold: threshold, HighThreshold: threshold,
+		}}
+	default:
+		panic(fmt.Sprintf("unknown operation kind %d", plan.kind))
+	}
+}

@@ -1,0 +1,189 @@
+// Package generator produces a synthetic Stellar chain at protocol 19 and its
+// history archive. The chain is a function of its parameters alone.
+//
+// Generation is a pipeline: a planner decides transactions from a compact model
+// of the accounts, goroutines sign them, the replay engine closes the ledgers in
+// order, and goroutines compress the checkpoints.
+package generator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/vfs"
+)
+
+// ErrDirectoryNotEmpty reports an output directory that holds something other
+// than the requested chain.
+var ErrDirectoryNotEmpty = errors.New("output directory is not empty")
+
+// ledgerWork is the cost of closing an empty ledger, in transactions.
+const ledgerWork = 1.5
+
+// Progress is the position of a running generation.
+type Progress struct {
+	Ledger, LedgerCount chain.Sequence
+	// Fraction is the finished share of the estimated work.
+	Fraction float64
+}
+
+// Generate writes the archive, trusted hashes and manifest of a chain into
+// directory, which must be absent, empty or from the same parameters. If
+// progress is not nil, it is called on this goroutine after each checkpoint.
+func Generate(ctx context.Context, parameters scenario.Chain, directory string, progress func(Progress)) (*Manifest, error) {
+	if err := parameters.Validate(); err != nil {
+		return nil, err
+	}
+	manifest := &Manifest{Version: formatVersion, Chain: parameters, Passphrase: GetPassphrase(parameters)}
+	lock, err := claimDirectory(directory, manifest)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	var anchors []chain.Anchor
+	manifest.ArchiveBytes, err = writeArchive(ctx, StreamOptions{Chain: parameters}, GetArchiveDirectory(directory), progress, func(ledger *ClosedLedger) {
+		manifest.addLedger(ledger)
+		if ledger.Sequence.IsCheckpoint() {
+			anchors = append(anchors, chain.Anchor{Ledger: ledger.Sequence, Hash: ledger.Hash})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := writeFile(GetTrustedHashesPath(directory), func(file io.Writer) error { return archive.WriteTrustedHashes(file, anchors) }); err != nil {
+		return nil, err
+	}
+	manifest.IsComplete = true
+	return manifest, writeManifest(directory, manifest)
+}
+
+// GenerateFork writes a self-consistent chain that differs from the one in
+// directory from a fraction of its length on, and at the latest from its last
+// checkpoint ledger. overlayDirectory gets the archive files from the first
+// differing checkpoint on; the earlier ones are those of directory.
+func GenerateFork(ctx context.Context, directory string, fraction float64, overlayDirectory string, progress func(Progress)) error {
+	manifest, err := ReadManifest(directory)
+	if err != nil {
+		return err
+	}
+	forkLedger := min(max(manifest.Chain.GetLedgerAt(fraction), upgradeLedger), manifest.Tip.LastCheckpoint())
+	_, err = writeArchive(ctx, StreamOptions{
+		Chain: manifest.Chain, Start: (forkLedger - 1).LastCheckpoint(), ForkLedger: forkLedger,
+		ArchiveDirectories: []string{GetArchiveDirectory(directory)},
+	}, overlayDirectory, progress, func(*ClosedLedger) {})
+	return err
+}
+
+// claimDirectory locks directory and marks it with an incomplete manifest.
+func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return nil, fmt.Errorf("create the output directory: %w", err)
+	}
+	lock, err := vfs.OS{}.Lock(directory)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err == nil && len(entries) > 0 {
+		if existing, readErr := decodeManifest(directory); readErr != nil || existing.Passphrase != manifest.Passphrase {
+			err = fmt.Errorf("%w: %s holds another chain or other files; remove it or choose another directory", ErrDirectoryNotEmpty, directory)
+		}
+	}
+	if err == nil {
+		err = writeManifest(directory, manifest)
+	}
+	if err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
+}
+
+// writeArchive closes the ledgers after options.Start up to the end of the
+// chain, passes each to observe, and writes the complete checkpoints.
+func writeArchive(ctx context.Context, options StreamOptions, directory string, progress func(Progress), observe func(*ClosedLedger)) (int64, error) {
+	stream, err := OpenStream(ctx, options)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	writers, writerContext := errgroup.WithContext(ctx)
+	writers.SetLimit(4 * runtime.GOMAXPROCS(0))
+	var (
+		archiveBytes atomic.Int64
+		rootState    []byte
+		last         = options.Chain.Ledgers
+		totalWork    = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
+		finishedWork float64
+	)
+	for sequence := options.Start; sequence < last && writerContext.Err() == nil; {
+		checkpoint := chain.Batch{Ledgers: make([]chain.Ledger, 0, chain.CheckpointLedgers)}
+		plannedFailureCount := 0
+		for checkpoint.Snapshot == nil && sequence < last {
+			ledger, err := stream.CloseLedger(ctx)
+			if err != nil {
+				return 0, errors.Join(err, writers.Wait())
+			}
+			observe(&ledger)
+			sequence, checkpoint.Snapshot = ledger.Sequence, ledger.Snapshot
+			checkpoint.Ledgers = append(checkpoint.Ledgers, ledger.Ledger)
+			plannedFailureCount += ledger.FailedTransactionCount
+			finishedWork += ledgerWork + options.Chain.GetMeanLoad(sequence)
+		}
+		if checkpoint.Snapshot != nil {
+			rootState = checkpoint.Snapshot.State
+		}
+		writers.Go(func() error {
+			defer checkpoint.Snapshot.Release()
+			if err := checkFailureCount(checkpoint.Ledgers, plannedFailureCount); err != nil || checkpoint.Snapshot == nil {
+				return err
+			}
+			sizeBytes, err := WriteCheckpoint(directory, checkpoint)
+			archiveBytes.Add(sizeBytes)
+			return err
+		})
+		if progress != nil {
+			progress(Progress{Ledger: sequence, LedgerCount: last, Fraction: min(1, finishedWork/totalWork)})
+		}
+	}
+	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
+		return 0, err
+	}
+	return archiveBytes.Load(), WriteRootState(directory, rootState)
+}
+
+// checkFailureCount compares the engine's results with the plan. A difference
+// means that the planner's model or the engine is wrong.
+func checkFailureCount(ledgers []chain.Ledger, expected int) error {
+	actual := 0
+	decoder := xdr.NewBytesDecoder()
+	var entry xdr.TransactionHistoryResultEntry
+	for index := range ledgers {
+		if ledgers[index].Results == nil {
+			continue
+		}
+		if _, err := decoder.DecodeBytes(&entry, ledgers[index].Results); err != nil {
+			return fmt.Errorf("decode the results of ledger %d: %w", ledgers[index].Sequence, err)
+		}
+		for _, pair := range entry.TxResultSet.Results {
+			if !pair.Result.Successful() {
+				actual++
+			}
+		}
+	}
+	if actual != expected {
+		return fmt.Errorf("failed transactions in ledgers %d..%d: planned %d, actual %d", ledgers[0].Sequence, ledgers[len(ledgers)-1].Sequence, expected, actual)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+// Package generatortest generates small chains for tests.
+package generatortest
+
+import (
+	"testing"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/scenario"
+)
+
+// Chain is a generated chain in a directory that is removed when the test ends.
+type Chain struct {
+	Directory         string
+	ArchiveDirectory  string
+	TrustedHashesPath string
+	Manifest          *generator.Manifest
+}
+
+// Generate generates a chain with a constant mean load. Equal arguments give the same chain.
+func Generate(t testing.TB, ledgers chain.Sequence, transactionsPerLedger float64) *Chain {
+	t.Helper()
+	return GenerateFrom(t, scenario.Chain{
+		Seed: 1, Ledgers: ledgers, Accounts: 10 + int(float64(ledgers)*transactionsPerLedger/10),
+		Zipf: 1.1, FailedTxFraction: 0.16, Load: []scenario.LoadPoint{{0, transactionsPerLedger}},
+	})
+}
+
+// GenerateFrom generates the chain with the given parameters.
+func GenerateFrom(t testing.TB, parameters scenario.Chain) *Chain {
+	t.Helper()
+	directory := t.TempDir()
+	manifest, err := generator.Generate(t.Context(), parameters, directory, nil)
+	if err != nil {
+		t.Fatalf("generate chain %+v: %v", parameters, err)
+	}
+	return &Chain{
+		Directory:         directory,
+		ArchiveDirectory:  generator.GetArchiveDirectory(directory),
+		TrustedHashesPath: generator.GetTrustedHashesPath(directory),
+		Manifest:          manifest,
+	}
+}

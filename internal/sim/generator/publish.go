@@ -1,0 +1,92 @@
+package generator
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/vfs"
+)
+
+var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// writeFile replaces path atomically, creates its parents and returns its size.
+// Concurrent calls may have the same path. It does not sync, because generated
+// data can be generated again.
+func writeFile(path string, write func(io.Writer) error) (sizeBytes int64, err error) {
+	temporaryPath := fmt.Sprintf("%s.%x%s", path, rand.Uint64(), vfs.TemporarySuffix)
+	file, err := os.Create(temporaryPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(filepath.Dir(path), 0o777); err == nil {
+			file, err = os.Create(temporaryPath)
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	buffer := fileBuffers.Get().(*bufio.Writer)
+	defer fileBuffers.Put(buffer)
+	buffer.Reset(file)
+	if err = write(buffer); err == nil {
+		err = buffer.Flush()
+	}
+	if err == nil {
+		sizeBytes, err = file.Seek(0, io.SeekCurrent)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		os.Remove(temporaryPath)
+		return 0, fmt.Errorf("write %s: %w", path, err)
+	}
+	return sizeBytes, nil
+}
+
+func writeBytes(path string, data []byte) (int64, error) {
+	return writeFile(path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// WriteCheckpoint writes the files of a complete checkpoint into an archive
+// directory and returns their size. Each file appears atomically, and the state
+// file last. It does not release the snapshot, and is safe for concurrent use.
+func WriteCheckpoint(directory string, checkpoint chain.Batch) (totalBytes int64, err error) {
+	write := func(path string, content func(io.Writer) error) {
+		if err == nil {
+			var sizeBytes int64
+			sizeBytes, err = writeFile(filepath.Join(directory, path), content)
+			totalBytes += sizeBytes
+		}
+	}
+	for _, bucket := range checkpoint.Snapshot.NewBuckets {
+		write(archive.GetBucketPath(bucket.Hash()), func(file io.Writer) error { return archive.WriteBucketFile(file, bucket) })
+	}
+	sequence := checkpoint.Ledgers[0].Sequence
+	for _, category := range []archive.Category{archive.CategoryTransactions, archive.CategoryResults, archive.CategoryLedger} {
+		write(archive.GetCheckpointPath(category, sequence), func(file io.Writer) error {
+			return archive.WriteCheckpointFile(file, category, checkpoint.Ledgers)
+		})
+	}
+	if err != nil {
+		return 0, err
+	}
+	stateBytes, err := writeBytes(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, sequence)), checkpoint.Snapshot.State)
+	return totalBytes + stateBytes, err
+}
+
+// WriteRootState announces a checkpoint whose files are written.
+func WriteRootState(directory string, state []byte) error {
+	_, err := writeBytes(filepath.Join(directory, archive.RootStatePath), state)
+	return err
+}

@@ -1,0 +1,76 @@
+package generator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+)
+
+// directorySource is an engine.Source over archive directories that the
+// generator wrote. The first directory that has a file supplies it.
+type directorySource []string
+
+func (d directorySource) readFile(path string, consume func(io.Reader) error) error {
+	for _, directory := range d {
+		file, err := os.Open(filepath.Join(directory, path))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := consume(file); err != nil {
+			return fmt.Errorf("read %s: %w", file.Name(), err)
+		}
+		return nil
+	}
+	return fmt.Errorf("read %s in %q: %w", path, []string(d), fs.ErrNotExist)
+}
+
+func (d directorySource) readCompressedFile(path string, consume func(io.Reader) error) error {
+	return d.readFile(path, func(file io.Reader) error {
+		content := archive.NewDecompressor(file)
+		defer content.Close()
+		return consume(content)
+	})
+}
+
+func (d directorySource) readHeader(checkpoint chain.Sequence) (ledger *chain.Ledger, err error) {
+	err = d.readCompressedFile(archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) error {
+		ledgers, err := archive.ReadHeaders(content, checkpoint, nil)
+		if err == nil {
+			ledger = &ledgers[len(ledgers)-1]
+		}
+		return err
+	})
+	return ledger, err
+}
+
+func (d directorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
+	err = d.readFile(archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence), func(file io.Reader) error {
+		if data, err = io.ReadAll(io.LimitReader(file, archive.MaxStateBytes)); err == nil {
+			_, err = archive.VerifyState(data, checkpoint)
+		}
+		return err
+	})
+	return data, err
+}
+
+func (d directorySource) GetResults(_ context.Context, ledgers []chain.Ledger) error {
+	return d.readCompressedFile(archive.GetCheckpointPath(archive.CategoryResults, ledgers[0].Sequence), func(content io.Reader) error {
+		return archive.ReadResults(content, ledgers)
+	})
+}
+
+func (d directorySource) GetBucket(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return d.readCompressedFile(archive.GetBucketPath(hash), func(content io.Reader) error {
+		return consume(archive.NewBucketReader(content, hash))
+	})
+}
