@@ -90,7 +90,8 @@ func findLegacyRestriction(tx *envelope.Transaction, op *envelope.Operation) str
 		return "a credit payment"
 	case op.Type == xdr.OperationTypeSetOptions && op.Options.SignerKey != nil:
 		return "a signer change"
-	case op.Type == xdr.OperationTypeCreateAccount, op.Type == xdr.OperationTypePayment, op.Type == xdr.OperationTypeSetOptions:
+	case op.Type == xdr.OperationTypeCreateAccount, op.Type == xdr.OperationTypePayment,
+		op.Type == xdr.OperationTypeSetOptions, op.Type == xdr.OperationTypeChangeTrust:
 		return ""
 	}
 	return envelope.FormatOperationType(op.Type)
