@@ -1,0 +1,70 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+// maxFollowerBacklog is the most aligned ranges below the tip that a new
+// follower takes over from the previous one. More go to parallel chunks.
+const maxFollowerBacklog = 4
+
+// assignFollower keeps exactly one follow lease while there is a tip.
+func (s *Scheduler) assignFollower(now time.Time) {
+	s.followStart = len(s.segments)
+	followers := slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
+		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
+	})
+	active := s.tip > 0 && s.getStopIndex() >= s.size.Index(s.tip)
+	kept := len(followers) > 0 && (active || s.tip == 0) && !s.hasLostUploads(followers[0])
+	if kept {
+		s.followStart = s.size.Index(followers[0].settled + 1)
+		followers = followers[1:]
+	}
+	for _, l := range followers {
+		s.cancelLease(l)
+	}
+	if kept || !active {
+		return
+	}
+	index := s.chooseFollowStart()
+	s.followStart = index
+	for blocked, block := range s.blocks {
+		if blocked >= index && now.Before(block.retryTime) {
+			return
+		}
+	}
+	available := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) })
+	if len(available) == 0 {
+		return
+	}
+	w := slices.MinFunc(available, func(a, b *worker) int { return len(a.leases) - len(b.leases) })
+	if position := s.findRetainingWorker(available, index); position >= 0 {
+		w = available[position]
+	}
+	s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
+}
+
+// hasLostUploads reports whether the stores lack ledgers that the follower
+// uploaded for its current range. Only a new follower uploads them again.
+func (s *Scheduler) hasLostUploads(l *lease) bool {
+	index := s.size.Index(l.Uploaded + 1)
+	return s.heldThrough == 0 && index < len(s.segments) && s.segments[index].covered < l.settled
+}
+
+// chooseFollowStart returns the aligned range of the tip, or an earlier one if
+// the previous follower left it unfinished or the later snapshots are missing.
+func (s *Scheduler) chooseFollowStart() int {
+	index := s.size.Index(s.tip)
+	for s.followedIndex >= 0 && index > max(s.followedIndex, s.size.Index(s.tip)-maxFollowerBacklog) && !s.segments[index-1].full {
+		index--
+	}
+	for s.starts[index] != nil && s.findRetainingWorker(s.workers, index) < 0 {
+		index--
+	}
+	return index
+}

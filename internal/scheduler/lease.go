@@ -1,0 +1,181 @@
+package scheduler
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+// lease is a running lease as last reported.
+type lease struct {
+	protocol.LeaseProgress
+	worker *worker
+	// isRetry is true if the lease only tries a blocked range again.
+	isRetry bool
+	// loadsSnapshot is true if the load time says how long snapshots take.
+	loadsSnapshot bool
+	startTime     time.Time
+	activityTime  time.Time
+
+	// Uploaded was settled at least reportGrace ago, and settling at settlingTime.
+	settled, settling chain.Sequence
+	settlingTime      time.Time
+
+	rate       float64 // operations a second, smoothed; 0 until measured
+	rateLedger chain.Sequence
+	rateTime   time.Time
+}
+
+func (l *lease) isStalled(now time.Time) bool {
+	return l.Kind != protocol.LeaseFollow && now.Sub(l.activityTime) > stallTimeout
+}
+
+// getRemaining returns the ledgers that the lease has not replayed.
+func (l *lease) getRemaining() chain.Range {
+	return chain.Range{First: l.Replayed + 1, Last: l.Range.Last}
+}
+
+// iterateLeases yields the leases of one kind. The loop body may remove the yielded lease.
+func (s *Scheduler) iterateLeases(kind protocol.LeaseKind) iter.Seq[*lease] {
+	return func(yield func(*lease) bool) {
+		for _, w := range s.workers {
+			for _, l := range slices.Backward(w.leases) {
+				if l.Kind == kind && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease {
+	l := &lease{
+		LeaseProgress: progress, worker: w, startTime: now, activityTime: now,
+		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
+		rateLedger: progress.Replayed, rateTime: now,
+	}
+	w.leases = append(w.leases, l)
+	return l
+}
+
+func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease) *lease {
+	s.leaseCount++
+	s.counters.Leases++
+	message.ID = protocol.LeaseID(s.config.Epoch<<32 | uint64(s.leaseCount))
+	if message.Kind == protocol.LeaseReplay {
+		message.Anchors = s.config.Anchors.List(message.Range)
+	}
+	before := message.Range.First - 1
+	l := w.addLease(now, protocol.LeaseProgress{
+		ID: message.ID, Kind: message.Kind, Range: message.Range, Loading: true, Replayed: before, Uploaded: before,
+	})
+	l.loadsSnapshot = message.Kind == protocol.LeaseReplay && before != w.retainedLedger && before > 0
+	if message.Kind != protocol.LeaseWalk {
+		w.retainedLedger = 0
+	}
+	s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
+	return l
+}
+
+func (s *Scheduler) shortenLease(l *lease, last chain.Sequence) {
+	if last < l.Range.First {
+		s.cancelLease(l)
+		return
+	}
+	l.Range.Last = last
+	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID, Kind: l.Kind, Range: l.Range}})
+}
+
+func (s *Scheduler) cancelLease(l *lease) {
+	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
+	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID}, Cancel: true})
+}
+
+// releaseLease forgets a lease. What it uploaded last is held until the stores can have reported it.
+func (s *Scheduler) releaseLease(now time.Time, l *lease) {
+	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
+	if l.Kind == protocol.LeaseWalk {
+		return
+	}
+	last := s.size.Index(l.Uploaded+1) - 1
+	if l.Kind == protocol.LeaseFollow {
+		s.followedIndex = last + 1
+	} else if l.Uploaded >= l.Range.Last {
+		last = s.size.Index(l.Uploaded)
+	}
+	s.holds = append(s.holds, hold{first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace)})
+}
+
+// loseLease releases a lease whose worker cannot finish it.
+func (s *Scheduler) loseLease(now time.Time, l *lease) {
+	s.releaseLease(now, l)
+	s.counters.LeasesLost++
+	if l.Kind == protocol.LeaseWalk {
+		return
+	}
+	for index := s.size.Index(l.Uploaded + 1); l.Replayed > l.Uploaded && index <= s.size.Index(l.Replayed); index++ {
+		if index < len(s.segments) && !s.segments[index].full {
+			s.counters.SegmentsRedone++
+		}
+	}
+	if l.Kind == protocol.LeaseReplay {
+		s.orphans = append(s.orphans, hold{first: s.size.Index(l.Uploaded + 1), last: s.size.Index(l.Range.Last), until: now.Add(orphanDelay)})
+	}
+}
+
+// expireState drops disconnected workers and everything else that has timed out.
+func (s *Scheduler) expireState(now time.Time) {
+	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
+		if w.connected || (!w.leaving && now.Sub(w.disconnectTime) < reconnectGrace) {
+			return false
+		}
+		for _, l := range slices.Backward(w.leases) {
+			s.loseLease(now, l)
+		}
+		return true
+	})
+	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) })
+	s.expireBadStarts(now)
+}
+
+// reviseLeases shortens or cancels replay leases whose ledgers are committed, are
+// replayed by a lease that is further ahead, or lie above a ledger that the
+// engine cannot close. Overlaps arise when a stalled or cut-off worker resumes.
+func (s *Scheduler) reviseLeases(now time.Time) {
+	stop := s.getStopIndex()
+	leases := slices.SortedFunc(s.iterateLeases(protocol.LeaseReplay), func(a, b *lease) int {
+		return cmp.Or(cmp.Compare(b.Replayed, a.Replayed), b.startTime.Compare(a.startTime))
+	})
+	nextIndex := stop + 1 // position of the nearest active lease ahead
+	for _, l := range leases {
+		current, last := s.size.Index(l.Replayed+1), s.size.Index(l.Range.Last)
+		stalled := l.isStalled(now)
+		if l.Replayed >= l.Range.Last {
+			if stalled && !s.isNeeded(last) {
+				s.cancelLease(l)
+			}
+			continue
+		}
+		newLast := min(last, nextIndex-1)
+		if stalled {
+			newLast = min(last, stop) // its range is lent, not taken
+		}
+		for newLast >= current && !s.isNeeded(newLast) {
+			newLast--
+		}
+		switch {
+		case newLast < current && (stalled || l.Loading || l.Uploaded >= l.Replayed):
+			s.cancelLease(l)
+			continue
+		case max(newLast, current) < last:
+			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
+		}
+		if !stalled && newLast >= current {
+			nextIndex = current
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package scheduler
+
+import (
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+// assignWalks gives header walks to idle workers. It returns true while walks
+// make progress on more than a tenth of the chain: chunks cut from the anchored
+// rest would be too small to repay their snapshots.
+func (s *Scheduler) assignWalks(now time.Time) bool {
+	var running []chain.Range
+	for l := range s.iterateLeases(protocol.LeaseWalk) {
+		if !l.isStalled(now) {
+			running = append(running, l.Range)
+		} else if s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last {
+			s.cancelLease(l)
+		}
+	}
+	idle := s.listIdleWorkers(now)
+	if len(idle) > 0 && s.firstNeeded < len(s.segments) {
+		// Ranges before a bad snapshot are anchored too, so that it can be replayed through.
+		lowest := s.firstNeeded
+		for lowest > 0 && s.starts[lowest] != nil {
+			lowest--
+		}
+		workerCount := len(s.workers) + s.countJoiningWorkers(now)
+		for position, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
+			s.startLease(now, idle[position], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
+			running = append(running, walk.Range)
+		}
+	}
+	anchors := s.config.Anchors
+	return len(running) > 0 && len(s.walker.ListFailures()) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
