@@ -91,7 +91,8 @@ func (b *builder) finishRecords() *bucket {
 		return nil
 	}
 	result := &bucket{version: b.version, data: b.data, buffer: b.buffer}
-	result.slots = append(b.slots, slot{offsetWords: uint32(len(b.data) / 4)})
+	b.slots = append(b.slots, slot{offsetWords: uint32(len(b.data) / 4)})
+	result.slots = b.slots
 	b.buffer = nil
 	return result.retain()
 }

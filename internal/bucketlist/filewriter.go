@@ -141,7 +141,7 @@ func copyContent(writer io.Writer, reader io.Reader) error {
 	var total int64
 	for filled := 0; ; {
 		count, readErr := reader.Read(block[filled:])
-		if readErr != nil && readErr != io.EOF { //nolint:errorlint // A wrapped io.EOF is a truncation.
+		if readErr != nil && readErr != io.EOF { // A wrapped io.EOF is a truncation.
 			return readErr
 		}
 		if total += int64(count); total > maxBucketSizeBytes {
