@@ -124,6 +124,14 @@ const (
 	RoleCoordinator = "coordinator"
 	RoleStore       = "store"
 	RoleWorker      = "worker"
+	RoleAll         = "all" // every process of the cluster, whatever ProcessFault.Count
+)
+
+// Values of ProcessFault.Direction: the traffic of the affected processes that a partition stops.
+const (
+	DirectionBoth     = "both"
+	DirectionInbound  = "inbound"
+	DirectionOutbound = "outbound"
 )
 
 // ProcessFault is a fault of Count processes of one role.
@@ -132,6 +140,7 @@ type ProcessFault struct {
 	Action     string  `json:"action"`
 	Role       string  `json:"role"`
 	Count      int     `json:"count"`
+	Direction  string  `json:"direction,omitempty"` // of a partition; empty means DirectionBoth
 	// DurationMilliseconds is nil if the processes never return.
 	DurationMilliseconds *int `json:"duration_ms"`
 }

@@ -67,11 +67,18 @@ func (s *Scenario) Validate() error {
 		checkRange(v, prefix+"at", file.At, 0, 1)
 	}
 	processCounts := map[string]int{RoleCoordinator: s.Cluster.Coordinators, RoleStore: s.Cluster.Stores, RoleWorker: s.Cluster.Workers}
+	processCounts[RoleAll] = s.Cluster.Coordinators + s.Cluster.Stores + s.Cluster.Workers
 	for index, fault := range s.ProcessFaults {
 		prefix := fmt.Sprintf("process_faults[%d].", index)
 		checkRange(v, prefix+"at_progress", fault.AtProgress, 0, 1)
 		checkChoice(v, prefix+"action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk)
-		checkChoice(v, prefix+"role", fault.Role, RoleCoordinator, RoleStore, RoleWorker)
+		checkChoice(v, prefix+"role", fault.Role, RoleCoordinator, RoleStore, RoleWorker, RoleAll)
+		if fault.Direction != "" {
+			checkChoice(v, prefix+"direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
+			if fault.Action != ActionPartition {
+				v.fail("%sdirection=%q applies only to the action %q, not to %q", prefix, fault.Direction, ActionPartition, fault.Action)
+			}
+		}
 		checkRange(v, prefix+"count", fault.Count, 1, processCounts[fault.Role])
 		if fault.DurationMilliseconds != nil {
 			checkRange(v, prefix+"duration_ms", *fault.DurationMilliseconds, 0, MaxMilliseconds)
