@@ -28,6 +28,23 @@ func ComputeGenesisHash(passphrase string) chain.Hash {
 	return genesis.Hash
 }
 
+// ComputeGenesisEntry returns the xdr(LedgerEntry) of the root account, the only
+// entry of ledger 1. No meta records its creation.
+func ComputeGenesisEntry(passphrase string) ([]byte, error) {
+	producer, _, err := NewProducer(Options{Passphrase: passphrase})
+	if err != nil {
+		return nil, err
+	}
+	defer producer.Close()
+	// The entry type and the public key type of an account's key are both 0.
+	return producer.GetEntry(append(make([]byte, 8), deriveRootAccount(passphrase)[:]...))
+}
+
+func deriveRootAccount(passphrase string) *envelope.AccountID {
+	networkID := archive.ComputeNetworkID(passphrase)
+	return (*envelope.AccountID)(ed25519.NewKeyFromSeed(networkID[:]).Public().(ed25519.PublicKey))
+}
+
 func newGenesisHeader() header {
 	return header{
 		sequence:     1,
@@ -42,9 +59,7 @@ func newGenesisHeader() header {
 
 // closeGenesis closes ledger 1, which creates the root account. Its meta has no transactions.
 func (c *closer) closeGenesis(genesis header) (chain.Ledger, error) {
-	networkID := archive.ComputeNetworkID(c.options.Passphrase)
-	rootKey := ed25519.NewKeyFromSeed(networkID[:]).Public().(ed25519.PublicKey)
-	c.state.LoadAccount((*envelope.AccountID)(rootKey)).Create(genesis.totalCoins, 0)
+	c.state.LoadAccount(deriveRootAccount(c.options.Passphrase)).Create(genesis.totalCoins, 0)
 	c.state.EndStep(uint32(genesis.sequence), nil)
 	c.state.Commit()
 	ledger, err := c.sealLedger(&genesis)

@@ -1,0 +1,87 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"ledgersync/internal/archive"
+)
+
+func (h *Handler) serveArchive(writer http.ResponseWriter, request *http.Request) {
+	if err := h.serveArchiveFile(writer, request); err != nil {
+		// Archive clients expect 404 for a file that is not published yet.
+		if failure := classifyError(err); failure.statusCode == http.StatusConflict {
+			err = newNotFoundError("%s", failure.Message)
+		}
+		writeError(writer, err)
+	}
+}
+
+// serveArchiveFile returns an error only if it has written nothing.
+func (h *Handler) serveArchiveFile(writer http.ResponseWriter, request *http.Request) error {
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	requestedPath := request.PathValue("path")
+	file, err := h.resolveArchivePath(ctx, requestedPath)
+	if err != nil {
+		return err
+	}
+	if err := h.downloadSlots.acquire(ctx); err != nil {
+		return err
+	}
+	defer h.downloadSlots.release()
+	// A download may outlast the request timeout. Each read and each write is bounded.
+	content, err := h.backend.OpenArchiveFile(request.Context(), file)
+	if err != nil {
+		return err
+	}
+
+	header := writer.Header()
+	header.Set("Content-Type", "application/gzip")
+	if file.Category == archive.CategoryHistory {
+		header.Set("Content-Type", "application/json")
+	}
+	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, path.Base(file.Path()), content.SizeBytes))
+	if requestedPath != archive.RootStatePath {
+		scope := "public"
+		if h.options.BearerToken != "" {
+			scope = "private"
+		}
+		header.Set("Cache-Control", scope+", max-age=31536000, immutable")
+	}
+	if strings.Contains(request.Header.Get("Range"), ",") {
+		// Each range may cost a call to another store. A server may answer with the whole file.
+		request = request.Clone(request.Context())
+		request.Header.Del("Range")
+	}
+	http.ServeContent(deadlineWriter{writer}, request, "", time.Time{}, content)
+	return nil
+}
+
+func (h *Handler) resolveArchivePath(ctx context.Context, requestedPath string) (archive.File, error) {
+	if requestedPath != archive.RootStatePath {
+		file, isValid := archive.ParsePath(requestedPath)
+		if !isValid {
+			return file, newNotFoundError("the archive has no file %.200q", requestedPath)
+		}
+		return file, nil
+	}
+	reply, err := h.backend.GetWatermark(ctx)
+	checkpoint := reply.Watermark.Ledger.LastCheckpoint()
+	if err == nil && checkpoint == 0 {
+		err = newNotFoundError("no checkpoint is synced yet; the watermark is %d", reply.Watermark.Ledger)
+	}
+	return archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, err
+}
+
+// deadlineWriter ends a download only when the client stops reading.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	extendWriteDeadline(w.ResponseWriter)
+	return w.ResponseWriter.Write(data)
+}

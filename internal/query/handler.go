@@ -1,0 +1,220 @@
+// Package query serves the public, read-only HTTP API of a node: /v1/, Stellar
+// RPC at /rpc, the history archive at /archive/, and the probes. docs/api.md is
+// its reference. Stored XDR is copied into replies without being decoded.
+package query
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	_ "embed" // openapi.json
+	"iter"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/index"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/store/reader"
+)
+
+const (
+	defaultRequestTimeout     = 10 * time.Second
+	defaultMaxPageBytes       = 16 << 20
+	defaultMaxReadyLagLedgers = 12
+
+	// writeTimeout bounds the transfer of a JSON reply, or of one block of an archive file.
+	writeTimeout        = 30 * time.Second
+	maxRequestBodyBytes = 512 << 10
+	maxRequestURIBytes  = 4 << 10
+	defaultPageSize     = 50
+	maxPageSize         = 200
+
+	maxConcurrentQueries   = 4096
+	maxConcurrentDownloads = 512
+	maxParallelReads       = 16 // within one request
+)
+
+//go:embed openapi.json
+var openAPIDescription []byte
+
+// Backend reads the data of the whole cluster. Its methods have the contracts
+// of *reader.Reader, which implements it.
+type Backend interface {
+	GetIdentity() (protocol.Identity, error)
+	GetStatus(ctx context.Context) (*protocol.Status, error)
+	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
+	CheckSynced(ctx context.Context, sequence chain.Sequence) error
+	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
+	ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
+	GetContentDigest(ctx context.Context, ledger *reader.Ledger) (chain.Hash, error)
+	FindLedgerByTime(ctx context.Context, unixSeconds int64, last chain.Sequence) (chain.Sequence, error)
+	FindTransaction(ctx context.Context, hash chain.Hash) (*reader.Transaction, error)
+	FindTransactionUpTo(ctx context.Context, hash chain.Hash, last chain.Sequence) (*reader.Transaction, error)
+	SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
+	SearchTrustLines(ctx context.Context, account [32]byte, asOf chain.Sequence) ([]index.Entry, error)
+	OpenArchiveFile(ctx context.Context, file archive.File) (*reader.File, error)
+}
+
+// Options configures a Handler. A zero field selects its default.
+type Options struct {
+	// BearerToken, if not empty, is required on every request but the probes.
+	BearerToken string
+	// RequestTimeout bounds the time to compute a reply. The default is 10 s.
+	RequestTimeout time.Duration
+	// MaxPageBytes ends a page once its XDR reaches this size. The default is 16 MiB.
+	MaxPageBytes int
+	// MaxReadyLagLedgers is how far the watermark of a following node may be
+	// behind the tip for /readyz to succeed. The default is 12.
+	MaxReadyLagLedgers chain.Sequence
+}
+
+// Handler is the public API. It is safe for concurrent use. The server that
+// runs it limits the size of request headers and the time to read them.
+type Handler struct {
+	backend Backend
+	options Options
+	mux     *http.ServeMux
+
+	genesisEntry atomic.Pointer[[]byte] // computed on first use
+
+	querySlots, downloadSlots semaphore
+	// pageSlots bounds the memory of replies that may have MaxPageBytes.
+	pageSlots semaphore
+}
+
+// NewHandler returns the API over backend.
+func NewHandler(backend Backend, options Options) *Handler {
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
+	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
+	options.MaxReadyLagLedgers = cmp.Or(options.MaxReadyLagLedgers, defaultMaxReadyLagLedgers)
+	h := &Handler{
+		backend: backend, options: options, mux: http.NewServeMux(),
+		querySlots:    make(semaphore, maxConcurrentQueries),
+		downloadSlots: make(semaphore, maxConcurrentDownloads),
+		pageSlots:     make(semaphore, max(16, 4*runtime.GOMAXPROCS(0))),
+	}
+	h.handleJSON("GET /v1/status", h.querySlots, h.getStatus)
+	h.handleJSON("GET /v1/ledgers/{sequence}", h.querySlots, h.getLedger)
+	h.handleJSON("GET /v1/transactions/{hash}", h.querySlots, h.getTransaction)
+	h.handleJSON("GET /v1/accounts/{id}", h.querySlots, h.getAccount)
+	h.handleJSON("GET /v1/accounts/{id}/transactions", h.pageSlots, h.getAccountTransactions)
+	h.handleJSON("GET /readyz", h.querySlots, h.getReadiness)
+	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, http.StatusOK, probeReply{"ok"})
+	})
+	h.mux.HandleFunc("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		startJSON(writer, http.StatusOK)
+		_, _ = writer.Write(openAPIDescription) // fails only if the client has gone
+	})
+	h.mux.HandleFunc("POST /rpc", h.serveRPC)
+	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
+	h.mux.HandleFunc("GET /archive/{path...}", h.serveArchive)
+	h.mux.HandleFunc("/", serveUnknownRoute)
+	return h
+}
+
+// Handle adds a route behind the bearer token. pattern is as for http.ServeMux.
+func (h *Handler) Handle(pattern string, handler http.Handler) { h.mux.Handle(pattern, handler) }
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case len(request.RequestURI) > maxRequestURIBytes:
+		writeError(writer, newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes))
+	case !h.isAuthorized(request):
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writeError(writer, &apiError{http.StatusUnauthorized, "unauthenticated", "the Authorization header has no valid bearer token"})
+	default:
+		h.mux.ServeHTTP(writer, request)
+	}
+}
+
+func (h *Handler) isAuthorized(request *http.Request) bool {
+	if h.options.BearerToken == "" || request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
+		return true
+	}
+	// Clients that take only a URL, such as archive tools, send its password by basic authentication.
+	_, token, isBasic := request.BasicAuth()
+	if scheme, credentials, _ := strings.Cut(request.Header.Get("Authorization"), " "); !isBasic && strings.EqualFold(scheme, "Bearer") {
+		token = credentials
+	}
+	expected, actual := sha256.Sum256([]byte(h.options.BearerToken)), sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
+}
+
+// handleJSON adds a route that runs within the request timeout and holds one of slots.
+func (h *Handler) handleJSON(pattern string, slots semaphore, getReply func(context.Context, *http.Request) (any, error)) {
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+		defer cancel()
+		if err := slots.acquire(ctx); err != nil {
+			writeError(writer, err)
+			return
+		}
+		defer slots.release()
+		if reply, err := getReply(ctx, request); err != nil {
+			writeError(writer, err)
+		} else {
+			writeJSON(writer, http.StatusOK, reply)
+		}
+	})
+}
+
+func serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {
+	allowed := "GET, HEAD"
+	if request.URL.Path == "/rpc" {
+		allowed = http.MethodPost
+	} else if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		writeError(writer, newNotFoundError("path %.200q does not exist", request.URL.Path))
+		return
+	}
+	writer.Header().Set("Allow", allowed)
+	failure := newArgumentError("method %.20q is not allowed for path %.200q, expected %s", request.Method, request.URL.Path, allowed)
+	failure.statusCode = http.StatusMethodNotAllowed
+	writeError(writer, failure)
+}
+
+func (h *Handler) getNetworkID() (chain.Hash, error) {
+	identity, err := h.backend.GetIdentity()
+	return archive.ComputeNetworkID(identity.Passphrase), err
+}
+
+// requireMeta refuses a query that the node's engine cannot answer.
+func (h *Handler) requireMeta(query string) error {
+	identity, err := h.backend.GetIdentity()
+	if err == nil && identity.Engine == engine.NameNone {
+		return newArgumentError("%s needs ledger meta, which a node synced with --engine none does not have", query)
+	}
+	return err
+}
+
+// getSyncedWatermark returns the linearizable watermark, or an error if no ledger is synced.
+func (h *Handler) getSyncedWatermark(ctx context.Context) (chain.Watermark, error) {
+	reply, err := h.backend.GetWatermark(ctx)
+	if err == nil && reply.Watermark.Ledger == 0 {
+		err = newNotSyncedError("no ledger is synced yet")
+	}
+	return reply.Watermark, err
+}
+
+// semaphore limits concurrent requests to its capacity.
+type semaphore chan struct{}
+
+func (s semaphore) acquire(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return newUnavailableError("timed out behind the limit of %d concurrent requests of this kind", cap(s))
+	}
+}
+
+func (s semaphore) release() { <-s }

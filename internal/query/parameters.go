@@ -1,0 +1,106 @@
+package query
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/stellar/go-stellar-sdk/strkey"
+
+	"ledgersync/internal/chain"
+)
+
+// parseParameters returns the query parameters, each of which must be in names
+// and occur once. A misspelled ledger parameter must not select the latest state.
+func parseParameters(request *http.Request, names ...string) (url.Values, error) {
+	parameters, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, newArgumentError("query string is malformed: %v", err)
+	}
+	for name, values := range parameters {
+		if !slices.Contains(names, name) {
+			return nil, newArgumentError("parameter %.40q is unknown, expected one of %q", name, names)
+		}
+		if len(values) > 1 {
+			return nil, newArgumentError("parameter %s occurs %d times, expected once", name, len(values))
+		}
+	}
+	return parameters, nil
+}
+
+func parseInteger(name, text string, maxValue uint64) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || value == 0 || value > maxValue {
+		return 0, newArgumentError("%s is %.40q, expected an integer from 1 to %d", name, text, maxValue)
+	}
+	return value, nil
+}
+
+func parseSequence(name, text string) (chain.Sequence, error) {
+	value, err := parseInteger(name, text, math.MaxUint32)
+	return chain.Sequence(value), err
+}
+
+func parseAccountID(text string) ([32]byte, error) {
+	publicKey, err := strkey.Decode(strkey.VersionByteAccountID, text)
+	if err != nil || len(publicKey) != 32 {
+		return [32]byte{}, newArgumentError("account ID is %.80q, expected 56 characters that start with G and end with a valid checksum", text)
+	}
+	return [32]byte(publicKey), nil
+}
+
+// ledgerBound is a point in history, given as a ledger or as a time. The zero value is absent.
+type ledgerBound struct {
+	ledger chain.Sequence
+	time   *time.Time
+}
+
+func parseLedgerBound(parameters url.Values, ledgerName, timeName string) (bound ledgerBound, err error) {
+	switch {
+	case parameters.Has(ledgerName) && parameters.Has(timeName):
+		err = newArgumentError("%s and %s are both set, expected at most one", ledgerName, timeName)
+	case parameters.Has(ledgerName):
+		bound.ledger, err = parseSequence(ledgerName, parameters.Get(ledgerName))
+	case parameters.Has(timeName):
+		parsed, parseErr := time.Parse(time.RFC3339, parameters.Get(timeName))
+		if bound.time = &parsed; parseErr != nil {
+			err = newArgumentError("%s is %.40q, expected an RFC 3339 time such as 2024-01-31T23:59:59Z", timeName, parameters.Get(timeName))
+		}
+	}
+	return bound, err
+}
+
+// resolveUpperBound returns the last ledger at or before bound, which is 0
+// before genesis. An absent bound is the watermark.
+func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (chain.Sequence, error) {
+	if bound.ledger != 0 {
+		return bound.ledger, h.backend.CheckSynced(ctx, bound.ledger)
+	}
+	watermark, err := h.getSyncedWatermark(ctx)
+	if err != nil || bound.time == nil {
+		return watermark.Ledger, err
+	}
+	// A ledger above the watermark may have closed by then.
+	if bound.time.Unix() > watermark.CloseTime {
+		return 0, newNotSyncedError("time %s is after the close time %s of the watermark ledger %d",
+			bound.time.Format(time.RFC3339), formatTime(watermark.CloseTime), watermark.Ledger)
+	}
+	return h.backend.FindLedgerByTime(ctx, bound.time.Unix(), watermark.Ledger)
+}
+
+// resolveLowerBound returns the first ledger at or after bound. An absent bound is genesis.
+func (h *Handler) resolveLowerBound(ctx context.Context, bound ledgerBound) (chain.Sequence, error) {
+	if bound.time == nil {
+		return max(bound.ledger, 1), h.backend.CheckSynced(ctx, bound.ledger)
+	}
+	previous, err := h.resolveUpperBound(ctx, ledgerBound{time: new(bound.time.Add(-time.Nanosecond))})
+	return previous + 1, err
+}
+
+func formatTime(unixSeconds int64) string {
+	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,126 @@
+package query
+
+import (
+	"context"
+	"strconv"
+
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/buildinfo"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/store/reader"
+)
+
+// oldestLedger is genesis, whose close time is 0, as the zero value of each response has it.
+const oldestLedger = 1
+
+// The responses embed the SDK's types and shadow their XDR strings with byte
+// slices, which are encoded to base64 without an intermediate copy.
+
+type rpcLatestLedger struct {
+	rpc.GetLatestLedgerResponse
+	Header []byte `json:"headerXdr"`
+	Meta   []byte `json:"metadataXdr,omitempty"`
+}
+
+type rpcLedger struct {
+	rpc.LedgerInfo
+	Header []byte `json:"headerXdr"`
+	Meta   []byte `json:"metadataXdr"`
+}
+
+type rpcLedgerPage struct {
+	rpc.GetLedgersResponse
+	Ledgers []rpcLedger `json:"ledgers"`
+}
+
+// getRPCHealth succeeds once a ledger is synced. /readyz reports the lag behind the tip.
+func (h *Handler) getRPCHealth(ctx context.Context, _ *rpc.GetHealthRequest) (any, error) {
+	watermark, err := h.getSyncedWatermark(ctx)
+	return rpc.GetHealthResponse{
+		Status: "healthy", LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime,
+		OldestLedger: oldestLedger, LedgerRetentionWindow: uint32(watermark.Ledger),
+	}, err
+}
+
+func (h *Handler) readLatestLedger(ctx context.Context) (*reader.Ledger, archive.Header, error) {
+	watermark, err := h.getSyncedWatermark(ctx)
+	if err != nil {
+		return nil, archive.Header{}, err
+	}
+	ledger, err := h.backend.ReadLedger(ctx, watermark.Ledger)
+	if err != nil {
+		return nil, archive.Header{}, err
+	}
+	header, err := archive.ParseHeader(ledger.Header)
+	return ledger, header, err
+}
+
+func (h *Handler) getRPCNetwork(ctx context.Context, _ *rpc.GetNetworkRequest) (any, error) {
+	identity, err := h.backend.GetIdentity()
+	if err != nil {
+		return nil, err
+	}
+	_, header, err := h.readLatestLedger(ctx)
+	return rpc.GetNetworkResponse{Passphrase: identity.Passphrase, ProtocolVersion: int(header.Version)}, err
+}
+
+func (h *Handler) getRPCVersionInfo(ctx context.Context, _ *rpc.GetVersionInfoRequest) (any, error) {
+	_, header, err := h.readLatestLedger(ctx)
+	build := buildinfo.GetInfo()
+	return rpc.GetVersionInfoResponse{
+		Version: "ledgersync " + build.Version, CommitHash: build.Commit, BuildTimestamp: build.CommitTime, ProtocolVersion: header.Version,
+	}, err
+}
+
+func (h *Handler) getRPCLatestLedger(ctx context.Context, _ *rpc.GetLatestLedgerRequest) (any, error) {
+	ledger, header, err := h.readLatestLedger(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &rpcLatestLedger{
+		GetLatestLedgerResponse: rpc.GetLatestLedgerResponse{
+			Hash: ledger.Hash.String(), ProtocolVersion: header.Version, Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime,
+		},
+		Header: header.XDR, // a bare LedgerHeader, unlike that of getLedgers
+		Meta:   ledger.Meta,
+	}, nil
+}
+
+func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequest) (any, error) {
+	watermark, err := h.getSyncedWatermark(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cursor, limit, err := h.checkRPCPage(request.StartLedger, request.Pagination, request.Format, uint32(watermark.Ledger))
+	if err != nil {
+		return nil, err
+	}
+	first := chain.Sequence(request.StartLedger)
+	if cursor != "" {
+		previous, err := strconv.ParseUint(cursor, 10, 32)
+		if err != nil || previous >= uint64(watermark.Ledger) {
+			return nil, newArgumentError("cursor ('%.40s') must be between the oldest ledger: %d and the latest ledger: %d for this rpc instance",
+				cursor, oldestLedger, watermark.Ledger)
+		}
+		first = chain.Sequence(previous + 1)
+	}
+	page := &rpcLedgerPage{GetLedgersResponse: rpc.GetLedgersResponse{
+		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
+	}}
+	for ledger, err := range h.backend.ReadLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
+		if err != nil {
+			return nil, err
+		}
+		page.Ledgers = append(page.Ledgers, rpcLedger{
+			LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime},
+			Header:     ledger.Header, Meta: ledger.Meta,
+		})
+		if limit.addItem(ledger.Header, ledger.Meta); limit.isReached() {
+			break
+		}
+	}
+	page.Cursor = strconv.Itoa(int(first) + len(page.Ledgers) - 1)
+	return page, nil
+}

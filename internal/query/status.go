@@ -1,0 +1,48 @@
+package query
+
+import (
+	"context"
+	"net/http"
+
+	"ledgersync/internal/protocol"
+)
+
+type probeReply struct {
+	Status string `json:"status"`
+}
+
+func (h *Handler) getStatus(ctx context.Context, _ *http.Request) (any, error) {
+	shared, err := h.backend.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := *shared
+	replaceNilSlice(&status.UnavailableRanges)
+	replaceNilSlice(&status.Errors)
+	replaceNilSlice(&status.Mirrors)
+	replaceNilSlice(&status.Workers)
+	replaceNilSlice(&status.Stores)
+	replaceNilSlice(&status.Ranges)
+	return &status, nil
+}
+
+// replaceNilSlice makes an empty list encode as [] and not as null.
+func replaceNilSlice[Element any](list *[]Element) {
+	if *list == nil {
+		*list = []Element{}
+	}
+}
+
+func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error) {
+	reply, err := h.backend.GetWatermark(ctx)
+	switch watermark := reply.Watermark.Ledger; {
+	case err != nil:
+		// The probe needs no token, and the cause may name internal addresses.
+		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
+	case reply.State != protocol.StateSynced:
+		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
+	case reply.Following && reply.Target > watermark && reply.Target-watermark > h.options.MaxReadyLagLedgers:
+		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, h.options.MaxReadyLagLedgers)
+	}
+	return probeReply{"ready"}, nil
+}
