@@ -1,9 +1,9 @@
 package index
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -75,26 +75,16 @@ func getTrustLinePrefix(account [32]byte) uint64 {
 
 func (k *Key) hasSuffix() bool { return keyKind(k.Prefix>>kindShift) == kindTrustLine }
 
-// isLess orders entries by key, then by ledger.
-func (e *Entry) isLess(other *Entry) bool {
-	switch {
-	case e.Key.Prefix != other.Key.Prefix:
-		return e.Key.Prefix < other.Key.Prefix
-	case e.Key.Suffix[0] != other.Key.Suffix[0]:
-		return e.Key.Suffix[0] < other.Key.Suffix[0]
-	case e.Key.Suffix[1] != other.Key.Suffix[1]:
-		return e.Key.Suffix[1] < other.Key.Suffix[1]
-	default:
-		return e.Ledger < other.Ledger
-	}
+// computeBorrow returns 1 if e precedes other by key and then by ledger, and
+// otherwise 0. It has no branch, since a merge cannot predict the result.
+func (e *Entry) computeBorrow(other *Entry) uint64 {
+	_, borrow := bits.Sub64(uint64(e.Ledger), uint64(other.Ledger), 0)
+	_, borrow = bits.Sub64(e.Key.Suffix[1], other.Key.Suffix[1], borrow)
+	_, borrow = bits.Sub64(e.Key.Suffix[0], other.Key.Suffix[0], borrow)
+	_, borrow = bits.Sub64(e.Key.Prefix, other.Key.Prefix, borrow)
+	return borrow
 }
 
-func compareEntries(a, b Entry) int {
-	if a.Key == b.Key {
-		return cmp.Compare(a.Ledger, b.Ledger)
-	}
-	if a.isLess(&b) {
-		return -1
-	}
-	return 1
-}
+func (e *Entry) isLess(other *Entry) bool { return e.computeBorrow(other) != 0 }
+
+func compareEntries(a, b Entry) int { return int(b.computeBorrow(&a)) - int(a.computeBorrow(&b)) }

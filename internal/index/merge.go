@@ -146,75 +146,39 @@ func (x *Index) waitForRetry() bool {
 	}
 }
 
-// mergeSource is a heap element. It copies the prefix, which decides nearly
-// every comparison.
-type mergeSource struct {
-	prefix uint64
-	cursor *cursor
-	input  int
-}
-
-func (s *mergeSource) isLess(other *mergeSource) bool {
-	if s.prefix != other.prefix {
-		return s.prefix < other.prefix
-	}
-	return s.cursor.getEntry().isLess(other.cursor.getEntry())
-}
-
-// siftDown is container/heap's, without its two interface calls for each level.
-func siftDown(heap []mergeSource, parent int) {
-	for {
-		child := 2*parent + 1
-		if child >= len(heap) {
-			return
-		}
-		if child+1 < len(heap) && heap[child+1].isLess(&heap[child]) {
-			child++
-		}
-		if !heap[child].isLess(&heap[parent]) {
-			return
-		}
-		heap[parent], heap[child] = heap[child], heap[parent]
-		parent = child
-	}
-}
-
 func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
-	var heap []mergeSource
+	cursors, heads := make([]*cursor, len(m.inputs)), make([]Entry, len(m.inputs))
 	for i, input := range m.inputs {
-		source := newCursor(input.runReader, true)
-		defer source.release()
-		if source.seekFirst() {
-			heap = append(heap, mergeSource{prefix: source.getEntry().Key.Prefix, cursor: source, input: i})
-		} else if source.err != nil {
+		cursors[i], heads[i] = newCursor(input.runReader, true), endEntry
+		defer cursors[i].release()
+		if cursors[i].seekFirst() {
+			heads[i] = *cursors[i].getEntry()
+		} else if cursors[i].err != nil {
 			m.damaged = input
-			return source.err
+			return cursors[i].err
 		}
 	}
-	for parent := len(heap)/2 - 1; parent >= 0; parent-- {
-		siftDown(heap, parent)
-	}
+	tree := newLoserTree(heads)
 	covered := newCoverage(m.segments).computeUnion()
 	writer := runWriter{output: output}
-	for entryCount := 0; len(heap) > 0 && writer.err == nil; entryCount++ {
+	for entryCount := 0; heads[tree.winner] != endEntry && writer.err == nil; entryCount++ {
 		if entryCount%65536 == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		top := &heap[0]
-		if entry := top.cursor.getEntry(); !m.hasRemoved[top.input] || covered.contains(entry.Ledger) {
-			writer.addEntry(entry)
+		head, source := &heads[tree.winner], cursors[tree.winner]
+		if !m.hasRemoved[tree.winner] || covered.contains(head.Ledger) {
+			writer.addEntry(head)
 		}
 		switch {
-		case top.cursor.moveNext():
-			top.prefix = top.cursor.getEntry().Key.Prefix
-		case top.cursor.err != nil:
-			m.damaged = m.inputs[top.input]
-			return top.cursor.err
+		case source.moveNext():
+			*head = *source.getEntry()
+		case source.err != nil:
+			m.damaged = m.inputs[tree.winner]
+			return source.err
 		default:
-			*top = heap[len(heap)-1]
-			heap = heap[:len(heap)-1]
+			*head = endEntry
 		}
-		siftDown(heap, 0)
+		tree.updateWinner()
 	}
 	return writer.finish(m.segments)
 }

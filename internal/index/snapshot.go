@@ -65,9 +65,6 @@ func (s *Snapshot) Release() {
 // ascending ranges that neither overlap nor touch. The caller must not modify it.
 func (s *Snapshot) Coverage() []chain.Range { return s.covered }
 
-// GetRunCount returns the number of runs, which bounds the cost of a search.
-func (s *Snapshot) GetRunCount() int { return len(s.runs) }
-
 // selectRuns returns the runs that may have an entry with prefix within a range.
 func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error) {
 	var selected []*run

@@ -48,11 +48,9 @@ type Client struct {
 // path prefix. token is the bearer token, or empty.
 func New(nodeURL, token string) (*Client, error) {
 	baseURL, err := url.Parse(nodeURL)
-	if err != nil {
-		return nil, errors.New("node URL is malformed, expected http://HOST:PORT") // The text may hold credentials.
-	}
-	if (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" || baseURL.RawQuery != "" || baseURL.Fragment != "" {
-		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", baseURL.Redacted())
+	if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" || baseURL.RawQuery != "" || baseURL.Fragment != "" {
+		withoutCredentials := nodeURL[strings.LastIndex(nodeURL, "@")+1:]
+		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", withoutCredentials)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections

@@ -205,16 +205,6 @@ func (r *Reader) OpenFile(file archive.File) (*io.SectionReader, error) {
 	return nil, fmt.Errorf("%s is %w %s", file.Path(), ErrNotFound, r.info.Receipt.Range)
 }
 
-// OpenCheckpointFile is OpenFile for a file of a checkpoint that ends in the segment.
-func (r *Reader) OpenCheckpointFile(category archive.Category, checkpoint chain.Sequence) (*io.SectionReader, error) {
-	return r.OpenFile(archive.File{Category: category, Checkpoint: checkpoint})
-}
-
-// OpenBucket is OpenFile for a bucket that is new at a checkpoint of the segment.
-func (r *Reader) OpenBucket(hash chain.Hash) (*io.SectionReader, error) {
-	return r.OpenFile(archive.File{Category: archive.CategoryBucket, Bucket: hash})
-}
-
 // ReadIndexRun returns the segment's run, for index.Index.Add.
 func (r *Reader) ReadIndexRun() ([]byte, error) {
 	return r.readExtent(extent{offset: r.footer.IndexOffset, sizeBytes: r.footer.TableOffset - r.footer.IndexOffset})

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/progress"
+	"ledgersync/internal/verify"
+)
+
+func init() { rootCommands = append(rootCommands, newVerifyCommand) }
+
+type verifyOptions struct {
+	verify.Options
+	node        nodeFlags
+	trustedHash string
+	isJSON      bool
+}
+
+func newVerifyCommand() *cobra.Command {
+	var options verifyOptions
+	command := &cobra.Command{
+		Use:   "verify --node URL",
+		Short: "Reread what a node stores and recompute every hash",
+		Long: `Verify has each store reread its segments and indexes and recompute their
+checksums, hashes and digests. It then checks that every ledger has all its
+copies and that they form the chain that the node reports. Stores repair the
+damaged copies that they find.
+
+Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
+		Example: `  ledgersync verify --node http://127.0.0.1:8000
+  ledgersync verify --node http://127.0.0.1:8000 --from 1000 --to 2047 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runVerify(command, &options) },
+	}
+	options.node.register(command)
+	flags := command.Flags()
+	flags.Uint32Var((*uint32)(&options.From), "from", 1, "first `ledger` to verify")
+	flags.Uint32Var((*uint32)(&options.To), "to", 0, "last `ledger` to verify (default: the watermark)")
+	flags.StringVar(&options.trustedHash, "trusted-hash", "", "`LEDGER:HASH` that proves the ledgers up to it")
+	flags.BoolVar(&options.isJSON, "json", false, "print the report as JSON")
+	return command
+}
+
+func runVerify(command *cobra.Command, options *verifyOptions) error {
+	if command.Flags().Changed("to") && options.To < max(options.From, 1) {
+		return newUsageError("--to=%d is below --from=%d", options.To, max(options.From, 1))
+	}
+	if command.Flags().Changed("trusted-hash") {
+		anchor, err := archive.ParseAnchor(options.trustedHash)
+		if err != nil {
+			return newUsageError("--trusted-hash: %v", err)
+		}
+		options.TrustedHash = &anchor
+	}
+	client, err := options.node.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	reporter := progress.Start(command.ErrOrStderr(), "verify", "ledgers")
+	options.Progress = func(doneCount, totalCount uint64) {
+		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
+	}
+	report, err := verify.Run(command.Context(), client, options.Options)
+	reporter.Finish()
+	switch {
+	case errors.Is(err, verify.ErrInvalidRange):
+		return newUsageError("%v; check --from, --to and --trusted-hash", err)
+	case err != nil:
+		return fmt.Errorf("verify: %w", err)
+	case options.isJSON:
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	default:
+		_, err = io.WriteString(command.OutOrStdout(), formatVerifyReport(report))
+	}
+	if err == nil && !report.IsIntact() {
+		err = fmt.Errorf("verify failed: damaged ranges: %d, other problems: %d", len(report.DamagedRanges), len(report.Problems))
+	}
+	return err
+}
+
+// formatVerifyReport quotes the text that comes from the node.
+func formatVerifyReport(report *verify.Report) string {
+	var text strings.Builder
+	for _, damage := range report.DamagedRanges {
+		fmt.Fprintf(&text, "damaged: ledgers %s", damage.Range)
+		if damage.Store != "" {
+			fmt.Fprintf(&text, " on %q", damage.Store)
+		}
+		fmt.Fprintf(&text, ": %q\n", damage.Reason)
+	}
+	for _, problem := range report.Problems {
+		fmt.Fprintf(&text, "problem: %q: %q\n", problem.Source, problem.Message)
+	}
+	fmt.Fprintf(&text, "Checked %d segment copies of ledgers %s", report.CopiesChecked, report.Range)
+	switch {
+	case !report.IsIntact():
+		text.WriteString(".\n")
+	case report.AnchoredAt > 0:
+		fmt.Fprintf(&text, ": intact, and proven by the trusted hash up to ledger %d.\n", report.AnchoredAt)
+	default:
+		text.WriteString(": intact. No trusted hash was given.\n")
+	}
+	return text.String()
+}
