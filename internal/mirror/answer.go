@@ -1,0 +1,178 @@
+package mirror
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/protocol"
+)
+
+// answerState is the latest failure of one mirror within one fetch.
+type answerState struct {
+	kind         protocol.AnswerKind // empty if the mirror has not failed
+	reason       string
+	failureCount int
+	retryAt      time.Time
+	// needsRevalidation marks a 404 that may come from a cache. It is requested
+	// once more, past caches, if no other mirror has the file.
+	needsRevalidation bool
+	wasAbandoned      bool
+}
+
+func (f *fetch) includesMirror(m *mirror) bool { return f.only == nil || f.only == m }
+
+func (f *fetch) getTransientTimeout() time.Duration {
+	if f.IsOptional {
+		return 0
+	}
+	return f.pool.transientTimeout
+}
+
+func (f *fetch) hasTimedOut(now time.Time) bool {
+	return !f.failingSince.IsZero() && now.Sub(f.failingSince) >= f.getTransientTimeout()
+}
+
+// isSettled reports whether the mirror that gave answer will not be asked again.
+func (f *fetch) isSettled(answer answerState, now time.Time) bool {
+	if answer.kind == protocol.AnswerTransient {
+		// A mirror that was only slow gets one more attempt whatever the time.
+		return f.hasTimedOut(now) && (!answer.wasAbandoned || answer.failureCount > 1)
+	}
+	return answer.kind != "" && !answer.needsRevalidation
+}
+
+// checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
+func (f *fetch) checkExhausted(now time.Time) error {
+	failure := protocol.FileFailure{Path: f.path}
+	for _, m := range f.pool.mirrors {
+		if !f.includesMirror(m) {
+			continue
+		}
+		answer := f.answers[m]
+		if !f.isSettled(answer, now) {
+			if !now.Before(m.blockedUntil) {
+				return nil
+			}
+			// The mirror's backoff counts toward the timeout of every file that waits for it.
+			f.pool.progress.Add(1)
+			if f.failingSince.IsZero() {
+				f.failingSince = now
+			}
+			if !f.hasTimedOut(now) {
+				return nil
+			}
+			if answer.kind == "" {
+				answer.kind, answer.reason = protocol.AnswerTransient, "in backoff after "+m.stats.LastError
+			}
+		}
+		failure.Answers = append(failure.Answers, protocol.MirrorAnswer{URL: m.name, Kind: answer.kind, Reason: answer.reason})
+	}
+	if f.File.Checkpoint != 0 {
+		failure.Range = f.File.Checkpoint.CheckpointRange()
+	}
+	return &NoGoodCopyError{Failure: failure}
+}
+
+// finishTransfer records the outcome of t: err is nil, or the error of the transfer or its verification.
+func (f *fetch) finishTransfer(t *transfer, err error) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	f.pool.progress.Add(1)
+	defer f.removeTransfer(t) // Last, so that the slot is granted in the light of this outcome.
+	if err == nil {
+		f.recordSuccess(t)
+		return
+	}
+	if t.hasFailed() {
+		err = t.err
+	}
+	now, m := time.Now(), t.mirror
+	answer := f.answers[m]
+	kind, reason := classifyFailure(t, err, answer), t.location.describeError(err)
+	m.recordFailure(f.File.Category)
+	if t.progress.response != nil || t.ctx.Err() != nil { // Quick refusals say nothing about speed.
+		t.recordTiming()
+	}
+	switch kind {
+	case protocol.AnswerMissing:
+		m.consecutiveFailures = 0
+		if answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
+			f.pool.recordMissingFile(m, f.File, reason)
+		}
+	case protocol.AnswerInvalid:
+		m.consecutiveFailures = 0
+		if f.path != archive.RootStatePath {
+			m.recordRejection(protocol.RejectedFile{Path: f.path, Reason: reason})
+		}
+	case protocol.AnswerTransient:
+		m.recordTransientError(f.path, reason)
+		if errors.Is(err, errTooSlow) {
+			answer.wasAbandoned = true
+			f.pool.duplicateBytes += t.progress.receivedBytes
+		} else {
+			m.applyBackoff(err, t.start, now)
+		}
+		answer.failureCount++
+		answer.retryAt = now.Add(computeBackoff(answer.failureCount))
+		if f.failingSince.IsZero() {
+			f.failingSince = now
+		}
+	}
+	// A definite answer stands, whatever a later transient error.
+	isDefinite := answer.kind == protocol.AnswerMissing || answer.kind == protocol.AnswerInvalid
+	answer.needsRevalidation = kind == protocol.AnswerMissing && !isDefinite && t.location.base != nil
+	if !isDefinite || kind == protocol.AnswerInvalid {
+		answer.kind, answer.reason = kind, reason
+	}
+	if f.answers == nil {
+		f.answers = make(map[*mirror]answerState)
+	}
+	f.answers[m] = answer
+}
+
+func classifyFailure(t *transfer, err error, previous answerState) protocol.AnswerKind {
+	if _, ok := errors.AsType[*missingError](err); ok {
+		return protocol.AnswerMissing
+	}
+	switch {
+	case errors.Is(err, archive.ErrLimitExceeded):
+		return protocol.AnswerInvalid
+	case t.hasFailed():
+		return protocol.AnswerTransient
+	case t.progress.response.isCloseDelimited && errors.Is(err, io.ErrUnexpectedEOF):
+		return protocol.AnswerTransient // Truncation cannot be told from a lost connection.
+	case t.wasResumed && previous.failureCount == 0:
+		return protocol.AnswerTransient // The file may have been replaced between the requests.
+	default:
+		return protocol.AnswerInvalid
+	}
+}
+
+func (f *fetch) recordSuccess(winner *transfer) {
+	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
+	winner.recordTiming()
+	winner.mirror.recordSuccess(category)
+	winner.mirror.publication.recordServed(f.File.Checkpoint)
+	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)
+	pool.typicalBytes[category] = updateAverage(pool.typicalBytes[category], float64(size))
+	pool.verifiedBytes += size
+	for _, loser := range f.running {
+		if loser == winner {
+			continue
+		}
+		// The mirror may have sent bytes that were not read yet.
+		pool.duplicateBytes += min(size, loser.getProgress().receivedBytes+windowBytes)
+		if loser.monitor.slowCount > 0 {
+			loser.recordTiming()
+			loser.mirror.recordFailure(category)
+			loser.mirror.recordTransientError(f.path, "stalled; a later request finished first")
+		}
+	}
+}
+
+func (t *transfer) recordTiming() {
+	current := t.getProgress()
+	t.mirror.recordTiming(current.latency, current.waited-current.latency+current.throttled, current.receivedBytes)
+}

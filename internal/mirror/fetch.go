@@ -1,0 +1,191 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"ledgersync/internal/archive"
+)
+
+// Request names a file to fetch.
+type Request struct {
+	File archive.File
+	// AvoidMirrors lists mirrors, as named by [NormalizeURL], to use only after all others have failed.
+	AvoidMirrors []string
+	// IsOptional asks each mirror once instead of retrying transient errors,
+	// for a file that may not be published yet.
+	IsOptional bool
+}
+
+// fetch is the state of one call that reads one file.
+type fetch struct {
+	Request
+	pool   *Pool
+	path   string
+	only   *mirror // if set, the other mirrors are not asked
+	verify func(io.Reader) error
+
+	wakeup   chan struct{}
+	buffered chan *transfer // whose prefix is complete, or that failed
+
+	// Guarded by Pool.mutex.
+	answers      map[*mirror]answerState
+	running      []*transfer
+	attemptCount int
+	failingSince time.Time
+	isQueued     bool
+	granted      *mirror // reserved for f while it was queued
+}
+
+// Fetch calls verify with the uncompressed content of the file from one mirror
+// after another, until it returns nil, and returns that mirror's name. verify
+// runs on the calling goroutine and must read to io.EOF before it accepts.
+//
+// The error is a [*NoGoodCopyError], or the cause of ctx.
+func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content io.Reader) error) (string, error) {
+	return (&fetch{Request: request, pool: p, path: request.File.Path(), verify: verify}).run(ctx)
+}
+
+func (f *fetch) run(ctx context.Context) (string, error) {
+	f.wakeup, f.buffered = make(chan struct{}, 1), make(chan *transfer)
+	defer f.cancelAttempts()
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if err := f.scheduleAttempt(ctx); err != nil {
+			return "", err
+		}
+		select {
+		case t := <-f.buffered:
+			err := f.verifyTransfer(t)
+			if consumer, ok := errors.AsType[consumerError](err); ok {
+				f.discardTransfer(t)
+				return "", consumer.error
+			}
+			if err != nil && ctx.Err() != nil {
+				f.discardTransfer(t)
+			} else if f.finishTransfer(t, err); err == nil {
+				return t.mirror.name, nil
+			}
+		case <-f.wakeup:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return "", context.Cause(ctx)
+}
+
+func (f *fetch) wake() {
+	select {
+	case f.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// scheduleAttempt starts a transfer if none is running or all are slow. It
+// returns an error when nothing remains to be tried.
+func (f *fetch) scheduleAttempt(ctx context.Context) error {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	now := time.Now()
+	needsAttempt := true
+	for _, t := range f.running {
+		if t.holdsSlot {
+			f.observeTransfer(t, now)
+		}
+		needsAttempt = needsAttempt && t.holdsSlot && t.monitor.slowCount > 0
+	}
+	m := f.granted
+	if f.granted = nil; m == nil && needsAttempt {
+		m = f.reserveMirror(now)
+	}
+	if m != nil {
+		f.leaveQueue()
+		f.startTransfer(ctx, m, now)
+		return nil
+	}
+	if len(f.running) > 0 {
+		return nil
+	}
+	if err := f.checkExhausted(now); err != nil {
+		return err
+	}
+	if !f.isQueued {
+		f.isQueued = true
+		f.pool.queue = append(f.pool.queue, f)
+	}
+	return nil
+}
+
+func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
+	t := &transfer{
+		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true,
+		request:  fileRequest{path: f.path, bypassCache: f.answers[m].needsRevalidation},
+		maxBytes: archive.GetMaxFileBytes(f.File.Category),
+	}
+	var attemptContext context.Context
+	attemptContext, t.detach = context.WithCancel(ctx)
+	t.ctx, t.abort = context.WithCancelCause(attemptContext)
+	f.attemptCount++
+	f.running = append(f.running, t)
+	go func() {
+		if t.readPrefix(); errors.Is(t.err, io.EOF) { // Verification needs no connection.
+			f.pool.mutex.Lock()
+			t.releaseSlot()
+			f.pool.mutex.Unlock()
+		}
+		select {
+		case f.buffered <- t:
+		case <-attemptContext.Done():
+			t.closeBody()
+		}
+	}()
+}
+
+// releaseSlot is idempotent and requires Pool.mutex.
+func (t *transfer) releaseSlot() {
+	if t.holdsSlot {
+		t.holdsSlot = false
+		t.pool.releaseSlot(t.mirror)
+	}
+}
+
+func (f *fetch) verifyTransfer(t *transfer) error {
+	defer t.closeBody()
+	if t.hasFailed() {
+		return t.err
+	}
+	if t.err == nil {
+		go f.superviseStream(t)
+	}
+	return readContent(t, f.File.Category, f.verify)
+}
+
+// discardTransfer ends t without holding its result against the mirror.
+func (f *fetch) discardTransfer(t *transfer) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	f.removeTransfer(t)
+}
+
+func (f *fetch) removeTransfer(t *transfer) {
+	f.running = slices.DeleteFunc(f.running, func(other *transfer) bool { return other == t })
+	t.detach()
+	t.releaseSlot()
+}
+
+// cancelAttempts releases everything that f still holds.
+func (f *fetch) cancelAttempts() {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	f.leaveQueue()
+	if f.granted != nil {
+		f.pool.releaseSlot(f.granted)
+	}
+	for len(f.running) > 0 {
+		f.removeTransfer(f.running[0])
+	}
+}

@@ -1,0 +1,107 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"strings"
+)
+
+// location is a parsed mirror URL. It is immutable.
+type location struct {
+	name      string   // the URL without credentials
+	directory string   // set for a local mirror
+	base      *url.URL // set for an HTTP mirror; without user information
+	user      *url.Userinfo
+}
+
+// NormalizeURL validates a mirror URL or path and returns the name under which
+// the mirror appears in statistics and errors: an absolute URL without user
+// information, query or trailing slash. Its error contains no credentials.
+func NormalizeURL(text string) (string, error) {
+	location, err := parseLocation(text)
+	if err != nil {
+		return "", err
+	}
+	return location.name, nil
+}
+
+func parseLocation(text string) (*location, error) {
+	text = strings.TrimSpace(text)
+	parse := parseURL
+	if !strings.Contains(text, "://") {
+		parse = parseDirectory
+	}
+	location, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("mirror URL %.200q: %w", redactInvalidURL(text), err)
+	}
+	return location, nil
+}
+
+func parseDirectory(path string) (*location, error) {
+	firstElement, _, _ := strings.Cut(path, "/")
+	if path == "" || strings.Contains(firstElement, ":") {
+		return nil, errors.New("expected a directory path or a URL that starts with http://, https:// or file://")
+	}
+	directory, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	return &location{name: (&url.URL{Scheme: "file", Path: filepath.ToSlash(directory)}).String(), directory: directory}, nil
+}
+
+func parseURL(text string) (*location, error) {
+	parsed, err := url.Parse(text)
+	if err != nil { // The parser's message quotes the input.
+		return nil, errors.New("invalid host, port or escape sequence; percent-encode special characters in credentials")
+	}
+	switch {
+	case parsed.Scheme == "file" && (parsed.Host == "" || parsed.Host == "localhost"):
+		return parseDirectory(parsed.Path)
+	case parsed.Scheme == "file":
+		return nil, errors.New("a file URL needs an absolute path, as in file:///srv/archive")
+	case parsed.Scheme != "http" && parsed.Scheme != "https":
+		return nil, errors.New("the scheme is not http, https or file")
+	case parsed.Hostname() == "":
+		return nil, errors.New("the host is empty")
+	case strings.Contains(parsed.EscapedPath()+parsed.RawQuery+parsed.Fragment, "@"):
+		// An unescaped delimiter in a password would otherwise turn it into a visible path.
+		return nil, errors.New("'@' follows the host; percent-encode special characters in credentials and paths")
+	}
+	user := parsed.User
+	parsed.User, parsed.Fragment = nil, ""
+	parsed.Path, parsed.RawPath = strings.TrimRight(parsed.Path, "/"), strings.TrimRight(parsed.RawPath, "/")
+	return &location{name: parsed.Scheme + "://" + parsed.Host + parsed.EscapedPath(), base: parsed, user: user}, nil
+}
+
+// redactInvalidURL removes whatever may be a credential from text that did not parse.
+func redactInvalidURL(text string) string {
+	scheme, rest, found := strings.Cut(text, "://")
+	if found {
+		scheme += "://"
+	} else {
+		scheme, rest = "", text
+	}
+	queryIndex, userEnd := strings.Index(rest, "?"), strings.LastIndex(rest, "@")
+	if queryIndex >= 0 && queryIndex < userEnd {
+		return scheme + "***"
+	}
+	if queryIndex >= 0 {
+		rest = rest[:queryIndex]
+	}
+	if userEnd >= 0 {
+		rest = "***" + rest[userEnd:]
+	}
+	return scheme + rest
+}
+
+// describeError returns the text of err without the credentials of l.
+func (l *location) describeError(err error) string {
+	text := err.Error()
+	if l.base != nil && l.base.RawQuery != "" {
+		text = strings.ReplaceAll(text, l.base.RawQuery, "***")
+	}
+	return sanitizeReason(text)
+}

@@ -1,0 +1,171 @@
+package mirror
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/protocol"
+)
+
+const (
+	// initialConcurrency bounds the requests that an unproven mirror can waste.
+	initialConcurrency = 8
+	// sampleWeight is the weight of the newest sample in moving averages.
+	sampleWeight = 0.25
+	// demotedFailureRate is reached by three consecutive failures.
+	demotedFailureRate = 0.5
+	// An unmeasured mirror is assumed to have this speed, over priorBytes.
+	priorSecondsPerByte = 1 / 100e6
+	priorBytes          = 4 << 10
+
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// limiterBurstBytes is the largest read from a mirror with a bandwidth cap.
+	limiterBurstBytes = 32 << 10
+)
+
+// mirror is the measured state of one mirror. Pool.mutex guards all but the first group of fields.
+type mirror struct {
+	name         string
+	limiter      *rate.Limiter
+	requestCount atomic.Uint64
+	bytesFetched atomic.Uint64
+
+	location    *location
+	stats       protocol.MirrorStats
+	publication publication
+
+	// The concurrency window doubles each round trip until the first 429, and
+	// then follows additive increase and multiplicative decrease.
+	inFlight       int
+	window         float64
+	maxConcurrency int
+	wasThrottled   bool
+
+	// Moving averages. Failures are counted by category, because a mirror on a
+	// fork still has good empty files.
+	isMeasured      bool
+	latencySeconds  float64
+	transferSeconds float64
+	transferBytes   float64
+	failureRates    map[archive.Category]float64
+
+	consecutiveFailures int
+	lastFailure         time.Time
+	blockedUntil        time.Time
+}
+
+func newMirror(name string) *mirror {
+	return &mirror{
+		name: name, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), stats: protocol.MirrorStats{URL: name},
+		window: initialConcurrency, failureRates: make(map[archive.Category]float64),
+	}
+}
+
+func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
+	m.location = location
+	if m.maxConcurrency = config.MaxConcurrency; m.maxConcurrency == 0 {
+		m.maxConcurrency = DefaultMaxConcurrency
+	}
+	m.window = min(m.window, float64(m.maxConcurrency))
+	limit := rate.Inf
+	if config.MaxMbitPerSecond > 0 {
+		limit = rate.Limit(config.MaxMbitPerSecond * 1e6 / 8)
+	}
+	m.limiter.SetLimit(limit)
+}
+
+func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) }
+
+func (m *mirror) isDemoted(category archive.Category) bool {
+	return m.failureRates[category] > demotedFailureRate
+}
+
+// estimateSeconds predicts the duration of a request at the mirror's present load.
+func (m *mirror) estimateSeconds(sizeBytes float64) float64 {
+	return m.latencySeconds + sizeBytes*(m.transferSeconds+priorBytes*priorSecondsPerByte)/(m.transferBytes+priorBytes)
+}
+
+func updateAverage(average, sample float64) float64 { return average + sampleWeight*(sample-average) }
+
+// recordTiming adds a sample. For an interrupted transfer it is a lower bound.
+func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) {
+	if !m.isMeasured {
+		m.isMeasured, m.latencySeconds = true, latency.Seconds()
+	}
+	m.latencySeconds = updateAverage(m.latencySeconds, latency.Seconds())
+	m.transferSeconds = updateAverage(m.transferSeconds, transfer.Seconds())
+	m.transferBytes = updateAverage(m.transferBytes, float64(sizeBytes))
+}
+
+func (m *mirror) recordSuccess(category archive.Category) {
+	m.stats.FilesVerified++
+	m.failureRates[category] = updateAverage(m.failureRates[category], 0)
+	m.consecutiveFailures = 0
+	increase := 1.0
+	if m.wasThrottled {
+		increase /= m.window
+	}
+	m.window = min(m.window+increase, float64(m.maxConcurrency))
+}
+
+func (m *mirror) recordFailure(category archive.Category) {
+	m.failureRates[category] = updateAverage(m.failureRates[category], 1)
+}
+
+func (m *mirror) recordTransientError(path, reason string) {
+	m.stats.TransientErrors++
+	m.stats.LastError = path + ": " + reason
+}
+
+// applyBackoff reacts to the transient error of a request that started at start.
+func (m *mirror) applyBackoff(err error, start, now time.Time) {
+	var delay time.Duration
+	status, hasStatus := errors.AsType[*statusError](err)
+	if hasStatus {
+		delay = status.retryAfter
+	}
+	// Requests that were in flight together count as one failure.
+	if start.After(m.lastFailure) {
+		m.lastFailure = now
+		m.consecutiveFailures++
+		delay = max(delay, computeBackoff(m.consecutiveFailures))
+		if hasStatus && status.code == http.StatusTooManyRequests {
+			m.wasThrottled = true
+			m.window = max(1, min(m.window, float64(m.inFlight+1))*0.7)
+		}
+	}
+	if until := now.Add(delay); until.After(m.blockedUntil) {
+		m.blockedUntil = until
+	}
+}
+
+// computeBackoff returns the jittered delay after consecutive failures. The first retry is immediate.
+func computeBackoff(failureCount int) time.Duration {
+	if failureCount <= 1 {
+		return 0
+	}
+	delay := min(minBackoff<<min(failureCount-2, 16), maxBackoff)
+	return delay/2 + rand.N(delay/2)
+}
+
+// recordRejection lists a bad or missing file. Retries of a listed file are not counted again.
+func (m *mirror) recordRejection(file protocol.RejectedFile) {
+	files := m.stats.RejectedFiles
+	if index := slices.IndexFunc(files, func(other protocol.RejectedFile) bool { return other.Path == file.Path }); index >= 0 {
+		files[index] = file
+		return
+	}
+	m.stats.RejectedCount++
+	if len(files) == protocol.MaxRejectedFiles {
+		files = slices.Delete(files, 0, 1)
+	}
+	m.stats.RejectedFiles = append(files, file)
+}

@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	monitorInterval = 50 * time.Millisecond
+	// A transfer is judged over windows of waiting time: minSlowWindow plus a
+	// multiple of the expected time for its next windowBytes.
+	minSlowWindow = 200 * time.Millisecond
+	windowBytes   = 64 << 10
+	// slowFactor is how many times faster a new request must be expected to finish.
+	slowFactor = 3
+
+	// Duplicate transfers may cost hedgeBudgetRate of the verified bytes plus
+	// hedgeAllowanceBytes. Beyond that, windows are overBudgetFactor times longer.
+	hedgeBudgetRate     = 0.04
+	hedgeAllowanceBytes = 128 << 10
+	overBudgetFactor    = 8
+
+	// Without any alternative, a transfer fails if it receives fewer than
+	// stallBytes within a timeout that grows with the mirror's usual delay.
+	stallBytes      = 1 << 10
+	minStallTimeout = 2 * time.Second
+	stallTimeout    = 10 * time.Second
+	maxStallTimeout = 30 * time.Second
+)
+
+// errTooSlow ends a transfer that another mirror is expected to finish sooner.
+var errTooSlow = errors.New("stalled or much slower than another mirror")
+
+// monitor holds the observation windows of a transfer.
+type monitor struct {
+	slowStart  progress
+	stallStart progress
+	slowCount  int // consecutive slow windows
+}
+
+// observeTransfer aborts t if it has stalled. It reports whether a window just
+// ended in which t was slow relative to the alternatives. It requires Pool.mutex.
+func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
+	current := t.getProgress()
+	size := f.pool.typicalBytes[f.File.Category]
+	if current.response != nil {
+		if size = float64(current.response.sizeBytes); size < 0 {
+			size = max(2*float64(current.receivedBytes), windowBytes)
+		}
+	}
+	ownSeconds := t.mirror.estimateSeconds(min(size, windowBytes))
+
+	timeout := min(stallTimeout+toDuration(4*ownSeconds), maxStallTimeout, max(f.getTransientTimeout(), minStallTimeout))
+	if received := current.receivedBytes - t.monitor.stallStart.receivedBytes; received >= stallBytes {
+		t.monitor.stallStart = current
+	} else if current.waited-t.monitor.stallStart.waited > timeout {
+		t.abort(fmt.Errorf("stalled: %d bytes in %s", received, timeout.Round(time.Second)))
+		return false
+	}
+
+	alternative := f.findFastestCandidate(size, now)
+	if alternative == nil {
+		alternative = t.mirror
+	}
+	window := minSlowWindow + toDuration(2*(ownSeconds+alternative.estimateSeconds(min(size, windowBytes))))
+	isOverBudget := float64(f.pool.duplicateBytes) > hedgeAllowanceBytes+hedgeBudgetRate*float64(f.pool.verifiedBytes)
+	if isOverBudget || alternative.isDemoted(f.File.Category) {
+		window *= overBudgetFactor
+	}
+	waited := current.waited - t.monitor.slowStart.waited
+	if waited < window {
+		return false
+	}
+	remainingSeconds := math.Inf(1)
+	if received := current.receivedBytes - t.monitor.slowStart.receivedBytes; received > 0 {
+		remainingSeconds = (size - float64(current.receivedBytes)) / float64(received) * waited.Seconds()
+	}
+	t.monitor.slowStart = current
+	if remainingSeconds <= window.Seconds()+slowFactor*alternative.estimateSeconds(size) {
+		t.monitor.slowCount = 0
+		return false
+	}
+	t.monitor.slowCount++
+	return true
+}
+
+func (f *fetch) findFastestCandidate(sizeBytes float64, now time.Time) (fastest *mirror) {
+	for _, m := range f.listCandidates(nil, now) {
+		if fastest == nil || m.estimateSeconds(sizeBytes) < fastest.estimateSeconds(sizeBytes) {
+			fastest = m
+		}
+	}
+	return fastest
+}
+
+// superviseStream observes t while the verifier reads beyond its prefix. The
+// first slow window replaces the connection, which costs no bytes. The next
+// abandons the mirror, at most once per fetch, so that some transfer finishes.
+func (f *fetch) superviseStream(t *transfer) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		f.pool.mutex.Lock()
+		if now := time.Now(); t.ctx.Err() == nil && f.observeTransfer(t, now) {
+			alternative := f.findFastestCandidate(prefixBytes, now)
+			switch {
+			case t.monitor.slowCount == 1 && t.getProgress().response.acceptsRanges:
+				t.reconnect()
+			case alternative != nil && alternative != t.mirror && !f.answers[t.mirror].wasAbandoned:
+				t.abort(errTooSlow)
+			}
+		}
+		f.pool.mutex.Unlock()
+	}
+}
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

@@ -1,0 +1,204 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/archive"
+)
+
+const (
+	maxRedirects  = 10
+	maxRetryAfter = 10 * time.Minute
+	// maxErrorBodyBytes is the largest error body that is read to keep its connection.
+	maxErrorBodyBytes = 16 << 10
+)
+
+// response is an open file, or the part of it from a requested offset.
+type response struct {
+	body      io.ReadCloser
+	sizeBytes int64 // of the whole file; -1 if unknown
+	// validator is the strong ETag or else Last-Modified, for If-Range.
+	validator     string
+	acceptsRanges bool
+	isGzipEncoded bool
+	// isCloseDelimited means that a lost connection looks like the end of the body.
+	isCloseDelimited bool
+}
+
+// fileRequest is one request for a file.
+type fileRequest struct {
+	path        string
+	bypassCache bool
+	// offset, if positive, continues the response in previous.
+	offset   int64
+	previous *response
+}
+
+func newHTTPClient() *http.Client {
+	// HTTP/1.1 gives each request its own connection, so a hedge does not share a stalled one.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Client{
+		CheckRedirect: checkRedirect,
+		Transport: &http.Transport{
+			Proxy:                  http.ProxyFromEnvironment,
+			DialContext:            (&net.Dialer{Timeout: maxStallTimeout}).DialContext,
+			TLSHandshakeTimeout:    maxStallTimeout,
+			Protocols:              &protocols,
+			DisableCompression:     true, // readContent decodes, after any resumption
+			MaxIdleConnsPerHost:    1024,
+			IdleConnTimeout:        time.Minute,
+			MaxResponseHeaderBytes: 64 << 10,
+			ReadBufferSize:         16 << 10,
+		},
+	}
+}
+
+// checkRedirect confines credentials to the mirror's origin. By default
+// net/http sends them to subdomains and other ports, and the query in Referer.
+func checkRedirect(request *http.Request, previous []*http.Request) error {
+	if len(previous) > maxRedirects {
+		return fmt.Errorf("more than %d redirects", maxRedirects)
+	}
+	request.Header.Del("Referer")
+	if origin := previous[0].URL; request.URL.Scheme != origin.Scheme || request.URL.Host != origin.Host {
+		request.Header.Del("Authorization")
+	}
+	return nil
+}
+
+// openFile sends request. A *missingError is definite; any other error is transient.
+func (l *location) openFile(ctx context.Context, client *http.Client, request fileRequest) (*response, error) {
+	if l.base == nil {
+		return openLocalFile(filepath.Join(l.directory, filepath.FromSlash(request.path)))
+	}
+	httpRequest, err := l.newHTTPRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := client.Do(httpRequest)
+	if urlErr, ok := errors.AsType[*url.Error](err); ok {
+		err = urlErr.Err // The outer error quotes the query.
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReply(reply, request); err != nil {
+		if reply.ContentLength >= 0 && reply.ContentLength <= maxErrorBodyBytes {
+			_, _ = io.Copy(io.Discard, reply.Body) // A failure costs only the connection.
+		}
+		reply.Body.Close()
+		return nil, err
+	}
+	validator := reply.Header.Get("ETag")
+	if validator == "" || strings.HasPrefix(validator, "W/") {
+		validator = reply.Header.Get("Last-Modified")
+	}
+	return &response{
+		body:             reply.Body,
+		sizeBytes:        reply.ContentLength,
+		validator:        validator,
+		acceptsRanges:    reply.Header.Get("Accept-Ranges") == "bytes",
+		isGzipEncoded:    isGzipEncoded(reply),
+		isCloseDelimited: reply.ContentLength < 0 && len(reply.TransferEncoding) == 0,
+	}, nil
+}
+
+func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*http.Request, error) {
+	address := l.name + "/" + request.path
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.URL.RawQuery = l.base.RawQuery
+	header := httpRequest.Header
+	header.Set("User-Agent", "ledgersync")
+	// Without this, some object stores inflate files that are labelled Content-Encoding: gzip.
+	header.Set("Accept-Encoding", "gzip")
+	if l.user != nil {
+		password, _ := l.user.Password()
+		httpRequest.SetBasicAuth(l.user.Username(), password)
+	}
+	if request.bypassCache || request.path == archive.RootStatePath {
+		header.Set("Cache-Control", "no-cache")
+	}
+	if request.bypassCache { // Many caches ignore the request header, but few ignore the query.
+		httpRequest.URL.RawQuery = strings.TrimPrefix(l.base.RawQuery+"&nocache="+strconv.FormatInt(time.Now().UnixNano(), 36), "&")
+	}
+	if request.offset > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-", request.offset))
+		if request.previous.validator != "" {
+			header.Set("If-Range", request.previous.validator)
+		}
+	}
+	return httpRequest, nil
+}
+
+// errNotResumable reports a reply that does not continue the interrupted response.
+var errNotResumable = errors.New("the mirror did not serve the requested range")
+
+func checkReply(reply *http.Response, request fileRequest) error {
+	switch code := reply.StatusCode; {
+	case request.offset > 0 && code < http.StatusTooManyRequests:
+		size := request.previous.sizeBytes
+		if code != http.StatusPartialContent || isGzipEncoded(reply) != request.previous.isGzipEncoded ||
+			reply.Header.Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", request.offset, size-1, size) {
+			return errNotResumable
+		}
+		return nil
+	case code == http.StatusOK:
+		return nil
+	case code == http.StatusNotFound:
+		return &missingError{"missing (HTTP status 404)"}
+	default:
+		return &statusError{code: code, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"), time.Now())}
+	}
+}
+
+func isGzipEncoded(reply *http.Response) bool {
+	encoding := strings.ToLower(reply.Header.Get("Content-Encoding"))
+	return encoding == "gzip" || encoding == "x-gzip"
+}
+
+func parseRetryAfter(value string, now time.Time) time.Duration {
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	if date, err := http.ParseTime(value); err == nil {
+		return max(0, min(date.Sub(now), maxRetryAfter))
+	}
+	return 0
+}
+
+func openLocalFile(path string) (*response, error) {
+	// O_NONBLOCK keeps a named pipe from blocking the call.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, &missingError{"missing (no such file)"}
+	}
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = &missingError{"missing (not a regular file)"}
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &response{body: file, sizeBytes: info.Size()}, nil
+}
