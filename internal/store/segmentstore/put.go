@@ -71,7 +71,9 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 
 // receive leaves a validated and synced segment at path.
 func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, added *entry, run []byte, err error) {
+	s.directoryMutex.Lock()
 	file, err := s.options.FS.Create(path)
+	s.directoryMutex.Unlock()
 	if err != nil {
 		return nil, nil, nil, diskError{err}
 	}
@@ -121,11 +123,13 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	defer rangeMutex.Unlock()
 
 	path := s.getPath(added)
-	if err := s.options.FS.Rename(temporaryPath, path); err != nil {
+	s.directoryMutex.Lock()
+	err := s.options.FS.Rename(temporaryPath, path)
+	s.directoryMutex.Unlock()
+	if err != nil {
 		return false, diskError{err}
 	}
-	err := s.directorySync.wait()
-	if err == nil {
+	if err = s.directorySync.wait(); err == nil {
 		err = s.index.Add(added.id, run)
 	}
 	if err != nil {

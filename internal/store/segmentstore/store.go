@@ -79,7 +79,10 @@ type Store struct {
 	segmentDirectory string
 	index            *index.Index
 	directorySync    *groupSync
-	temporaryCount   atomic.Uint64
+	// directoryMutex is held to create or rename a file. The kernel serializes
+	// these too, but its waiters spin.
+	directoryMutex sync.Mutex
+	temporaryCount atomic.Uint64
 	// rangeMutexes serializes the additions and removals within an aligned range.
 	rangeMutexes [1024]sync.Mutex
 	handles      *handleCache

@@ -1,0 +1,118 @@
+package store_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/vfs/memfs"
+)
+
+// acknowledgements is what a store had confirmed when it lost power.
+type acknowledgements struct {
+	segments  []chain.Range
+	watermark chain.Sequence
+}
+
+// runUntilPowerLoss runs a store from an empty disk through uploads, records and
+// a supersession, and stops at the first step that the power loss interrupts.
+func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, source *segmenttest.Chain, contents map[chain.Range][]byte, steps []chain.Range) (confirmed acknowledgements) {
+	options := newMemoryOptions("store")
+	options.FS = fileSystem
+	s := c.launchStore(options)
+	defer s.stop()
+	waitFor := func(condition func(*sessionView) bool) (isMet bool) {
+		waitUntil(t, "the step ends", func() bool {
+			isMet = s.checkView(condition)
+			return isMet || fileSystem.HasLostPower()
+		})
+		return isMet
+	}
+	var commands chan *protocol.StoreCommand
+	if !waitFor(func(view *sessionView) bool { commands = view.commands; return view.isComplete }) {
+		return confirmed
+	}
+	for _, ledgers := range steps {
+		if err := s.upload(contents[ledgers]); err != nil {
+			if !fileSystem.HasLostPower() {
+				t.Fatal(err)
+			}
+			return confirmed
+		}
+		command := &protocol.StoreCommand{
+			Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()], Reported: confirmed.watermark,
+			Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: ledgers.Last}},
+		}
+		confirmed.segments = append(slices.DeleteFunc(confirmed.segments, func(held chain.Range) bool {
+			if ledgers.Covers(held) {
+				command.Delete = append(command.Delete, held)
+			}
+			return ledgers.Covers(held)
+		}), ledgers)
+		commands <- command
+		if !waitFor(func(view *sessionView) bool { return view.record.Watermark.Ledger == ledgers.Last }) {
+			return confirmed
+		}
+		confirmed.watermark = ledgers.Last
+	}
+	return confirmed
+}
+
+func TestPowerLossAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	source := newChain(t, 2)
+	steps := []chain.Range{segmentSize.Range(0), {First: 64, Last: 70}, {First: 71, Last: 71}, segmentSize.Range(1)}
+	contents := map[chain.Range][]byte{}
+	for _, ledgers := range steps {
+		contents[ledgers] = source.WriteSegment(t, ledgers)
+	}
+	uninterrupted := memfs.New()
+	runUntilPowerLoss(t, newCluster(t), uninterrupted, source, contents, steps)
+	for writeCount := range uninterrupted.GetWriteCount() + 1 {
+		t.Run(fmt.Sprint("writes=", writeCount), func(t *testing.T) {
+			t.Parallel()
+			c, fileSystem := newCluster(t), memfs.New()
+			fileSystem.CutPowerAfter(writeCount)
+			confirmed := runUntilPowerLoss(t, c, fileSystem, source, contents, steps)
+			for _, random := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, uint64(writeCount))), rand.New(rand.NewPCG(2, uint64(writeCount)))} {
+				options := newMemoryOptions("store")
+				options.FS = fileSystem.Reboot(random)
+				checkRecovery(t, c.startStore(options), source, confirmed)
+			}
+		})
+	}
+}
+
+func checkRecovery(t *testing.T, s *testStore, source *segmenttest.Chain, confirmed acknowledgements) {
+	defer s.stop()
+	view := s.getView()
+	if view.record.Watermark.Ledger < confirmed.watermark || len(view.firstReport.Problems)+len(view.lastReport.Problems) > 0 {
+		t.Fatalf("expected watermark %d and no problem, actual %+v and %v", confirmed.watermark, view.record, view.lastReport.Problems)
+	}
+	for _, ledgers := range confirmed.segments {
+		if view.receipts[ledgers] == nil {
+			t.Fatalf("acknowledged segment %s is lost", ledgers)
+		}
+	}
+	checks := s.reader.CheckSegments(t.Context(), source.GetRange()).Segments
+	if files := s.listFiles("segments"); len(checks) != len(view.receipts) || len(files) != len(checks) {
+		t.Fatalf("%d segments are reported and %d checked, in the files %q", len(view.receipts), len(checks), files)
+	}
+	for _, check := range checks {
+		if check.Damage != "" {
+			t.Fatalf("a partial segment is visible: %s", check.Damage)
+		}
+	}
+	// The digests that survived are a correct prefix, and everything acknowledged is searchable.
+	digestCount := view.firstReport.DigestCount
+	s.send(&protocol.StoreCommand{DigestStart: digestCount, Digests: computeDigests(source)[digestCount:]})
+	s.cluster.watermark.Store(uint32(view.record.Watermark.Ledger))
+	for sequence := chain.Sequence(1); sequence <= confirmed.watermark; sequence += 9 {
+		requireLedger(t, s, source, sequence)
+		requireTransactions(t, s, source, sequence)
+	}
+}
