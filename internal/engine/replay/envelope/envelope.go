@@ -117,7 +117,7 @@ func (t *Transaction) parseInner(r *reader, networkID *chain.Hash) {
 	isV0 := t.Type == xdr.EnvelopeTypeEnvelopeTypeTxV0
 	if isV0 {
 		// The zero envelope type and the bare key equal the MuxedAccount of the V1 form.
-		start -= 4
+		start = 0
 		t.Source = r.readKey()
 	} else {
 		t.Source = r.readMuxedAccount()

@@ -7,9 +7,9 @@ import (
 
 const (
 	// batchSignatures is the size at which a batch is verified without waiting for more.
-	batchSignatures = 2048
+	batchSignatures = 4096
 	// minSplitSignatures is the smallest part into which the last batch is divided among goroutines.
-	minSplitSignatures = 512
+	minSplitSignatures = 1024
 )
 
 // check is a signature that awaits verification.

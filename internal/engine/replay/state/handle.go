@@ -38,8 +38,8 @@ func (h handle) Remove() {
 // resetValue replaces the value with the key fields followed by bodyBytes zero bytes.
 func (h handle) resetValue(bodyBytes int) {
 	h.Touch()
-	value := append(append(h.entry.value[:0], 0, 0, 0, 0), h.entry.key...)
-	h.entry.value = append(value, make([]byte, bodyBytes)...)
+	h.entry.value = append(append(h.entry.value[:0], 0, 0, 0, 0), h.entry.key...)
+	h.entry.value = append(h.entry.value, make([]byte, bodyBytes)...)
 }
 
 // getBodyOffset returns the offset of the first field after the key fields.
