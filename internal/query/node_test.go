@@ -1,0 +1,234 @@
+package query_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/query"
+	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/store"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/transport"
+)
+
+const (
+	segmentSize = chain.SegmentSize(64)
+	// The store holds ledgers above the watermark, which no reply may reveal.
+	storedLedgers = 255
+	testWatermark = 200
+)
+
+var requireNoError = segmenttest.RequireNoError
+
+type testChain struct {
+	segmenttest.Chain
+	passphrase string
+}
+
+func generateChain(t testing.TB, ledgerCount chain.Sequence, accountCount int, load ...scenario.LoadPoint) *testChain {
+	parameters := scenario.Chain{Seed: 7, Ledgers: ledgerCount, Accounts: accountCount, Zipf: 1.1, FailedTxFraction: 0.16, Load: load}
+	stream, err := generator.OpenStream(context.Background(), generator.StreamOptions{Chain: parameters, HasMeta: true})
+	requireNoError(t, err)
+	defer stream.Close()
+	generated := &testChain{passphrase: generator.GetPassphrase(parameters)}
+	generated.NetworkID, generated.Snapshots = archive.ComputeNetworkID(generated.passphrase), map[chain.Sequence]*chain.Snapshot{}
+	for range ledgerCount {
+		closed, err := stream.CloseLedger(context.Background())
+		requireNoError(t, err)
+		if generated.Ledgers = append(generated.Ledgers, closed.Ledger); closed.Snapshot != nil {
+			generated.Snapshots[closed.Sequence] = closed.Snapshot
+		}
+	}
+	return generated
+}
+
+var (
+	sharedChain     *testChain
+	sharedChainOnce sync.Once
+)
+
+func getSharedChain(t testing.TB) *testChain {
+	sharedChainOnce.Do(func() {
+		sharedChain = generateChain(t, storedLedgers, 150, scenario.LoadPoint{0, 0}, scenario.LoadPoint{0.2, 1}, scenario.LoadPoint{1, 30})
+	})
+	return sharedChain
+}
+
+func (c *testChain) getCloseTime(t testing.TB, sequence chain.Sequence) int64 {
+	header, err := archive.ParseHeader(c.GetLedger(sequence).Header)
+	requireNoError(t, err)
+	return header.CloseTime
+}
+
+// testNode is a real store with the query API, under a leader whose replies the test sets.
+type testNode struct {
+	*testChain
+	t           testing.TB
+	url         string
+	client      *http.Client
+	leaderReply atomic.Pointer[protocol.WatermarkReply] // nil without a quorum
+}
+
+type nodeOptions struct {
+	query.Options
+	source    *testChain     // the shared chain by default
+	watermark chain.Sequence // for a source that is not the default
+	isEmpty   bool           // the watermark is 0
+	hasNoMeta bool
+}
+
+func startNode(t testing.TB, options nodeOptions) *testNode {
+	if options.source == nil {
+		options.source, options.watermark = getSharedChain(t), testWatermark
+	}
+	node := &testNode{testChain: options.source, t: t}
+	identity := protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: engine.NameReplay, Passphrase: node.passphrase, SegmentSize: segmentSize}
+	if options.hasNoMeta {
+		identity.Engine, node.testChain = engine.NameNone, new(*node.testChain)
+		node.Ledgers = slices.Clone(node.Ledgers)
+		for position := range node.Ledgers {
+			node.Ledgers[position].Meta = nil
+		}
+	}
+	reply := &protocol.WatermarkReply{State: protocol.StateStarting}
+	if !options.isEmpty {
+		reply.State, reply.Target = protocol.StateSynced, options.watermark
+		reply.Watermark = chain.Watermark{Ledger: options.watermark, CloseTime: node.getCloseTime(t, options.watermark)}
+	}
+	node.leaderReply.Store(reply)
+
+	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+	requireNoError(t, err)
+	leaderListener, storeListener, directory := listenOnLoopback(t), listenOnLoopback(t), t.TempDir()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity)) })
+	readers := make(chan *reader.Reader, 1)
+	running.Go(func() {
+		defer close(readers)
+		err := store.Run(t.Context(), store.Options{
+			Name: "store", Directory: directory, Listener: storeListener, Coordinators: []string{leaderListener.Addr().String()}, Credentials: credentials,
+			ServeQueries: func(_ context.Context, backend *reader.Reader) error {
+				readers <- backend
+				return nil
+			},
+		})
+		if err != nil {
+			t.Errorf("store failed: %v", err)
+		}
+	})
+	backend := <-readers
+	for _, err := backend.GetIdentity(); err != nil; _, err = backend.GetIdentity() {
+		time.Sleep(time.Millisecond)
+	}
+	uploader := storeclient.New(credentials)
+	uploader.StallTimeout = time.Minute
+	defer uploader.Close()
+	for position := range segmentSize.Index(node.GetRange().Last) + 1 {
+		content := node.WriteSegment(t, segmentSize.Range(position))
+		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
+	}
+
+	server := httptest.NewServer(query.NewHandler(backend, options.Options))
+	t.Cleanup(server.Close)
+	node.url, node.client = server.URL, server.Client()
+	return node
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	return listener
+}
+
+func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
+	getWatermark := func(context.Context, *protocol.Empty) (*protocol.WatermarkReply, error) {
+		if reply := n.leaderReply.Load(); reply != nil {
+			return reply, nil
+		}
+		return &protocol.WatermarkReply{}, errors.New("no quorum")
+	}
+	var digests []chain.Hash
+	for checkpoint := chain.Sequence(63); checkpoint <= min(n.GetRange().Last, storedLedgers); checkpoint += chain.CheckpointLedgers {
+		digests = append(digests, n.ComputeContentDigest(checkpoint))
+	}
+	mux := http.NewServeMux()
+	transport.HandleAwaitLeadership(mux, func(context.Context) error { return nil })
+	transport.HandleCall(mux, protocol.GetWatermarkProcedure, getWatermark)
+	transport.HandleCall(mux, protocol.GetStatusProcedure, func(ctx context.Context, request *protocol.Empty) (*protocol.Status, error) {
+		reply, err := getWatermark(ctx, request)
+		return &protocol.Status{State: reply.State, Watermark: reply.Watermark.Ledger, Target: reply.Target}, err
+	})
+	transport.HandleSession(mux, protocol.StoreSessionProcedure, func(_ context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
+		command := &protocol.StoreCommand{Settings: &protocol.Settings{Identity: identity, Replicas: 1}, Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests}
+		for ; ; command = (&protocol.StoreCommand{}) { // each report is answered with a heartbeat
+			if _, err := stream.Receive(); err != nil {
+				return err
+			}
+			if err := stream.Send(command); err != nil {
+				return err
+			}
+		}
+	})
+	return mux
+}
+
+type testResponse struct {
+	statusCode int
+	header     http.Header
+	body       []byte
+}
+
+// sendRequest takes headers as pairs of name and value.
+func (n *testNode) sendRequest(method, path, body string, headers ...string) testResponse {
+	n.t.Helper()
+	request, err := http.NewRequestWithContext(n.t.Context(), method, n.url+path, bytes.NewReader([]byte(body)))
+	requireNoError(n.t, err)
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	response, err := n.client.Do(request)
+	requireNoError(n.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(n.t, err)
+	result := testResponse{response.StatusCode, response.Header, content}
+	checkAgainstDescription(n.t, request, result)
+	return result
+}
+
+func (n *testNode) getJSON(path string, reply any) {
+	n.t.Helper()
+	response := n.sendRequest(http.MethodGet, path, "")
+	if response.statusCode != http.StatusOK {
+		n.t.Fatalf("GET %s: status %d: %s", path, response.statusCode, response.body)
+	}
+	requireNoError(n.t, json.Unmarshal(response.body, reply))
+}
+
+// requireError checks the status and that the body contains expectedText.
+func (n *testNode) requireError(path string, expectedStatus int, expectedText string) {
+	n.t.Helper()
+	response := n.sendRequest(http.MethodGet, path, "")
+	if response.statusCode != expectedStatus || !bytes.Contains(response.body, []byte(expectedText)) || response.header.Get("Cache-Control") != "no-store" {
+		n.t.Errorf("GET %.200s: expected an uncacheable %d with %q, actual %d %v %.300s", path, expectedStatus, expectedText, response.statusCode, response.header, response.body)
+	}
+}

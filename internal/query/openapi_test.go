@@ -1,0 +1,62 @@
+package query_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+)
+
+var loadDescription = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.json") })
+
+// loadRouter also validates the description.
+var loadRouter = sync.OnceValues(func() (routers.Router, error) {
+	description, err := loadDescription()
+	if err != nil {
+		return nil, err
+	}
+	return legacy.NewRouter(description)
+})
+
+// checkAgainstDescription validates every exchange of the tests with a described path.
+func checkAgainstDescription(t testing.TB, request *http.Request, response testResponse) {
+	t.Helper()
+	router, err := loadRouter()
+	requireNoError(t, err)
+	route, pathParameters, err := router.FindRoute(request)
+	if err != nil {
+		if response.statusCode == http.StatusOK && strings.HasPrefix(request.URL.Path, "/v1/") {
+			t.Errorf("%s %s is not described: %v", request.Method, request.URL.Path, err)
+		}
+		return
+	}
+	input := &openapi3filter.RequestValidationInput{
+		Request: request, PathParams: pathParameters, Route: route, Options: &openapi3filter.Options{SkipSettingDefaults: true},
+	}
+	if response.statusCode == http.StatusOK {
+		requireNoError(t, openapi3filter.ValidateRequest(context.Background(), input))
+	}
+	requireNoError(t, openapi3filter.ValidateResponse(context.Background(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: response.statusCode, Header: response.header, Body: io.NopCloser(bytes.NewReader(response.body)),
+	}))
+}
+
+func TestEveryDescribedPathIsServed(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{})
+	description, err := loadDescription()
+	requireNoError(t, err)
+	examples := strings.NewReplacer("{sequence}", "100", "{id}", node.getRootAddress(), "/segments", "/segments?from=1&to=63",
+		"{hash}", node.listTransactions(t, 1, 100)[0].Hash.HexString())
+	for path := range description.Paths.Map() {
+		node.getJSON(examples.Replace(path), new(map[string]any))
+	}
+}
