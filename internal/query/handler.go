@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/index"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/verify"
 )
 
 const (
@@ -47,6 +48,7 @@ var openAPIDescription []byte
 // Backend reads the data of the whole cluster. Its methods have the contracts
 // of *reader.Reader, which implements it.
 type Backend interface {
+	verify.Checker
 	GetIdentity() (protocol.Identity, error)
 	GetStatus(ctx context.Context) (*protocol.Status, error)
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
@@ -116,6 +118,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.mux.HandleFunc("POST /rpc", h.serveRPC)
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
 	h.mux.HandleFunc("GET /archive/{path...}", h.serveArchive)
+	h.mux.Handle("GET "+verify.PathPrefix, verify.NewHandler(backend))
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h
 }

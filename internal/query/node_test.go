@@ -49,6 +49,7 @@ func generateChain(t testing.TB, ledgerCount chain.Sequence, accountCount int, l
 	requireNoError(t, err)
 	defer stream.Close()
 	generated := &testChain{passphrase: generator.GetPassphrase(parameters)}
+	generated.Engine = engine.NameReplay
 	generated.NetworkID, generated.Snapshots = archive.ComputeNetworkID(generated.passphrase), map[chain.Sequence]*chain.Snapshot{}
 	for range ledgerCount {
 		closed, err := stream.CloseLedger(context.Background())
@@ -102,7 +103,8 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	node := &testNode{testChain: options.source, t: t}
 	identity := protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: engine.NameReplay, Passphrase: node.passphrase, SegmentSize: segmentSize}
 	if options.hasNoMeta {
-		identity.Engine, node.testChain = engine.NameNone, new(*node.testChain)
+		node.testChain = new(*node.testChain)
+		identity.Engine, node.Engine = engine.NameNone, engine.NameNone
 		node.Ledgers = slices.Clone(node.Ledgers)
 		for position := range node.Ledgers {
 			node.Ledgers[position].Meta = nil
@@ -136,6 +138,9 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		}
 	})
 	backend := <-readers
+	if backend == nil {
+		t.FailNow()
+	}
 	for _, err := backend.GetIdentity(); err != nil; _, err = backend.GetIdentity() {
 		time.Sleep(time.Millisecond)
 	}

@@ -39,7 +39,8 @@ func checkAgainstDescription(t testing.TB, request *http.Request, response testR
 		return
 	}
 	input := &openapi3filter.RequestValidationInput{
-		Request: request, PathParams: pathParameters, Route: route, Options: &openapi3filter.Options{SkipSettingDefaults: true},
+		Request: request, PathParams: pathParameters, Route: route,
+		Options: &openapi3filter.Options{SkipSettingDefaults: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
 	if response.statusCode == http.StatusOK {
 		requireNoError(t, openapi3filter.ValidateRequest(context.Background(), input))

@@ -4,6 +4,7 @@ package segmenttest
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"io"
 	"math/rand/v2"
@@ -33,6 +34,7 @@ func (Bucket) Release() {}
 
 // Chain is consecutive ledgers from the start of a checkpoint.
 type Chain struct {
+	Engine    string // of its segments; "test" if empty
 	NetworkID chain.Hash
 	Ledgers   []chain.Ledger
 	Snapshots map[chain.Sequence]*chain.Snapshot // by checkpoint ledger
@@ -126,7 +128,7 @@ func (c *Chain) GetBatch(ledgers chain.Range) chain.Batch {
 // GetWriterOptions returns the options of a segment that starts at first.
 func (c *Chain) GetWriterOptions(first chain.Sequence) segment.WriterOptions {
 	options := segment.WriterOptions{
-		Engine: "test", NetworkID: c.NetworkID, First: first,
+		Engine: cmp.Or(c.Engine, "test"), NetworkID: c.NetworkID, First: first,
 		Start:   chain.Boundary{HeaderHash: c.GetLedger(first).PreviousHash},
 		Earlier: c.GetLedgers(chain.Range{First: first.CheckpointRange().First, Last: first - 1}),
 	}
