@@ -9,15 +9,14 @@ import (
 	"ledgersync/internal/index"
 	"ledgersync/internal/ledgerview"
 	"ledgersync/internal/segment"
-	"ledgersync/internal/segment/segmenttest"
 )
 
 func BenchmarkSegment(b *testing.B) {
 	for _, load := range []struct {
-		name            string
-		maxTransactions int
-	}{{"empty", 0}, {"mean=13", 26}, {"mean=300", 600}} {
-		source := segmenttest.NewChain(b, segmenttest.Parameters{LedgerCount: 255, MaxTransactions: load.maxTransactions})
+		name                  string
+		transactionsPerLedger float64
+	}{{"empty", 0}, {"mean=13", 13}, {"mean=300", 300}} {
+		source := newReplayedChain(b, 255, load.transactionsPerLedger)
 		file, reader := source.WriteSegment(b, source.GetRange()), source.OpenSegment(b, source.GetRange())
 		// runPerItem reports time per transaction, or per ledger if there are none.
 		itemCount := float64(max(reader.Info().Receipt.TransactionCount, 255))

@@ -5,15 +5,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
-// A ledger block is one zstd frame of consecutive ledger records:
+// A ledger block is one S2 block of consecutive ledger records:
 //
 //	record = flags u32, sizes of header, transactions, results and meta 4×u32,
 //	         [header, transactions], results, meta
@@ -29,28 +30,10 @@ const (
 	setPrefixBytes, setSuffixBytes = 4, 4
 )
 
-// blockEncoder is a compressor with its buffers.
-type blockEncoder struct {
-	compressor        *zstd.Encoder
-	plain, compressed []byte
-}
+// blockEncoder holds the buffers of writeBlock.
+type blockEncoder struct{ plain, compressed []byte }
 
-var encoderPool = sync.Pool{New: func() any {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
-	if err != nil {
-		panic(err) // The options are constant.
-	}
-	return &blockEncoder{compressor: compressor}
-}}
-
-var getDecoder = sync.OnceValue(func() *zstd.Decoder {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockBytes))
-	if err != nil {
-		panic(err) // The options are constant.
-	}
-	return decoder
-})
+var encoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
 
 // writeBlock compresses ledgers and sets recordOffset in their rows.
 func writeBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) error {
@@ -61,12 +44,23 @@ func writeBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) erro
 		rows[i].recordOffset = uint32(len(encoder.plain))
 		encoder.plain = appendRecord(encoder.plain, &ledgers[i])
 	}
-	encoder.compressed = encoder.compressor.EncodeAll(encoder.plain, encoder.compressed[:0])
-	if sizeBytes := max(len(encoder.plain), len(encoder.compressed)); sizeBytes > maxBlockBytes {
-		return fmt.Errorf("block of ledger %d has %d bytes, the limit is %d", ledgers[len(ledgers)-1].Sequence, sizeBytes, maxBlockBytes)
+	if len(encoder.plain) > maxBlockBytes {
+		return fmt.Errorf("block of ledger %d has %d bytes, the limit is %d", ledgers[len(ledgers)-1].Sequence, len(encoder.plain), maxBlockBytes)
 	}
-	_, err := output.Write(encoder.compressed)
+	encoder.compressed = slices.Grow(encoder.compressed[:0], s2.MaxEncodedLen(len(encoder.plain)))
+	_, err := output.Write(s2.Encode(encoder.compressed[:cap(encoder.compressed)], encoder.plain))
 	return err
+}
+
+func decompressBlock(compressed []byte) ([]byte, error) {
+	sizeBytes, err := s2.DecodedLen(compressed)
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes > maxBlockBytes {
+		return nil, fmt.Errorf("block claims %d bytes, the limit is %d", sizeBytes, maxBlockBytes)
+	}
+	return s2.Decode(nil, compressed)
 }
 
 // isInMeta reports whether parseRecord can restore the header and the

@@ -18,3 +18,6 @@ func RewriteChecksums(file []byte) {
 		byteOrder.PutUint32(file[end:], computePageChecksum(file[start:end], first, int64(start/pageBytes)))
 	}
 }
+
+// IsInMeta exposes isInMeta.
+var IsInMeta = isInMeta

@@ -26,7 +26,7 @@ const (
 	magic = "LSEG"
 	// targetBlockBytes ends a ledger block. Reading a ledger decompresses its block.
 	targetBlockBytes = 64 << 10
-	// maxBlockBytes bounds a ledger block, compressed or not, far above real ledgers.
+	// maxBlockBytes bounds an uncompressed ledger block, far above real ledgers.
 	maxBlockBytes = 1 << 30
 
 	headerBytes     = 12

@@ -154,7 +154,7 @@ func (r *Reader) readBlock(part extent) ([]byte, error) {
 	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
 		return nil, err
 	}
-	block, err := getDecoder().DecodeAll(compressed, nil)
+	block, err := decompressBlock(compressed)
 	if err != nil {
 		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
 	}
