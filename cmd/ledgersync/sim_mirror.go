@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -22,6 +23,11 @@ import (
 )
 
 func init() { simCommands = append(simCommands, newSimMirrorCommand) }
+
+// simMirrorThreadCount is the default GOMAXPROCS of a mirror, which shares the
+// CPU with the measured system. Waking idle threads triples the cost of a request
+// on 32 cores (journal/mirror-simulation.md).
+const simMirrorThreadCount = 2
 
 type simMirrorOptions struct {
 	dataDirectory, scenarioPath, listenAddress   string
@@ -90,6 +96,9 @@ func runSimMirror(command *cobra.Command, options simMirrorOptions) error {
 		return newUsageError("%w", err)
 	}
 	defer server.Close()
+	if os.Getenv("GOMAXPROCS") == "" {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(simMirrorThreadCount))
+	}
 	return serveSimulation(command.Context(), command.OutOrStdout(), options.listenAddress, server)
 }
 

@@ -138,3 +138,12 @@ func TestGenerateResumesOnlyItsOwnDirectory(t *testing.T) {
 		t.Error("the repeated generation differs from a fresh one")
 	}
 }
+
+// Directories from other builds and platforms must continue identically. A
+// deliberate change of the chain increments formatVersion and updates this hash.
+func TestChainIsStable(t *testing.T) {
+	const expected = "ece8534118bb5a8ac9bc0162502c38f4d5d21f4a463a1d10bfd737902f941690"
+	if actual := generatortest.GenerateFrom(t, testParameters).Manifest.TipHash.String(); actual != expected {
+		t.Errorf("hash of ledger %d: expected %s, actual %s", testParameters.Ledgers, expected, actual)
+	}
+}

@@ -202,7 +202,8 @@ func mutateRecords(compressed []byte, category archive.Category, fault scenario.
 	}
 	// The last record is tampered with, so that a streaming reader has consumed the others.
 	var record []byte
-	for rest, err := records, error(nil); len(rest) > 0; {
+	for rest := records; len(rest) > 0; {
+		var err error
 		if record, rest, err = archive.SplitRecord(rest); err != nil {
 			return nil, err
 		}

@@ -325,3 +325,20 @@ func TestPacingOnAVirtualClock(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkHeaderFile includes the client's cost.
+func BenchmarkHeaderFile(b *testing.B) {
+	server, err := New(Options{Directories: []string{b.TempDir(), generatortest.Generate(b, 256, 1).ArchiveDirectory}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer server.Close()
+	listener := httptest.NewServer(server)
+	defer listener.Close()
+	mirror := &testMirror{url: listener.URL + "/", client: listener.Client()}
+	for b.Loop() {
+		if reply := mirror.send(b.Context(), http.MethodGet, headerPath, ""); reply.status != http.StatusOK {
+			b.Fatalf("status %d, error %v", reply.status, reply.err)
+		}
+	}
+}

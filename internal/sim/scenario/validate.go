@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 )
@@ -31,7 +32,7 @@ func (v *validator) fail(format string, arguments ...any) {
 }
 
 func checkRange[T ~int | ~uint32 | ~float64](v *validator, key string, value, minimum, maximum T) {
-	if !(value >= minimum && value <= maximum) { // also rejects NaN
+	if value < minimum || value > maximum || math.IsNaN(float64(value)) {
 		v.fail("%s=%v is out of range, expected %s to %s", key, value, formatBound(float64(minimum)), formatBound(float64(maximum)))
 	}
 }
