@@ -1,0 +1,184 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+)
+
+const (
+	// publicationGrace is how long the follower waits for the files of the newest
+	// checkpoint that it needs. Then it reports them, and the coordinator decides whether they are due.
+	publicationGrace         = 20 * time.Second
+	publicationRetryInterval = 250 * time.Millisecond
+)
+
+// follower is the state of a LeaseFollow.
+type follower struct {
+	*lease
+	poller *poller
+	// replayer and sink are nil until the start snapshot is loaded.
+	replayer *replayer
+	sink     *segmentSink
+}
+
+// followTip runs a LeaseFollow until it fails or is cancelled.
+func (l *lease) followTip() error {
+	if l.node.network.Load() == nil {
+		return errors.New("a follow lease needs a network URL")
+	}
+	f := &follower{lease: l, poller: &poller{lease: l, pages: make(chan ledgerPage, maxQueuedPages)}}
+	defer func() {
+		if f.replayer != nil {
+			f.sink.finish()
+			f.replayer.close()
+		}
+	}()
+	if l.node.identity.Engine == engine.NameNone {
+		return f.followCheckpoints()
+	}
+	return f.followLedgers()
+}
+
+// followLedgers closes each ledger as soon as the network has it.
+func (f *follower) followLedgers() error {
+	ctx, cancel := context.WithCancel(f.ctx)
+	go func() {
+		defer close(f.poller.pages)
+		f.poller.pollLedgers(ctx, max(f.Range.First-1, 1))
+	}()
+	defer func() {
+		cancel()
+		for page := range f.poller.pages {
+			f.poller.releasePage(page)
+		}
+	}()
+	for page := range f.poller.pages {
+		f.poller.releasePage(page)
+		if err := f.closePage(page.ledgers); err != nil {
+			return err
+		}
+	}
+	return context.Cause(f.ctx)
+}
+
+func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
+	switch first := &ledgers[0]; {
+	case first.Sequence == f.Range.First-1:
+		start := *first
+		start.Transactions, ledgers = nil, ledgers[1:]
+		err = f.start(f.openReplayer(&start))
+	case first.Sequence == 1:
+		err = f.start(f.openReplayer(nil))
+	case f.replayer == nil || first.Sequence > f.replayer.ledger+1:
+		err = f.catchUp(chain.Anchor{Ledger: first.Sequence - 1, Hash: first.PreviousHash}, first.Sequence-1)
+	}
+	for err == nil && len(ledgers) > 0 {
+		count := min(len(ledgers), int(ledgers[0].Sequence.Checkpoint()-ledgers[0].Sequence)+1)
+		err = f.closeLedgers(ledgers[:count], f.poller.getLatest())
+		ledgers = ledgers[count:]
+	}
+	return err
+}
+
+// followCheckpoints closes whole checkpoints from the mirrors, for an engine
+// that needs their results and state files. The network only anchors them.
+func (f *follower) followCheckpoints() error {
+	for f.ctx.Err() == nil {
+		network := f.node.network.Load()
+		top, err := network.GetLatestAnchor(f.ctx)
+		if !f.poller.checkAnswer(f.ctx, err) {
+			continue
+		}
+		f.poller.raiseLatest(top.Ledger)
+		checkpoint := top.Ledger.LastCheckpoint()
+		if checkpoint <= chain.Sequence(f.replayed.Load()) {
+			sleep(f.ctx, idlePollInterval)
+			continue
+		}
+		if checkpoint != top.Ledger {
+			// Otherwise the newest ledger is the anchor, which works once its checkpoint is published.
+			if anchor, err := network.GetAnchor(f.ctx, checkpoint); err == nil {
+				top = anchor
+			}
+		}
+		if err := f.catchUp(top, checkpoint); err != nil {
+			return err
+		}
+	}
+	return context.Cause(f.ctx)
+}
+
+func (f *follower) start(r *replayer, err error) error {
+	if err == nil {
+		f.replayer, f.sink = r, startSink(f.lease, f.worker.memory.followerBatches, r.boundary)
+		f.isLoading.Store(false)
+	}
+	return err
+}
+
+func (f *follower) closeLedgers(ledgers []chain.Ledger, tip chain.Sequence) error {
+	// The lease is open-ended, so every pending merge will be needed.
+	return f.replayer.closeLedgers(ledgers, math.MaxUint32, tip, f.sink)
+}
+
+// catchUp closes the ledgers up to last from the mirrors, anchored by a header
+// walk from top, which is at or above last. It loads the start snapshot if need be.
+func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
+	next := chain.Sequence(f.replayed.Load()) + 1
+	if err := f.waitForPublication(top); err != nil {
+		return err
+	}
+	start, anchors := top, []chain.Anchor(nil)
+	if top.Ledger >= next {
+		walk, err := f.walkHeaders(chain.Range{First: next, Last: top.Ledger}, &top)
+		if err != nil {
+			return err
+		}
+		start, anchors = chain.Anchor{Ledger: next - 1, Hash: walk.PreviousHash}, walk.Hashes
+	}
+	input := startPrefetcher(f.lease, slices.DeleteFunc(anchors, func(anchor chain.Anchor) bool { return anchor.Ledger > last }), f.worker.memory.input)
+	defer input.stop()
+	if f.replayer == nil {
+		if err := f.start(f.openAnchoredReplayer(start)); err != nil {
+			return err
+		}
+	}
+	tip := last
+	for f.replayer.ledger < last {
+		ledgers, err := input.takeCheckpoint(last)
+		if err != nil {
+			return err
+		}
+		if f.node.identity.Engine != engine.NameNone {
+			tip = f.poller.getLatest()
+		}
+		if err := f.closeLedgers(ledgers[f.replayer.ledger+1-ledgers[0].Sequence:], tip); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForPublication waits until a mirror has the checkpoint of anchor.
+func (f *follower) waitForPublication(anchor chain.Anchor) error {
+	for f.poller.getLatest() < anchor.Ledger.Checkpoint() {
+		if latest, err := f.node.network.Load().GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
+			break
+		}
+		if !sleep(f.ctx, idlePollInterval) {
+			return context.Cause(f.ctx)
+		}
+	}
+	for startTime := time.Now(); ; {
+		err := f.node.source.probePublication(f.ctx, anchor)
+		if getFileFailure(err) == nil || time.Since(startTime) > publicationGrace || !sleep(f.ctx, publicationRetryInterval) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/bucketlist"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/vfs"
+)
+
+// lease is a running lease. The embedded assignment is immutable; last holds its present end.
+type lease struct {
+	protocol.Lease
+	worker *worker
+	node   *node
+	// ctx carries the lease itself, for the engine's source. It ends when the lease is cancelled or aborted.
+	ctx   context.Context
+	abort context.CancelCauseFunc
+
+	last, replayed, uploaded atomic.Uint32
+	isLoading                atomic.Bool
+	activity                 atomic.Uint64
+	// isInEngine and fetchCount tell computation from a wait for a mirror.
+	isInEngine atomic.Bool
+	fetchCount atomic.Int32
+}
+
+type leaseKey struct{}
+
+func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
+	l := &lease{Lease: assignment, worker: w, node: w.node}
+	l.ctx, l.abort = context.WithCancelCause(context.WithValue(ctx, leaseKey{}, l))
+	l.last.Store(uint32(assignment.Range.Last))
+	l.replayed.Store(uint32(assignment.Range.First - 1))
+	l.uploaded.Store(uint32(assignment.Range.First - 1))
+	l.isLoading.Store(assignment.Kind != protocol.LeaseWalk)
+	return l
+}
+
+// getLease returns the lease whose work ctx belongs to.
+func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
+
+func (l *lease) noteActivity() { l.activity.Add(1) }
+
+// sampleProgress returns the state to report. The engine reports nothing while it
+// merges a large bucket or waits for another worker's download, so time in the
+// engine counts as activity unless it waits for a file, or closes ledgers without using the CPU.
+func (l *lease) sampleProgress(process processActivity) protocol.LeaseProgress {
+	if process.isReceiving || l.isInEngine.Load() && l.fetchCount.Load() == 0 && (process.isComputing || l.isLoading.Load()) {
+		l.noteActivity()
+	}
+	return protocol.LeaseProgress{
+		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
+		Loading: l.isLoading.Load(), Activity: l.activity.Load(),
+		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: chain.Sequence(l.uploaded.Load()),
+	}
+}
+
+// run does the work of the lease. It returns the result, and the replayer if a later lease can continue it.
+func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
+	err := l.checkAssignment()
+	switch {
+	case err != nil:
+	case l.Kind == protocol.LeaseReplay:
+		reusable, err = l.replayChunk()
+	case l.Kind == protocol.LeaseFollow:
+		err = l.followTip()
+	case l.Kind == protocol.LeaseWalk:
+		result.Walk, err = l.walkRange()
+	default:
+		err = fmt.Errorf("unknown lease kind %q", l.Kind)
+	}
+	if l.ctx.Err() != nil {
+		err = context.Cause(l.ctx)
+	}
+	result.LeaseProgress, result.Outcome = l.sampleProgress(processActivity{}), protocol.OutcomeDone
+	if err != nil {
+		l.classifyFailure(err, &result)
+	}
+	return result, reusable
+}
+
+func (l *lease) checkAssignment() error {
+	segmentSize := l.node.identity.SegmentSize
+	switch {
+	case l.Range.First == 0 || l.Kind != protocol.LeaseFollow && l.Range.Count() == 0:
+		return fmt.Errorf("the lease has the invalid range %s", l.Range)
+	case l.Kind != protocol.LeaseWalk && segmentSize.Range(segmentSize.Index(l.Range.First)).First != l.Range.First:
+		return fmt.Errorf("lease range %s does not start a segment of %d ledgers", l.Range, segmentSize)
+	}
+	return nil
+}
+
+// snapshotError is a failure to load the start snapshot or its header.
+type snapshotError struct{ error }
+
+func (e snapshotError) Unwrap() error { return e.error }
+
+// classifyFailure names the responsible party in result.
+func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
+	result.Outcome, result.Message, result.Ledger = protocol.OutcomeLocalError, err.Error(), result.Replayed+1
+	_, isSnapshot := errors.AsType[snapshotError](err)
+	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
+	unsupported, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
+	divergence, isDivergence := errors.AsType[*engine.DivergenceError](err)
+	switch file := getFileFailure(err); {
+	case vfs.IsDiskFull(err) || errors.Is(err, bucketlist.ErrDiskFull):
+		l.worker.problems.raiseProblem(problemDiskFull, err)
+	case isDiskError: // also a divergence after which a bucket file failed verification
+		l.worker.problems.raiseProblem(problemDamage, err)
+	case isSnapshot && (file != nil || isUnsupported || errors.Is(err, bucketlist.ErrMergeNotRestartable)):
+		result.Outcome, result.File = protocol.OutcomeBadSnapshot, file
+	case file != nil:
+		result.Outcome, result.File = protocol.OutcomeNoGoodCopy, file
+	case isUnsupported:
+		result.Outcome, result.Ledger = protocol.OutcomeUnsupported, unsupported.Ledger
+	case isDivergence:
+		result.Outcome, result.Ledger = protocol.OutcomeDiverged, divergence.Ledger
+	}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

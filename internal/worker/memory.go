@@ -1,0 +1,107 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MinMemoryBytes is the smallest Options.MemoryBytes.
+	MinMemoryBytes = 64 << 20
+
+	minDefaultMemoryBytes = 256 << 20
+	maxDefaultMemoryBytes = 4 << 30
+	// garbagePercent trades memory for fewer collections, up to the memory limit.
+	garbagePercent = 400
+)
+
+// memoryPlan divides the budget. The parts total about half of it; the rest is
+// for the checkpoint being closed, compressors and garbage.
+type memoryPlan struct {
+	entryCacheBytes   int64
+	memoryBucketBytes int
+	input             *byteBudget // fetched transactions that wait for the engine
+	batches           *byteBudget // closed ledgers that wait for the segment writer
+	spool             *byteBudget // segments that wait for a store
+	// The follower has budgets of its own, so that it never waits for a chunk.
+	followerInput   *byteBudget
+	followerBatches *byteBudget
+}
+
+func newMemoryPlan(budgetBytes int64) *memoryPlan {
+	return &memoryPlan{
+		entryCacheBytes:   budgetBytes / 8,
+		memoryBucketBytes: int(min(budgetBytes/64, 16<<20)),
+		input:             newByteBudget(budgetBytes / 16),
+		batches:           newByteBudget(min(budgetBytes/8, 128<<20)),
+		spool:             newByteBudget(budgetBytes / 8),
+		followerInput:     newByteBudget(budgetBytes / 32),
+		followerBatches:   newByteBudget(budgetBytes / 32),
+	}
+}
+
+// resolveMemoryBudget returns configuredBytes, or for 0 half of the memory that
+// the machine or the container has for the CPUs that this process may use.
+func resolveMemoryBudget(configuredBytes int64) (int64, error) {
+	if configuredBytes != 0 {
+		if configuredBytes < MinMemoryBytes {
+			return 0, fmt.Errorf("the memory budget is %d bytes, expected at least %d", configuredBytes, MinMemoryBytes)
+		}
+		return configuredBytes, nil
+	}
+	availableBytes := int64(2 << 30)
+	if content, err := os.ReadFile("/proc/meminfo"); err == nil {
+		var totalKiB int64
+		if _, err := fmt.Sscanf(string(content), "MemTotal: %d kB", &totalKiB); err == nil {
+			availableBytes = totalKiB << 10 / int64(runtime.NumCPU()) * int64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
+		}
+	}
+	if content, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
+		if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+			availableBytes = min(availableBytes, limitBytes)
+		}
+	}
+	return min(max(availableBytes/2, minDefaultMemoryBytes), maxDefaultMemoryBytes), nil
+}
+
+// configureCollector keeps the process within budgetBytes, unless GOMEMLIMIT or GOGC says otherwise.
+func configureCollector(budgetBytes int64) {
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(budgetBytes / 8 * 7)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+}
+
+// byteBudget admits data in order of arrival while its total size fits.
+type byteBudget struct {
+	capacityBytes int64
+	semaphore     *semaphore.Weighted
+}
+
+func newByteBudget(capacityBytes int64) *byteBudget {
+	return &byteBudget{capacityBytes: capacityBytes, semaphore: semaphore.NewWeighted(capacityBytes)}
+}
+
+// reserveBytes waits for sizeBytes, or for the whole budget if that is smaller,
+// and returns the amount to release. It returns 0 if ctx ends first.
+func (b *byteBudget) reserveBytes(ctx context.Context, sizeBytes int64) int64 {
+	sizeBytes = min(sizeBytes, b.capacityBytes)
+	if b.semaphore.Acquire(ctx, sizeBytes) != nil {
+		return 0
+	}
+	return sizeBytes
+}
+
+func (b *byteBudget) tryReserveBytes(sizeBytes int64) bool { return b.semaphore.TryAcquire(sizeBytes) }
+
+func (b *byteBudget) releaseBytes(sizeBytes int64) { b.semaphore.Release(sizeBytes) }

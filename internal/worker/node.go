@@ -1,0 +1,78 @@
+package worker
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/mirror"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/tip"
+)
+
+// node is what the worker derives from the coordinator's settings.
+type node struct {
+	identity  protocol.Identity
+	networkID chain.Hash
+	source    *source
+	engine    engine.Engine
+	// network is nil until a network URL is configured.
+	network    atomic.Pointer[tip.Client]
+	networkURL string
+}
+
+func makeMirrorConfig(settings *protocol.Settings) mirror.Config {
+	return mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}
+}
+
+func newNode(w *worker, settings *protocol.Settings) (*node, error) {
+	identity := settings.Identity
+	if identity.SegmentSize == 0 || identity.SegmentSize%chain.CheckpointLedgers != 0 {
+		return nil, fmt.Errorf("segment size %d is not a positive multiple of %d", identity.SegmentSize, chain.CheckpointLedgers)
+	}
+	pool, err := mirror.NewPool(makeMirrorConfig(settings))
+	if err != nil {
+		return nil, err
+	}
+	n := &node{identity: identity, networkID: archive.ComputeNetworkID(identity.Passphrase), source: &source{worker: w, pool: pool}}
+	switch identity.Engine {
+	case engine.NameReplay:
+		n.engine = replay.NewEngine(replay.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes}, n.source)
+	default:
+		pool.Close()
+		return nil, fmt.Errorf("engine %q is unknown", identity.Engine)
+	}
+	return n, nil
+}
+
+// applySettings applies the settings that may change.
+func (n *node) applySettings(settings *protocol.Settings) error {
+	if err := n.identity.CheckMatch(settings.Identity); err != nil {
+		return err
+	}
+	if settings.NetworkURL != "" && settings.NetworkURL != n.networkURL {
+		client, err := tip.NewClient(settings.NetworkURL)
+		if err != nil {
+			return err
+		}
+		n.networkURL = settings.NetworkURL
+		if previous := n.network.Swap(client); previous != nil {
+			previous.Close()
+		}
+	}
+	return n.source.pool.Configure(makeMirrorConfig(settings))
+}
+
+// close releases the connections. A nil n is allowed.
+func (n *node) close() {
+	if n == nil {
+		return
+	}
+	n.source.pool.Close()
+	if client := n.network.Load(); client != nil {
+		client.Close()
+	}
+}

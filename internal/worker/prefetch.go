@@ -1,0 +1,140 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+)
+
+// The window is the number of checkpoints that are fetched ahead of the engine.
+// It is what the engine took during the last prefetchHorizon, so it doubles
+// with each round trip while latency limits replay, and a split wastes at most
+// that much time's worth of bytes. See journal/worker-pipeline.md.
+const (
+	prefetchHorizon   = time.Second
+	minWindow         = 2
+	maxWindow         = 256
+	initialWindow     = 4
+	smallWindowBytes  = 512 << 10 // a window of this size is always allowed
+	bytesPerOperation = 256       // in a transactions file, roughly
+)
+
+// prefetchedCheckpoint is the input of one checkpoint. Its results are set when done is closed.
+type prefetchedCheckpoint struct {
+	anchor chain.Anchor
+	cancel context.CancelFunc
+	// admit lets the fetch proceed without a reservation, because the engine waits for it.
+	admit context.CancelFunc
+	done  chan struct{}
+
+	ledgers       []chain.Ledger
+	err           error
+	reservedBytes int64
+}
+
+// prefetcher fetches anchored checkpoints concurrently and returns them in order. It belongs to one goroutine.
+type prefetcher struct {
+	lease     *lease
+	budget    *byteBudget
+	anchors   []chain.Anchor // of the checkpoints not started yet
+	window    []*prefetchedCheckpoint
+	takeTimes []time.Time // within prefetchHorizon
+	releases  sync.WaitGroup
+}
+
+// startPrefetcher starts to fetch the checkpoint of each anchor, up to that anchor.
+func startPrefetcher(l *lease, anchors []chain.Anchor, budget *byteBudget) *prefetcher {
+	p := &prefetcher{lease: l, budget: budget, anchors: anchors}
+	p.fillWindow(initialWindow)
+	return p
+}
+
+func (p *prefetcher) fillWindow(size int) {
+	for len(p.window) < size && len(p.anchors) > 0 {
+		ctx, cancel := context.WithCancel(p.lease.ctx)
+		admissionContext, admit := context.WithCancel(ctx)
+		checkpoint := &prefetchedCheckpoint{anchor: p.anchors[0], cancel: cancel, admit: admit, done: make(chan struct{})}
+		p.anchors, p.window = p.anchors[1:], append(p.window, checkpoint)
+		go func() {
+			defer close(checkpoint.done)
+			checkpoint.ledgers, checkpoint.err = p.lease.fetchInput(ctx, checkpoint.anchor, func(sizeBytes int64) {
+				checkpoint.reservedBytes = p.budget.reserveBytes(admissionContext, min(sizeBytes, p.budget.capacityBytes/2))
+			})
+		}()
+	}
+}
+
+// takeCheckpoint returns the next checkpoint, which must start at or below
+// end. It abandons the checkpoints above end.
+func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) {
+	p.dropAbove(end)
+	p.fillWindow(1)
+	next := p.window[0]
+	for _, imminent := range p.window[:min(len(p.window), minWindow)] {
+		imminent.admit()
+	}
+	<-next.done
+	p.window[0], p.window = nil, p.window[1:]
+	next.cancel()
+	p.budget.releaseBytes(next.reservedBytes)
+	if next.err != nil {
+		return nil, next.err
+	}
+	now := time.Now()
+	for p.takeTimes = append(p.takeTimes, now); now.Sub(p.takeTimes[0]) > prefetchHorizon; {
+		p.takeTimes = p.takeTimes[1:]
+	}
+	p.fillWindow(min(max(minWindow+len(p.takeTimes), int(smallWindowBytes/countBytes(next.ledgers))), maxWindow))
+	return next.ledgers, nil
+}
+
+func (p *prefetcher) dropAbove(end chain.Sequence) {
+	isAbove := func(anchor chain.Anchor) bool { return anchor.Ledger.CheckpointRange().First > end }
+	for len(p.anchors) > 0 && isAbove(p.anchors[len(p.anchors)-1]) {
+		p.anchors = p.anchors[:len(p.anchors)-1]
+	}
+	for len(p.window) > 0 && isAbove(p.window[len(p.window)-1].anchor) {
+		dropped := p.window[len(p.window)-1]
+		p.window[len(p.window)-1], p.window = nil, p.window[:len(p.window)-1]
+		dropped.cancel()
+		p.releases.Go(func() {
+			<-dropped.done
+			p.budget.releaseBytes(dropped.reservedBytes)
+		})
+	}
+}
+
+// stop abandons every fetch and waits for them. It may be called again.
+func (p *prefetcher) stop() {
+	p.dropAbove(0)
+	p.releases.Wait()
+}
+
+// fetchInput returns the engine input of the checkpoint of anchor, up to
+// anchor. It calls reserve with the estimated size before it fetches transactions.
+func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve func(sizeBytes int64)) ([]chain.Ledger, error) {
+	ledgers, err := l.node.source.getHeaders(ctx, anchor)
+	if err != nil {
+		return nil, err
+	}
+	reserve(estimateInputBytes(ledgers))
+	return ledgers, l.node.source.pool.GetTransactions(ctx, ledgers)
+}
+
+// probeInput returns nil if the input of the checkpoint of anchor has a good copy.
+func (l *lease) probeInput(anchor chain.Anchor) error {
+	_, err := l.fetchInput(l.ctx, anchor, func(int64) {})
+	return err
+}
+
+// estimateInputBytes estimates the size of ledgers with their transactions from the growth of the fee pool.
+func estimateInputBytes(ledgers []chain.Ledger) int64 {
+	// Verified headers parse.
+	first, _ := archive.ParseHeader(ledgers[0].Header)
+	last, _ := archive.ParseHeader(ledgers[len(ledgers)-1].Header)
+	operationCount := min(max(last.FeePool-first.FeePool, 0)/max(int64(last.BaseFee), 1), archive.MaxCheckpointFileBytes)
+	return countBytes(ledgers) + operationCount*bytesPerOperation
+}

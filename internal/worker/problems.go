@@ -1,0 +1,59 @@
+package worker
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgersync/internal/protocol"
+)
+
+// problemKind identifies a problem. A later one of the same kind replaces it.
+type problemKind struct {
+	name  string
+	party protocol.Party
+	// lifetime is how long it is reported after its last occurrence, unless it is cleared.
+	lifetime time.Duration
+}
+
+var (
+	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
+	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
+	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
+	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
+)
+
+// problemSet holds the problems to report. It is safe for concurrent use.
+type problemSet struct {
+	source   string
+	mutex    sync.Mutex
+	problems map[problemKind]protocol.Problem
+}
+
+func (s *problemSet) raiseProblem(kind problemKind, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, exists := s.problems[kind]; !exists {
+		slog.Warn(kind.name, "error", err)
+	}
+	if s.problems == nil {
+		s.problems = map[problemKind]protocol.Problem{}
+	}
+	s.problems[kind] = protocol.Problem{Party: kind.party, Source: s.source, Message: kind.name + ": " + err.Error(), Time: time.Now()}
+}
+
+func (s *problemSet) clearProblem(kind problemKind) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.problems, kind)
+}
+
+func (s *problemSet) listProblems() []protocol.Problem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.problems, func(kind problemKind, problem protocol.Problem) bool { return time.Since(problem.Time) > kind.lifetime })
+	return slices.SortedFunc(maps.Values(s.problems), func(a, b protocol.Problem) int { return cmp.Compare(a.Message, b.Message) })
+}

@@ -1,0 +1,157 @@
+package worker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+)
+
+// replayer is an engine session and its position. It may outlive a lease.
+type replayer struct {
+	session  engine.Session
+	ledger   chain.Sequence // the last closed ledger
+	boundary chain.Boundary // after ledger
+	// lease is the lease that it serves.
+	lease atomic.Pointer[lease]
+}
+
+// close closes the session. A nil r is allowed.
+func (r *replayer) close() {
+	if r != nil {
+		r.session.Close()
+	}
+}
+
+// openReplayer loads the snapshot of start, which is nil before genesis.
+func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
+	r := &replayer{}
+	r.lease.Store(l)
+	if start != nil {
+		r.ledger, r.boundary = start.Sequence, chain.Boundary{HeaderHash: start.Hash, StateHash: start.StateHash}
+	}
+	opener := l.node.engine
+	if wrap := l.worker.options.WrapEngine; wrap != nil {
+		opener = wrap(opener, func() { r.lease.Load().noteActivity() })
+	}
+	startTime := time.Now()
+	l.isInEngine.Store(true)
+	defer l.isInEngine.Store(false)
+	var err error
+	if r.session, err = opener.Open(l.ctx, start); err != nil {
+		return nil, snapshotError{fmt.Errorf("load the snapshot of ledger %d: %w", r.ledger, err)}
+	}
+	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
+	return r, nil
+}
+
+// openAnchoredReplayer fetches the header of start and loads its snapshot. start.Ledger is 0 before genesis.
+func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
+	if start.Ledger == 0 {
+		return l.openReplayer(nil)
+	}
+	headers, err := l.node.source.getHeaders(l.ctx, start)
+	if err != nil {
+		return nil, snapshotError{fmt.Errorf("fetch the header of snapshot ledger %d: %w", start.Ledger, err)}
+	}
+	return l.openReplayer(&headers[len(headers)-1])
+}
+
+// closeLedgers closes input, consecutive ledgers of one checkpoint, and passes
+// all that it closed to sink, also after an error.
+func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
+	l := r.lease.Load()
+	if input[0].Sequence != r.ledger+1 || input[0].PreviousHash != r.boundary.HeaderHash {
+		return &conflictError{fmt.Sprintf("ledger %d follows hash %s, but ledger %d has hash %s",
+			input[0].Sequence, input[0].PreviousHash, r.ledger, r.boundary.HeaderHash)}
+	}
+	l.isInEngine.Store(true)
+	batch, err := r.session.Advance(l.ctx, input, horizon)
+	l.isInEngine.Store(false)
+	if len(batch.Ledgers) > 0 {
+		last := &batch.Ledgers[len(batch.Ledgers)-1]
+		r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
+		l.replayed.Store(uint32(last.Sequence))
+		l.noteActivity()
+		l.worker.metrics.ledgers.Add(float64(len(batch.Ledgers)))
+		sink.addBatch(batch, tip)
+	}
+	return err
+}
+
+// conflictError reports trusted hashes that are not of one chain.
+type conflictError struct{ detail string }
+
+func (e *conflictError) Error() string { return "the trusted hashes contradict each other: " + e.detail }
+
+// replayChunk runs a LeaseReplay. It returns the replayer if that ends at a segment boundary.
+func (l *lease) replayChunk() (*replayer, error) {
+	start, anchors, err := splitAnchors(l.Range, l.Anchors)
+	if err != nil {
+		return nil, err
+	}
+	if index := l.RetryCheckpoint.CheckpointIndex() - l.Range.First.CheckpointIndex(); l.RetryCheckpoint != 0 && index >= 0 && index < len(anchors) {
+		if err := l.probeInput(anchors[index]); err != nil {
+			return nil, err
+		}
+	}
+	input := startPrefetcher(l, anchors, l.worker.memory.input)
+	defer input.stop()
+	r := l.worker.takeRetainedReplayer(start)
+	if r == nil {
+		if r, err = l.openAnchoredReplayer(start); err != nil {
+			return nil, err
+		}
+	}
+	r.lease.Store(l)
+	l.isLoading.Store(false)
+
+	sink := startSink(l, l.worker.memory.batches, r.boundary)
+	for end := l.getEnd(r.ledger); r.ledger < end && err == nil; end = l.getEnd(r.ledger) {
+		var ledgers []chain.Ledger
+		if ledgers, err = input.takeCheckpoint(end); err == nil {
+			err = r.closeLedgers(ledgers[:min(len(ledgers), int(end-r.ledger))], end, 0, sink)
+		}
+	}
+	input.stop()
+	sink.finish()
+	if segmentSize := l.node.identity.SegmentSize; err != nil || segmentSize.Range(segmentSize.Index(r.ledger)).Last != r.ledger {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// getEnd returns the last ledger to close, given that replayed is closed.
+func (l *lease) getEnd(replayed chain.Sequence) chain.Sequence {
+	last, segmentSize := chain.Sequence(l.last.Load()), l.node.identity.SegmentSize
+	if replayed <= last {
+		return last
+	}
+	return min(segmentSize.Range(segmentSize.Index(replayed)).Last, l.Range.Last)
+}
+
+// splitAnchors returns the anchor before ledgers, and one anchor for each checkpoint that ledgers intersects.
+func splitAnchors(ledgers chain.Range, anchors []chain.Anchor) (start chain.Anchor, checkpoints []chain.Anchor, err error) {
+	for ledger := ledgers.First - 1; ; ledger = min((ledger + 1).Checkpoint(), ledgers.Last) {
+		index, found := slices.BinarySearchFunc(anchors, ledger, func(anchor chain.Anchor, target chain.Sequence) int {
+			return cmp.Compare(anchor.Ledger, target)
+		})
+		switch {
+		case ledger == 0:
+		case !found:
+			return start, nil, fmt.Errorf("the lease of range %s has no anchor for ledger %d", ledgers, ledger)
+		case ledger < ledgers.First:
+			start = anchors[index]
+		default:
+			checkpoints = append(checkpoints, anchors[index])
+		}
+		if ledger == ledgers.Last {
+			return start, checkpoints, nil
+		}
+	}
+}

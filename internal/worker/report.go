@@ -1,0 +1,115 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+const (
+	// reportInterval leaves slack within protocol.HeartbeatInterval.
+	reportInterval      = protocol.HeartbeatInterval * 4 / 5
+	mirrorStatsInterval = time.Second
+	// busyProcessorTime is the CPU time per report above which the process counts as computing.
+	busyProcessorTime = reportInterval / 40
+	// receivingBytes is the mirror bytes per report above which it counts as receiving.
+	receivingBytes = 4 << 10
+)
+
+// reporter holds what one session has been told.
+type reporter struct {
+	worker          *worker
+	mirrorStats     []protocol.MirrorStats
+	mirrorStatsTime time.Time
+	processorTime   time.Duration
+	mirrorBytes     uint64
+}
+
+// processActivity is what the whole process has done since the previous report.
+type processActivity struct {
+	isComputing bool
+	isReceiving bool // file content from a mirror
+}
+
+func (r *reporter) sampleActivity(stats []protocol.MirrorStats) processActivity {
+	processorTime, mirrorBytes := getProcessorTime(), uint64(0)
+	for _, mirror := range stats {
+		mirrorBytes += mirror.BytesFetched
+	}
+	activity := processActivity{isComputing: processorTime-r.processorTime > busyProcessorTime, isReceiving: mirrorBytes-r.mirrorBytes > receivingBytes}
+	r.processorTime, r.mirrorBytes = processorTime, mirrorBytes
+	return activity
+}
+
+// sendReports sends the reports of one session. Its first report restates every lease.
+func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerReport) error) error {
+	r := reporter{worker: w}
+	hello := &protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: w.options.Name}
+	w.mutex.Lock()
+	if w.node != nil {
+		hello.Identity = &w.node.identity
+	}
+	w.mutex.Unlock()
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for ; ; hello = nil {
+		report := r.makeReport()
+		report.Hello = hello
+		if err := send(report); err != nil {
+			return err
+		}
+		w.mutex.Lock()
+		w.results = slices.Delete(w.results, 0, len(report.Results))
+		w.mutex.Unlock()
+		if report.Leaving {
+			// Closing at once could discard the report before it is written.
+			sleep(ctx, leaveTimeout/5)
+			return context.Canceled
+		}
+		select {
+		case <-ticker.C:
+		case <-w.reportDue:
+		case <-w.leaseContext.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (r *reporter) makeReport() *protocol.WorkerReport {
+	w := r.worker
+	report := &protocol.WorkerReport{Problems: w.problems.listProblems(), Leaving: w.leaseContext.Err() != nil}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.node == nil {
+		return report
+	}
+	stats := w.node.source.pool.GetStats()
+	activity := r.sampleActivity(stats)
+	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
+		report.Leases = append(report.Leases, w.leases[id].sampleProgress(activity))
+	}
+	report.Results = slices.Clone(w.results)
+	report.VerifiedCheckpoint = chain.Sequence(w.node.source.verifiedCheckpoint.Load())
+	if w.retained != nil {
+		report.RetainedLedger = w.retained.ledger
+	}
+	isDue := len(report.Results) > 0 || report.Leaving || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
+	if isDue && !reflect.DeepEqual(stats, r.mirrorStats) {
+		report.Mirrors, r.mirrorStats, r.mirrorStatsTime = stats, stats, time.Now()
+	}
+	return report
+}
+
+// getProcessorTime returns the CPU time that this process has used.
+func getProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,151 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgersync/internal/vfs"
+)
+
+const (
+	spoolBlockBytes = 128 << 10
+	// diskRetryInterval separates the attempts to write to a full disk.
+	diskRetryInterval = 250 * time.Millisecond
+)
+
+var blockPool = sync.Pool{New: func() any { return new([spoolBlockBytes]byte) }}
+
+// spooler holds segments until they are uploaded: in memory as far as budget allows, and otherwise on disk.
+type spooler struct {
+	fs        vfs.FS
+	directory string
+	budget    *byteBudget
+	problems  *problemSet
+	fileCount atomic.Uint64
+}
+
+// spoolBlock is spoolBlockBytes of a spool. Without memory, it is in the file at fileOffset.
+type spoolBlock struct {
+	memory     *[spoolBlockBytes]byte
+	fileOffset int64
+}
+
+// spool is the bytes of one segment. It is written by one goroutine, and then read by any number.
+type spool struct {
+	*spooler
+	ctx       context.Context
+	blocks    []spoolBlock
+	sizeBytes int64
+	file      vfs.File
+	fileBytes int64
+}
+
+// newSpool returns an empty spool. ctx bounds the wait for disk space.
+func (s *spooler) newSpool(ctx context.Context) *spool { return &spool{spooler: s, ctx: ctx} }
+
+// Write waits while both the memory budget and the disk are full.
+func (s *spool) Write(content []byte) (int, error) {
+	for rest := content; len(rest) > 0; {
+		index, offset := int(s.sizeBytes/spoolBlockBytes), s.sizeBytes%spoolBlockBytes
+		piece := rest[:min(int64(len(rest)), spoolBlockBytes-offset)]
+		if index == len(s.blocks) {
+			s.blocks = append(s.blocks, spoolBlock{fileOffset: s.fileBytes})
+		}
+		if err := s.writePiece(&s.blocks[index], offset, piece); err != nil {
+			return len(content) - len(rest), err
+		}
+		s.sizeBytes += int64(len(piece))
+		rest = rest[len(piece):]
+	}
+	return len(content), nil
+}
+
+func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) error {
+	for hasFailed := false; ; hasFailed = true {
+		if offset == 0 && s.budget.tryReserveBytes(spoolBlockBytes) {
+			block.memory = blockPool.Get().(*[spoolBlockBytes]byte)
+		}
+		var err error
+		if block.memory != nil {
+			copy(block.memory[offset:], piece)
+		} else {
+			err = s.writeToFile(piece, block.fileOffset+offset)
+		}
+		if err == nil {
+			if hasFailed {
+				s.problems.clearProblem(problemDiskFull)
+			}
+			return nil
+		}
+		err = fmt.Errorf("spool a segment in %s: %w", s.directory, err)
+		if !vfs.IsDiskFull(err) {
+			return err
+		}
+		s.problems.raiseProblem(problemDiskFull, err)
+		if !sleep(s.ctx, diskRetryInterval) {
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+func (s *spool) writeToFile(piece []byte, offset int64) error {
+	if s.file == nil {
+		// The file is removed at once, so that no crash leaves it behind.
+		path := filepath.Join(s.directory, fmt.Sprint("spool-", s.fileCount.Add(1), vfs.TemporarySuffix))
+		if err := s.fs.MkdirAll(s.directory); err != nil {
+			return err
+		}
+		file, err := s.fs.Create(path)
+		if err != nil {
+			return err
+		}
+		if err := s.fs.Remove(path); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		s.file = file
+	}
+	_, err := s.file.WriteAt(piece, offset)
+	if err == nil {
+		s.fileBytes = offset + int64(len(piece))
+	}
+	return err
+}
+
+// ReadAt implements io.ReaderAt.
+func (s *spool) ReadAt(buffer []byte, position int64) (int, error) {
+	count := 0
+	for count < len(buffer) {
+		if position >= s.sizeBytes {
+			return count, io.EOF
+		}
+		block, offset := s.blocks[position/spoolBlockBytes], position%spoolBlockBytes
+		piece := buffer[count:][:min(int64(len(buffer)-count), spoolBlockBytes-offset, s.sizeBytes-position)]
+		if block.memory != nil {
+			copy(piece, block.memory[offset:])
+		} else if readCount, err := s.file.ReadAt(piece, block.fileOffset+offset); readCount < len(piece) {
+			return count, fmt.Errorf("read a spooled segment in %s: %w", s.directory, err)
+		}
+		count += len(piece)
+		position += int64(len(piece))
+	}
+	return count, nil
+}
+
+// release frees the memory and the file.
+func (s *spool) release() {
+	for _, block := range s.blocks {
+		if block.memory != nil {
+			blockPool.Put(block.memory)
+			s.budget.releaseBytes(spoolBlockBytes)
+		}
+	}
+	if s.file != nil {
+		_ = s.file.Close() // its content is no longer needed
+	}
+}
