@@ -18,6 +18,9 @@ type Request struct {
 	// IsOptional asks each mirror once instead of retrying transient errors,
 	// for a file that may not be published yet.
 	IsOptional bool
+	// StartCopy, if not nil, is called before each call of verify. Its result,
+	// which must not fail, receives the content as a gzip file while verify reads it.
+	StartCopy func() io.Writer
 }
 
 // fetch is the state of one call that reads one file.
@@ -161,7 +164,7 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	if t.err == nil {
 		go f.superviseStream(t)
 	}
-	return readContent(t, f.File.Category, f.verify)
+	return readContent(t, &f.Request, f.verify)
 }
 
 // discardTransfer ends t without holding its result against the mirror.

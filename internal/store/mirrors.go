@@ -2,21 +2,58 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
+	"sync/atomic"
 
+	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
+	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
 )
 
 // mirrorSource fetches buckets for the read-through cache.
-type mirrorSource struct{}
+type mirrorSource struct {
+	pool        atomic.Pointer[mirror.Pool] // nil until read-through is first enabled
+	readThrough atomic.Bool
+}
 
-func (m *mirrorSource) configure(*protocol.Settings)     {}
-func (m *mirrorSource) isEnabled() bool                  { return false }
-func (m *mirrorSource) getStats() []protocol.MirrorStats { return nil }
-func (m *mirrorSource) close()                           {}
+// configure is not safe for concurrent use with itself.
+func (m *mirrorSource) configure(settings *protocol.Settings) (err error) {
+	config := mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}
+	switch pool := m.pool.Load(); {
+	case pool != nil:
+		err = pool.Configure(config)
+	case settings.ReadThrough:
+		if pool, err = mirror.NewPool(config); err == nil {
+			m.pool.Store(pool)
+		}
+	}
+	m.readThrough.Store(settings.ReadThrough && err == nil)
+	return err
+}
 
-func (m *mirrorSource) fetchBucket(context.Context, chain.Hash, func() (io.Writer, error)) error {
-	return errors.New("read-through is disabled")
+func (m *mirrorSource) isEnabled() bool { return m.readThrough.Load() }
+
+func (m *mirrorSource) getStats() []protocol.MirrorStats {
+	if pool := m.pool.Load(); pool != nil {
+		return pool.GetStats()
+	}
+	return nil
+}
+
+func (m *mirrorSource) close() {
+	if pool := m.pool.Load(); pool != nil {
+		pool.Close()
+	}
+}
+
+// fetchBucket implements bucketcache.Options.Fetch. It is called only after
+// isEnabled has reported true. It keeps the mirror's compression.
+func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, StartCopy: restart}
+	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
+		_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
+		return err
+	})
+	return err
 }

@@ -46,7 +46,9 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
 			return err
 		}
-		s.mirrors.configure(command.Settings)
+		if err := s.mirrors.configure(command.Settings); err != nil {
+			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
+		}
 	}
 	if command.Stores != nil {
 		s.reader.SetStores(command.Stores)

@@ -38,8 +38,9 @@ type Options struct {
 	// StallTimeout ends a fetch that writes nothing for that long. Zero means 20 s.
 	StallTimeout time.Duration
 	// Fetch writes the gzip file of a bucket and returns nil only if it has
-	// verified the hash. It calls restart for the output of each attempt.
-	Fetch func(ctx context.Context, hash chain.Hash, restart func() (io.Writer, error)) error
+	// verified the hash. It calls restart for the output of each attempt. A
+	// write never fails: an error of the disk ends ctx instead.
+	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer) error
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }

@@ -31,16 +31,41 @@ type content struct {
 // fileWriter computes the content of a file while it is written.
 type fileWriter struct {
 	content
-	file       vfs.File
-	maxBytes   int64
-	onProgress func()
+	cache *Cache
+	path  string
+	file  vfs.File // nil after an error
+	stall *time.Timer
+	abort context.CancelCauseFunc
+}
+
+func (w *fileWriter) close(cause error) {
+	if w.file != nil {
+		cause, w.file = errors.Join(cause, w.file.Close()), nil
+	}
+	if cause != nil {
+		w.abort(cause)
+	}
+}
+
+func (w *fileWriter) restart() io.Writer {
+	w.close(nil)
+	w.content = content{}
+	if file, err := w.cache.options.FS.Create(w.path); err != nil {
+		w.abort(err)
+	} else {
+		w.file = file
+	}
+	return w
 }
 
 func (w *fileWriter) Write(data []byte) (int, error) {
-	if w.sizeBytes+int64(len(data)) > w.maxBytes {
-		return 0, fmt.Errorf("bucket exceeds the cache capacity of %d bytes", w.maxBytes)
+	if capacityBytes := w.cache.options.CapacityBytes; w.sizeBytes+int64(len(data)) > capacityBytes {
+		w.close(fmt.Errorf("bucket exceeds the cache capacity of %d bytes", capacityBytes))
 	}
-	w.onProgress()
+	if w.file == nil {
+		return len(data), nil
+	}
+	w.stall.Reset(w.cache.options.StallTimeout)
 	for remaining := data; len(remaining) > 0; {
 		if w.sizeBytes%blockBytes == 0 {
 			w.checksums = append(w.checksums, 0)
@@ -50,35 +75,23 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 		*checksum = crc32.Update(*checksum, castagnoli, remaining[:byteCount])
 		remaining, w.sizeBytes = remaining[byteCount:], w.sizeBytes+int64(byteCount)
 	}
-	return w.file.Write(data)
+	if _, err := w.file.Write(data); err != nil {
+		w.close(err)
+	}
+	return len(data), nil
 }
 
 func (c *Cache) fetch(hash chain.Hash, path string) (content, error) {
 	if err := c.options.FS.MkdirAll(c.options.Directory); err != nil {
 		return content{}, err
 	}
-	ctx, cancel := context.WithCancelCause(c.ctx)
-	defer cancel(nil)
-	stall := time.AfterFunc(c.options.StallTimeout, func() { cancel(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout)) })
+	ctx, abort := context.WithCancelCause(c.ctx)
+	defer abort(nil)
+	stall := time.AfterFunc(c.options.StallTimeout, func() { abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout)) })
 	defer stall.Stop()
-
-	output := &fileWriter{maxBytes: c.options.CapacityBytes, onProgress: func() { stall.Reset(c.options.StallTimeout) }}
-	closeOutput := func() (err error) {
-		if output.file != nil {
-			err, output.file = output.file.Close(), nil
-		}
-		return err
-	}
-	err := c.options.Fetch(ctx, hash, func() (_ io.Writer, err error) {
-		_ = closeOutput() // its content is abandoned
-		output.content = content{}
-		output.file, err = c.options.FS.Create(path)
-		return output, err
-	})
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	return output.content, errors.Join(err, closeOutput())
+	output := &fileWriter{cache: c, path: path, stall: stall, abort: abort}
+	output.close(c.options.Fetch(ctx, hash, output.restart))
+	return output.content, context.Cause(ctx)
 }
 
 // File is an open cached bucket. Each block is verified before it is returned.

@@ -30,7 +30,7 @@ func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) 
 		if !isDamage(err) {
 			return err
 		}
-		s.discard(held, err)
+		_ = s.discard(held, err) // reported as a problem
 	}
 }
 

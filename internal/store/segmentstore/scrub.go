@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"runtime"
@@ -97,10 +96,11 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			receipt, err := s.validate(held, io.Discard)
-			if err == nil {
-				err = s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error { return opened.reader.CheckContent(ctx) }))
-			}
+			var receipt *chain.Receipt
+			err := s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error {
+				receipt = &opened.reader.Info().Receipt
+				return opened.reader.CheckContent(ctx)
+			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:
 				checks[i] = Check{Range: held.id.Range, Receipt: receipt}

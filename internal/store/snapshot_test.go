@@ -1,0 +1,111 @@
+package store_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/store/storeclient"
+)
+
+// fetchBucket returns nil only if the stores supplied content with the hash.
+func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
+	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, nil, func(compressed io.Reader) error {
+		content := archive.NewDecompressor(compressed)
+		defer content.Close()
+		_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
+		return err
+	})
+}
+
+func TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
+	t.Parallel()
+	source, c := newChain(t, 2), newCluster(t)
+	stores := c.startStores(3)
+	stores[0].uploadRanges(source, segmentSize.Range(1))
+	stores[2].stop()
+	snapshot := source.Snapshots[127]
+	for _, asked := range [][]*testStore{stores[:1], stores[1:2], stores} {
+		for _, bucket := range snapshot.NewBuckets {
+			requireNoError(t, c.fetchBucket(bucket.Hash(), asked...))
+		}
+		if state, err := c.client.FetchState(t.Context(), listStores(asked...), 127); err != nil || !bytes.Equal(state, snapshot.State) {
+			t.Fatalf("state: expected %s, actual %s, %v", snapshot.State, state, err)
+		}
+		requireError(t, c.fetchBucket(absentHash, asked...), storeclient.ErrNotFound)
+		_, err := c.client.FetchState(t.Context(), listStores(asked...), 63)
+		requireError(t, err, storeclient.ErrNotFound)
+	}
+}
+
+func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
+	t.Parallel()
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 2 << 20})
+	path, content := findLargestFile(source.WriteArchive(t))
+	file, _ := archive.ParsePath(path)
+	for _, contentEncoding := range []string{"identity", "gzip"} {
+		var requestCount atomic.Int64
+		goodMirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if !strings.HasSuffix(request.URL.Path, path) {
+				http.NotFound(response, request)
+				return
+			}
+			requestCount.Add(1)
+			response.Header().Set("Content-Encoding", contentEncoding)
+			_, _ = response.Write(content)
+		}))
+		defer goodMirror.Close()
+		truncatingMirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			_, _ = response.Write(content[:len(content)/2])
+		}))
+		defer truncatingMirror.Close()
+		c := newCluster(t)
+		c.mutex.Lock()
+		c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: truncatingMirror.URL}, {URL: goodMirror.URL}}
+		c.mutex.Unlock()
+		s := c.startStore(newMemoryOptions("store"))
+
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() {
+				if err := c.fetchBucket(file.Bucket, s); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		s.waitForView("the fetch is in the statistics", func(view *sessionView) bool {
+			return slices.ContainsFunc(view.mirrors, func(stats protocol.MirrorStats) bool { return stats.FilesVerified == 1 })
+		})
+		firstCount := requestCount.Load()
+		if requireNoError(t, c.fetchBucket(file.Bucket, s)); requestCount.Load() != firstCount {
+			t.Fatal("a cached bucket was fetched again")
+		}
+
+		flipBit(t, s.options.FS, s.listFiles("bucket-cache")[0], int64(len(content)/2))
+		requireNoError(t, retryOnce(func() error { return c.fetchBucket(file.Bucket, s) }))
+		s.waitForDiskProblem("checksum mismatch")
+		requireError(t, c.fetchBucket(absentHash, s), storeclient.ErrNotFound)
+		if files := s.listFiles("bucket-cache"); len(files) != 1 || requestCount.Load() == firstCount {
+			t.Fatalf("expected one file from a second fetch, actual %q", files)
+		}
+	}
+}
+
+// retryOnce allows for a resumed transfer that finds a copy with other bytes.
+func retryOnce(attempt func() error) error {
+	if attempt() == nil {
+		return nil
+	}
+	return attempt()
+}
