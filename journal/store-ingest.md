@@ -1,0 +1,71 @@
+# Durable ingest on a store
+
+All figures are measured on a 32-core AMD EPYC virtual machine with ext4 (no journal) on a virtual disk, while other
+jobs used the machine (load average 9 to 34). They vary widely between runs.
+
+## Problem
+
+A store may acknowledge a segment only when it is durable. Early history yields about 1,000 small segments a second,
+late history more than 1 GB/s, and the tip one tiny segment whose latency is what clients see. Syncing the file and the
+directory for each segment in turn was known to give only 200 files a second.
+
+## How to sync
+
+A throwaway program wrote groups of 20 KB files, synced them, renamed them and synced the directory once per group.
+Files per second, two runs of 0.3 s:
+
+| Files in a group | Serial fsync | Parallel fsync | `sync_file_range`, then parallel fsync | `syncfs` |
+|---|---|---|---|---|
+| 1 | 856, 755 | 870, 653 | 811, 653 | 189, 604 |
+| 16 | 1,432, 1,298 | 3,016, 2,199 | 2,678, 2,124 | 3,264, 2,524 |
+| 128 | 1,927, 1,506 | 4,090, 4,165 | 3,899, 3,835 | 6,747, 5,473 |
+
+The guess was that only `syncfs` would reach the goal. It is the fastest for large groups, but parallel fsync is already
+two to four times the goal. `syncfs` also waits for every other process's dirty pages on the disk, which probably explains
+its 189 for a single file, and on one machine the workers write their buckets to the same disk. Starting writeback early
+gains nothing for small files.
+
+Chosen: each upload syncs its own file, and concurrent uploads share the directory sync. There is no batching timer, so
+a lone upload never waits. Files above 4 MiB start writeback while they arrive; that gain was not measured separately.
+
+## Result
+
+`go test ./internal/store -run '^$' -bench Upload`, over TLS, with client and store in one process:
+
+| Workload | Result |
+|---|---|
+| 12 MB on average, 8 uploaders, 1.1 GB in all | 1,498 to 2,028 MB/s (4 runs) |
+| 18 KB, 32 uploaders | 678, 1,576 and 2,765 segments/s |
+| One ledger, one uploader | 2.8 to 5.2 ms each, as the mean of 511 (4 runs) |
+
+In the first profile of the small workload, `openat` had 53% of all CPU time. The likely cause is threads that spin on the
+directory's lock in the kernel while one of them allocates an inode. A mutex around create and rename lets them sleep instead.
+Three alternating runs:
+
+| | Segments/s | System time of the process |
+|---|---|---|
+| Without the mutex | 1,009, 729, 2,729 | 5.8, 14.1, 4.5 s |
+| With it | 1,576, 2,765, 678 | 3.8, 3.8, 5.9 s |
+
+The effect on throughput is within the noise. The mutex stays because the slow runs cost much less CPU. Why runs differ
+fourfold is not established; a suspect is that ext4 without a journal skips recently deleted inodes one by one, and each
+run follows the deletion of the previous one's files.
+
+## Restart
+
+A manifest would be a second thing to keep consistent with the directory. Instead the file name holds the range, the ID and
+the size, so a restart lists one directory. With 187,500 one-ledger segments in the page cache
+(`LEDGERSYNC_BENCH_SEGMENTS=187500`, `-bench Restart`, mean of 3), the store serves after 0.66 s. Sending all
+187,500 receipts, as in a catalog rebuild, and stopping again brings that to 1.85 s. A cold cache was not measured. The price is that a file deleted while
+the store is stopped leaves no trace: it is repaired, but not blamed on the disk.
+
+## The record
+
+Publishing the watermark by rename needs two syncs and free space. A full store must still count toward the
+watermark's majority, so the record is overwritten in place in alternating slots. With only two slots, a flipped bit in
+the newer one would silently roll the watermark back, so each generation is written twice under the same sync.
+
+## Timeouts
+
+A client cannot infer progress from its own writes: megabytes wait in socket buffers, and a sync sends nothing at all. The
+store therefore sends `102 Processing` every 500 ms, and the client fails only after 3 s without any sign.
