@@ -121,7 +121,7 @@ func encodeUpgrade(kind xdr.LedgerUpgradeType, value xdr.Uint32) []byte {
 	return encode(must(xdr.NewLedgerUpgrade(kind, value)))
 }
 
-// testChain produces a protocol 19 chain by the exact signature rule. It is the engine.Source of its snapshots.
+// testChain produces a chain by the exact signature rule. It is the engine.Source of its snapshots.
 type testChain struct {
 	t        testing.TB
 	producer *Producer
@@ -130,14 +130,18 @@ type testChain struct {
 	buckets  map[chain.Hash][]byte
 }
 
-// newTestChain returns a chain of three ledgers in which accounts have testBalance.
-func newTestChain(t testing.TB, accounts ...testAccount) *testChain {
+func newGenesisChain(t testing.TB) *testChain {
 	producer, genesis, err := NewProducer(Options{Passphrase: testPassphrase})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(producer.Close)
-	c := &testChain{t: t, producer: producer, ledgers: []chain.Ledger{genesis}, states: map[chain.Sequence][]byte{}, buckets: map[chain.Hash][]byte{}}
+	return &testChain{t: t, producer: producer, ledgers: []chain.Ledger{genesis}, states: map[chain.Sequence][]byte{}, buckets: map[chain.Hash][]byte{}}
+}
+
+// newTestChain returns a protocol 19 chain of three ledgers in which accounts have testBalance.
+func newTestChain(t testing.TB, accounts ...testAccount) *testChain {
+	c := newGenesisChain(t)
 	c.closeProposal(Proposal{Upgrades: [][]byte{
 		encodeUpgrade(xdr.LedgerUpgradeTypeLedgerUpgradeVersion, 19),
 		encodeUpgrade(xdr.LedgerUpgradeTypeLedgerUpgradeMaxTxSetSize, 1000),

@@ -43,7 +43,7 @@ type Options struct {
 	// hint matches. It saves most of the cost of a ledger, and is correct only
 	// if the caller made the signatures. An Engine ignores it. See journal/signatures.md.
 	TrustSignatures bool
-	// SkipMeta leaves Ledger.Meta nil, for a Producer whose caller needs only the archive.
+	// SkipMeta leaves Ledger.Meta nil, for a caller that needs only the archive.
 	SkipMeta bool
 }
 

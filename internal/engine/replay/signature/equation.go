@@ -3,6 +3,7 @@ package signature
 import (
 	cryptorand "crypto/rand"
 	"crypto/sha512"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -10,13 +11,16 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// coefficientBytes is the size of the random coefficient of each signature.
-const coefficientBytes = 16
-
 // term is one summand of the batch equation.
 type term struct {
 	scalar scalar.Scalar
 	point  curve.EdwardsPoint
+}
+
+// mergedTerm is a summand whose point occurs in several signatures: a key or the base point.
+type mergedTerm struct {
+	term
+	sum accumulator
 }
 
 // equation verifies a batch. With secret random coefficients z, it checks that
@@ -26,65 +30,71 @@ type term struct {
 // has small order, where the second sum has one term for each distinct key A.
 // It reuses its buffers and is not safe for concurrent use.
 type equation struct {
-	random   *rand.ChaCha8 // cryptographically strong
-	keyTerms map[[32]byte]*term
-	terms    []term
-	scalars  []*scalar.Scalar
-	points   []*curve.EdwardsPoint
+	random      *rand.ChaCha8 // cryptographically strong
+	commitments []term        // z·R
+	merged      []mergedTerm  // the base point, then the keys
+	keyIndexes  map[[32]byte]int
+	scalars     []*scalar.Scalar
+	points      []*curve.EdwardsPoint
 }
 
 func newEquation() *equation {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	return &equation{random: rand.NewChaCha8(seed), keyTerms: map[[32]byte]*term{}}
-}
-
-func (e *equation) addTerm() *term {
-	e.terms = e.terms[:len(e.terms)+1]
-	t := &e.terms[len(e.terms)-1]
-	t.scalar.Zero()
-	e.scalars, e.points = append(e.scalars, &t.scalar), append(e.points, &t.point)
-	return t
+	return &equation{random: rand.NewChaCha8(seed), keyIndexes: map[[32]byte]int{}}
 }
 
 func (e *equation) verify(checks []check, keys *keyCache) bool {
-	clear(e.keyTerms)
-	e.terms, e.scalars, e.points = slices.Grow(e.terms[:0], 2*len(checks)+1), e.scalars[:0], e.points[:0]
-	base := e.addTerm()
-	base.point.Neg(curve.ED25519_BASEPOINT_POINT)
+	clear(e.keyIndexes)
+	e.commitments = slices.Grow(e.commitments[:0], len(checks))[:len(checks)]
+	e.merged, e.scalars, e.points = append(e.merged[:0], mergedTerm{}), e.scalars[:0], e.points[:0]
+	e.merged[0].point.Neg(curve.ED25519_BASEPOINT_POINT)
 	for index := range checks {
-		if !e.addSignature(&checks[index], base, keys) {
+		if !e.addSignature(&checks[index], &e.commitments[index], keys) {
 			return false
 		}
+		e.addTerm(&e.commitments[index])
+	}
+	for index := range e.merged {
+		merged := &e.merged[index]
+		merged.sum.reduce(&merged.scalar)
+		e.addTerm(&merged.term)
 	}
 	var sum curve.EdwardsPoint
 	return sum.MultiscalarMulVartime(e.scalars, e.points).IsSmallOrder()
 }
 
-// addSignature reports false if the encoding of c breaks the exact rule.
-func (e *equation) addSignature(c *check, base *term, keys *keyCache) bool {
-	commitment := e.addTerm()
+func (e *equation) addTerm(t *term) {
+	e.scalars, e.points = append(e.scalars, &t.scalar), append(e.points, &t.point)
+}
+
+// addSignature sets commitment to z·R and adds to the merged terms. It reports
+// false if the encoding of c breaks the exact rule.
+func (e *equation) addSignature(c *check, commitment *term, keys *keyCache) bool {
 	if !scalar.ScMinimalVartime(c.s[:]) || !decompressPoint(&commitment.point, c.getR()) {
 		return false
 	}
-	key := e.keyTerms[*c.getKey()]
-	if key == nil {
-		if key = e.addTerm(); !keys.decompress(&key.point, c.getKey()) {
+	keyIndex, isKnown := e.keyIndexes[*c.getKey()]
+	if !isKnown {
+		keyIndex, e.merged = len(e.merged), append(e.merged, mergedTerm{})
+		e.keyIndexes[*c.getKey()] = keyIndex
+		if !keys.decompress(&e.merged[keyIndex].point, c.getKey()) {
 			return false
 		}
-		e.keyTerms[*c.getKey()] = key
 	}
 
-	// These conversions fail only on a wrong length.
-	var coefficient [scalar.ScalarSize]byte
-	_, _ = e.random.Read(coefficient[:coefficientBytes])
-	z, _ := commitment.scalar.SetBits(coefficient[:])
+	z := coefficient{e.random.Uint64(), e.random.Uint64()}
+	var encoded [scalar.ScalarSize]byte
+	binary.LittleEndian.PutUint64(encoded[:], z[0])
+	binary.LittleEndian.PutUint64(encoded[8:], z[1])
+	// The scalar conversions fail only on a wrong length.
+	_, _ = commitment.scalar.SetBits(encoded[:])
 	digest := sha512.Sum512(c.input[:64+int(c.messageBytes)])
-	var k, s scalar.Scalar
+	var k scalar.Scalar
 	_, _ = k.SetBytesModOrderWide(digest[:])
-	_, _ = s.SetBits(c.s[:])
-	key.scalar.Add(&key.scalar, k.Mul(&k, z))
-	base.scalar.Add(&base.scalar, s.Mul(&s, z))
+	_ = k.ToBytes(encoded[:])
+	e.merged[keyIndex].sum.addProduct(&z, &encoded)
+	e.merged[0].sum.addProduct(&z, &c.s)
 	return true
 }
 
