@@ -37,7 +37,8 @@ type Options struct {
 	// The default is 64 MiB.
 	CacheBytes int64
 	// SignatureConcurrency bounds the goroutines that verify signatures beside
-	// the apply loops of an Engine. The default is GOMAXPROCS.
+	// the apply loops of an Engine. From 8 on, batches are smaller and overlap
+	// more, at up to a fifth more CPU for signatures. The default is GOMAXPROCS.
 	SignatureConcurrency int
 	// TrustSignatures makes a Producer accept every 64-byte signature whose
 	// hint matches. It saves most of the cost of a ledger, and is correct only

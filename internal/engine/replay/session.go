@@ -59,7 +59,11 @@ func (s *session) replayAndVerify(ctx context.Context, input []chain.Ledger) ([]
 	c := s.closer
 	savedList, savedHeader, savedHash := c.list.Clone(), c.previous, c.lastHash
 	defer savedList.Close()
-	deferred := s.signatures.NewDeferred()
+	transactionCount := 0
+	for index := range input {
+		transactionCount += countEnvelopes(input[index].Transactions)
+	}
+	deferred := s.signatures.NewDeferred(transactionCount)
 	ledgers, err := s.replayLedgers(ctx, input, deferred)
 	if err != nil {
 		deferred.Discard()
@@ -126,10 +130,9 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 // the set hash, since the header copies that hash and would not reveal a wrong record.
 func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) ([]*envelope.Transaction, error) {
 	var envelopes []byte
-	var expectedCount int
-	if len(record) >= envelopesOffset+len(emptyExtension) {
+	expectedCount := countEnvelopes(record)
+	if expectedCount > 0 {
 		envelopes = record[envelopesOffset : len(record)-len(emptyExtension)]
-		expectedCount = int(binary.BigEndian.Uint32(record[envelopesOffset-4:]))
 	}
 	if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
 		return nil, fmt.Errorf("transaction set: %w: expected %s, actual %s", archive.ErrHashMismatch, expectedSetHash, actual)
@@ -148,4 +151,12 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 		return nil, fmt.Errorf("transactions record is not canonical: it states %d envelopes and holds %d", expectedCount, count)
 	}
 	return s.parsed[:count], nil
+}
+
+// countEnvelopes returns the number of envelopes that a legacy record, which may be nil, states.
+func countEnvelopes(record []byte) int {
+	if len(record) < envelopesOffset+len(emptyExtension) {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(record[envelopesOffset-4:]))
 }

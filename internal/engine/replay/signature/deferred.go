@@ -5,12 +5,16 @@ import (
 	"sync/atomic"
 )
 
+// Bounds of a batch. Larger batches cost less for each signature (journal/signatures.md).
 const (
-	// batchSignatures is the size at which a batch is verified without waiting for more.
-	batchSignatures = 4096
-	// minSplitSignatures is the smallest part into which the last batch is divided among goroutines.
-	minSplitSignatures = 1024
+	minBatchSignatures = 256
+	maxBatchSignatures = 4096
 )
+
+// threadsPerBatch is the concurrency that justifies one more, smaller batch.
+// A process with few threads shares its cores with other workers, and there
+// parallel batches only add CPU time.
+const threadsPerBatch = 4
 
 // check is a signature that awaits verification.
 type check struct {
@@ -27,7 +31,7 @@ func (c *check) getKey() *[32]byte { return (*[32]byte)(c.input[32:]) }
 type Pool struct {
 	slots     chan struct{} // one element for each running goroutine
 	keys      *keyCache
-	buffers   sync.Pool // of *[batchSignatures]check
+	buffers   sync.Pool // of *[maxBatchSignatures]check
 	equations sync.Pool // of *equation
 }
 
@@ -37,7 +41,7 @@ func NewPool(concurrency int, keyCacheBytes int64) *Pool {
 	return &Pool{
 		slots:     make(chan struct{}, concurrency),
 		keys:      newKeyCache(keyCacheBytes),
-		buffers:   sync.Pool{New: func() any { return new([batchSignatures]check) }},
+		buffers:   sync.Pool{New: func() any { return new([maxBatchSignatures]check) }},
 		equations: sync.Pool{New: func() any { return newEquation() }},
 	}
 }
@@ -46,49 +50,51 @@ func NewPool(concurrency int, keyCacheBytes int64) *Pool {
 // later, in a batch. The caller ends it with Wait or Discard. It is not safe for concurrent use.
 type Deferred struct {
 	pool      *Pool
-	buffer    *[batchSignatures]check
+	buffer    *[maxBatchSignatures]check
 	count     int // of checks in buffer
+	batchSize int
 	running   sync.WaitGroup
 	hasFailed atomic.Bool
 }
 
-// NewDeferred returns a Deferred without signatures.
-func (p *Pool) NewDeferred() *Deferred { return &Deferred{pool: p} }
+// NewDeferred returns a Deferred for about expectedCount signatures.
+func (p *Pool) NewDeferred(expectedCount int) *Deferred {
+	d := &Deferred{pool: p, batchSize: maxBatchSignatures}
+	if batchCount := cap(p.slots) / threadsPerBatch; batchCount > 1 {
+		d.batchSize = min(max(expectedCount/batchCount, minBatchSignatures), maxBatchSignatures)
+	}
+	return d
+}
 
 // Verify implements Verifier. It blocks while a full batch waits for a goroutine.
 func (d *Deferred) Verify(key *[32]byte, message []byte, signature *[64]byte) bool {
 	if d.buffer == nil {
-		d.buffer = d.pool.buffers.Get().(*[batchSignatures]check)
+		d.buffer = d.pool.buffers.Get().(*[maxBatchSignatures]check)
 	}
 	c := &d.buffer[d.count]
 	*c.getR(), *c.getKey(), c.s = [32]byte(signature[:]), *key, [32]byte(signature[32:])
 	c.messageBytes = uint8(copy(c.input[64:], message))
-	if d.count++; d.count == batchSignatures {
+	if d.count++; d.count == d.batchSize {
 		full := d.buffer
 		d.buffer, d.count = nil, 0
-		d.startGoroutine(func() {
-			d.verifyBatch(full[:])
-			d.pool.buffers.Put(full)
+		d.pool.slots <- struct{}{}
+		d.running.Go(func() {
+			d.verifyBatch(full, d.batchSize)
+			<-d.pool.slots
 		})
 	}
 	return true
 }
 
-func (d *Deferred) startGoroutine(run func()) {
-	d.pool.slots <- struct{}{}
-	d.running.Go(func() {
-		run()
-		<-d.pool.slots
-	})
-}
-
-func (d *Deferred) verifyBatch(checks []check) {
+// verifyBatch verifies the first count checks and releases buffer.
+func (d *Deferred) verifyBatch(buffer *[maxBatchSignatures]check, count int) {
+	defer d.pool.buffers.Put(buffer)
 	if d.hasFailed.Load() {
 		return
 	}
 	e := d.pool.equations.Get().(*equation)
 	defer d.pool.equations.Put(e)
-	if !e.verify(checks, d.pool.keys) {
+	if !e.verify(buffer[:count], d.pool.keys) {
 		d.hasFailed.Store(true)
 	}
 }
@@ -98,15 +104,7 @@ func (d *Deferred) verifyBatch(checks []check) {
 // signature that Exact rejects is wrong only by a point of small order.
 func (d *Deferred) Wait() bool {
 	if d.buffer != nil {
-		checks := d.buffer[:d.count]
-		idleCount := cap(d.pool.slots) - len(d.pool.slots)
-		for partCount := min(idleCount, len(checks)/minSplitSignatures); partCount > 1; partCount-- {
-			part := checks[:len(checks)/partCount]
-			checks = checks[len(part):]
-			d.startGoroutine(func() { d.verifyBatch(part) })
-		}
-		d.verifyBatch(checks)
-		defer d.pool.buffers.Put(d.buffer)
+		d.verifyBatch(d.buffer, d.count)
 	}
 	d.running.Wait()
 	return !d.hasFailed.Load()

@@ -36,7 +36,7 @@ func signMessages(count int, keyCount uint64) []signedMessage {
 }
 
 func verifyDeferred(pool *Pool, messages []signedMessage) bool {
-	deferred := pool.NewDeferred()
+	deferred := pool.NewDeferred(len(messages))
 	for index := range messages {
 		deferred.Verify(&messages[index].key, messages[index].message, &messages[index].signature)
 	}
@@ -64,10 +64,20 @@ func TestCraftedSignatures(t *testing.T) {
 	}
 }
 
+func TestDeferredLargestBatch(t *testing.T) {
+	messages, pool := signMessages(maxBatchSignatures+1, 500), NewPool(1, 1<<20)
+	if !verifyDeferred(pool, messages) {
+		t.Error("valid signatures were rejected")
+	}
+	if messages[maxBatchSignatures-1].message[0]++; verifyDeferred(pool, messages) {
+		t.Error("an invalid signature was accepted")
+	}
+}
+
 func TestDeferredChecksEveryIndex(t *testing.T) {
-	const count = batchSignatures + 2*minSplitSignatures + 3
+	const batchSize, count = 2 * minBatchSignatures, 6*minBatchSignatures + 2
 	messages := signMessages(count, 500)
-	pool := NewPool(4, 8*keySetBytes) // small enough to evict keys
+	pool := NewPool(3*threadsPerBatch, 8*keySetBytes) // small enough to evict keys
 	var group sync.WaitGroup
 	for range 2 {
 		group.Go(func() {
@@ -77,8 +87,7 @@ func TestDeferredChecksEveryIndex(t *testing.T) {
 		})
 	}
 	group.Wait()
-	const tailMiddle = (batchSignatures + count) / 2
-	for _, index := range []int{0, batchSignatures - 1, batchSignatures, tailMiddle - 1, tailMiddle, count - 1} {
+	for _, index := range []int{0, batchSize - 1, batchSize, 3*batchSize - 1, 3 * batchSize, count - 1} {
 		messages[index].message[0]++
 		if verifyDeferred(pool, messages) {
 			t.Errorf("the invalid signature at index %d was accepted", index)
