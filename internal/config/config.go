@@ -1,0 +1,209 @@
+// Package config fills command-line flags from the environment and from a TOML
+// file, and writes that file. Every flag is a key: --secret-file is
+// LEDGERSYNC_SECRET_FILE in the environment and secret_file in the file. Flags
+// override the environment, which overrides the file.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/pflag"
+)
+
+const (
+	// EnvironmentPrefix starts the name of every environment variable.
+	EnvironmentPrefix = "LEDGERSYNC_"
+	// FileFlag is the flag that names the file.
+	FileFlag = "config"
+
+	maxFileBytes   = 1 << 20
+	pathAnnotation = "config-path"
+)
+
+// Schema maps each section of the file, named after a command, to its flags. A
+// key outside any section applies to every command that has the flag.
+type Schema map[string]*pflag.FlagSet
+
+// GetVariableName returns the environment variable of a flag.
+func GetVariableName(flagName string) string {
+	return EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// MarkPaths declares flags whose relative values in the file are relative to the file.
+func MarkPaths(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		if err := flags.SetAnnotation(name, pathAnnotation, nil); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// Apply sets each flag that the command line left unset from the environment,
+// or else from section or the top level of the file that FileFlag names. It
+// fails on any key of the file that schema lacks.
+func Apply(flags *pflag.FlagSet, section string, schema Schema) error {
+	if err := applyEnvironment(flags); err != nil {
+		return err
+	}
+	path, err := flags.GetString(FileFlag)
+	if err != nil || path == "" {
+		return err
+	}
+	if err := applyFile(flags, path, section, schema); err != nil {
+		return fmt.Errorf("configuration file %s: %w", path, err)
+	}
+	return nil
+}
+
+func applyEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := GetVariableName(flag.Name)
+		text := strings.TrimSpace(os.Getenv(variable))
+		if err != nil || flag.Changed || text == "" {
+			return
+		}
+		values := []string{text}
+		if isList(flag) {
+			values = strings.Fields(text)
+		}
+		err = setFlag(flag, variable, values)
+	})
+	return err
+}
+
+func isList(flag *pflag.Flag) bool {
+	_, ok := flag.Value.(pflag.SliceValue)
+	return ok
+}
+
+func setFlag(flag *pflag.Flag, source string, values []string) error {
+	for _, value := range values {
+		if flag.Value.Set(value) != nil {
+			return fmt.Errorf("%s is %.80q, expected a value of type %s", source, value, flag.Value.Type())
+		}
+		flag.Changed = true
+	}
+	return nil
+}
+
+func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error {
+	document, err := readDocument(path)
+	if err != nil {
+		return err
+	}
+	if unknown := findUnknownKeys(document, schema); len(unknown) > 0 {
+		return fmt.Errorf("unknown keys: %s", strings.Join(unknown, ", "))
+	}
+	sectionTable, _ := document[section].(map[string]any)
+	for _, table := range []map[string]any{sectionTable, document} {
+		for _, key := range slices.Sorted(maps.Keys(table)) {
+			flag := findFlag(flags, key)
+			if flag == nil || flag.Changed {
+				continue
+			}
+			values, err := formatValues(flag, key, table[key])
+			if err != nil {
+				return err
+			}
+			if _, isPath := flag.Annotations[pathAnnotation]; isPath {
+				for index, value := range values {
+					if value != "" && !filepath.IsAbs(value) && !strings.Contains(value, "://") {
+						values[index] = filepath.Join(filepath.Dir(path), value)
+					}
+				}
+			}
+			if err := setFlag(flag, key, values); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func readDocument(path string) (map[string]any, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxFileBytes {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
+	}
+	var document map[string]any
+	err = toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &document)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return document, err
+}
+
+func findFlag(flags *pflag.FlagSet, key string) *pflag.Flag {
+	if key == FileFlag || strings.Contains(key, "-") {
+		return nil
+	}
+	return flags.Lookup(strings.ReplaceAll(key, "_", "-"))
+}
+
+func findUnknownKeys(document map[string]any, schema Schema) []string {
+	var unknown []string
+	for key, value := range document {
+		if table, isTable := value.(map[string]any); isTable && schema[key] != nil {
+			for sectionKey := range table {
+				if findFlag(schema[key], sectionKey) == nil {
+					unknown = append(unknown, strconv.Quote(key+"."+sectionKey))
+				}
+			}
+			continue
+		}
+		hasKey := func(flags *pflag.FlagSet) bool { return findFlag(flags, key) != nil }
+		if !slices.ContainsFunc(slices.Collect(maps.Values(schema)), hasKey) {
+			unknown = append(unknown, strconv.Quote(key))
+		}
+	}
+	slices.Sort(unknown)
+	return unknown
+}
+
+// formatValues converts a TOML value to the arguments of flag.
+func formatValues(flag *pflag.Flag, key string, value any) ([]string, error) {
+	elements, isArray := value.([]any)
+	if !isArray {
+		elements = []any{value}
+	} else if !isList(flag) {
+		return nil, fmt.Errorf("%s is an array, expected one value of type %s", key, flag.Value.Type())
+	}
+	values := make([]string, len(elements))
+	for index, element := range elements {
+		var err error
+		switch element := element.(type) {
+		case string, bool, int64, float64:
+			values[index] = fmt.Sprint(element)
+		case map[string]any:
+			if flag.Name != MirrorFlag {
+				return nil, fmt.Errorf("%s is a table, expected a value of type %s", key, flag.Value.Type())
+			}
+			values[index], err = formatMirrorTable(element)
+		default:
+			err = fmt.Errorf("%s has the value %.80v, expected a string, number or boolean", key, element)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}

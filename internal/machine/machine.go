@@ -1,0 +1,30 @@
+// Package machine reports the resources that this process may use.
+package machine
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+)
+
+// assumedBytesPerCPU stands in for the memory size on a system without /proc.
+const assumedBytesPerCPU = 1 << 30
+
+// GetMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+func GetMemoryBytes() int64 {
+	totalBytes := int64(runtime.NumCPU()) * assumedBytesPerCPU
+	if content, err := os.ReadFile("/proc/meminfo"); err == nil {
+		var totalKiB int64
+		if _, err := fmt.Sscanf(string(content), "MemTotal: %d kB", &totalKiB); err == nil {
+			totalBytes = totalKiB << 10
+		}
+	}
+	if content, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
+		if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+			totalBytes = min(totalBytes, limitBytes)
+		}
+	}
+	return totalBytes
+}

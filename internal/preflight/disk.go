@@ -1,0 +1,74 @@
+package preflight
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/mirror"
+	"ledgersync/internal/vfs"
+)
+
+const (
+	// One checkpoint in checkpointsPerSample is read, up to maxSamples, so the samples add under 0.4% to the mirror bytes.
+	checkpointsPerSample = 256
+	maxSamples           = 16
+	// The bytes of one replica, for each ledger and for each uncompressed byte of the transactions files.
+	storedBytesPerLedger = 500
+	replayExpansion      = 5
+	noneExpansion        = 3
+)
+
+// checkDiskSpace warns if the ledgers up to target are estimated not to fit.
+func (o *Options) checkDiskSpace(ctx context.Context, target chain.Sequence) {
+	if target <= o.Watermark {
+		return
+	}
+	expansion := uint64(replayExpansion)
+	if o.Engine == engine.NameNone {
+		expansion = noneExpansion
+	}
+	neededBytes := uint64(o.Replicas) * (uint64(target-o.Watermark)*storedBytesPerLedger + expansion*o.estimateTransactionBytes(ctx, target))
+	if freeBytes, err := (vfs.OS{}).GetFreeBytes(o.Directory); err == nil && ctx.Err() == nil && freeBytes < neededBytes {
+		o.warnf("%s has %s free, but %d replicas of ledgers %d to %d need an estimated %s; the sync will wait when the disk is full",
+			o.Directory, humanize.Bytes(freeBytes), o.Replicas, o.Watermark+1, target, humanize.Bytes(neededBytes))
+	}
+}
+
+// estimateTransactionBytes extrapolates the uncompressed size of evenly spaced transactions files.
+func (o *Options) estimateTransactionBytes(ctx context.Context, target chain.Sequence) uint64 {
+	firstIndex := o.Watermark.CheckpointIndex()
+	checkpointCount := target.CheckpointIndex() - firstIndex
+	sampleCount := min(checkpointCount/checkpointsPerSample, maxSamples)
+	pool, err := mirror.NewPool(mirror.Config{Mirrors: o.Mirrors})
+	if err != nil {
+		return 0
+	}
+	defer pool.Close()
+	var sampledBytes, fetchedCount atomic.Uint64
+	var group errgroup.Group
+	for sample := range sampleCount {
+		index := firstIndex + (2*sample+1)*checkpointCount/(2*sampleCount)
+		file := archive.File{Category: archive.CategoryTransactions, Checkpoint: chain.SegmentSize(chain.CheckpointLedgers).Range(index).Last}
+		group.Go(func() error {
+			var sizeBytes int64
+			_, err := pool.Fetch(ctx, mirror.Request{File: file, IsOptional: true}, func(content io.Reader) (err error) {
+				sizeBytes, err = io.Copy(io.Discard, content)
+				return err
+			})
+			if err == nil {
+				sampledBytes.Add(uint64(sizeBytes))
+				fetchedCount.Add(1)
+			}
+			return err
+		})
+	}
+	_ = group.Wait() // a failed sample is left out of the mean
+	return sampledBytes.Load() / max(fetchedCount.Load(), 1) * uint64(checkpointCount)
+}

@@ -1,0 +1,334 @@
+package checker
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+// Values of Operation.Kind, beside the names of the RPC methods.
+const (
+	kindLeaderStatus   = "leader_status"
+	kindStatus         = "status"
+	kindLedger         = "ledger"
+	kindTransaction    = "transaction"
+	kindAccount        = "account"
+	kindAccountHistory = "account_history"
+	kindArchiveFile    = "archive_file"
+	kindArchiveRoot    = "archive_root"
+	kindProbe          = "probe"
+)
+
+var (
+	clockStart  = time.Now()
+	bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+// client turns requests to one endpoint into operations.
+type client struct {
+	endpoint string // base URL
+	http     *http.Client
+}
+
+func newClients(endpoints []string, timeout time.Duration) []client {
+	httpClient := &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true, ReadBufferSize: 64 << 10}}
+	clients := make([]client, len(endpoints))
+	for index, endpoint := range endpoints {
+		clients[index] = client{strings.TrimSuffix(endpoint, "/"), httpClient}
+	}
+	return clients
+}
+
+func (o *Operation) setDefect(kind ViolationKind, format string, arguments ...any) {
+	if o.Defect == nil {
+		defect := NewViolation(kind, format, arguments...)
+		o.Outcome, o.Defect = OutcomeInvalid, &defect
+	}
+}
+
+func (o *Operation) setWatermark(watermark chain.Sequence) {
+	o.AtLeast, o.AtMost = watermark, watermark
+}
+
+// send makes one request, a POST if it has a body, and gives the body of a 200
+// reply to consume. An error of consume means that the reply was cut short.
+func (c client) send(ctx context.Context, kind, path string, body []byte, consume func(io.Reader) error) *Operation {
+	operation := &Operation{Endpoint: c.endpoint, Kind: kind, Request: path, AtMost: unbounded, Invoked: time.Since(clockStart)}
+	method := http.MethodGet
+	if body != nil {
+		method, operation.Request = http.MethodPost, string(body)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.endpoint+path, bytes.NewReader(body))
+	var response *http.Response
+	if err == nil {
+		request.Header.Set("Content-Type", "application/json")
+		response, err = c.http.Do(request)
+	}
+	if err == nil {
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			operation.Outcome, err = OutcomeOK, consume(response.Body)
+		} else {
+			operation.classifyError(response)
+		}
+	}
+	operation.Returned = time.Since(clockStart)
+	if err != nil {
+		operation.Outcome, operation.Detail = OutcomeNoReply, err.Error()
+	}
+	return operation
+}
+
+func (o *Operation) classifyError(response *http.Response) {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // only describes the error
+	o.Detail = strings.TrimSpace(string(body))
+	switch response.StatusCode {
+	case http.StatusNotFound:
+		o.Outcome = OutcomeNotFound
+	case http.StatusConflict:
+		o.Outcome = OutcomeNotSynced
+	case http.StatusServiceUnavailable:
+		o.Outcome = OutcomeUnavailable
+	default:
+		o.setDefect(ViolationInvalidReply, "unexpected status %s: %s", response.Status, o.Detail)
+	}
+}
+
+// sendJSON is send with a reply that is decoded into reply.
+func (c client) sendJSON(ctx context.Context, kind, path string, body []byte, reply any) *Operation {
+	buffer := bodyBuffers.Get().(*bytes.Buffer)
+	defer bodyBuffers.Put(buffer)
+	buffer.Reset()
+	operation := c.send(ctx, kind, path, body, func(body io.Reader) error {
+		_, err := buffer.ReadFrom(body)
+		return err
+	})
+	if operation.Outcome == OutcomeOK {
+		if err := json.Unmarshal(buffer.Bytes(), reply); err != nil {
+			operation.setDefect(ViolationInvalidReply, "decode the reply: %v", err)
+		}
+	}
+	return operation
+}
+
+func (c client) getStatus(ctx context.Context) (*Operation, *protocol.Status) {
+	status := &protocol.Status{}
+	operation := c.sendJSON(ctx, kindStatus, "/v1/status", nil, status)
+	if operation.Outcome == OutcomeOK {
+		operation.addStatus(status)
+	}
+	return operation, status
+}
+
+func (o *Operation) addStatus(status *protocol.Status) {
+	o.setWatermark(status.Watermark)
+	if status.Watermark > 0 {
+		o.Claims = []Claim{
+			{Fact{subjectLedgerHash, status.Watermark, ""}, status.HeaderHash},
+			{Fact{subjectStateHash, status.Watermark, ""}, status.StateHash},
+			{Fact{subjectContentDigest, status.Watermark, ""}, status.ContentDigest},
+		}
+	}
+	if status.State == protocol.StateSynced && len(status.UnavailableRanges) > 0 {
+		o.setDefect(ViolationGap, "the state is synced although ledgers %v are unavailable", status.UnavailableRanges)
+	}
+}
+
+type ledgerReply struct {
+	Sequence      chain.Sequence `json:"sequence"`
+	Hash          chain.Hash     `json:"hash"`
+	ContentDigest chain.Hash     `json:"content_digest"`
+	Header        []byte         `json:"header_xdr"`
+	Transactions  []byte         `json:"transactions_xdr"`
+	Results       []byte         `json:"results_xdr"`
+	Meta          []byte         `json:"meta_xdr"`
+}
+
+func (c client) getLedger(ctx context.Context, sequence chain.Sequence) (*Operation, *ledgerReply) {
+	reply := &ledgerReply{}
+	operation := c.sendJSON(ctx, kindLedger, fmt.Sprintf("/v1/ledgers/%d", sequence), nil, reply)
+	switch operation.Outcome {
+	case OutcomeNotSynced:
+		operation.AtMost = sequence - 1
+	case OutcomeNotFound:
+		operation.setDefect(ViolationGap, "ledger %d is not found", sequence)
+	case OutcomeOK:
+		operation.checkSequence(sequence, reply.Sequence)
+		operation.AtLeast = sequence
+		operation.Claims = []Claim{
+			{Fact{subjectLedgerHash, sequence, ""}, reply.Hash},
+			{Fact{subjectContentDigest, sequence, ""}, reply.ContentDigest},
+			newClaim(subjectHeader, sequence, "", reply.Header),
+			newClaim(subjectTransactions, sequence, "", reply.Transactions),
+			newClaim(subjectResults, sequence, "", reply.Results),
+			newClaim(subjectMeta, sequence, "", reply.Meta),
+		}
+	}
+	return operation, reply
+}
+
+func (o *Operation) checkSequence(expected, actual chain.Sequence) {
+	if actual < expected {
+		o.setDefect(ViolationDuplicate, "ledger %d is repeated in the position of ledger %d", actual, expected)
+	} else if actual > expected {
+		o.setDefect(ViolationGap, "ledger %d is in the position of ledger %d", actual, expected)
+	}
+}
+
+// transactionSample is a transaction of the reference, or with a zero ledger a hash that no transaction has.
+type transactionSample struct {
+	hash   chain.Hash
+	ledger chain.Sequence
+	source string // address
+}
+
+func (c client) getTransaction(ctx context.Context, sample transactionSample) *Operation {
+	var reply struct {
+		Ledger   chain.Sequence `json:"ledger"`
+		Envelope []byte         `json:"envelope_xdr"`
+		Result   []byte         `json:"result_xdr"`
+		Meta     []byte         `json:"meta_xdr"`
+	}
+	operation := c.sendJSON(ctx, kindTransaction, "/v1/transactions/"+sample.hash.String(), nil, &reply)
+	switch operation.Outcome {
+	case OutcomeNotFound, OutcomeNotSynced:
+		operation.addAbsence(sample)
+	case OutcomeOK:
+		operation.addTransaction(reply.Ledger, sample.hash.String(), reply.Envelope, reply.Result, reply.Meta)
+	}
+	return operation
+}
+
+func (o *Operation) addAbsence(sample transactionSample) {
+	if sample.ledger > 0 {
+		o.AtMost = min(o.AtMost, sample.ledger-1)
+	}
+}
+
+func (o *Operation) addTransaction(ledger chain.Sequence, hash string, envelope, result, meta []byte) {
+	o.AtLeast = max(o.AtLeast, ledger)
+	o.Claims = append(o.Claims,
+		newClaim(subjectEnvelope, ledger, hash, envelope),
+		newClaim(subjectResult, ledger, hash, result),
+		newClaim(subjectTransactionMeta, ledger, hash, meta))
+}
+
+// getAccount reads an account as of ledger, or as of the watermark if ledger is 0.
+func (c client) getAccount(ctx context.Context, address string, ledger chain.Sequence) *Operation {
+	path := "/v1/accounts/" + address
+	if ledger > 0 {
+		path += fmt.Sprintf("?ledger=%d", ledger)
+	}
+	var reply struct {
+		Ledger chain.Sequence `json:"ledger"`
+		Entry  []byte         `json:"entry_xdr"`
+	}
+	operation := c.sendJSON(ctx, kindAccount, path, nil, &reply)
+	switch {
+	case operation.Outcome == OutcomeNotSynced:
+		operation.AtMost = max(ledger, 1) - 1
+	case operation.Outcome == OutcomeNotFound && ledger > 0:
+		operation.AtLeast, operation.Claims = ledger, []Claim{newClaim(subjectAccount, ledger, address)}
+	case operation.Outcome == OutcomeOK:
+		if operation.AtLeast = ledger; ledger == 0 {
+			operation.setWatermark(reply.Ledger)
+		}
+		var entry xdr.LedgerEntry
+		if err := xdr.SafeUnmarshal(reply.Entry, &entry); err != nil {
+			operation.setDefect(ViolationWrongBytes, "decode entry_xdr: %v", err)
+			break
+		}
+		operation.Claims = []Claim{newAccountClaim(operation.AtLeast, address, encodeXDR(&entry.Data), uint32(entry.LastModifiedLedgerSeq))}
+	}
+	return operation
+}
+
+func newAccountClaim(ledger chain.Sequence, address string, data []byte, lastModified uint32) Claim {
+	return newClaim(subjectAccount, ledger, address, data, binary.BigEndian.AppendUint32(nil, lastModified))
+}
+
+// getAccountHistory lists the transactions of sample's source account in its ledger, which must include it once.
+func (c client) getAccountHistory(ctx context.Context, sample transactionSample) *Operation {
+	var reply struct {
+		Transactions []struct {
+			Hash     chain.Hash     `json:"hash"`
+			Ledger   chain.Sequence `json:"ledger"`
+			Envelope []byte         `json:"envelope_xdr"`
+		} `json:"transactions"`
+	}
+	const limit = 200
+	path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit)
+	operation := c.sendJSON(ctx, kindAccountHistory, path, nil, &reply)
+	switch operation.Outcome {
+	case OutcomeNotSynced, OutcomeNotFound:
+		operation.addAbsence(sample)
+	case OutcomeOK:
+		operation.AtLeast = sample.ledger
+		listed := map[chain.Hash]bool{}
+		for _, transaction := range reply.Transactions {
+			if listed[transaction.Hash] {
+				operation.setDefect(ViolationDuplicate, "transaction %s is listed twice", transaction.Hash)
+			}
+			listed[transaction.Hash] = true
+			operation.Claims = append(operation.Claims, newClaim(subjectEnvelope, sample.ledger, transaction.Hash.String(), transaction.Envelope))
+		}
+		if !listed[sample.hash] && len(listed) < limit {
+			operation.setDefect(ViolationGap, "transaction %s is not listed", sample.hash)
+		}
+	}
+	return operation
+}
+
+// getArchiveFile reads a file that the archive has from checkpoint on.
+func (c client) getArchiveFile(ctx context.Context, path string, checkpoint chain.Sequence) *Operation {
+	claim := Claim{Fact: Fact{subjectFile, checkpoint, path}}
+	operation := c.send(ctx, kindArchiveFile, "/archive/"+path, nil, func(body io.Reader) (err error) {
+		claim.Digest, err = computeStreamDigest(body)
+		return err
+	})
+	switch operation.Outcome {
+	case OutcomeNotFound:
+		operation.AtMost = checkpoint - 1
+	case OutcomeOK:
+		operation.Claims = []Claim{claim}
+		if !strings.HasPrefix(path, "bucket/") { // an earlier checkpoint may have the same bucket
+			operation.AtLeast = checkpoint
+		}
+	}
+	return operation
+}
+
+func (c client) getArchiveRoot(ctx context.Context) *Operation {
+	var state struct{ CurrentLedger chain.Sequence }
+	operation := c.sendJSON(ctx, kindArchiveRoot, "/archive/.well-known/stellar-history.json", nil, &state)
+	if operation.Outcome == OutcomeOK || operation.Outcome == OutcomeNotFound {
+		operation.AtLeast, operation.AtMost = state.CurrentLedger, (state.CurrentLedger+1).Checkpoint()-1
+	}
+	return operation
+}
+
+// probePaths lists the endpoints whose replies state nothing about the chain.
+var probePaths = []string{"/", "/metrics", "/healthz", "/readyz"}
+
+func (c client) getProbe(ctx context.Context, path string) *Operation {
+	operation := c.send(ctx, kindProbe, path, nil, func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	})
+	if operation.Outcome == OutcomeNotFound {
+		operation.setDefect(ViolationInvalidReply, "the endpoint does not exist")
+	}
+	return operation
+}

@@ -1,0 +1,48 @@
+package checker
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"ledgersync/internal/chain"
+)
+
+// ComputeBytesNeeded returns the mirror bytes that a sync needs: every header
+// and transactions file, and the distinct snapshot files at the boundaries that
+// divide the transactions equally among workerCount workers. transactionCounts
+// has one element for each checkpoint in r.ArchiveDirectory.
+func (r *Reference) ComputeBytesNeeded(ctx context.Context, transactionCounts []uint64, workerCount int) (int64, error) {
+	var total, before uint64
+	for _, count := range transactionCounts {
+		total += count
+	}
+	paths := map[string]bool{}
+	nextWorker := uint64(1)
+	for index, count := range transactionCounts {
+		checkpoint := chain.SegmentSize(chain.CheckpointLedgers).Range(index).Last
+		paths[getCheckpointPath("ledger", checkpoint)] = true
+		paths[getCheckpointPath("transactions", checkpoint)] = true
+		before += count
+		// A worker starts after the first checkpoint that completes the shares of those before it.
+		for ; total > 0 && nextWorker < uint64(workerCount) && before*uint64(workerCount) >= total*nextWorker; nextWorker++ {
+			buckets, err := r.listBuckets(ctx, checkpoint)
+			if err != nil {
+				return 0, err
+			}
+			for _, path := range append(buckets, getCheckpointPath("history", checkpoint)) {
+				paths[path] = true
+			}
+		}
+	}
+	delete(paths, "")
+	var neededBytes int64
+	for path := range paths {
+		info, err := os.Stat(filepath.Join(r.ArchiveDirectory, path))
+		if err != nil {
+			return 0, err
+		}
+		neededBytes += info.Size()
+	}
+	return neededBytes, nil
+}

@@ -1,0 +1,187 @@
+package checker
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"strconv"
+
+	"github.com/creachadair/jrpc2"
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/chain"
+)
+
+// callRPC calls a method of /rpc. Stellar RPC refuses a start ledger above its
+// latest ledger as an invalid request, which is OutcomeNotSynced.
+func (c client) callRPC(ctx context.Context, method string, parameters, result any) *Operation {
+	body, err := json.Marshal(struct {
+		Version    string `json:"jsonrpc"`
+		ID         int    `json:"id"`
+		Method     string `json:"method"`
+		Parameters any    `json:"params,omitempty"`
+	}{"2.0", 1, method, parameters})
+	if err != nil {
+		panic(err)
+	}
+	reply := struct {
+		Result any
+		Error  *jrpc2.Error
+	}{Result: result}
+	operation := c.sendJSON(ctx, method, "/rpc", body, &reply)
+	switch {
+	case operation.Outcome == OutcomeNotFound:
+		operation.setDefect(ViolationInvalidReply, "the endpoint does not exist")
+	case operation.Outcome != OutcomeOK || reply.Error == nil:
+	case reply.Error.Code == jrpc2.InvalidRequest:
+		operation.Outcome, operation.Detail = OutcomeNotSynced, reply.Error.Message
+	case reply.Error.Code == jrpc2.InternalError:
+		operation.Outcome, operation.Detail = OutcomeUnavailable, reply.Error.Message
+	default:
+		operation.setDefect(ViolationInvalidReply, "unexpected error %v", reply.Error)
+	}
+	return operation
+}
+
+func (o *Operation) decodeBase64(text string) []byte {
+	decoded, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		o.setDefect(ViolationInvalidReply, "decode base64: %v", err)
+	}
+	return decoded
+}
+
+func (o *Operation) parseHash(text string) chain.Hash {
+	hash, err := chain.ParseHash(text)
+	if err != nil {
+		o.setDefect(ViolationInvalidReply, "%v", err)
+	}
+	return hash
+}
+
+func (c client) callGetHealth(ctx context.Context) *Operation {
+	var reply rpc.GetHealthResponse
+	operation := c.callRPC(ctx, rpc.GetHealthMethodName, nil, &reply)
+	if operation.Outcome == OutcomeOK {
+		operation.setWatermark(chain.Sequence(reply.LatestLedger))
+	}
+	return operation
+}
+
+func (c client) callGetNetwork(ctx context.Context, passphrase string) *Operation {
+	var reply rpc.GetNetworkResponse
+	operation := c.callRPC(ctx, rpc.GetNetworkMethodName, nil, &reply)
+	if operation.Outcome == OutcomeOK && reply.Passphrase != passphrase {
+		operation.setDefect(ViolationInvalidReply, "passphrase: expected %q, actual %q", passphrase, reply.Passphrase)
+	}
+	return operation
+}
+
+func (c client) callGetLatestLedger(ctx context.Context) *Operation {
+	var reply rpc.GetLatestLedgerResponse
+	operation := c.callRPC(ctx, rpc.GetLatestLedgerMethodName, nil, &reply)
+	if operation.Outcome == OutcomeOK {
+		sequence := chain.Sequence(reply.Sequence)
+		operation.setWatermark(sequence)
+		operation.Claims = []Claim{
+			{Fact{subjectLedgerHash, sequence, ""}, operation.parseHash(reply.Hash)},
+			newClaim(subjectMeta, sequence, "", operation.decodeBase64(reply.LedgerMetadata)),
+		}
+	}
+	return operation
+}
+
+func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit uint) *Operation {
+	var reply rpc.GetLedgersResponse
+	request := rpc.GetLedgersRequest{StartLedger: uint32(start), Pagination: &rpc.LedgerPaginationOptions{Limit: limit}}
+	operation := c.callRPC(ctx, rpc.GetLedgersMethodName, request, &reply)
+	switch operation.Outcome {
+	case OutcomeNotSynced:
+		operation.AtMost = start - 1
+	case OutcomeOK:
+		operation.setWatermark(chain.Sequence(reply.LatestLedger))
+		if len(reply.Ledgers) == 0 {
+			operation.AtMost = min(operation.AtMost, start-1)
+		}
+		for index, ledger := range reply.Ledgers {
+			sequence := start + chain.Sequence(index)
+			operation.checkSequence(sequence, chain.Sequence(ledger.Sequence))
+			operation.AtLeast = max(operation.AtLeast, sequence)
+			operation.Claims = append(operation.Claims,
+				Claim{Fact{subjectLedgerHash, sequence, ""}, operation.parseHash(ledger.Hash)},
+				newClaim(subjectHeader, sequence, "", operation.decodeBase64(ledger.LedgerHeader)),
+				newClaim(subjectMeta, sequence, "", operation.decodeBase64(ledger.LedgerMetadata)))
+		}
+	}
+	return operation
+}
+
+func (o *Operation) addTransactionDetails(hash string, details *rpc.TransactionDetails) {
+	o.addTransaction(chain.Sequence(details.Ledger), hash,
+		o.decodeBase64(details.EnvelopeXDR), o.decodeBase64(details.ResultXDR), o.decodeBase64(details.ResultMetaXDR))
+}
+
+func (c client) callGetTransaction(ctx context.Context, sample transactionSample) *Operation {
+	var reply rpc.GetTransactionResponse
+	operation := c.callRPC(ctx, rpc.GetTransactionMethodName, rpc.GetTransactionRequest{Hash: sample.hash.String()}, &reply)
+	if operation.Outcome != OutcomeOK {
+		return operation
+	}
+	operation.setWatermark(chain.Sequence(reply.LatestLedger))
+	if reply.Status == rpc.TransactionStatusNotFound {
+		operation.Outcome = OutcomeNotFound
+		operation.addAbsence(sample)
+	} else {
+		operation.addTransactionDetails(sample.hash.String(), &reply.TransactionDetails)
+	}
+	return operation
+}
+
+// callGetTransactions reads a page from start, which must be a ledger with transactions.
+func (c client) callGetTransactions(ctx context.Context, start chain.Sequence, limit uint) *Operation {
+	var reply rpc.GetTransactionsResponse
+	request := rpc.GetTransactionsRequest{StartLedger: uint32(start), Pagination: &rpc.LedgerPaginationOptions{Limit: limit}}
+	operation := c.callRPC(ctx, rpc.GetTransactionsMethodName, request, &reply)
+	switch operation.Outcome {
+	case OutcomeNotSynced:
+		operation.AtMost = start - 1
+	case OutcomeOK:
+		operation.setWatermark(chain.Sequence(reply.LatestLedger))
+		if len(reply.Transactions) == 0 {
+			operation.AtMost = min(operation.AtMost, start-1)
+		}
+		ledger, position := start, 0
+		for _, transaction := range reply.Transactions {
+			if next := chain.Sequence(transaction.Ledger); position > 0 && next > ledger {
+				// The zero hash claims that the previous ledger has no further transaction.
+				operation.Claims = append(operation.Claims, Claim{Fact: Fact{subjectTransaction, ledger, strconv.Itoa(position + 1)}})
+				ledger, position = next, 0
+			}
+			position++
+			operation.checkSequence(ledger, chain.Sequence(transaction.Ledger))
+			operation.Claims = append(operation.Claims, Claim{Fact{subjectTransaction, ledger, strconv.Itoa(position)}, operation.parseHash(transaction.TransactionHash)})
+			operation.addTransactionDetails(transaction.TransactionHash, &transaction.TransactionDetails)
+		}
+	}
+	return operation
+}
+
+func (c client) callGetLedgerEntries(ctx context.Context, address string) *Operation {
+	key := xdr.LedgerKey{Type: xdr.LedgerEntryTypeAccount, Account: &xdr.LedgerKeyAccount{AccountId: xdr.MustAddress(address)}}
+	var reply rpc.GetLedgerEntriesResponse
+	request := rpc.GetLedgerEntriesRequest{Keys: []string{base64.StdEncoding.EncodeToString(encodeXDR(&key))}}
+	operation := c.callRPC(ctx, rpc.GetLedgerEntriesMethodName, request, &reply)
+	if operation.Outcome != OutcomeOK {
+		return operation
+	}
+	ledger := chain.Sequence(reply.LatestLedger)
+	operation.setWatermark(ledger)
+	for _, entry := range reply.Entries {
+		operation.Claims = append(operation.Claims, newAccountClaim(ledger, address, operation.decodeBase64(entry.DataXDR), entry.LastModifiedLedger))
+	}
+	if len(reply.Entries) == 0 && ledger > 0 {
+		operation.Claims = []Claim{newClaim(subjectAccount, ledger, address)}
+	}
+	return operation
+}

@@ -1,0 +1,67 @@
+package runner
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/store/segmentstore"
+)
+
+// pauseProcess sends SIGSTOP and waits briefly until it has taken effect.
+func pauseProcess(process *cluster.Process) error {
+	if err := process.SendSignal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	pid, _ := process.GetUsage()
+	for start := time.Now(); time.Since(start) < time.Second; time.Sleep(time.Millisecond) {
+		if state, _ := readProcessState(pid); state == "T" || state == "" {
+			break
+		}
+	}
+	return nil
+}
+
+// copyDirectory copies source, which may be absent, to destination. Segment
+// files are immutable, so they are linked.
+func copyDirectory(source, destination string) error {
+	if err := os.MkdirAll(destination, 0o700); err != nil {
+		return err
+	}
+	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			target := filepath.Join(destination, path[len(source):])
+			switch {
+			case entry.IsDir():
+				err = os.MkdirAll(target, 0o700)
+			case filepath.Ext(path) == segmentstore.FileSuffix:
+				err = os.Link(path, target)
+			default:
+				err = copyFile(path, target)
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) { // a system call that was in progress at the pause removed it
+			return nil
+		}
+		return err
+	})
+}
+
+func copyFile(source, destination string) error {
+	input, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := os.OpenFile(destination, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(output, input)
+	return errors.Join(err, output.Close())
+}

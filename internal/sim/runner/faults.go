@@ -1,0 +1,249 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/scenario"
+)
+
+// plannedFault is a process fault of the scenario and its state.
+type plannedFault struct {
+	scenario.ProcessFault
+	// oldDisks holds a directory for each process of the role, once the copies for restore_old_disk exist.
+	oldDisks string
+
+	victims  []*cluster.Process // nil until it fires
+	firedAt  time.Time
+	before   *protocol.Status // the status that made it fire
+	returned bool
+	report   FiredFault
+}
+
+// injector fires the process faults as the sync progresses. One goroutine uses it.
+type injector struct {
+	cluster       *cluster.Cluster
+	partitioner   *partitioner // nil if no fault is a partition
+	workDirectory string
+	start         time.Time
+	printf        func(format string, arguments ...any)
+
+	faults   []*plannedFault // by ascending AtProgress
+	progress float64         // the highest so far
+	// affected maps each process that has not returned from a fault to that fault.
+	affected map[*cluster.Process]*plannedFault
+	// lastEventAt is when a fault last fired or ended.
+	lastEventAt time.Time
+}
+
+func planFaults(faults []scenario.ProcessFault) []*plannedFault {
+	var planned []*plannedFault
+	for _, fault := range faults {
+		planned = append(planned, &plannedFault{ProcessFault: fault})
+	}
+	slices.SortStableFunc(planned, func(a, b *plannedFault) int { return cmp.Compare(a.AtProgress, b.AtProgress) })
+	return planned
+}
+
+// applyStatus fires the faults that are due. If a fast sync passes several
+// points between two statuses, the later faults wait for a fresh status, which
+// shows the present leader and busy workers.
+func (i *injector) applyStatus(observation cluster.Observation) error {
+	if observation.Invoked.Before(i.lastEventAt) || observation.State == protocol.StateStarting {
+		return nil
+	}
+	i.progress = max(i.progress, observation.Progress.Fraction)
+	if observation.State == protocol.StateSynced {
+		i.progress = 1
+	}
+	firedProgress := -1.0
+	for index, fault := range i.faults {
+		switch {
+		case fault.victims != nil:
+			fault.measureRecovery(observation.Status)
+		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == "":
+			if i.progress >= fault.AtProgress/2 {
+				fault.oldDisks = filepath.Join(i.workDirectory, "old-disks-"+strconv.Itoa(index))
+				if err := i.copyDisks(fault); err != nil {
+					return fmt.Errorf("copy the disks of role %s: %w", fault.Role, err)
+				}
+				i.lastEventAt = time.Now()
+			}
+		case i.progress >= fault.AtProgress && (firedProgress < 0 || firedProgress == fault.AtProgress):
+			if victims := i.selectVictims(fault, observation.Status); victims != nil {
+				firedProgress = fault.AtProgress
+				if err := i.fire(fault, victims, observation.Status); err != nil {
+					return fmt.Errorf("inject %s into role %s: %w", fault.Action, fault.Role, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (i *injector) listProcesses(role string) []*cluster.Process {
+	if role == scenario.RoleAll {
+		return slices.Clone(i.cluster.Processes)
+	}
+	return i.cluster.ListProcesses(role)
+}
+
+// selectVictims returns nil while too few processes are available, or while a
+// fault of workers would hit only idle ones although work remains.
+func (i *injector) selectVictims(fault *plannedFault, status *protocol.Status) []*cluster.Process {
+	priorities := map[string]int{status.Leader: 1}
+	for _, worker := range status.Workers {
+		for _, lease := range worker.Leases {
+			priorities[worker.Name]++
+			if lease.Kind == protocol.LeaseReplay {
+				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
+			}
+		}
+	}
+	isTemporary := false
+	candidates := slices.DeleteFunc(i.listProcesses(fault.Role), func(process *cluster.Process) bool {
+		pid, _ := process.GetUsage()
+		other := i.affected[process]
+		isTemporary = isTemporary || other != nil && other.DurationMilliseconds != nil
+		return pid == 0 || other != nil
+	})
+	slices.SortStableFunc(candidates, func(a, b *cluster.Process) int { return cmp.Compare(priorities[b.Name], priorities[a.Name]) })
+	switch {
+	case len(candidates) == 0:
+		return nil
+	case fault.Role == scenario.RoleAll && isTemporary:
+		return nil
+	case fault.Role == scenario.RoleAll:
+		return candidates
+	case len(candidates) < fault.Count:
+		return nil
+	case fault.Role == scenario.RoleWorker && priorities[candidates[0].Name] == 0 && i.progress < 1 && status.Halt == nil:
+		return nil
+	}
+	return candidates[:fault.Count]
+}
+
+// copyDisks copies the directory of every process that the fault may hit, each while it is paused.
+func (i *injector) copyDisks(fault *plannedFault) error {
+	for _, process := range i.listProcesses(fault.Role) {
+		other := i.affected[process]
+		mustResume := (other == nil || other.Action != scenario.ActionPause) && pauseProcess(process) == nil
+		err := copyDirectory(process.Directory, filepath.Join(fault.oldDisks, process.Name))
+		if mustResume {
+			_ = process.SendSignal(syscall.SIGCONT) // fails only if the process has ended
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status *protocol.Status) error {
+	fault.victims, fault.before, fault.firedAt = victims, status, time.Now()
+	fault.report = FiredFault{
+		Action: fault.Action, Role: fault.Role, Count: int64(len(victims)),
+		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
+	}
+	if fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition {
+		cluster.StopProcesses(victims, 0)
+	}
+	for _, victim := range victims {
+		i.affected[victim] = fault
+		fault.report.Targets = append(fault.report.Targets, victim.Name)
+		var err error
+		switch fault.Action {
+		case scenario.ActionPause:
+			err = victim.SendSignal(syscall.SIGSTOP)
+		case scenario.ActionPartition:
+			i.partitioner.setDirection(victim, cmp.Or(fault.Direction, scenario.DirectionBoth))
+		case scenario.ActionWipeDisk:
+			err = os.RemoveAll(victim.Directory)
+		case scenario.ActionRestoreOldDisk:
+			if err = os.RemoveAll(victim.Directory); err == nil {
+				err = os.Rename(filepath.Join(fault.oldDisks, victim.Name), victim.Directory)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	i.lastEventAt = time.Now()
+	i.printf("%5.1fs  %s %v at %.0f%%", fault.report.Seconds, fault.Action, fault.report.Targets, 100*i.progress)
+	return nil
+}
+
+// endExpiredFaults brings back the processes whose fault has lasted its duration.
+func (i *injector) endExpiredFaults() {
+	for _, fault := range i.faults {
+		if !fault.isTemporarilyActive() || time.Since(fault.firedAt) < time.Duration(*fault.DurationMilliseconds)*time.Millisecond {
+			continue
+		}
+		for _, victim := range fault.victims {
+			delete(i.affected, victim)
+			switch fault.Action {
+			case scenario.ActionPause:
+				_ = victim.SendSignal(syscall.SIGCONT) // an unplanned exit is reported by itself
+			case scenario.ActionPartition:
+				i.partitioner.setDirection(victim, "")
+			default:
+				victim.Start()
+			}
+		}
+		fault.returned, i.lastEventAt = true, time.Now()
+		i.printf("%5.1fs  %v returned", time.Since(i.start).Seconds(), fault.report.Targets)
+	}
+}
+
+func (f *plannedFault) isTemporarilyActive() bool {
+	return f.victims != nil && f.DurationMilliseconds != nil && !f.returned
+}
+
+// isQuietSince reports whether no fault has fired or ended since moment, and none will end.
+func (i *injector) isQuietSince(moment time.Time) bool {
+	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, (*plannedFault).isTemporarilyActive)
+}
+
+// measureRecovery records when status first shows a new leadership, and when
+// it first shows the victims' unfinished ranges as running or committed again.
+func (f *plannedFault) measureRecovery(status *protocol.Status) {
+	result, seconds := f.report.ProcessFaultResult, time.Since(f.firedAt).Seconds()
+	if result.FailoverSeconds == 0 && slices.Contains(f.report.Targets, f.before.Leader) && status.Epoch > f.before.Epoch {
+		result.FailoverSeconds = seconds
+	}
+	lost := listReplayLeases(f.before, f.report.Targets)
+	if result.ReassignmentSeconds > 0 || len(lost) == 0 {
+		return
+	}
+	isRevoked := status.Progress.LeasesLost > f.before.Progress.LeasesLost || status.Epoch > f.before.Epoch
+	for _, lease := range lost {
+		isHeld := slices.ContainsFunc(listReplayLeases(status, f.report.Targets), func(held protocol.LeaseStatus) bool { return held.Range.First == lease.Range.First })
+		isWaiting := slices.ContainsFunc(status.Ranges, func(ledgers protocol.RangeStatus) bool {
+			return ledgers.State == protocol.RangeWaiting && ledgers.First <= lease.Range.Last && ledgers.Last > lease.Uploaded
+		})
+		if isWaiting || isHeld && !isRevoked {
+			return
+		}
+	}
+	result.ReassignmentSeconds = seconds
+}
+
+func listReplayLeases(status *protocol.Status, workerNames []string) []protocol.LeaseStatus {
+	var leases []protocol.LeaseStatus
+	for _, worker := range status.Workers {
+		for _, lease := range worker.Leases {
+			if lease.Kind == protocol.LeaseReplay && slices.Contains(workerNames, worker.Name) {
+				leases = append(leases, lease)
+			}
+		}
+	}
+	return leases
+}

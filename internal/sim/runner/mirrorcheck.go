@@ -1,0 +1,104 @@
+package runner
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/scenario"
+)
+
+// minExpectedFaults is the expected count from which a fault that is drawn at
+// random counts as planned. The chance that it then never fires is 2e-9.
+const minExpectedFaults = 20
+
+// checkMirrorFaults lists the mirror faults that fired and reports the planned ones that did not.
+func (r *run) checkMirrorFaults() {
+	var noGoodCopyCount int64
+	for index, description := range r.Scenario.Mirrors {
+		name, counters := fmt.Sprintf("mirror-%d", index), r.environment.mirrors[index].GetCounters()
+		noGoodCopyCount += counters.Faults[mirrorserver.CounterNoGoodCopy]
+		for _, kind := range slices.Sorted(maps.Keys(counters.Faults)) {
+			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: string(kind), Role: "mirror", Targets: []string{name}, Count: counters.Faults[kind]})
+		}
+		for _, kind := range slices.Sorted(maps.Keys(description.Faults)) {
+			fraction := description.Faults[kind]
+			switch {
+			case fraction == 0 || counters.Faults[kind] > 0:
+			case counters.Requests == 0 || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
+				r.report.addViolation(checker.ViolationFaultNotFired, "%s of %s, with the fraction %v, affected none of %d requests", kind, name, fraction, counters.Requests)
+			default:
+				r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(kind))
+			}
+		}
+		if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 {
+			r.report.addViolation(checker.ViolationFaultNotFired, "no request reached %s during its outages", name)
+		}
+	}
+	if len(r.Scenario.NoGoodCopy) > 0 && noGoodCopyCount == 0 {
+		r.report.addViolation(checker.ViolationFaultNotFired, "no file of no_good_copy was requested")
+	}
+}
+
+// checkBlame reports a file that status holds against a mirror that served it
+// correctly, and a mirror whose many wrong files status does not name.
+func (r *run) checkBlame(status *protocol.Status) {
+	for index, description := range r.Scenario.Mirrors {
+		url := r.environment.mirrorURLs[index]
+		position := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
+		if position < 0 {
+			r.report.addViolation(checker.ViolationWrongBlame, "status does not list mirror-%d at %s", index, url)
+			continue
+		}
+		faulted, wrongCount := map[string]bool{}, 0
+		for kind, paths := range r.environment.mirrors[index].GetCounters().FaultedFiles {
+			for _, path := range paths {
+				faulted[path] = faulted[path] || !kind.IsHarmless()
+			}
+			if kind == scenario.FaultTampered || kind == scenario.FaultWrongCheckpoint || kind == scenario.FaultTruncated || kind == scenario.FaultBitFlip {
+				wrongCount += len(paths)
+			}
+		}
+		// A failover and a killed worker both lose counters.
+		if wrongCount >= minExpectedFaults && len(r.Scenario.ProcessFaults) == 0 && status.Mirrors[position].RejectedCount == 0 {
+			r.report.addViolation(checker.ViolationWrongBlame, "mirror-%d served %d wrong files, but status names none", index, wrongCount)
+		}
+		for _, file := range status.Mirrors[position].RejectedFiles {
+			parsed, _ := archive.ParsePath(file.Path)
+			isLive := parsed.Checkpoint > r.environment.manifest.Tip // the mirror may have lacked it at the time
+			if !faulted[file.Path] && description.ForkFrom == nil && !isLive {
+				r.report.addViolation(checker.ViolationWrongBlame, "status rejects %s of mirror-%d, which served it correctly: %s", file.Path, index, file.Reason)
+			}
+		}
+	}
+}
+
+// checkHalt checks that the watermark stops before the lowest file of no_good_copy and that status names it.
+func (r *run) checkHalt(status *protocol.Status) {
+	var lowest chain.Sequence
+	var paths []string
+	for _, file := range r.Scenario.NoGoodCopy {
+		checkpoint := r.Scenario.Chain.GetCheckpointAt(file.At)
+		if lowest == 0 || checkpoint < lowest {
+			lowest, paths = checkpoint, nil
+		}
+		if checkpoint == lowest {
+			paths = append(paths, archive.GetCheckpointPath(archive.Category(file.Category), checkpoint))
+		}
+	}
+	if lowest == 0 {
+		return
+	}
+	if expected := lowest.CheckpointRange().First - 1; status.Watermark != expected {
+		r.report.addViolation(checker.ViolationWrongBlame, "watermark of the halt at checkpoint %d: expected %d, actual %d", lowest, expected, status.Watermark)
+	}
+	if file := status.Halt.File; file == nil || !slices.Contains(paths, file.Path) || len(file.Answers) != len(r.Scenario.Mirrors) {
+		r.report.addViolation(checker.ViolationWrongBlame, "the halt should name one of %v with the reasons of %d mirrors, but names %+v", paths, len(r.Scenario.Mirrors), file)
+	}
+}

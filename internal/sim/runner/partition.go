@@ -1,0 +1,158 @@
+package runner
+
+import (
+	"context"
+	"maps"
+	"net"
+	"sync"
+	"time"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/sim/scenario"
+)
+
+// partitioner puts a TCP proxy at every advertised address of a cluster. While
+// a process is partitioned, the proxies hold the bytes and the connection
+// closes that travel to or from it, as TCP does when packets are dropped. The
+// process still reaches the mirrors and the network, and clients still reach it.
+type partitioner struct {
+	ctx context.Context // its end closes every proxy and connection
+
+	mutex sync.Mutex
+	// directions maps each partitioned process to a scenario direction. It is replaced, never modified.
+	directions map[*cluster.Process]string
+	changed    chan struct{} // closed when directions is replaced
+	changedAt  time.Time
+
+	// callers maps the connections that the partitioned processes had opened at scannedAt to them.
+	scanMutex sync.Mutex
+	callers   map[portPair]*cluster.Process
+	scannedAt time.Time
+}
+
+// link is one connection through a proxy.
+type link struct {
+	owner      *cluster.Process // of the proxied port
+	ports      portPair
+	acceptedAt time.Time
+	caller     *cluster.Process // nil until it is identified; guarded by scanMutex
+}
+
+func newPartitioner(ctx context.Context) (*partitioner, error) {
+	_, err := readConnections()
+	return &partitioner{ctx: ctx, changed: make(chan struct{})}, err
+}
+
+// startProxy implements cluster.Spec.Advertise.
+func (p *partitioner) startProxy(owner *cluster.Process, listenAddress string) (string, error) {
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(p.ctx, func() { _ = listener.Close() })
+	go func() {
+		for p.ctx.Err() == nil {
+			if client, err := listener.AcceptTCP(); err == nil {
+				go p.proxyConnection(client, owner, listenAddress)
+			} else {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+// setDirection partitions process, or reconnects it if direction is empty.
+func (p *partitioner) setDirection(process *cluster.Process, direction string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	directions := map[*cluster.Process]string{process: direction}
+	maps.Copy(directions, p.directions)
+	if directions[process] = direction; direction == "" {
+		delete(directions, process)
+	}
+	close(p.changed)
+	p.directions, p.changed, p.changedAt = directions, make(chan struct{}), time.Now()
+}
+
+func (p *partitioner) proxyConnection(client *net.TCPConn, owner *cluster.Process, address string) {
+	defer client.Close()
+	l := &link{owner: owner, acceptedAt: time.Now(), ports: portPair{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}}
+	if !p.waitUntilOpen(l, true) {
+		return
+	}
+	server, err := net.Dial("tcp", address)
+	if err != nil {
+		p.waitUntilOpen(l, false)
+		return
+	}
+	defer context.AfterFunc(p.ctx, func() { _, _ = client.Close(), server.Close() })()
+	go p.forward(l, server, client, true)
+	p.forward(l, client, server, false)
+}
+
+// forward copies source to destination, and closes destination when source ends.
+func (p *partitioner) forward(l *link, destination, source net.Conn, towardOwner bool) {
+	defer destination.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		count, readError := source.Read(buffer)
+		if !p.waitUntilOpen(l, towardOwner) {
+			return
+		}
+		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
+			return
+		}
+	}
+}
+
+// waitUntilOpen waits while one direction of l is partitioned. It returns false if the proxy was closed.
+func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
+	for {
+		p.mutex.Lock()
+		directions, changed, changedAt := p.directions, p.changed, p.changedAt
+		p.mutex.Unlock()
+		if len(directions) == 0 {
+			return true
+		}
+		sender, receiver := l.owner, p.identifyCaller(l, changedAt)
+		if towardOwner {
+			sender, receiver = receiver, sender
+		}
+		cannotSend := directions[sender] == scenario.DirectionBoth || directions[sender] == scenario.DirectionOutbound
+		cannotReceive := directions[receiver] == scenario.DirectionBoth || directions[receiver] == scenario.DirectionInbound
+		if sender == receiver || !cannotSend && !cannotReceive {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-p.ctx.Done():
+			return false
+		}
+	}
+}
+
+// identifyCaller returns the process that opened l if it is or was partitioned, and otherwise nil.
+func (p *partitioner) identifyCaller(l *link, changedAt time.Time) *cluster.Process {
+	p.scanMutex.Lock()
+	defer p.scanMutex.Unlock()
+	if l.caller != nil {
+		return l.caller
+	}
+	if p.scannedAt.Before(l.acceptedAt) || p.scannedAt.Before(changedAt) {
+		p.mutex.Lock()
+		directions := p.directions
+		p.scannedAt = time.Now()
+		p.mutex.Unlock()
+		p.callers = map[portPair]*cluster.Process{}
+		connections, _ := readConnections() // newPartitioner has shown that it works
+		for process := range directions {
+			pid, _ := process.GetUsage()
+			for _, target := range listDescriptors(pid) {
+				p.callers[connections[target]] = process
+			}
+		}
+	}
+	l.caller = p.callers[l.ports]
+	return l.caller
+}

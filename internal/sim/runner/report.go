@@ -1,0 +1,128 @@
+package runner
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/statustext"
+)
+
+// OutcomeStalled is the outcome of a run that neither synced nor halted.
+const OutcomeStalled = "stalled"
+
+// Report is the result of a run. Times count from the start of the processes.
+// Costs are taken when the outcome is first reached, and cover the cluster's processes only.
+type Report struct {
+	Name    string           `json:"name"`
+	Cluster scenario.Cluster `json:"cluster"`
+	// Figures is "emulated" if the replay time is, and otherwise "measured".
+	Figures string `json:"figures"`
+
+	Outcome       string         `json:"outcome"`
+	Halt          string         `json:"halt,omitempty"`
+	Watermark     chain.Sequence `json:"watermark"`
+	StateHash     chain.Hash     `json:"state_hash"`
+	ContentDigest chain.Hash     `json:"content_digest"`
+	// ComparedLedger is the last generated checkpoint up to the watermark. Its
+	// digest is comparable between runs however far the live chain grew.
+	ComparedLedger        chain.Sequence `json:"compared_ledger"`
+	ComparedContentDigest chain.Hash     `json:"compared_content_digest"`
+	ComparedWithCleanRun  bool           `json:"compared_with_clean_run"`
+
+	SecondsToSynced *float64 `json:"seconds_to_synced"` // null unless the node synced
+	SecondsToHalted float64  `json:"seconds_to_halted,omitempty"`
+	// SecondsToResume is the time from the repair of a mirror to synced.
+	SecondsToResume   float64            `json:"seconds_to_resume,omitempty"`
+	CoreSeconds       float64            `json:"core_seconds"`
+	CoreSecondsByRole map[string]float64 `json:"core_seconds_by_role"`
+	// PeakAnonymousBytes is the highest sample of any one process of each role.
+	PeakAnonymousBytes map[string]int64 `json:"peak_anonymous_bytes"`
+	MirrorBytesFetched int64            `json:"mirror_bytes_fetched"`
+	MirrorBytesNeeded  int64            `json:"mirror_bytes_needed"`
+	SegmentsRedone     int              `json:"segments_redone"`
+
+	FaultsFired []FiredFault `json:"faults_fired"`
+	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
+	// the requests that their mirror got, to count as planned.
+	MirrorFaultsNotDrawn []string                      `json:"mirror_faults_not_drawn,omitempty"`
+	Queries              map[string]checker.QueryStats `json:"queries"`
+	Violations           []checker.Violation           `json:"violations"`
+}
+
+// FiredFault is a process fault, or one kind of fault of one mirror.
+type FiredFault struct {
+	Action  string   `json:"action"`
+	Role    string   `json:"role"` // "mirror" for a mirror fault
+	Targets []string `json:"targets"`
+	Count   int64    `json:"count"` // of processes, or of affected requests
+	*ProcessFaultResult
+}
+
+// ProcessFaultResult is when a process fault fired and how the cluster recovered.
+type ProcessFaultResult struct {
+	PlannedProgress float64 `json:"planned_progress"`
+	Progress        float64 `json:"progress"`
+	Seconds         float64 `json:"seconds"`
+	// ReassignmentSeconds is the time until the victims' ranges were running again, if they had any.
+	ReassignmentSeconds float64 `json:"reassignment_seconds,omitempty"`
+	// FailoverSeconds is the time until a new leadership answered, if the leader was a victim.
+	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
+}
+
+func (r *Report) addViolation(kind checker.ViolationKind, format string, arguments ...any) {
+	r.Violations = append(r.Violations, checker.NewViolation(kind, format, arguments...))
+}
+
+// WriteText writes the report for a terminal.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "outcome\t%s at ledger %d", r.Outcome, r.Watermark)
+	if r.Outcome == scenario.OutcomeHalted {
+		fmt.Fprintf(table, " after %.2fs (%s): %s", r.SecondsToHalted, r.Figures, statustext.Sanitize(r.Halt))
+	} else if r.SecondsToSynced != nil {
+		fmt.Fprintf(table, ", first after %.2fs (%s)", *r.SecondsToSynced, r.Figures)
+	}
+	fmt.Fprintf(table, "\nstate hash\t%s\ncontent digest\t%s\n", r.StateHash, r.ContentDigest)
+	if r.ComparedWithCleanRun {
+		fmt.Fprintf(table, "clean run\tcontent digest compared at ledger %d\n", r.ComparedLedger)
+	}
+	if r.SecondsToResume > 0 {
+		fmt.Fprintf(table, "resumed\tsynced %.2fs after the repair of a mirror\n", r.SecondsToResume)
+	}
+	fmt.Fprintf(table, "cpu\t%.1f core-seconds (%s), %d segments redone\n", r.CoreSeconds, r.Figures, r.SegmentsRedone)
+	fmt.Fprintf(table, "mirror bytes\t%s fetched, %s needed (%.2f times)\n", humanize.Bytes(uint64(r.MirrorBytesFetched)),
+		humanize.Bytes(uint64(r.MirrorBytesNeeded)), float64(r.MirrorBytesFetched)/float64(r.MirrorBytesNeeded))
+	if stats, ok := r.Queries["all"]; ok {
+		fmt.Fprintf(table, "queries\t%v, p50 %.1f ms, p99 %.1f ms\n", strings.TrimPrefix(fmt.Sprint(stats.Outcomes), "map"), stats.P50Milliseconds, stats.P99Milliseconds)
+	}
+	var mirrorFaults int64
+	for _, fault := range r.FaultsFired {
+		if fault.ProcessFaultResult == nil {
+			mirrorFaults += fault.Count
+			continue
+		}
+		fmt.Fprintf(table, "process fault\t%s %s at %.0f%%", fault.Action, strings.Join(fault.Targets, " "), 100*fault.Progress)
+		if fault.ReassignmentSeconds > 0 {
+			fmt.Fprintf(table, ", reassigned in %.2fs", fault.ReassignmentSeconds)
+		}
+		if fault.FailoverSeconds > 0 {
+			fmt.Fprintf(table, ", failover in %.2fs", fault.FailoverSeconds)
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintf(table, "mirror faults\t%d requests affected\n", mirrorFaults)
+	for _, violation := range r.Violations {
+		fmt.Fprintf(table, "VIOLATION\t%s: %s\n", violation.Kind, statustext.Sanitize(violation.Message))
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(table, "result\tpassed: every ledger and every recorded reply equals the reference, and the watermark never moved back")
+	}
+	return table.Flush()
+}

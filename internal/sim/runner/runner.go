@@ -1,0 +1,322 @@
+// Package runner runs a scenario: it serves the chain from faulty mirrors, starts
+// a cluster of real processes, injects the process faults while clients query,
+// and has package checker judge the result. The children are this executable.
+package runner
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/config"
+	"ledgersync/internal/progress"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
+)
+
+// DefaultStallTimeout is the default of Options.StallTimeout, before mirror outages are added.
+const DefaultStallTimeout = 90 * time.Second
+
+// Options configures a run.
+type Options struct {
+	Scenario *scenario.Scenario // validated
+	// WorkDirectory is an empty directory. It receives the node under node/, and
+	// after a violation the clients' history in history.jsonl.
+	WorkDirectory string
+	// ChainDirectory, if set, holds the generated chain and is not modified.
+	ChainDirectory string
+	// Node supplies the segment size, replica count and timeouts. The scenario determines the rest.
+	Node config.Node
+	// FollowLedgers is how many live ledgers the node must follow after the faults.
+	FollowLedgers int
+	// StallTimeout ends a run that makes no progress while no fault is about to end. 0 selects a default that suits the scenario.
+	StallTimeout time.Duration
+	// CompareWithCleanRun syncs the chain a second time without faults and compares the content digests.
+	CompareWithCleanRun bool
+	// RepairAfterHalt repairs a mirror after a halt and requires the sync to finish.
+	RepairAfterHalt bool
+	// SkipDataCheck leaves out the reading of the final data, for benchmarks that compare digests instead.
+	SkipDataCheck bool
+	// Inspect, if set, is called with a query URL after the checks, while the node still runs.
+	Inspect func(ctx context.Context, nodeURL string) error
+	// Environment holds additional NAME=value pairs for the children.
+	Environment []string
+	// Diagnostics receives progress and events.
+	Diagnostics io.Writer
+}
+
+// run is the state of one run.
+type run struct {
+	*Options
+	report      *Report
+	environment *environment
+	workload    *checker.Workload // nil without queries
+	cluster     *cluster.Cluster
+	injector    *injector
+	// redoneByEpoch holds the last count of each leadership, since each starts at zero.
+	redoneByEpoch map[uint64]int
+	repairedAt    time.Time // zero until a mirror is repaired
+}
+
+// Run runs a scenario. The run passed if the report has no violations. An
+// error means that it could not be carried out.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	description := options.Scenario
+	options.StallTimeout = cmp.Or(options.StallTimeout, computeStallTimeout(&options))
+	r := &run{Options: &options, redoneByEpoch: map[uint64]int{}, report: &Report{
+		Name: description.Name, Cluster: description.Cluster, Figures: "measured",
+		PeakAnonymousBytes: map[string]int64{}, FaultsFired: []FiredFault{}, Violations: []checker.Violation{},
+	}}
+	var err error
+	if r.environment, err = startEnvironment(ctx, &options); err != nil {
+		return nil, err
+	}
+	defer r.environment.close()
+	if r.report.MirrorBytesNeeded, err = r.environment.computeBytesNeeded(ctx, description.Cluster.Workers); err != nil {
+		return nil, err
+	}
+	if queries := description.Queries; queries != nil {
+		if r.workload, err = checker.NewWorkload(ctx, r.environment.reference, description.Chain.Ledgers.LastCheckpoint(), queries.Zipf, description.Chain.Seed); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.runCluster(ctx); err != nil {
+		return nil, err
+	}
+	if options.CompareWithCleanRun && r.report.ComparedLedger > 0 {
+		if err := r.compareWithCleanRun(ctx); err != nil {
+			return nil, fmt.Errorf("run without faults: %w", err)
+		}
+	}
+	return r.report, nil
+}
+
+func computeStallTimeout(options *Options) time.Duration {
+	var longestWait time.Duration
+	for _, mirror := range options.Scenario.Mirrors {
+		for _, outage := range mirror.Outages {
+			longestWait = max(longestWait, time.Duration(outage.DurationMilliseconds)*time.Millisecond)
+		}
+	}
+	if options.Scenario.Expected.Outcome == scenario.OutcomeHalted {
+		longestWait = max(longestWait, cmp.Or(options.Node.TransientTimeout, 5*time.Minute))
+	}
+	return DefaultStallTimeout + longestWait
+}
+
+func (r *run) newSpec() (cluster.Spec, error) {
+	counts := r.Scenario.Cluster
+	spec := cluster.Spec{Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors, WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment}
+	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
+	spec.Node.Mirrors, spec.Node.NetworkURL = r.environment.mirrorURLs, r.environment.reference.NetworkURL
+	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
+		r.report.Figures = "emulated"
+		spec.WorkerCommand = []string{"sim", "worker", "--delay-per-ledger", perLedger.String()}
+		if manifest := r.environment.manifest; manifest.TransactionCount > 0 {
+			perTransaction := time.Duration(float64(perLedger) * float64(manifest.Tip) / float64(manifest.TransactionCount))
+			spec.WorkerCommand = []string{"sim", "worker", "--delay-per-transaction", perTransaction.String()}
+		}
+	}
+	return spec, spec.Node.ResolveCounts()
+}
+
+// runCluster starts the cluster, watches it to its outcome, checks it and stops it.
+func (r *run) runCluster(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	spec, err := r.newSpec()
+	if err != nil {
+		return err
+	}
+	r.injector = &injector{workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults), affected: map[*cluster.Process]*plannedFault{}}
+	if slices.ContainsFunc(r.Scenario.ProcessFaults, func(fault scenario.ProcessFault) bool { return fault.Action == scenario.ActionPartition }) {
+		if r.injector.partitioner, err = newPartitioner(ctx); err != nil {
+			return err
+		}
+		spec.Advertise = r.injector.partitioner.startProxy
+	}
+	directory, err := cluster.OpenDirectory(filepath.Join(r.WorkDirectory, "node"))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if r.cluster, err = cluster.New(directory, spec); err != nil {
+		return err
+	}
+	defer r.cluster.Stop()
+	fmt.Fprintf(r.Diagnostics, "Starting %d coordinators, %d stores and %d workers with %d mirrors; status page at %s/\n",
+		spec.Coordinators, spec.Node.Stores, spec.Node.Workers, len(spec.Node.Mirrors), r.listEndpoints()[0])
+	recorder := checker.NewRecorder(r.listEndpoints())
+	r.injector.cluster, r.injector.start = r.cluster, time.Now()
+	r.cluster.Start()
+
+	outcome, status, err := r.watchCluster(ctx, recorder)
+	if err != nil {
+		return err
+	}
+	r.judgeOutcome(outcome, status)
+	if r.RepairAfterHalt && outcome == scenario.OutcomeHalted {
+		if outcome, status, err = r.repairMirror(ctx, recorder); err != nil {
+			return err
+		}
+	}
+	history := recorder.GetHistory()
+	r.report.Queries = checker.SummarizeQueries(history)
+	if outcome == OutcomeStalled {
+		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
+	} else if err := r.checkData(ctx, status, history); err != nil {
+		return err
+	}
+	if len(r.report.Violations) > 0 {
+		return saveHistory(filepath.Join(r.WorkDirectory, "history.jsonl"), history, status)
+	}
+	if r.Inspect != nil {
+		return r.Inspect(ctx, r.listEndpoints()[0])
+	}
+	return nil
+}
+
+// listEndpoints returns the query URLs of the stores that no fault affects.
+func (r *run) listEndpoints() []string {
+	var endpoints []string
+	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
+		if r.injector.affected[store] == nil {
+			endpoints = append(endpoints, "http://"+store.QueryAddress)
+		}
+	}
+	return endpoints
+}
+
+// judgeOutcome fills the report from the last status, which is nil if there never was one.
+func (r *run) judgeOutcome(outcome string, status *protocol.Status) {
+	report := r.report
+	report.Outcome = outcome
+	if report.CoreSecondsByRole == nil {
+		r.recordCosts()
+	}
+	for _, count := range r.redoneByEpoch {
+		report.SegmentsRedone += count
+	}
+	for _, fault := range r.injector.faults {
+		if fault.victims != nil {
+			report.FaultsFired = append(report.FaultsFired, fault.report)
+		} else {
+			report.addViolation(checker.ViolationFaultNotFired, "%s of role %s at progress %v did not fire; the run reached %.3f", fault.Action, fault.Role, fault.AtProgress, r.injector.progress)
+		}
+	}
+	r.checkMirrorFaults()
+	if status != nil {
+		report.Watermark, report.StateHash, report.ContentDigest = status.Watermark, status.StateHash, status.ContentDigest
+		r.checkBlame(status)
+	}
+	if outcome == scenario.OutcomeHalted {
+		report.Halt = status.Halt.Message
+		r.checkHalt(status)
+	}
+	if expected := r.Scenario.Expected.Outcome; outcome != expected {
+		report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, describeStatus(status))
+	}
+}
+
+func describeStatus(status *protocol.Status) string {
+	if status == nil {
+		return "no coordinator ever answered"
+	}
+	return fmt.Sprintf("the last status was %s at ledger %d of %d, with %d workers, %d under-replicated segments and the errors %+v",
+		status.State, status.Watermark, status.Target, len(status.Workers), status.Progress.SegmentsUnderReplicated, status.Errors)
+}
+
+func (r *run) repairMirror(ctx context.Context, recorder *checker.Recorder) (string, *protocol.Status, error) {
+	index := slices.IndexFunc(r.Scenario.Mirrors, func(mirror scenario.Mirror) bool { return mirror.ForkFrom == nil && mirror.LagCheckpoints == 0 })
+	if index < 0 {
+		return "", nil, errors.New("no mirror can be repaired: each has fork_from or lag_checkpoints")
+	}
+	fmt.Fprintf(r.Diagnostics, "Repairing mirror-%d.\n", index)
+	r.repairedAt = time.Now()
+	r.environment.mirrors[index].Repair()
+	outcome, status, err := r.watchCluster(ctx, recorder)
+	if err == nil && outcome != scenario.OutcomeSynced {
+		r.report.addViolation(checker.ViolationWrongOutcome, "the sync did not resume after the repair of mirror-%d; %s", index, describeStatus(status))
+	}
+	return outcome, status, err
+}
+
+func (r *run) checkData(ctx context.Context, status *protocol.Status, history []*checker.Operation) (err error) {
+	endpoints := r.listEndpoints()
+	if len(endpoints) == 0 {
+		r.report.addViolation(checker.ViolationGap, "no store is left to serve ledgers 1 to %d", status.Watermark)
+		return nil
+	}
+	if r.SkipDataCheck {
+		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
+	} else {
+		reporter := progress.Start(r.Diagnostics, "check", "ledgers")
+		defer reporter.Finish()
+		result, err := checker.Check(ctx, checker.Options{
+			Reference: r.environment.reference, Endpoints: endpoints, History: history,
+			ReportProgress: func(checked, total uint64) { reporter.Update(progress.State{Done: checked, Total: total}) },
+		})
+		if err != nil {
+			return err
+		}
+		r.report.Violations = append(r.report.Violations, result.Violations...)
+	}
+	if ledger := min(status.Watermark, r.environment.manifest.Tip).LastCheckpoint(); ledger > 0 && len(r.report.Violations) == 0 {
+		r.report.ComparedLedger = ledger
+		r.report.ComparedContentDigest, err = checker.ReadContentDigest(ctx, endpoints, ledger)
+	}
+	return err
+}
+
+// compareWithCleanRun syncs the same chain from one correct mirror.
+func (r *run) compareWithCleanRun(ctx context.Context) error {
+	description := &scenario.Scenario{
+		Chain: r.Scenario.Chain, Mirrors: []scenario.Mirror{{}}, Expected: scenario.Expected{Outcome: scenario.OutcomeSynced},
+		Cluster: scenario.Cluster{Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
+	}
+	options := Options{
+		Scenario: description, WorkDirectory: filepath.Join(r.WorkDirectory, "clean"), ChainDirectory: filepath.Dir(r.environment.reference.ArchiveDirectory),
+		SkipDataCheck: true, Environment: r.Environment, Diagnostics: io.Discard,
+		Inspect: func(ctx context.Context, nodeURL string) error {
+			expected, err := checker.ReadContentDigest(ctx, []string{nodeURL}, r.report.ComparedLedger)
+			if r.report.ComparedWithCleanRun = err == nil; err == nil && expected != r.report.ComparedContentDigest {
+				r.report.addViolation(checker.ViolationWrongDigest, "content digest at ledger %d: a run without faults gives %s, this run %s",
+					r.report.ComparedLedger, expected, r.report.ComparedContentDigest)
+			}
+			return err
+		},
+	}
+	fmt.Fprintln(r.Diagnostics, "Syncing again without faults, to compare the content digests.")
+	clean, err := Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	for _, violation := range clean.Violations {
+		r.report.addViolation(violation.Kind, "in the run without faults: %s", violation.Message)
+	}
+	return nil
+}
+
+// saveHistory writes one operation per line, and then the last status.
+func saveHistory(path string, history []*checker.Operation, status *protocol.Status) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(file)
+	encoder := json.NewEncoder(output)
+	for _, operation := range history {
+		err = cmp.Or(err, encoder.Encode(operation))
+	}
+	return errors.Join(err, encoder.Encode(status), output.Flush(), file.Close())
+}

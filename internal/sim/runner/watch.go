@@ -1,0 +1,214 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/progress"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/statustext"
+)
+
+const (
+	faultTickInterval    = 5 * time.Millisecond
+	memorySampleInterval = 200 * time.Millisecond
+)
+
+// watch is the part of a run in which the cluster works, faults fire and clients query.
+type watch struct {
+	*run
+	recorder *checker.Recorder
+	// stopNetwork stops the closing of ledgers and waits for it. It is idempotent.
+	stopNetwork func() error
+
+	latest *protocol.Status // nil before the first
+	// followUntil is the live ledger that the node must reach, or 0 until it is synced and no fault is pending.
+	followUntil chain.Sequence
+	// activity changes whenever the sync advances, last at activeAt.
+	activity string
+	activeAt time.Time
+}
+
+// watchCluster returns the outcome and the last status once the faults are over
+// and the node is at the tip or halted, or when it has stalled.
+func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (string, *protocol.Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	var perSecond float64
+	if r.Scenario.Queries != nil {
+		perSecond = r.Scenario.Queries.PerSecond
+	}
+	clients.Go(func() { recorder.Run(ctx, r.workload, perSecond) })
+	w := &watch{run: r, recorder: recorder, stopNetwork: r.startNetwork(ctx), activeAt: time.Now()}
+	defer w.stopNetwork() //nolint:errcheck // an outcome has seen its error
+	reporter := progress.Start(r.Diagnostics, "sync", "ledgers")
+	defer reporter.Finish()
+	r.injector.printf = reporter.Printf
+
+	observations := r.cluster.WatchStatus(ctx)
+	faultTicks, memoryTicks := time.Tick(faultTickInterval), time.Tick(memorySampleInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return "", nil, ctx.Err()
+		case <-faultTicks:
+			r.injector.endExpiredFaults()
+		case <-memoryTicks:
+			r.sampleMemory()
+			if idleSince := time.Now().Add(-r.StallTimeout); w.activeAt.Before(idleSince) && r.injector.isQuietSince(idleSince) {
+				return OutcomeStalled, w.latest, w.stopNetwork()
+			}
+		case exit := <-r.cluster.Exits:
+			reporter.Printf("%s ended: %v", exit.Name, exit.Err)
+			if r.report.addViolation(checker.ViolationCrash, "%s ended by itself: %v", exit.Name, exit.Err); exit.Permanent {
+				return OutcomeStalled, w.latest, w.stopNetwork()
+			}
+		case observation := <-observations:
+			reporter.Update(statustext.GetProgress(observation.Status))
+			if outcome, err := w.applyStatus(observation); outcome != "" || err != nil {
+				return outcome, w.latest, err
+			}
+		}
+	}
+}
+
+func (r *run) startNetwork(ctx context.Context) (stop func() error) {
+	if r.Scenario.Live == nil {
+		return func() error { return nil }
+	}
+	// A ledger whose closing is interrupted would leave the network unusable, so ctx only ends the waits.
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error, 1)
+	go func() {
+		for ticks := time.Tick(r.Scenario.Live.GetCloseInterval()); ; {
+			select {
+			case <-ctx.Done():
+				result <- nil
+				return
+			case <-ticks:
+				if err := r.environment.network.CloseLedger(context.WithoutCancel(ctx)); err != nil {
+					result <- fmt.Errorf("close a live ledger: %w", err)
+					return
+				}
+			}
+		}
+	}()
+	return sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+}
+
+// applyStatus returns the outcome, or "" while the run continues.
+func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
+	status := observation.Status
+	w.latest = status
+	w.recorder.RecordLeaderStatus(observation.Invoked, status)
+	w.redoneByEpoch[status.Epoch] = status.Progress.SegmentsRedone
+	if activity := describeActivity(status); activity != w.activity {
+		w.activity, w.activeAt = activity, time.Now()
+	}
+	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.manifest.Tip
+	isHalted := status.Halt != nil && status.Halt.Settled && w.repairedAt.IsZero()
+	w.recordFirstOutcome(isSynced, isHalted)
+	if err := w.injector.applyStatus(observation); err != nil || !w.injector.isQuietSince(observation.Invoked) {
+		return "", err
+	}
+	if !w.areProcessesRestored(status) {
+		return "", nil
+	}
+	if isHalted {
+		return scenario.OutcomeHalted, w.stopNetwork()
+	}
+	if !isSynced {
+		return "", nil
+	}
+	if w.followUntil == 0 {
+		w.followUntil = w.environment.getTip() + chain.Sequence(w.FollowLedgers)
+	}
+	if w.Scenario.Live != nil && w.environment.getTip() < w.followUntil {
+		w.activeAt = time.Now()
+		return "", nil
+	}
+	if err := w.stopNetwork(); err != nil || status.Watermark < w.environment.getTip() {
+		return "", err
+	}
+	return scenario.OutcomeSynced, nil
+}
+
+// describeActivity leaves out the follower, which advances even when the history is stuck.
+func describeActivity(status *protocol.Status) string {
+	var replayedSum uint64
+	for _, worker := range status.Workers {
+		for _, lease := range worker.Leases {
+			if lease.Kind != protocol.LeaseFollow && !lease.Loading {
+				replayedSum += uint64(lease.Replayed) + 1 - uint64(lease.Range.First)
+			}
+		}
+	}
+	return fmt.Sprint(status.Watermark, min(status.Progress.LedgersAnchored, status.Watermark+1), replayedSum, status.Progress.SegmentsUnderReplicated)
+}
+
+// areProcessesRestored reports whether every store and worker that is expected
+// to run is connected and, unless a store is gone for good, every segment has its replicas.
+func (w *watch) areProcessesRestored(status *protocol.Status) bool {
+	connected := map[string]bool{}
+	for _, store := range status.Stores {
+		connected[store.Name] = store.Connected
+	}
+	for _, worker := range status.Workers {
+		connected[worker.Name] = true
+	}
+	isStoreLost := false
+	for _, process := range w.cluster.Processes {
+		if w.injector.affected[process] != nil {
+			isStoreLost = isStoreLost || process.Role == cluster.RoleStore
+		} else if process.Role != cluster.RoleCoordinator && !connected[process.Name] {
+			return false
+		}
+	}
+	return isStoreLost || status.Progress.SegmentsUnderReplicated == 0
+}
+
+func (w *watch) recordFirstOutcome(isSynced, isHalted bool) {
+	report, seconds := w.report, time.Since(w.injector.start).Seconds()
+	switch {
+	case !w.repairedAt.IsZero():
+		if isSynced && report.SecondsToResume == 0 {
+			report.SecondsToResume = time.Since(w.repairedAt).Seconds()
+		}
+	case isSynced && report.SecondsToSynced == nil:
+		report.SecondsToSynced = &seconds
+		w.recordCosts()
+	case isHalted && report.SecondsToHalted == 0:
+		report.SecondsToHalted = seconds
+		w.recordCosts()
+	}
+}
+
+func (r *run) recordCosts() {
+	r.sampleMemory()
+	r.report.MirrorBytesFetched = r.environment.countBytesFetched()
+	r.report.CoreSeconds, r.report.CoreSecondsByRole = 0, map[string]float64{}
+	for _, process := range r.cluster.Processes {
+		pid, finishedTime := process.GetUsage()
+		_, runningTime := readProcessState(pid)
+		r.report.CoreSecondsByRole[process.Role] += (finishedTime + runningTime).Seconds()
+		r.report.CoreSeconds += (finishedTime + runningTime).Seconds()
+	}
+}
+
+func (r *run) sampleMemory() {
+	for _, process := range r.cluster.Processes {
+		pid, _ := process.GetUsage()
+		r.report.PeakAnonymousBytes[process.Role] = max(r.report.PeakAnonymousBytes[process.Role], readAnonymousBytes(pid))
+	}
+}

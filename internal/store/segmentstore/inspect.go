@@ -1,0 +1,52 @@
+package segmentstore
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/segment"
+	"ledgersync/internal/vfs"
+)
+
+// FileSuffix ends the name of a segment file, which is never modified.
+const FileSuffix = segmentSuffix
+
+// FindStoredAnchor returns the highest of anchors (ascending) whose ledger an
+// intact segment in a store's directory holds, and that ledger's stored hash.
+// It takes no lock and modifies nothing.
+func FindStoredAnchor(fileSystem vfs.FS, directory string, anchors []chain.Anchor) (anchor chain.Anchor, storedHash chain.Hash, found bool) {
+	directory = filepath.Join(directory, segmentDirectoryName)
+	names, _ := fileSystem.List(directory) // an absent directory holds nothing
+	slices.Sort(names)                     // by first ledger
+	for _, name := range slices.Backward(names) {
+		held, isSegment := parseName(name)
+		if !isSegment {
+			continue
+		}
+		index, _ := slices.BinarySearchFunc(anchors, held.id.Range.Last+1, func(anchor chain.Anchor, ledger chain.Sequence) int {
+			return cmp.Compare(anchor.Ledger, ledger)
+		})
+		if index == 0 || !held.id.Range.Contains(anchors[index-1].Ledger) {
+			continue
+		}
+		if ledger, err := readStoredLedger(fileSystem, filepath.Join(directory, name), held.sizeBytes, anchors[index-1].Ledger); err == nil {
+			return anchors[index-1], ledger.Hash, true
+		}
+	}
+	return chain.Anchor{}, chain.Hash{}, false
+}
+
+func readStoredLedger(fileSystem vfs.FS, path string, sizeBytes int64, sequence chain.Sequence) (chain.Ledger, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return chain.Ledger{}, err
+	}
+	defer file.Close()
+	reader, err := segment.Open(file, sizeBytes)
+	if err != nil {
+		return chain.Ledger{}, err
+	}
+	return reader.ReadLedger(sequence)
+}
