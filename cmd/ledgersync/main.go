@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"ledgersync/internal/cluster"
 )
 
 // Exit codes.
@@ -35,6 +37,7 @@ func newUsageError(format string, arguments ...any) error {
 }
 
 func main() {
+	cluster.ExitWithSupervisor()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts an orderly stop; a second one ends the process at once.
 	context.AfterFunc(ctx, stop)

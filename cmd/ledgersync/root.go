@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"strings"
@@ -29,11 +28,9 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 	root.AddCommand(newParentCommand("sim", "Generate chains, serve faulty mirrors and run fault scenarios", simCommands))
 
 	flags := root.PersistentFlags()
-	format := flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
-	level := flags.String("log-level", getEnvironmentValue("LEDGERSYNC_LOG_LEVEL", "info"), "lowest `level` to log: debug, info, warn or error")
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		return configureLogging(command.ErrOrStderr(), *format, *level)
-	}
+	flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
+	flags.String("log-level", getEnvironmentValue("LEDGERSYNC_LOG_LEVEL", "info"), "lowest `level` to log: debug, info, warn or error")
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return configureLogging(command) }
 	return root
 }
 
@@ -81,7 +78,8 @@ func getEnvironmentValue(name, defaultValue string) string {
 	return defaultValue
 }
 
-func configureLogging(output io.Writer, format, levelName string) error {
+func configureLogging(command *cobra.Command) error {
+	output, format, levelName := command.ErrOrStderr(), command.Flag("log-format").Value.String(), command.Flag("log-level").Value.String()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)

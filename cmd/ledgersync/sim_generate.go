@@ -42,7 +42,7 @@ func runSimGenerate(command *cobra.Command, scenarioPath, outputDirectory string
 	}
 	start := time.Now()
 	reporter := progress.Start(command.ErrOrStderr(), "generate", "ledgers")
-	manifest, err := generator.Generate(command.Context(), description.Chain, outputDirectory, forwardGeneratorProgress(reporter))
+	manifest, err := generator.Generate(command.Context(), description.Chain, outputDirectory, generator.ForwardProgress(reporter))
 	reporter.Finish()
 	if errors.Is(err, generator.ErrDirectoryNotEmpty) {
 		return newUsageError("--output: %w", err)
@@ -59,10 +59,4 @@ state hash      %s
 		generator.GetArchiveDirectory(outputDirectory), humanize.Bytes(uint64(manifest.ArchiveBytes)), manifest.Tip.LastCheckpoint(),
 		generator.GetTrustedHashesPath(outputDirectory), manifest.TipHash, manifest.Tip, manifest.TipStateHash)
 	return err
-}
-
-func forwardGeneratorProgress(reporter *progress.Reporter) func(generator.Progress) {
-	return func(state generator.Progress) {
-		reporter.Update(progress.State{Done: uint64(state.Ledger), Total: uint64(state.LedgerCount), Fraction: state.Fraction})
-	}
 }

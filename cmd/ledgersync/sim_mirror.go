@@ -122,7 +122,7 @@ func prepareSimMirrorFork(command *cobra.Command, options simMirrorOptions, frac
 	}
 	reporter := progress.Start(command.ErrOrStderr(), "fork", "ledgers")
 	defer reporter.Finish()
-	return directory, generator.GenerateFork(command.Context(), options.dataDirectory, fraction, directory, forwardGeneratorProgress(reporter))
+	return directory, generator.GenerateFork(command.Context(), options.dataDirectory, fraction, directory, generator.ForwardProgress(reporter))
 }
 
 // serveSimulation prints the URL of handler and serves it by plain HTTP until ctx ends.

@@ -1,8 +1,17 @@
 package cluster
 
 import (
+	"bufio"
+	"bytes"
+	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+
+	"ledgersync/internal/config"
 )
 
 const (
@@ -24,4 +33,44 @@ func ExitWithSupervisor() {
 		_, _ = io.Copy(io.Discard, os.NewFile(livenessDescriptor, "supervisor"))
 		os.Exit(1)
 	}()
+}
+
+// listChildVariables returns this process's environment for a child. The
+// configuration variables are left out, because the supervisor passes their values itself.
+func listChildVariables() []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, config.EnvironmentPrefix) })
+	return append(inherited, supervisedVariable+"=1")
+}
+
+// StartServer runs a command of this executable that prints one line when it is
+// ready, and returns that line. The child is not restarted, and ends with stop or with this process.
+func StartServer(arguments ...string) (line string, stop func(), err error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return "", nil, err
+	}
+	livenessReader, livenessWriter, err := os.Pipe()
+	if err != nil {
+		return "", nil, err
+	}
+	defer livenessReader.Close()
+	var diagnostics bytes.Buffer
+	command := exec.Command(executable, arguments...)
+	command.Env, command.ExtraFiles, command.Stderr = listChildVariables(), []*os.File{livenessReader}, &diagnostics
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	stop = func() {
+		_, _ = livenessWriter.Close(), command.Wait()
+	}
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err == nil {
+		line, err = bufio.NewReader(output).ReadString('\n')
+	}
+	if err != nil {
+		stop()
+		return "", nil, fmt.Errorf("start %v: %w: %s", arguments, err, bytes.TrimSpace(diagnostics.Bytes()))
+	}
+	return strings.TrimSpace(line), stop, nil
 }

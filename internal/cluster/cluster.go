@@ -197,7 +197,7 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	process := &Process{
 		Name: name, Role: role, AdminAddress: admin.String(),
 		Directory: c.directory.getPath(name),
-		LogPath:   c.directory.getPath(filepath.Join(logDirectoryName, name+".log")),
+		LogPath:   c.directory.getPath(filepath.Join(LogDirectoryName, name+".log")),
 		files:     c.files[:1],
 		reportExit: func(exit Exit) {
 			select {
@@ -209,9 +209,7 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	process.arguments = slices.Concat([]string{c.executable}, command, []string{
 		"--data", process.Directory, "--secret-file", c.directory.getPath(config.SecretFileName), "--admin-listen", process.AdminAddress,
 	})
-	// The supervisor's own configuration variables are already part of the spec.
-	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, config.EnvironmentPrefix) })
-	process.environment = slices.Concat(inherited, c.spec.Environment, []string{supervisedVariable + "=1"})
+	process.environment = append(listChildVariables(), c.spec.Environment...)
 	c.Processes = append(c.Processes, process)
 	return process, nil
 }

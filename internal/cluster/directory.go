@@ -23,7 +23,7 @@ const (
 	layoutFileName        = "layout.json"
 	endpointsFileName     = "endpoints.json"
 	trustedHashesFileName = "trusted-hashes.json"
-	logDirectoryName      = "logs"
+	LogDirectoryName      = "logs"
 	bucketDirectoryName   = "buckets"
 )
 
@@ -75,7 +75,7 @@ func (d *Directory) Close() error {
 }
 
 // GetLogDirectory returns the directory that holds one log for each process.
-func (d *Directory) GetLogDirectory() string { return d.getPath(logDirectoryName) }
+func (d *Directory) GetLogDirectory() string { return d.getPath(LogDirectoryName) }
 
 // ListStoreDirectories returns the directories of the stores that have run here.
 func (d *Directory) ListStoreDirectories() []string {

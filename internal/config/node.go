@@ -98,7 +98,7 @@ func (n *Node) Resolve() (sources Sources, err error) {
 
 // ResolveCounts validates the engine, counts and timeouts, and sets the default counts of stores and replicas.
 func (n *Node) ResolveCounts() error {
-	if n.Engine != engine.NameReplay && n.Engine != engine.NameNone {
+	if n.Engine != "" && n.Engine != engine.NameReplay && n.Engine != engine.NameNone {
 		return fmt.Errorf("--engine is %.60q, expected %s or %s", n.Engine, engine.NameReplay, engine.NameNone)
 	}
 	if n.SegmentLedgers < 0 || n.SegmentLedgers > segment.MaxLedgerCount || n.SegmentLedgers%chain.CheckpointLedgers != 0 {

@@ -24,6 +24,7 @@ type Recorder struct {
 	mutex     sync.Mutex
 	history   []*Operation
 	watermark chain.Sequence // the highest that a reply has shown
+	status    *protocol.Status
 }
 
 // NewRecorder returns a recorder for the query endpoints at the given base URLs.
@@ -49,6 +50,23 @@ func (r *Recorder) GetHistory() []*Operation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Clone(r.history)
+}
+
+// GetLatestStatus returns the status that a poll of Run received last, or nil.
+func (r *Recorder) GetLatestStatus() *protocol.Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status
+}
+
+func (r *Recorder) pollStatus(c client, ctx context.Context) *Operation {
+	operation, status := c.getStatus(ctx)
+	if operation.Outcome == OutcomeOK {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.status = status
+	}
+	return operation
 }
 
 // RecordLeaderStatus records a status that was requested from the leading coordinator at invoked and has just arrived.
@@ -78,7 +96,7 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 		slots[index] = make(chan struct{}, maxRequestsPerEndpoint)
 		group.Go(func() {
 			for sleep(ctx, statusInterval) {
-				perform(c, requestStatus)
+				perform(c, r.pollStatus)
 			}
 		})
 	}

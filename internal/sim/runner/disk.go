@@ -13,6 +13,27 @@ import (
 	"ledgersync/internal/store/segmentstore"
 )
 
+// Entries of Options.WorkDirectory.
+const (
+	nodeDirectoryName = "node"
+	historyFileName   = "history.jsonl"
+)
+
+// RemoveWorkDirectory removes what it can of a run's directory. With keepLogs it leaves the node's logs and the clients' history.
+func RemoveWorkDirectory(directory string, keepLogs bool) {
+	if !keepLogs {
+		_ = os.RemoveAll(directory)
+		return
+	}
+	_ = os.Rename(filepath.Join(directory, nodeDirectoryName, cluster.LogDirectoryName), filepath.Join(directory, cluster.LogDirectoryName))
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Name() != cluster.LogDirectoryName && entry.Name() != historyFileName {
+			_ = os.RemoveAll(filepath.Join(directory, entry.Name()))
+		}
+	}
+}
+
 // pauseProcess sends SIGSTOP and waits briefly until it has taken effect.
 func pauseProcess(process *cluster.Process) error {
 	if err := process.SendSignal(syscall.SIGSTOP); err != nil {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"path/filepath"
 	"reflect"
 	"strconv"
@@ -13,10 +11,10 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
+	"ledgersync/internal/endpoint"
 	"ledgersync/internal/progress"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
-	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/network"
 )
 
@@ -26,11 +24,10 @@ type environment struct {
 	anchors   []chain.Anchor
 	reference *checker.Reference
 
-	mirrors    []*mirrorserver.Server
-	mirrorURLs []string
+	mirrors mirrorProcesses
 	// network is nil if the archive holds the whole chain and the chain does not grow.
-	network *network.Network
-	servers []*http.Server
+	network     *network.Network
+	stopServing context.CancelFunc // of the network
 }
 
 // startEnvironment generates the chain unless options names one, and serves it on loopback ports.
@@ -54,43 +51,38 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 	}
 	archiveDirectory := generator.GetArchiveDirectory(directory)
 	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase}
-	trueChain := []string{archiveDirectory}
+	var liveDirectory string
 	if description.Live != nil || !description.Chain.Ledgers.IsCheckpoint() {
-		liveDirectory := filepath.Join(options.WorkDirectory, "live")
+		liveDirectory = filepath.Join(options.WorkDirectory, "live")
 		if e.network, err = network.Open(ctx, network.Options{Directory: directory, PublishDirectory: liveDirectory}); err != nil {
 			return err
 		}
-		if e.reference.NetworkURL, err = e.serve(e.network); err != nil {
+		listener, err := endpoint.Listen("127.0.0.1:0")
+		if err != nil {
 			return err
 		}
-		trueChain = []string{liveDirectory, archiveDirectory}
+		var serveContext context.Context
+		serveContext, e.stopServing = context.WithCancel(ctx)
+		go endpoint.Serve(serveContext, listener, nil, e.network) //nolint:errcheck // a failure stalls the run
+		e.reference.NetworkURL = "http://" + listener.Addr().String()
 	}
+	overlays := make([]string, len(description.Mirrors))
 	forks := map[float64]string{}
 	for index, mirror := range description.Mirrors {
-		directories := trueChain
+		overlays[index] = liveDirectory
 		if fraction := mirror.ForkFrom; fraction != nil {
 			if forks[*fraction] == "" {
 				forks[*fraction] = filepath.Join(options.WorkDirectory, "fork-"+strconv.Itoa(index))
 				reporter := progress.Start(options.Diagnostics, "fork", "ledgers")
-				err := generator.GenerateFork(ctx, directory, *fraction, forks[*fraction], ForwardProgress(reporter))
+				err := generator.GenerateFork(ctx, directory, *fraction, forks[*fraction], generator.ForwardProgress(reporter))
 				if reporter.Finish(); err != nil {
 					return err
 				}
 			}
-			directories = []string{forks[*fraction], archiveDirectory}
+			overlays[index] = forks[*fraction]
 		}
-		server, err := mirrorserver.New(mirrorserver.NewOptions(description, index, directories...))
-		if err != nil {
-			return err
-		}
-		e.mirrors = append(e.mirrors, server)
-		url, err := e.serve(server)
-		if err != nil {
-			return err
-		}
-		e.mirrorURLs = append(e.mirrorURLs, url)
 	}
-	return nil
+	return e.mirrors.start(*description, options.WorkDirectory, archiveDirectory, overlays)
 }
 
 // ErrWrongChain reports an Options.ChainDirectory that does not hold the scenario's chain.
@@ -110,29 +102,11 @@ func (e *environment) prepareChain(ctx context.Context, options *Options) (direc
 	directory = filepath.Join(options.WorkDirectory, "chain")
 	start, reporter := time.Now(), progress.Start(options.Diagnostics, "generate", "ledgers")
 	defer reporter.Finish()
-	if e.manifest, err = generator.Generate(ctx, options.Scenario.Chain, directory, ForwardProgress(reporter)); err != nil {
+	if e.manifest, err = generator.Generate(ctx, options.Scenario.Chain, directory, generator.ForwardProgress(reporter)); err != nil {
 		return "", err
 	}
 	reporter.Printf("Generated %d ledgers with %d transactions in %.1fs.", e.manifest.Tip, e.manifest.TransactionCount, time.Since(start).Seconds())
 	return directory, nil
-}
-
-// ForwardProgress returns a generator callback that updates reporter.
-func ForwardProgress(reporter *progress.Reporter) func(generator.Progress) {
-	return func(state generator.Progress) {
-		reporter.Update(progress.State{Done: uint64(state.Ledger), Total: uint64(state.LedgerCount), Fraction: state.Fraction})
-	}
-}
-
-func (e *environment) serve(handler http.Handler) (url string, err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
-	e.servers = append(e.servers, server)
-	go server.Serve(listener) //nolint:errcheck // it ends with close
-	return "http://" + listener.Addr().String(), nil
 }
 
 // getTip returns the newest ledger of the chain.
@@ -141,13 +115,6 @@ func (e *environment) getTip() chain.Sequence {
 		return e.manifest.Tip
 	}
 	return e.network.GetTip().Sequence
-}
-
-func (e *environment) countBytesFetched() (total int64) {
-	for _, mirror := range e.mirrors {
-		total += mirror.GetCounters().BodyBytes
-	}
-	return total
 }
 
 func (e *environment) computeBytesNeeded(ctx context.Context, workerCount int) (int64, error) {
@@ -159,11 +126,9 @@ func (e *environment) computeBytesNeeded(ctx context.Context, workerCount int) (
 }
 
 func (e *environment) close() {
-	for _, mirror := range e.mirrors {
-		mirror.Close()
-	}
-	for _, server := range e.servers {
-		_ = server.Close()
+	e.mirrors.stop()
+	if e.stopServing != nil {
+		e.stopServing()
 	}
 	if e.network != nil {
 		e.network.Close()

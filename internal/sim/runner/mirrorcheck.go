@@ -19,10 +19,10 @@ import (
 const minExpectedFaults = 20
 
 // checkMirrorFaults lists the mirror faults that fired and reports the planned ones that did not.
-func (r *run) checkMirrorFaults() {
+func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 	var noGoodCopyCount int64
 	for index, description := range r.Scenario.Mirrors {
-		name, counters := fmt.Sprintf("mirror-%d", index), r.environment.mirrors[index].GetCounters()
+		name, counters := fmt.Sprintf("mirror-%d", index), allCounters[index]
 		noGoodCopyCount += counters.Faults[mirrorserver.CounterNoGoodCopy]
 		for _, kind := range slices.Sorted(maps.Keys(counters.Faults)) {
 			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: string(kind), Role: "mirror", Targets: []string{name}, Count: counters.Faults[kind]})
@@ -48,16 +48,16 @@ func (r *run) checkMirrorFaults() {
 
 // checkBlame reports a file that status holds against a mirror that served it
 // correctly, and a mirror whose many wrong files status does not name.
-func (r *run) checkBlame(status *protocol.Status) {
+func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Counters) {
 	for index, description := range r.Scenario.Mirrors {
-		url := r.environment.mirrorURLs[index]
+		url := r.environment.mirrors.urls[index]
 		position := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
 		if position < 0 {
 			r.report.addViolation(checker.ViolationWrongBlame, "status does not list mirror-%d at %s", index, url)
 			continue
 		}
 		faulted, wrongCount := map[string]bool{}, 0
-		for kind, paths := range r.environment.mirrors[index].GetCounters().FaultedFiles {
+		for kind, paths := range allCounters[index].FaultedFiles {
 			for _, path := range paths {
 				faulted[path] = faulted[path] || !kind.IsHarmless()
 			}

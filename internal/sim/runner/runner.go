@@ -4,10 +4,8 @@
 package runner
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +16,6 @@ import (
 
 	"ledgersync/internal/cluster"
 	"ledgersync/internal/config"
-	"ledgersync/internal/progress"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
@@ -30,7 +27,7 @@ const DefaultStallTimeout = 90 * time.Second
 // Options configures a run.
 type Options struct {
 	Scenario *scenario.Scenario // validated
-	// WorkDirectory is an empty directory. It receives the node under node/, and
+	// WorkDirectory is an empty or absent directory. It receives the node under node/, and
 	// after a violation the clients' history in history.jsonl.
 	WorkDirectory string
 	// ChainDirectory, if set, holds the generated chain and is not modified.
@@ -77,7 +74,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		Name: description.Name, Cluster: description.Cluster, Figures: "measured",
 		PeakAnonymousBytes: map[string]int64{}, FaultsFired: []FiredFault{}, Violations: []checker.Violation{},
 	}}
-	var err error
+	err := os.MkdirAll(options.WorkDirectory, 0o755)
+	if err != nil {
+		return nil, err
+	}
 	if r.environment, err = startEnvironment(ctx, &options); err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	counts := r.Scenario.Cluster
 	spec := cluster.Spec{Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors, WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment}
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
-	spec.Node.Mirrors, spec.Node.NetworkURL = r.environment.mirrorURLs, r.environment.reference.NetworkURL
+	spec.Node.Mirrors, spec.Node.NetworkURL = r.environment.mirrors.urls, r.environment.reference.NetworkURL
 	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
 		r.report.Figures = "emulated"
 		spec.WorkerCommand = []string{"sim", "worker", "--delay-per-ledger", perLedger.String()}
@@ -145,7 +145,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		}
 		spec.Advertise = r.injector.partitioner.startProxy
 	}
-	directory, err := cluster.OpenDirectory(filepath.Join(r.WorkDirectory, "node"))
+	directory, err := cluster.OpenDirectory(filepath.Join(r.WorkDirectory, nodeDirectoryName))
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,9 @@ func (r *run) runCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.judgeOutcome(outcome, status)
+	if err := r.judgeOutcome(outcome, status); err != nil {
+		return err
+	}
 	if r.RepairAfterHalt && outcome == scenario.OutcomeHalted {
 		if outcome, status, err = r.repairMirror(ctx, recorder); err != nil {
 			return err
@@ -178,7 +180,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		return err
 	}
 	if len(r.report.Violations) > 0 {
-		return saveHistory(filepath.Join(r.WorkDirectory, "history.jsonl"), history, status)
+		return saveHistory(filepath.Join(r.WorkDirectory, historyFileName), history, status)
 	}
 	if r.Inspect != nil {
 		return r.Inspect(ctx, r.listEndpoints()[0])
@@ -198,11 +200,15 @@ func (r *run) listEndpoints() []string {
 }
 
 // judgeOutcome fills the report from the last status, which is nil if there never was one.
-func (r *run) judgeOutcome(outcome string, status *protocol.Status) {
+func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
+	counters, err := r.environment.mirrors.readCounters()
 	report := r.report
 	report.Outcome = outcome
-	if report.CoreSecondsByRole == nil {
-		r.recordCosts()
+	if err == nil && report.CoreSecondsByRole == nil {
+		err = r.recordCosts()
+	}
+	if err != nil {
+		return err
 	}
 	for _, count := range r.redoneByEpoch {
 		report.SegmentsRedone += count
@@ -214,10 +220,10 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) {
 			report.addViolation(checker.ViolationFaultNotFired, "%s of role %s at progress %v did not fire; the run reached %.3f", fault.Action, fault.Role, fault.AtProgress, r.injector.progress)
 		}
 	}
-	r.checkMirrorFaults()
+	r.checkMirrorFaults(counters)
 	if status != nil {
 		report.Watermark, report.StateHash, report.ContentDigest = status.Watermark, status.StateHash, status.ContentDigest
-		r.checkBlame(status)
+		r.checkBlame(status, counters)
 	}
 	if outcome == scenario.OutcomeHalted {
 		report.Halt = status.Halt.Message
@@ -226,6 +232,7 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) {
 	if expected := r.Scenario.Expected.Outcome; outcome != expected {
 		report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, describeStatus(status))
 	}
+	return nil
 }
 
 func describeStatus(status *protocol.Status) string {
@@ -243,80 +250,12 @@ func (r *run) repairMirror(ctx context.Context, recorder *checker.Recorder) (str
 	}
 	fmt.Fprintf(r.Diagnostics, "Repairing mirror-%d.\n", index)
 	r.repairedAt = time.Now()
-	r.environment.mirrors[index].Repair()
+	if err := r.environment.mirrors.repair(index); err != nil {
+		return "", nil, err
+	}
 	outcome, status, err := r.watchCluster(ctx, recorder)
 	if err == nil && outcome != scenario.OutcomeSynced {
 		r.report.addViolation(checker.ViolationWrongOutcome, "the sync did not resume after the repair of mirror-%d; %s", index, describeStatus(status))
 	}
 	return outcome, status, err
-}
-
-func (r *run) checkData(ctx context.Context, status *protocol.Status, history []*checker.Operation) (err error) {
-	endpoints := r.listEndpoints()
-	if len(endpoints) == 0 {
-		r.report.addViolation(checker.ViolationGap, "no store is left to serve ledgers 1 to %d", status.Watermark)
-		return nil
-	}
-	if r.SkipDataCheck {
-		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
-	} else {
-		reporter := progress.Start(r.Diagnostics, "check", "ledgers")
-		defer reporter.Finish()
-		result, err := checker.Check(ctx, checker.Options{
-			Reference: r.environment.reference, Endpoints: endpoints, History: history,
-			ReportProgress: func(checked, total uint64) { reporter.Update(progress.State{Done: checked, Total: total}) },
-		})
-		if err != nil {
-			return err
-		}
-		r.report.Violations = append(r.report.Violations, result.Violations...)
-	}
-	if ledger := min(status.Watermark, r.environment.manifest.Tip).LastCheckpoint(); ledger > 0 && len(r.report.Violations) == 0 {
-		r.report.ComparedLedger = ledger
-		r.report.ComparedContentDigest, err = checker.ReadContentDigest(ctx, endpoints, ledger)
-	}
-	return err
-}
-
-// compareWithCleanRun syncs the same chain from one correct mirror.
-func (r *run) compareWithCleanRun(ctx context.Context) error {
-	description := &scenario.Scenario{
-		Chain: r.Scenario.Chain, Mirrors: []scenario.Mirror{{}}, Expected: scenario.Expected{Outcome: scenario.OutcomeSynced},
-		Cluster: scenario.Cluster{Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
-	}
-	options := Options{
-		Scenario: description, WorkDirectory: filepath.Join(r.WorkDirectory, "clean"), ChainDirectory: filepath.Dir(r.environment.reference.ArchiveDirectory),
-		SkipDataCheck: true, Environment: r.Environment, Diagnostics: io.Discard,
-		Inspect: func(ctx context.Context, nodeURL string) error {
-			expected, err := checker.ReadContentDigest(ctx, []string{nodeURL}, r.report.ComparedLedger)
-			if r.report.ComparedWithCleanRun = err == nil; err == nil && expected != r.report.ComparedContentDigest {
-				r.report.addViolation(checker.ViolationWrongDigest, "content digest at ledger %d: a run without faults gives %s, this run %s",
-					r.report.ComparedLedger, expected, r.report.ComparedContentDigest)
-			}
-			return err
-		},
-	}
-	fmt.Fprintln(r.Diagnostics, "Syncing again without faults, to compare the content digests.")
-	clean, err := Run(ctx, options)
-	if err != nil {
-		return err
-	}
-	for _, violation := range clean.Violations {
-		r.report.addViolation(violation.Kind, "in the run without faults: %s", violation.Message)
-	}
-	return nil
-}
-
-// saveHistory writes one operation per line, and then the last status.
-func saveHistory(path string, history []*checker.Operation, status *protocol.Status) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	output := bufio.NewWriter(file)
-	encoder := json.NewEncoder(output)
-	for _, operation := range history {
-		err = cmp.Or(err, encoder.Encode(operation))
-	}
-	return errors.Join(err, encoder.Encode(status), output.Flush(), file.Close())
 }

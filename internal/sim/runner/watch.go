@@ -118,7 +118,9 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	}
 	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.manifest.Tip
 	isHalted := status.Halt != nil && status.Halt.Settled && w.repairedAt.IsZero()
-	w.recordFirstOutcome(isSynced, isHalted)
+	if err := w.recordFirstOutcome(isSynced, isHalted); err != nil {
+		return "", err
+	}
 	if err := w.injector.applyStatus(observation); err != nil || !w.injector.isQuietSince(observation.Invoked) {
 		return "", err
 	}
@@ -178,7 +180,7 @@ func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 	return isStoreLost || status.Progress.SegmentsUnderReplicated == 0
 }
 
-func (w *watch) recordFirstOutcome(isSynced, isHalted bool) {
+func (w *watch) recordFirstOutcome(isSynced, isHalted bool) error {
 	report, seconds := w.report, time.Since(w.injector.start).Seconds()
 	switch {
 	case !w.repairedAt.IsZero():
@@ -187,16 +189,15 @@ func (w *watch) recordFirstOutcome(isSynced, isHalted bool) {
 		}
 	case isSynced && report.SecondsToSynced == nil:
 		report.SecondsToSynced = &seconds
-		w.recordCosts()
+		return w.recordCosts()
 	case isHalted && report.SecondsToHalted == 0:
 		report.SecondsToHalted = seconds
-		w.recordCosts()
+		return w.recordCosts()
 	}
+	return nil
 }
 
-func (r *run) recordCosts() {
-	r.sampleMemory()
-	r.report.MirrorBytesFetched = r.environment.countBytesFetched()
+func (r *run) recordCosts() error {
 	r.report.CoreSeconds, r.report.CoreSecondsByRole = 0, map[string]float64{}
 	for _, process := range r.cluster.Processes {
 		pid, finishedTime := process.GetUsage()
@@ -204,6 +205,13 @@ func (r *run) recordCosts() {
 		r.report.CoreSecondsByRole[process.Role] += (finishedTime + runningTime).Seconds()
 		r.report.CoreSeconds += (finishedTime + runningTime).Seconds()
 	}
+	r.sampleMemory()
+	counters, err := r.environment.mirrors.readCounters()
+	r.report.MirrorBytesFetched = 0
+	for _, mirror := range counters {
+		r.report.MirrorBytesFetched += mirror.BodyBytes
+	}
+	return err
 }
 
 func (r *run) sampleMemory() {

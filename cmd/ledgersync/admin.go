@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/config"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/transport"
+)
+
+func init() {
+	rootCommands = append(rootCommands, func() *cobra.Command {
+		return newParentCommand("mirror", "Add or remove a mirror of a running cluster", []func() *cobra.Command{newMirrorAddCommand, newMirrorRemoveCommand})
+	})
+}
+
+// adminTimeout bounds the wait for a leading coordinator.
+const adminTimeout = 10 * time.Second
+
+func newMirrorAddCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:   "add URL",
+		Short: "Add a mirror, or change its caps",
+		Long:  "A path must exist on every machine that runs a worker. It may hold a single file of the archive.",
+		Example: `  ledgersync mirror add --config ledgersync.toml 'https://archive.example#max_concurrency=8&max_mbit_s=500'
+  ledgersync mirror add --data node ./recovered-files`,
+	}, "The mirror is in use.", func(argument string) (protocol.AdminRequest, error) {
+		mirror, err := config.ParseMirror(argument)
+		if err == nil {
+			err = config.CheckMirrorDirectory(mirror)
+		}
+		return protocol.AdminRequest{SetMirror: &mirror}, err
+	})
+}
+
+func newMirrorRemoveCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:     "remove URL",
+		Short:   "Remove a mirror",
+		Example: "  ledgersync mirror remove --config ledgersync.toml https://archive.example",
+	}, "The mirror is removed.", func(argument string) (protocol.AdminRequest, error) {
+		mirror, err := config.ParseMirror(argument)
+		return protocol.AdminRequest{RemoveMirror: mirror.URL}, err
+	})
+}
+
+func newStoreDrainCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:     "drain NAME",
+		Short:   "Move a store's segments to the other stores and remove it from the cluster",
+		Example: "  ledgersync store drain --config ledgersync.toml node3:7702",
+	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
+		return protocol.AdminRequest{DrainStore: name}, nil
+	})
+}
+
+// newAdminCommand completes a command that turns its one argument into a request to the leading coordinator.
+func newAdminCommand(command *cobra.Command, confirmation string, parseRequest func(string) (protocol.AdminRequest, error)) *cobra.Command {
+	var membership config.Membership
+	var dataDirectory string
+	membership.AddFlags(command.Flags())
+	command.Flags().StringVar(&dataDirectory, "data", "", "data `directory` of a running sync command, in place of the addresses and the secret")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request, err := parseRequest(arguments[0])
+		if err == nil && dataDirectory != "" && len(membership.CoordinatorAddresses) == 0 {
+			membership, err = cluster.ReadMembership(dataDirectory)
+		}
+		var credentials *transport.Credentials
+		if err == nil {
+			credentials, err = membership.Resolve()
+		}
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		leader := transport.NewLeaderClient(credentials, membership.CoordinatorAddresses)
+		defer leader.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+		defer cancel()
+		if _, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](ctx, leader, protocol.AdministerProcedure, &request); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), confirmation)
+		return err
+	}
+	return makeConfigurable(command)
+}

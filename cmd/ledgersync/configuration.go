@@ -1,0 +1,38 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ledgersync/internal/config"
+)
+
+// configurationSections lists the commands that have a section in the configuration file.
+var configurationSections = []string{"coordinator", "store", "worker", "sync"}
+
+// makeConfigurable gives command the --config flag, and fills its other flags
+// from the environment and that file before it runs.
+func makeConfigurable(command *cobra.Command) *cobra.Command {
+	command.Flags().String(config.FileFlag, "", "TOML `file`, as written by init; flags and LEDGERSYNC_* variables override it")
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		schema := config.Schema{}
+		for _, section := range configurationSections {
+			owner, _, err := command.Root().Find([]string{section})
+			if err != nil {
+				return err
+			}
+			schema[section] = pflag.NewFlagSet(section, pflag.ContinueOnError)
+			schema[section].AddFlagSet(owner.Flags())
+			schema[section].AddFlagSet(command.Root().PersistentFlags())
+		}
+		if err := config.Apply(command.Flags(), command.Name(), schema); err != nil {
+			return newUsageError("%w", err)
+		}
+		if err := configureLogging(command); err != nil {
+			return newUsageError("%w", err)
+		}
+		return run(command, arguments)
+	}
+	return command
+}

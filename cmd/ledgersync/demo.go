@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/sim/runner"
+	"ledgersync/internal/verify"
+)
+
+func init() { rootCommands = append(rootCommands, newDemoCommand) }
+
+func newDemoCommand() *cobra.Command {
+	var keepDirectory string
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Sync a generated chain from faulty mirrors while processes are killed",
+		Long: `Demo generates a chain, serves it from six faulty mirrors, and syncs it while it kills
+workers and the leading coordinator. It then follows the live tip, verifies the node
+and compares every ledger with the generated archive. It needs no network access.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := runner.Options{Scenario: runner.NewDemoScenario(), FollowLedgers: 3}
+			options.Inspect = func(ctx context.Context, nodeURL string) error {
+				client, err := nodeclient.New(nodeURL, "")
+				if err != nil {
+					return err
+				}
+				defer client.Close()
+				report, err := verify.Run(ctx, client, verify.Options{})
+				if err != nil {
+					return err
+				}
+				if !report.IsIntact() {
+					return fmt.Errorf("verify found damaged ranges %+v and problems %+v", report.DamagedRanges, report.Problems)
+				}
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Verified %d stored segment copies of ledgers %s.\n\n", report.CopiesChecked, report.Range)
+				return err
+			}
+			return runScenario(command, options, keepDirectory, "")
+		},
+	}
+	command.Flags().StringVar(&keepDirectory, "keep", "", "new or empty `directory` in which to keep the chain, the node and its logs")
+	return command
+}

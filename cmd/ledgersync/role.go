@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/config"
+	"ledgersync/internal/endpoint"
+	"ledgersync/internal/transport"
+	"ledgersync/internal/vfs"
+)
+
+// roleOptions is the flags that the coordinator, store and worker commands share.
+type roleOptions struct {
+	config.Membership
+	directory                         string
+	adminAddress, defaultAdminAddress string
+}
+
+func (o *roleOptions) addFlags(flags *pflag.FlagSet, directoryUsage, defaultAdminAddress string) {
+	o.AddFlags(flags)
+	o.defaultAdminAddress = defaultAdminAddress
+	flags.StringVar(&o.directory, "data", "", directoryUsage)
+	flags.StringVar(&o.adminAddress, "admin-listen", "", "`HOST:PORT` of metrics and pprof (default "+defaultAdminAddress+", or a free port if that is in use)")
+	config.MarkPaths(flags, "data")
+}
+
+// resolve validates the options and returns the cluster's credentials.
+func (o *roleOptions) resolve() (*transport.Credentials, error) {
+	credentials, err := o.Resolve()
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	if o.directory == "" {
+		return nil, newUsageError("--data is required; give the directory that this process keeps its files in")
+	}
+	return credentials, nil
+}
+
+// run runs a role beside its admin port. A refusal by the cluster is a usage
+// error, which tells a supervisor not to restart the process.
+func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) error) error {
+	listener, err := openListener("--admin-listen", o.adminAddress, o.defaultAdminAddress)
+	if err != nil {
+		return err
+	}
+	slog.Info("serving metrics and pprof", "url", "http://"+listener.Addr().String())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return endpoint.ServeAdmin(ctx, listener) })
+	group.Go(func() error {
+		defer cancel()
+		return runRole(ctx)
+	})
+	err = group.Wait()
+	if _, refused := errors.AsType[*transport.RefusedError](err); refused {
+		return newUsageError("%w", err)
+	}
+	return err
+}
+
+// openListener listens at address, or if that is empty at defaultAddress or else a free port of its host.
+func openListener(flagName, address, defaultAddress string) (net.Listener, error) {
+	listen := endpoint.Listen
+	if address == "" {
+		listen, address = endpoint.ListenOrChoosePort, defaultAddress
+	}
+	listener, err := listen(address)
+	if errors.Is(err, endpoint.ErrInvalidAddress) {
+		return nil, newUsageError("%s: %w", flagName, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", flagName, address, err)
+	}
+	return listener, nil
+}
+
+// lockDirectory creates the directory of a role if it is absent, and locks it.
+func lockDirectory(path string) (io.Closer, error) {
+	if err := (vfs.OS{}).MkdirAll(path); err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	lock, err := vfs.OS{}.Lock(path)
+	if err != nil {
+		return nil, fmt.Errorf("--data: %w", err)
+	}
+	return lock, nil
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/config"
+	"ledgersync/internal/endpoint"
+	"ledgersync/internal/query"
+	"ledgersync/internal/store"
+	"ledgersync/internal/store/reader"
+)
+
+func init() { rootCommands = append(rootCommands, newStoreCommand) }
+
+type storeOptions struct {
+	roleOptions
+	query                           config.Query
+	name, internalListen, advertise string
+	cacheMB, bucketCacheMB, scrubMB uint32
+}
+
+func newStoreCommand() *cobra.Command {
+	var options storeOptions
+	command := &cobra.Command{
+		Use:   "store --config FILE --data DIR",
+		Short: "Run a store, which holds segments and answers queries",
+		Long: `Any store answers any query. A store with a new name joins the cluster by itself,
+and one with a known name and an empty disk is refilled from the others.`,
+		Example: "  ledgersync store --config ledgersync.toml --data /var/lib/ledgersync/store --listen :8000",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command.Context(), &options) },
+	}
+	flags := command.Flags()
+	options.addFlags(flags, "`directory` of the segments", "127.0.0.1:7711")
+	options.query.AddFlags(flags)
+	flags.StringVar(&options.name, "name", "", "`name` that is unique among the stores and stays the same across restarts (default HOSTNAME:PORT)")
+	flags.StringVar(&options.internalListen, "internal-listen", fmt.Sprintf(":%d", config.DefaultStorePort), "`HOST:PORT` to bind for workers and other stores")
+	flags.StringVar(&options.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
+	flags.Uint32Var(&options.cacheMB, "cache-mb", store.DefaultCacheBytes>>20, "memory for decompressed ledgers, in `MiB`")
+	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", store.DefaultBucketCacheBytes>>20, "disk space for snapshot buckets from the mirrors, in `MiB`")
+	flags.Uint32Var(&options.scrubMB, "scrub-mb-s", store.DefaultScrubBytesPerSecond>>20, "read rate of the background scrub, in `MiB` a second")
+	command.AddCommand(newStoreDrainCommand())
+	return makeConfigurable(command)
+}
+
+func runStore(ctx context.Context, options *storeOptions) error {
+	credentials, err := options.resolve()
+	if err != nil {
+		return err
+	}
+	access, err := options.query.LoadAccess()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	listener, err := openListener("--internal-listen", options.internalListen, ":0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := options.resolveAddress(listener); err != nil {
+		return err
+	}
+	queryListener, err := openListener("--listen", options.query.Listen, config.DefaultQueryAddress)
+	if err != nil {
+		return err
+	}
+	defer queryListener.Close()
+	slog.Info("serving queries", "url", access.FormatURL(queryListener))
+	return options.run(ctx, func(ctx context.Context) error {
+		return store.Run(ctx, store.Options{
+			Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
+			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
+			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
+			ServeQueries: func(ctx context.Context, source *reader.Reader) error {
+				return endpoint.Serve(ctx, queryListener, access.Certificate, newQueryHandler(source, access.Token))
+			},
+		})
+	})
+}
+
+func newQueryHandler(source *reader.Reader, token string) http.Handler {
+	handler := query.NewHandler(source, query.Options{BearerToken: token})
+	handler.Handle("GET /metrics", promhttp.Handler())
+	return handler
+}
+
+// resolveAddress sets the default advertised address and name.
+func (o *storeOptions) resolveAddress(listener net.Listener) (err error) {
+	if o.advertise == "" {
+		if o.advertise, err = endpoint.DeriveAdvertisedAddress(listener, o.CoordinatorAddresses); err != nil {
+			return fmt.Errorf("--advertise is required: %w", err)
+		}
+	}
+	if err := endpoint.CheckAddress(o.advertise); err != nil {
+		return newUsageError("--advertise: %w", err)
+	}
+	if o.name == "" {
+		hostname, err := os.Hostname()
+		if err != nil {
+			return fmt.Errorf("--name is required: %w", err)
+		}
+		_, port, _ := net.SplitHostPort(o.advertise)
+		o.name = hostname + ":" + port
+	}
+	return nil
+}

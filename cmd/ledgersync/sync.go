@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/config"
+	"ledgersync/internal/localsync"
+	"ledgersync/internal/protocol"
+)
+
+func init() { rootCommands = append(rootCommands, newSyncCommand) }
+
+func newSyncCommand() *cobra.Command {
+	var options localsync.Options
+	var workerMemoryMB uint32
+	command := &cobra.Command{
+		Use:   "sync --data DIR --mirror URL... (--trusted-hashes FILE | --trusted-hash LEDGER:HASH | --network URL)",
+		Short: "Sync a node on this machine, then serve queries and follow the tip",
+		Long: `Sync starts coordinators, stores and workers as child processes, restarts those that
+die, and runs until it is interrupted. Running it again resumes.
+
+Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.`,
+		Example: `  ledgersync sync --data node --mirror https://a.example --mirror https://b.example \
+    --trusted-hashes hashes.json --network https://rpc.example
+  ledgersync sync --data node --mirror chain/archive --trusted-hashes chain/trusted-hashes.json --exit-when-synced`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runSync(command, options, workerMemoryMB) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "data", "", "`directory` of the node")
+	flags.IntVar(&options.Spec.Coordinators, "coordinators", 0, "number of coordinators, 1 or 3 (default 1)")
+	flags.BoolVar(&options.ExitWhenSynced, "exit-when-synced", false, "exit at the target, or on a halt")
+	options.Spec.Node.AddFlags(flags)
+	options.Spec.Query.AddFlags(flags)
+	addWorkerMemoryFlag(flags, &workerMemoryMB)
+	config.MarkPaths(flags, "data")
+	return makeConfigurable(command)
+}
+
+func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB uint32) error {
+	if options.Directory == "" {
+		return newUsageError("--data is required; give the directory of the node")
+	}
+	if err := errors.Join(rejectZeroCounts(command, "coordinators", "stores", "workers", "replicas"), checkWorkerMemory(workerMemoryMB)); err != nil {
+		return err
+	}
+	access, err := options.Spec.Query.LoadAccess()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	options.Spec.WorkerMemoryMB, options.Spec.Environment = int(workerMemoryMB), listLogVariables(command)
+	options.Output, options.Diagnostics = command.OutOrStdout(), command.ErrOrStderr()
+	options.Listen = func() (*net.TCPListener, string, error) {
+		listener, err := openListener("--listen", options.Spec.Query.Listen, config.DefaultQueryAddress)
+		if err != nil {
+			return nil, "", err
+		}
+		tcpListener, isTCP := listener.(*net.TCPListener)
+		if !isTCP {
+			return nil, "", errors.Join(newUsageError("--listen %s is not a TCP socket", options.Spec.Query.Listen), listener.Close())
+		}
+		return tcpListener, access.FormatURL(listener), nil
+	}
+	err = localsync.Run(command.Context(), options)
+	if _, isInput := errors.AsType[*localsync.InputError](err); isInput {
+		return &exitError{exitUsage, err}
+	}
+	if halt, isHalt := errors.AsType[*localsync.HaltError](err); isHalt && halt.Halt.Cause == protocol.OutcomeNoGoodCopy {
+		return &exitError{exitNoGoodCopy, err}
+	}
+	return err
+}
+
+// rejectZeroCounts refuses an explicit 0, which would otherwise select the default.
+func rejectZeroCounts(command *cobra.Command, flagNames ...string) error {
+	for _, name := range flagNames {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() == "0" {
+			return newUsageError("--%s is 0, expected at least 1", name)
+		}
+	}
+	return nil
+}
+
+// listLogVariables returns the environment that gives a child the log settings of command.
+func listLogVariables(command *cobra.Command) []string {
+	var pairs []string
+	for _, name := range []string{"log-format", "log-level"} {
+		pairs = append(pairs, config.GetVariableName(name)+"="+command.Flag(name).Value.String())
+	}
+	return pairs
+}

@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/progress"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
+)
+
+// checkNode checks the history and, unless skipData is set, the final data.
+func checkNode(ctx context.Context, options checker.Options, skipData bool, diagnostics io.Writer) ([]checker.Violation, error) {
+	if skipData {
+		return checker.CheckHistory(options.History), nil
+	}
+	reporter := progress.Start(diagnostics, "check", "ledgers")
+	defer reporter.Finish()
+	options.ReportProgress = func(checked, total uint64) { reporter.Update(progress.State{Done: checked, Total: total}) }
+	result, err := checker.Check(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return result.Violations, nil
+}
+
+func (r *run) checkData(ctx context.Context, status *protocol.Status, history []*checker.Operation) error {
+	endpoints := r.listEndpoints()
+	if len(endpoints) == 0 {
+		r.report.addViolation(checker.ViolationGap, "no store is left to serve ledgers 1 to %d", status.Watermark)
+		return nil
+	}
+	violations, err := checkNode(ctx, checker.Options{Reference: r.environment.reference, Endpoints: endpoints, History: history}, r.SkipDataCheck, r.Diagnostics)
+	if err != nil {
+		return err
+	}
+	r.report.Violations = append(r.report.Violations, violations...)
+	if ledger := min(status.Watermark, r.environment.manifest.Tip).LastCheckpoint(); ledger > 0 && len(r.report.Violations) == 0 {
+		r.report.ComparedLedger = ledger
+		r.report.ComparedContentDigest, err = checker.ReadContentDigest(ctx, endpoints, ledger)
+	}
+	return err
+}
+
+// compareWithCleanRun syncs the same chain from one correct mirror.
+func (r *run) compareWithCleanRun(ctx context.Context) error {
+	description := &scenario.Scenario{
+		Chain: r.Scenario.Chain, Mirrors: []scenario.Mirror{{}}, Expected: scenario.Expected{Outcome: scenario.OutcomeSynced},
+		Cluster: scenario.Cluster{Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
+	}
+	options := Options{
+		Scenario: description, WorkDirectory: filepath.Join(r.WorkDirectory, "clean"), ChainDirectory: filepath.Dir(r.environment.reference.ArchiveDirectory),
+		SkipDataCheck: true, Environment: r.Environment, Diagnostics: io.Discard,
+		Inspect: func(ctx context.Context, nodeURL string) error {
+			expected, err := checker.ReadContentDigest(ctx, []string{nodeURL}, r.report.ComparedLedger)
+			if r.report.ComparedWithCleanRun = err == nil; err == nil && expected != r.report.ComparedContentDigest {
+				r.report.addViolation(checker.ViolationWrongDigest, "content digest at ledger %d: a run without faults gives %s, this run %s",
+					r.report.ComparedLedger, expected, r.report.ComparedContentDigest)
+			}
+			return err
+		},
+	}
+	fmt.Fprintln(r.Diagnostics, "Syncing again without faults, to compare the content digests.")
+	clean, err := Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	for _, violation := range clean.Violations {
+		r.report.addViolation(violation.Kind, "in the run without faults: %s", violation.Message)
+	}
+	return nil
+}
+
+// saveHistory writes one operation per line, and then the last status.
+func saveHistory(path string, history []*checker.Operation, status *protocol.Status) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(file)
+	encoder := json.NewEncoder(output)
+	for _, operation := range history {
+		err = cmp.Or(err, encoder.Encode(operation))
+	}
+	return errors.Join(err, encoder.Encode(status), output.Flush(), file.Close())
+}
