@@ -84,7 +84,11 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 		if isBatch {
 			_, _ = io.WriteString(writer, separator)
 		}
-		_ = json.NewEncoder(writer).Encode(response)
+		if page, isPage := response.Result.(pageWriter); isPage {
+			page.writeResponse(writer, response.ID)
+		} else {
+			_ = json.NewEncoder(writer).Encode(response)
+		}
 	}
 	for _, request := range requests {
 		if request.ID != "" || request.Error != nil { // a notification has no effect on a read-only server
@@ -166,22 +170,4 @@ func checkRPCFormat(format string) error {
 		return newArgumentError("xdrFormat is %.40q, but only %q is supported", format, rpc.FormatBase64)
 	}
 	return nil
-}
-
-// checkRPCPage validates the parameters of a paged method and returns its cursor and limit.
-func (h *Handler) checkRPCPage(start uint32, pagination *rpc.LedgerPaginationOptions, format string, latest uint32) (string, pageLimit, error) {
-	limit := pageLimit{defaultPageSize, h.options.MaxPageBytes}
-	err := errors.Join(
-		rpc.ValidatePagination(start, pagination, maxPageSize, rpc.LedgerSeqRange{FirstLedger: oldestLedger, LastLedger: latest}),
-		rpc.IsValidFormat(format))
-	if err != nil {
-		return "", limit, jrpc2.Errorf(jrpc2.InvalidRequest, "%.300s", err.Error())
-	}
-	if pagination == nil {
-		return "", limit, checkRPCFormat(format)
-	}
-	if pagination.Limit > 0 {
-		limit.itemCount = int(pagination.Limit)
-	}
-	return pagination.Cursor, limit, checkRPCFormat(format)
 }

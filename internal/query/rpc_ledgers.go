@@ -30,11 +30,6 @@ type rpcLedger struct {
 	Meta   []byte `json:"metadataXdr"`
 }
 
-type rpcLedgerPage struct {
-	rpc.GetLedgersResponse
-	Ledgers []rpcLedger `json:"ledgers"`
-}
-
 // getRPCHealth succeeds once a ledger is synced. /readyz reports the lag behind the tip.
 func (h *Handler) getRPCHealth(ctx context.Context, _ *rpc.GetHealthRequest) (any, error) {
 	watermark, err := h.getSyncedWatermark(ctx)
@@ -106,14 +101,12 @@ func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequ
 		}
 		first = chain.Sequence(previous + 1)
 	}
-	page := &rpcLedgerPage{GetLedgersResponse: rpc.GetLedgersResponse{
-		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
-	}}
+	page := &rpcPage[rpcLedger]{}
 	for ledger, err := range h.backend.ReadLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
 		if err != nil {
 			return nil, err
 		}
-		page.Ledgers = append(page.Ledgers, rpcLedger{
+		page.items = append(page.items, rpcLedger{
 			LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime},
 			Header:     ledger.Header, Meta: ledger.Meta,
 		})
@@ -121,6 +114,9 @@ func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequ
 			break
 		}
 	}
-	page.Cursor = strconv.Itoa(int(first) + len(page.Ledgers) - 1)
+	page.envelope = rpc.GetLedgersResponse{
+		Ledgers: []rpc.LedgerInfo{}, Cursor: strconv.Itoa(int(first) + len(page.items) - 1),
+		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
+	}
 	return page, nil
 }

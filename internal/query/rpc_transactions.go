@@ -32,11 +32,6 @@ type rpcTransactionInfo struct {
 	rpcTransactionXDR
 }
 
-type rpcTransactionPage struct {
-	rpc.GetTransactionsResponse
-	Transactions []rpcTransactionInfo `json:"transactions"`
-}
-
 func describeRPCTransaction(transaction *ledgerview.Transaction, ledger chain.Sequence) (rpc.TransactionDetails, rpcTransactionXDR) {
 	details := rpc.TransactionDetails{
 		Status: rpc.TransactionStatusFailed, TransactionHash: transaction.Hash.String(),
@@ -94,42 +89,43 @@ func (h *Handler) getRPCTransactions(ctx context.Context, request *rpc.GetTransa
 		}
 		first, skipCount = chain.Sequence(position.LedgerSequence), int(position.TransactionOrder)
 	}
-	page := &rpcTransactionPage{
-		GetTransactionsResponse: rpc.GetTransactionsResponse{
-			LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger, Cursor: cursor,
-		},
-		Transactions: make([]rpcTransactionInfo, 0, limit.itemCount),
+	page := &rpcPage[rpcTransactionInfo]{}
+	if first <= watermark.Ledger {
+		ledgers := chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}
+		if page.items, cursor, err = h.readTransactionPage(ctx, ledgers, skipCount, limit); err != nil {
+			return nil, err
+		}
 	}
-	if first > watermark.Ledger {
-		return page, nil
+	page.envelope = rpc.GetTransactionsResponse{
+		Transactions: []rpc.TransactionInfo{}, Cursor: cursor,
+		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
 	}
-	return page, h.fillTransactionPage(ctx, page, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount, limit)
+	return page, nil
 }
 
-// fillTransactionPage adds the transactions of ledgers but the first skipCount of the first, and sets the cursor.
-func (h *Handler) fillTransactionPage(ctx context.Context, page *rpcTransactionPage, ledgers chain.Range, skipCount int, limit pageLimit) error {
+// readTransactionPage returns transactions of ledgers, after the first skipCount of the first ledger.
+func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, skipCount int, limit pageLimit) (items []rpcTransactionInfo, cursor string, err error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
-		return err
+		return nil, "", err
 	}
+	items = make([]rpcTransactionInfo, 0, limit.itemCount)
 	var transactions []ledgerview.Transaction
 	for ledger, err := range h.backend.ReadLedgers(ctx, ledgers) {
 		if err != nil {
-			return err
+			return nil, "", err
 		}
 		if transactions, err = ledgerview.GetTransactions(&ledger.Ledger, networkID); err != nil {
-			return err
+			return nil, "", err
 		}
 		for position := skipCount; position < len(transactions); position++ {
 			details, encoded := describeRPCTransaction(&transactions[position], ledger.Sequence)
-			page.Transactions = append(page.Transactions, rpcTransactionInfo{rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, encoded})
+			items = append(items, rpcTransactionInfo{rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, encoded})
 			if limit.addItem(encoded.Envelope, encoded.Result, encoded.Meta); limit.isReached() {
-				page.Cursor = formatCursor(ledger.Sequence, position+1)
-				return nil
+				return items, formatCursor(ledger.Sequence, position+1), nil
 			}
 		}
 		skipCount = 0
 	}
-	page.Cursor = formatCursor(ledgers.Last, len(transactions))
-	return nil
+	return items, formatCursor(ledgers.Last, len(transactions)), nil
 }

@@ -1,0 +1,21 @@
+package query_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+)
+
+func TestJavaScriptSDK(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("testdata/javascript/node_modules"); err != nil {
+		t.Skip("the JavaScript SDK is absent; run `npm install` in internal/query/testdata/javascript")
+	}
+	node := startNode(t, nodeOptions{})
+	command := exec.CommandContext(t.Context(), "node", "testdata/javascript/check.js", node.url+"/rpc", node.passphrase,
+		fmt.Sprint(testWatermark), node.getRootAddress(), fmt.Sprint(len(node.listTransactions(t, 1, testWatermark))))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("check.js: %v\n%s", err, output)
+	}
+}
