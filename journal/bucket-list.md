@@ -45,3 +45,10 @@ Measured with `go test -run xx -bench . -cpu 1 ./internal/bucketlist` on a share
 In the 400-change case SHA-256 is 49% of the profile, the merge loop 27%, and building the fresh bucket 26%;
 about half of the last is cache misses on the benchmark's scattered input. A file costs almost twice as much as memory, so
 outputs stay in memory up to 16 MiB. Superseded files are unlinked at once, normally before the kernel writes them back.
+
+## A wrong guess about pending merges
+
+The first version published a merge output below protocol 12 only where stellar-core's reader requires one, and assumed
+that a merge of two empty buckets is empty. The model test found an upgrade from 10 to 11 at which such a merge takes its
+version from a shadow and yields a METAENTRY, so a restored list diverged. Every pending output below protocol 12 is now
+published, and a restore that lacks one that it cannot derive is refused.

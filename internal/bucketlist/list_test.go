@@ -2,6 +2,7 @@ package bucketlist
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -100,6 +101,27 @@ func TestListMatchesModel(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A merge of two empty buckets takes version 11 from its shadows, so its output must be published.
+func TestRestoreAfterUpgradeOfEmptyList(t *testing.T) {
+	var server bucketServer
+	expected := New(nil)
+	for ledger := chain.Sequence(1); ledger <= 191; ledger++ {
+		requireNoError(t, expected.AddBatch(ledger, 10+uint32(min(ledger/64, 1)), nil))
+		if ledger.IsCheckpoint() {
+			server.publishSnapshot(t, expected)
+		}
+	}
+	levels, _ := server.publishSnapshot(t, expected)
+	actual, err := Restore(t.Context(), nil, 191, levels, server.fetchBucket)
+	requireNoError(t, err)
+	for ledger := chain.Sequence(192); ledger <= 256; ledger++ {
+		requireNoError(t, errors.Join(expected.AddBatch(ledger, 11, nil), actual.AddBatch(ledger, 11, nil)))
+	}
+	if expected.Hash() != actual.Hash() {
+		t.Fatalf("hash: expected %s, actual %s", expected.Hash(), actual.Hash())
+	}
 }
 
 func buildTestBucket(t failer, changes ...Change) *bucket {

@@ -59,9 +59,9 @@ func (l *List) restoreLevels(ctx context.Context, levels *[LevelCount]Level, fet
 	for index, current := range levels {
 		l.levels[index] = level{curr: loaded[current.Curr].retain(), snap: loaded[current.Snap].retain()}
 	}
-	for index := 1; index < LevelCount; index++ {
+	// A merge is pending into each level whose upper neighbor has spilled. Level 1 has no shadows.
+	for index := 1; index < LevelCount && l.ledger >= getSpillInterval(index-1); index++ {
 		description := l.describeMerge(index)
-		// Level 1 has no shadows, and shadows cannot change a merge of empty buckets below version 11.
 		if index > 1 && description.newer.getVersion() < versionWithoutShadows {
 			switch next := levels[index].Next; {
 			case levels[index].HasNext:
@@ -69,10 +69,9 @@ func (l *List) restoreLevels(ctx context.Context, levels *[LevelCount]Level, fet
 					return err
 				}
 				description = merge{newer: loaded[next]}
-			case description.getInputSizeBytes() > 0:
+			case description.getInputSizeBytes() > 0 || l.levels[0].curr.getVersion() >= versionWithMetadata:
+				// Even with empty inputs, a shadow of version 11 gives the output a METAENTRY.
 				return fmt.Errorf("level %d: %w", index, ErrMergeNotRestartable)
-			case l.ledger < getSpillInterval(index-1):
-				continue // the level above has never spilled
 			}
 		}
 		l.levels[index].next = newPendingMerge(description)
@@ -168,17 +167,10 @@ func (l *List) recordCheckpoint() error {
 // getReferencedBuckets returns the levels and their distinct non-empty buckets in hash order.
 func (l *List) getReferencedBuckets() (levels [LevelCount]Level, referenced []*bucket, err error) {
 	referenced = make([]*bucket, 0, 3*LevelCount)
-	inUse := false // whether the snap above, this level or a deeper one is non-empty
-	for index := LevelCount - 1; index >= 0; index-- {
-		current := l.levels[index]
+	for index, current := range l.levels {
 		levels[index] = Level{Curr: current.curr.Hash(), Snap: current.snap.Hash()}
 		referenced = append(referenced, current.curr, current.snap)
-		if index == 0 {
-			break
-		}
-		incoming := l.levels[index-1].snap
-		inUse = inUse || current.curr != nil || current.snap != nil || incoming != nil
-		if inUse && current.next != nil && incoming.getVersion() < versionWithoutShadows {
+		if current.next != nil && l.levels[index-1].snap.getVersion() < versionWithoutShadows {
 			output, err := current.next.getOutput(l.directory)
 			if err != nil {
 				return levels, nil, fmt.Errorf("merge into level %d: %w", index, err)
