@@ -87,7 +87,7 @@ func (x *Index) startMerge(tier int, inputs []*run) {
 		case err == nil:
 			x.commitMerge(tier, job, output)
 		case job.damaged != nil:
-			x.discardRun(job.damaged, err)
+			_ = x.discardRun(job.damaged, err) // It reports the damage itself.
 		case x.ctx.Err() == nil:
 			x.recordMergeError(tier, fmt.Errorf("write index file in %s: %w", x.options.Directory, err))
 			x.waitForRetry()

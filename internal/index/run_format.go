@@ -23,7 +23,9 @@ const (
 	runVersion = 1
 
 	checksumBytes = 4
-	// targetBlockBytes ends a data block. A lookup decodes a block linearly.
+	// Either limit ends a data block, which a lookup decodes whole. The entries of
+	// a frequent key take one byte each, so they reach maxBlockEntries first.
+	maxBlockEntries    = 256
 	targetBlockBytes   = 2048
 	maxBlockBytes      = targetBlockBytes + 64
 	blocksPerPartition = 128

@@ -59,7 +59,7 @@ func TestLargeRunFindsEveryKeyAndFiltersAbsentOnes(t *testing.T) {
 }
 
 func TestBusyKeySpansPartitions(t *testing.T) {
-	const changeCount = 700_000
+	const changeCount = 100_000
 	busy := getTrustLineKey(1, 0)
 	entries := []Entry{{getTrustLineKey(1, 1), 7}, {getTrustLineKey(1, 2), changeCount}, {getTrustLineKey(2, 0), 5}}
 	var expected []chain.Sequence
@@ -67,9 +67,9 @@ func TestBusyKeySpansPartitions(t *testing.T) {
 		entries, expected = append(entries, Entry{busy, ledger}), append(expected, ledger)
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)
-	actual, err := snapshot.SearchTrustLines(getTestHash(1), 400_000)
+	actual, err := snapshot.SearchTrustLines(getTestHash(1), 60_000)
 	requireNoError(t, err)
-	if expected := slices.SortedFunc(slices.Values([]Entry{{busy, 400_000}, entries[0]}), compareEntries); !slices.Equal(actual, expected) {
+	if expected := slices.SortedFunc(slices.Values([]Entry{{busy, 60_000}, entries[0]}), compareEntries); !slices.Equal(actual, expected) {
 		t.Errorf("trust lines: expected %v, actual %v", expected, actual)
 	}
 	if source.readCount > 12 {
@@ -153,8 +153,8 @@ func BenchmarkIndex(b *testing.B) {
 					requireNoError(b, err)
 					for _, i := range random.Perm(segmentCount) {
 						requireNoError(b, x.Add(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 256*i), Last: chain.Sequence(256 + 256*i)}}, runs[i]))
+						x.waitUntilIdle() // A backlog would give wider merges and fewer runs.
 					}
-					x.waitUntilIdle()
 				}
 				var sizeBytes int64
 				for _, current := range x.runs {

@@ -11,13 +11,14 @@ type runWriter struct {
 	output io.Writer
 	err    error // the first write error; later writes are skipped
 
-	buffer       []byte // the unwritten bytes, from bufferOffset on
-	bufferOffset int64
-	blockStart   int // offset in buffer of the open data block
-	previous     Entry
-	fences       []byte
-	prefixes     []uint64 // distinct, of the open partition
-	directory    []byte
+	buffer          []byte // the unwritten bytes, from bufferOffset on
+	bufferOffset    int64
+	blockStart      int // offset in buffer of the open data block
+	blockEntryCount int
+	previous        Entry
+	fences          []byte
+	prefixes        []uint64 // distinct, of the open partition
+	directory       []byte
 }
 
 // addEntry adds an entry that is not less than the one before. It drops duplicates.
@@ -26,7 +27,7 @@ func (w *runWriter) addEntry(entry *Entry) {
 		if *entry == w.previous {
 			return
 		}
-		if len(w.buffer)-w.blockStart >= targetBlockBytes {
+		if len(w.buffer)-w.blockStart >= targetBlockBytes || w.blockEntryCount == maxBlockEntries {
 			w.finishBlock()
 			if len(w.fences) == blocksPerPartition*fenceBytes {
 				w.finishPartition()
@@ -44,6 +45,7 @@ func (w *runWriter) addEntry(entry *Entry) {
 		w.startGroup(entry)
 	}
 	w.previous = *entry
+	w.blockEntryCount++
 }
 
 func (w *runWriter) startGroup(entry *Entry) {
@@ -66,6 +68,7 @@ func (w *runWriter) appendBlock(payload []byte) {
 
 func (w *runWriter) finishBlock() {
 	start := w.blockStart
+	w.blockEntryCount = 0
 	w.appendBlock([]byte{0})
 	w.fences = byteOrder.AppendUint32(w.fences, uint32(len(w.buffer)-start))
 }
