@@ -80,7 +80,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 	case options.TrustedHash != nil && !ledgers.Contains(options.TrustedHash.Ledger):
 		return nil, fmt.Errorf("%w: trusted ledger %d is outside the verified ledgers %s", ErrInvalidRange, options.TrustedHash.Ledger, ledgers)
 	}
-	checks, err := collectChecks(ctx, *client, ledgers, status.Identity.SegmentSize, options.Progress)
+	checks, err := collectChecks(ctx, *client, ledgers, status, options.Progress)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 }
 
 // collectChecks has the stores check ledgers and their derived files.
-func collectChecks(ctx context.Context, client nodeclient.Client, ledgers chain.Range, segmentSize chain.SegmentSize, reportProgress func(uint64, uint64)) (*Reply, error) {
+func collectChecks(ctx context.Context, client nodeclient.Client, ledgers chain.Range, status *protocol.Status, reportProgress func(uint64, uint64)) (*Reply, error) {
 	client.StallTimeout += requestTimeout // A reply starts only when its check ends.
 	all := &Reply{Problems: []protocol.Problem{}}
 	var mutex sync.Mutex
@@ -123,24 +123,41 @@ func collectChecks(ctx context.Context, client nodeclient.Client, ledgers chain.
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestConcurrency)
-	request := func(path string, ledgerCount int) {
-		group.Go(func() error {
-			var reply Reply
-			if err := client.GetJSON(ctx, path, &reply); err != nil {
-				return err
-			}
-			addReply(&reply, ledgerCount)
-			return nil
-		})
-	}
-	request(derivedFilesPath, 0)
+	group.Go(func() error {
+		var reply Reply
+		err := client.GetJSON(ctx, derivedFilesPath, &reply)
+		addReply(&reply, 0)
+		return err
+	})
+	segmentSize := status.Identity.SegmentSize
 	batchSize := segmentSize * max(min(requestSegments, maxRequestLedgers/segmentSize), 1)
 	// The tip goes first, while its segments still end at the watermark.
 	for index := batchSize.Index(ledgers.Last); index >= batchSize.Index(ledgers.First); index-- {
 		batch := intersectRanges(batchSize.Range(index), ledgers)
-		request(fmt.Sprintf("%s?from=%d&to=%d", segmentsPath, batch.First, batch.Last), batch.Count())
+		group.Go(func() error {
+			reply, err := requestSegmentChecks(ctx, &client, batch, max(status.Replicas, 1))
+			addReply(&reply, batch.Count())
+			return err
+		})
 	}
 	return all, group.Wait()
+}
+
+// requestSegmentChecks asks a second time if copies are absent and nothing else
+// is wrong. A store omits the short segments that a longer one replaces during a check.
+func requestSegmentChecks(ctx context.Context, client *nodeclient.Client, ledgers chain.Range, replicaCount int) (Reply, error) {
+	path := fmt.Sprintf("%s?from=%d&to=%d", segmentsPath, ledgers.First, ledgers.Last)
+	var first, second Reply
+	if err := client.GetJSON(ctx, path, &first); err != nil {
+		return Reply{}, err
+	}
+	partial := Report{Range: ledgers}
+	checkCopies(&partial, first.Copies, replicaCount)
+	if partial.IsIntact() || len(first.Problems) > 0 || slices.ContainsFunc(first.Copies, func(current Copy) bool { return current.Receipt == nil }) {
+		return first, nil
+	}
+	err := client.GetJSON(ctx, path, &second)
+	return second, err
 }
 
 // checkReportedHashes compares the node's hash and content digest with those

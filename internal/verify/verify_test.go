@@ -23,6 +23,9 @@ type fakeChecker struct {
 	segments []reader.SegmentCheck
 	problems []protocol.Problem
 	wait     func()
+	// replaced is omitted from the first reply that would contain it.
+	replaced chain.Range
+	omitOnce sync.Once
 }
 
 func (c *fakeChecker) CheckSegments(_ context.Context, within chain.Range) (result reader.CheckResult) {
@@ -33,6 +36,11 @@ func (c *fakeChecker) CheckSegments(_ context.Context, within chain.Range) (resu
 		if check.Range.First <= within.Last && within.First <= check.Range.Last {
 			result.Segments = append(result.Segments, check)
 		}
+	}
+	if within.Covers(c.replaced) {
+		c.omitOnce.Do(func() {
+			result.Segments = slices.DeleteFunc(result.Segments, func(check reader.SegmentCheck) bool { return check.Range == c.replaced })
+		})
 	}
 	result.Problems = c.problems
 	return result
@@ -85,6 +93,7 @@ func TestRun(t *testing.T) {
 			n.removeCopies(2176, "a", "b")
 			n.segments = append(n.segments, checkCopies(source, 2176, 2239, "a", "b")...)
 		}},
+		{name: "segment replaced during the check", change: func(n *testNode) { n.replaced = chain.Range{First: 2176, Last: 2190} }},
 		{name: "trusted hash", expectedAnchor: 70, change: func(n *testNode) { n.options.TrustedHash = &chain.Anchor{Ledger: 70, Hash: source.GetLedger(70).Hash} }},
 		{name: "wrong trusted hash", expectedDamage: []string{"1..70  ledger 70 has hash"}, change: func(n *testNode) { n.options.TrustedHash = &chain.Anchor{Ledger: 70} }},
 		{name: "damaged copy", expectedDamage: []string{"64..127 b checksum"}, change: func(n *testNode) { n.segments[3].Receipt, n.segments[3].Damage = nil, "checksum" }},
