@@ -99,7 +99,7 @@ func (s *Scheduler) findUsableStart(first, last int) int {
 }
 
 func (s *Scheduler) listCandidates(now time.Time, runs []run) []*candidate {
-	estimate := s.config.Estimate
+	estimate := s.estimate
 	var candidates []*candidate
 	for _, waiting := range runs {
 		candidates = append(candidates, &candidate{
@@ -163,7 +163,7 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker) []
 	if c.added == 0 {
 		return idle
 	}
-	estimate := s.config.Estimate
+	estimate := s.estimate
 	partWork := (c.getSeconds(c.added, s.loadSeconds) - s.loadSeconds) * c.rate
 	endWork := estimate.GetWorkThrough(s.getAnchored(c.last))
 	// Parts are cut from the end. The lease, or the last part of a run, keeps the rest.
@@ -227,7 +227,7 @@ func (s *Scheduler) findLeastBusyWorker(now time.Time) *worker {
 	var least *worker
 	leastWork := math.Inf(1)
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		work := s.config.Estimate.GetWork(l.getRemaining())
+		work := s.estimate.GetWork(l.getRemaining())
 		if l.worker.isAvailable(now) && l.worker.countChunks() == 1 && !l.isStalled(now) && work < leastWork {
 			least, leastWork = l.worker, work
 		}

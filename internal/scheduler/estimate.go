@@ -16,8 +16,6 @@ const ledgerWork = 0.5
 type LoadSample struct {
 	Ledger     chain.Sequence
 	Operations float64
-	// MaxPerLedger, if not zero, caps the density since the previous sample, which surge fees inflate.
-	MaxPerLedger float64
 }
 
 // Estimate maps ledgers to replay work, in operations. The zero value treats
@@ -41,9 +39,6 @@ func NewEstimate(samples []LoadSample) Estimate {
 		}
 		if sample.Operations >= previous.Operations {
 			density = (sample.Operations - previous.Operations) / ledgerCount
-		}
-		if sample.MaxPerLedger > 0 {
-			density = min(density, sample.MaxPerLedger)
 		}
 		total += density * ledgerCount
 		estimate.ledgers, estimate.cumulative = append(estimate.ledgers, sample.Ledger), append(estimate.cumulative, total)

@@ -89,7 +89,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	progress.Range = l.Range
 	l.LeaseProgress = progress
 	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {
-		estimate := s.config.Estimate
+		estimate := s.estimate
 		rate := (estimate.GetWorkThrough(l.Replayed) - estimate.GetWorkThrough(l.rateLedger)) / elapsed.Seconds()
 		// A sample weighs by its share of the last tenth of the lease's age, so
 		// that a long lease is not split because of one slow merge.

@@ -63,9 +63,8 @@ func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease
 }
 
 func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease) *lease {
-	s.leaseCount++
 	s.counters.Leases++
-	message.ID = protocol.LeaseID(s.config.Epoch<<32 | uint64(s.leaseCount))
+	message.ID = s.config.FirstLeaseID + protocol.LeaseID(s.counters.Leases)
 	if message.Kind == protocol.LeaseReplay {
 		message.Anchors = s.config.Anchors.List(message.Range)
 	}

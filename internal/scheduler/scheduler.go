@@ -27,14 +27,13 @@ const (
 // Config is fixed for the life of a Scheduler.
 type Config struct {
 	SegmentSize chain.SegmentSize
-	// Epoch makes lease IDs unique.
-	Epoch uint64
+	// FirstLeaseID keeps lease IDs distinct from those of other leaderships.
+	FirstLeaseID protocol.LeaseID
 	// ExpectedWorkers is the number of workers about to connect, or 0 if unknown.
 	ExpectedWorkers int
 	// WholeCheckpoints is true if the engine closes only whole checkpoints.
 	WholeCheckpoints bool
 	Anchors          *trust.Anchors
-	Estimate         Estimate
 }
 
 // Action is a message for one worker: Lease starts or shortens a lease, unless Cancel is set.
@@ -70,9 +69,10 @@ type hold struct {
 
 // Scheduler holds the leases and the progress of every aligned range.
 type Scheduler struct {
-	config Config
-	size   chain.SegmentSize
-	walker *trust.Walker
+	config   Config
+	size     chain.SegmentSize
+	walker   *trust.Walker
+	estimate Estimate
 
 	segments    []segment
 	firstNeeded int            // every segment below it is full
@@ -88,10 +88,9 @@ type Scheduler struct {
 	followStart   int // first index that the follower owns; beyond all segments without one
 	followedIndex int // where the last follower stopped, or -1
 
-	startTime   time.Time
-	leaseCount  uint32
-	workRate    float64 // operations a second of one worker, smoothed
-	loadSeconds float64 // time to load a snapshot, smoothed
+	startTime   time.Time // of the first Schedule
+	workRate    float64   // operations a second of one worker, smoothed
+	loadSeconds float64   // time to load a snapshot, smoothed
 	counters    Counters
 	actions     []Action
 }
@@ -102,7 +101,7 @@ type Counters struct {
 }
 
 // New returns a Scheduler without workers in which no segment is committed.
-func New(now time.Time, config Config) *Scheduler {
+func New(config Config) *Scheduler {
 	return &Scheduler{
 		config:        config,
 		size:          config.SegmentSize,
@@ -110,7 +109,6 @@ func New(now time.Time, config Config) *Scheduler {
 		blocks:        map[int]*Block{},
 		starts:        map[int]*badStart{},
 		followedIndex: -1,
-		startTime:     now,
 		workRate:      initialWorkRate,
 		loadSeconds:   initialLoadSeconds,
 	}
@@ -132,6 +130,9 @@ func (s *Scheduler) SetCoverage(index int, covered chain.Sequence, full bool) {
 	}
 }
 
+// SetEstimate sets the work of the chain.
+func (s *Scheduler) SetEstimate(estimate Estimate) { s.estimate = estimate }
+
 // SetTip sets the network's latest ledger, and so makes the Scheduler keep a follower.
 func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 
@@ -142,6 +143,9 @@ func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger 
 // Schedule returns the actions that the events so far and the time call for.
 // Call it after events, and about ten times a second without any.
 func (s *Scheduler) Schedule(now time.Time) []Action {
+	if s.startTime.IsZero() {
+		s.startTime = now
+	}
 	s.growSegments(s.size.Index(max(s.config.Anchors.GetHighest(), s.tip)))
 	for s.firstNeeded < len(s.segments) && s.segments[s.firstNeeded].full {
 		s.firstNeeded++

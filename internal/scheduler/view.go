@@ -74,7 +74,7 @@ func (s *Scheduler) MeasureCommitted(target chain.Sequence) (ledgerCount uint64,
 	flush := func() {
 		committed.Last = min(committed.Last, target)
 		ledgerCount += uint64(committed.Count())
-		work += s.config.Estimate.GetWork(committed)
+		work += s.estimate.GetWork(committed)
 	}
 	for index := s.firstNeeded; index <= len(s.segments); index++ {
 		aligned := s.size.Range(index)
@@ -91,7 +91,7 @@ func (s *Scheduler) MeasureCommitted(target chain.Sequence) (ledgerCount uint64,
 		committed.Last = s.segments[index].covered
 	}
 	flush()
-	return ledgerCount, work / max(s.config.Estimate.GetWorkThrough(target), 1)
+	return ledgerCount, work / max(s.estimate.GetWorkThrough(target), 1)
 }
 
 // ListRanges returns the state of ledgers 1 to target in at most

@@ -1,0 +1,144 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/mirror"
+	"ledgersync/internal/scheduler"
+	"ledgersync/internal/tip"
+	"ledgersync/internal/trust"
+)
+
+const (
+	// A survey reads one header file in sampleSpacing, and at most maxSamples.
+	sampleSpacing = 24
+	maxSamples    = 256
+	// surveyTimeout is when scheduling starts with the samples that have arrived.
+	surveyTimeout = 3 * time.Second
+	// stragglerShare is the share of the samples that a survey does not wait for.
+	stragglerShare = 0.1
+)
+
+// surveyor samples header files to estimate the work of the chain, and finds its
+// passphrase. It runs while the catalog elects a leader.
+type surveyor struct {
+	options Options
+	pool    *mirror.Pool
+	network *tip.Client // nil without a trusted network
+	anchors trust.Anchors
+
+	passphrase      string
+	passphraseFound chan struct{}
+
+	// The fields below done may be read once it is closed.
+	done     chan struct{}
+	estimate scheduler.Estimate
+	// verifiedCheckpoint is the highest anchored checkpoint that a mirror served.
+	verifiedCheckpoint chain.Sequence
+	// unsupported is set if a header has a protocol that the engine cannot replay.
+	unsupported error
+}
+
+func newSurveyor(options Options) (*surveyor, error) {
+	s := &surveyor{options: options, passphraseFound: make(chan struct{}), done: make(chan struct{})}
+	err := s.anchors.Add(options.TrustedHashes...)
+	if err == nil && options.NetworkURL != "" {
+		s.network, err = tip.NewClient(options.NetworkURL)
+	}
+	if err == nil {
+		s.pool, err = mirror.NewPool(mirror.Config{Mirrors: options.Mirrors, TransientTimeout: options.TransientTimeout})
+	}
+	return s, err
+}
+
+func (s *surveyor) run(ctx context.Context) {
+	var background sync.WaitGroup
+	if s.options.Passphrase == "" {
+		background.Go(func() { s.findPassphrase(ctx) })
+	}
+	s.sampleHeaders(ctx)
+	close(s.done)
+	background.Wait()
+	<-ctx.Done()
+	s.pool.Close()
+	if s.network != nil {
+		s.network.Close()
+	}
+}
+
+// fetchHeaders returns the headers of a checkpoint, and whether a trusted hash proves them.
+func (s *surveyor) fetchHeaders(ctx context.Context, checkpoint chain.Sequence, avoid []string) (ledgers []chain.Ledger, mirrorURL string, isProven bool, err error) {
+	request := mirror.HeaderRequest{Checkpoint: checkpoint, AvoidMirrors: avoid, IsOptional: true}
+	if anchor, found := s.anchors.GetHighestInCheckpoint(checkpoint); found {
+		request.Anchor = &anchor
+	}
+	ledgers, mirrorURL, err = s.pool.GetHeaders(ctx, request)
+	return ledgers, mirrorURL, request.Anchor != nil, err
+}
+
+type headerSample struct {
+	archive.Header
+	isProven bool
+}
+
+func (s *surveyor) sampleHeaders(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	highest := s.anchors.GetHighest()
+	if s.network != nil && highest == 0 {
+		if latest, err := s.network.GetLatestAnchor(ctx); err == nil {
+			highest = latest.Ledger
+		}
+	}
+	fileCount := highest.LastCheckpoint().CheckpointIndex() + 1
+	sampleCount := min((fileCount+sampleSpacing-1)/sampleSpacing, maxSamples)
+	results := make(chan *headerSample, sampleCount)
+	for i := range sampleCount {
+		go func() {
+			checkpoint := chain.Sequence((i+1)*fileCount/sampleCount*chain.CheckpointLedgers - 1)
+			var sample *headerSample
+			if ledgers, _, isProven, err := s.fetchHeaders(ctx, checkpoint, nil); err == nil {
+				if header, err := archive.ParseHeader(ledgers[len(ledgers)-1].Header); err == nil {
+					sample = &headerSample{Header: header, isProven: isProven}
+				}
+			}
+			results <- sample
+		}()
+	}
+	var samples []*headerSample
+	for range sampleCount - int(stragglerShare*float64(sampleCount)) {
+		if sample := <-results; sample != nil {
+			samples = append(samples, sample)
+		}
+	}
+	s.applySamples(samples)
+}
+
+func (s *surveyor) applySamples(samples []*headerSample) {
+	slices.SortFunc(samples, func(a, b *headerSample) int { return int(a.Sequence) - int(b.Sequence) })
+	var load []scheduler.LoadSample
+	var operations float64
+	var previousFeePool int64
+	for _, sample := range samples {
+		operations += float64(sample.FeePool-previousFeePool) / float64(max(sample.BaseFee, 1))
+		previousFeePool = sample.FeePool
+		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: operations})
+		if sample.isProven {
+			s.verifiedCheckpoint = sample.Sequence
+		}
+		if s.options.Engine != engine.NameNone && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
+			s.unsupported = &engine.UnsupportedError{Ledger: sample.Sequence, Feature: fmt.Sprintf("protocol %d", sample.Version)}
+			slog.Error("the sync will stop before the target", "error", s.unsupported)
+		}
+	}
+	s.estimate = scheduler.NewEstimate(load)
+}
