@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/catalog"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/config"
+	"ledgersync/internal/coordinator"
+	"ledgersync/internal/endpoint"
+)
+
+func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }
+
+type coordinatorOptions struct {
+	roleOptions
+	node                       config.Node
+	index                      int
+	internalListen, peerListen string
+	peerAddresses              []string
+	reform, readThrough        bool
+}
+
+func newCoordinatorCommand() *cobra.Command {
+	var options coordinatorOptions
+	command := &cobra.Command{
+		Use:   "coordinator --config FILE --data DIR",
+		Short: "Run a coordinator, which schedules work and advances the watermark",
+		Long: `A cluster has 1 or 3 coordinators. They keep the catalog in embedded etcd and carry no bulk data.
+
+If two of three coordinator disks are lost, restart the remaining coordinator
+once with --reform, and then start the other two as usual.`,
+		Example: "  ledgersync coordinator --config ledgersync.toml --data /var/lib/ledgersync/coordinator",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runCoordinator(command.Context(), &options) },
+	}
+	flags := command.Flags()
+	options.addFlags(flags, "`directory` of the catalog", "127.0.0.1:7710")
+	options.node.AddFlags(flags)
+	flags.IntVar(&options.index, "index", -1, "`index` of this coordinator in --coordinator-addresses; -1 finds it from this machine's addresses")
+	flags.StringVar(&options.internalListen, "internal-listen", "", "`HOST:PORT` to bind for workers and stores (default: the port of its address, on every interface)")
+	flags.StringSliceVar(&options.peerAddresses, "peer-addresses", nil, "`HOST:PORT` of each coordinator's etcd port (default: the port after its address)")
+	flags.StringVar(&options.peerListen, "peer-listen", "", "`HOST:PORT` to bind for etcd (default: the port of its peer address, on every interface)")
+	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinator disks")
+	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each snapshot bucket once for all workers; turn it off if the workers share one bucket directory")
+	return makeConfigurable(command)
+}
+
+func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
+	credentials, err := options.resolve()
+	if err != nil {
+		return err
+	}
+	node := &options.node
+	sources, err := node.Resolve()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	peers, err := options.resolvePeers()
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	self := peers[options.index]
+	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, endpoint.DeriveListenAddress(options.CoordinatorAddresses[options.index])), "")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	lock, err := lockDirectory(options.directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return options.run(ctx, func(ctx context.Context) error {
+		return coordinator.Run(ctx, coordinator.Options{
+			Name: self.Name, Listener: listener, Credentials: credentials,
+			Catalog: catalog.Options{
+				Name: self.Name, Directory: options.directory, Peers: peers, Credentials: credentials, Reform: options.reform,
+				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
+			},
+			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
+			Replicas: node.Replicas, Stores: node.Stores, Workers: node.Workers,
+			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURL: node.NetworkURL,
+			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
+			ReadThrough: options.readThrough,
+		})
+	})
+}
+
+// resolvePeers sets o.index and returns the members of the catalog.
+func (o *coordinatorOptions) resolvePeers() ([]catalog.Peer, error) {
+	count := len(o.CoordinatorAddresses)
+	err := config.CheckCoordinatorCount("the number of --coordinator-addresses", count)
+	if err != nil {
+		return nil, err
+	}
+	if o.index == -1 {
+		if o.index, err = endpoint.FindLocalAddress(o.CoordinatorAddresses); err != nil {
+			return nil, fmt.Errorf("--index is required: %w", err)
+		}
+	}
+	if o.index < 0 || o.index >= count {
+		return nil, fmt.Errorf("--index is %d, expected 0 to %d", o.index, count-1)
+	}
+	if len(o.peerAddresses) == 0 {
+		for _, address := range o.CoordinatorAddresses {
+			o.peerAddresses = append(o.peerAddresses, endpoint.IncrementPort(address))
+		}
+	}
+	if len(o.peerAddresses) != count {
+		return nil, fmt.Errorf("--peer-addresses has %d addresses, expected %d like --coordinator-addresses", len(o.peerAddresses), count)
+	}
+	peers := make([]catalog.Peer, count)
+	for index, address := range o.peerAddresses {
+		if err := endpoint.CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("--peer-addresses: %w", err)
+		}
+		peers[index] = catalog.Peer{Name: fmt.Sprintf("coordinator-%d", index), Address: address}
+	}
+	return peers, nil
+}
