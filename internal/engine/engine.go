@@ -23,7 +23,7 @@ type Source interface {
 	// GetState returns a state file of the checkpoint ledger whose bucket list
 	// hash equals checkpoint.StateHash. Its other fields are not proven.
 	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
-	// GetResults sets Results in ledgers, the anchored prefix of one checkpoint.
+	// GetResults sets Results in ledgers, consecutive anchored ledgers of one checkpoint.
 	GetResults(ctx context.Context, ledgers []chain.Ledger) error
 	// GetBucket calls consume with the uncompressed content of a bucket. The
 	// reader returns io.EOF only after the content matched hash; after any
@@ -51,6 +51,14 @@ type Session interface {
 	// only Close may follow.
 	Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error)
 	Close()
+}
+
+// Prefetcher is implemented by a Session that fetches data for each input.
+type Prefetcher interface {
+	// Prefetch announces the input of a later call of Advance and does not
+	// block. It ignores input that does not follow the last ledger announced
+	// or closed, so the caller may repeat announcements.
+	Prefetch(input []chain.Ledger)
 }
 
 // UnsupportedError reports a protocol version or feature that an engine does not implement.

@@ -9,6 +9,9 @@ import (
 	"ledgersync/internal/protocol"
 )
 
+// minTransientFailures keeps time spent in the queue from exhausting the transient timeout.
+const minTransientFailures = 3
+
 // answerState is the latest failure of one mirror within one fetch.
 type answerState struct {
 	kind         protocol.AnswerKind // empty if the mirror has not failed
@@ -30,17 +33,16 @@ func (f *fetch) getTransientTimeout() time.Duration {
 	return f.pool.transientTimeout
 }
 
-func (f *fetch) hasTimedOut(now time.Time) bool {
-	return !f.failingSince.IsZero() && now.Sub(f.failingSince) >= f.getTransientTimeout()
-}
-
 // isSettled reports whether the mirror that gave answer will not be asked again.
 func (f *fetch) isSettled(answer answerState, now time.Time) bool {
-	if answer.kind == protocol.AnswerTransient {
-		// A mirror that was only slow gets one more attempt whatever the time.
-		return f.hasTimedOut(now) && (!answer.wasAbandoned || answer.failureCount > 1)
+	switch {
+	case answer.kind != protocol.AnswerTransient:
+		return answer.kind != "" && !answer.needsRevalidation
+	case f.IsOptional: // A mirror that was only slow gets a second attempt.
+		return !answer.wasAbandoned || answer.failureCount > 1
+	default:
+		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.pool.transientTimeout
 	}
-	return answer.kind != "" && !answer.needsRevalidation
 }
 
 // checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
@@ -55,12 +57,9 @@ func (f *fetch) checkExhausted(now time.Time) error {
 			if !now.Before(m.blockedUntil) {
 				return nil
 			}
-			// The mirror's backoff counts toward the timeout of every file that waits for it.
+			// A mirror that has answered nothing for the whole timeout need not fail for each file.
 			f.pool.progress.Add(1)
-			if f.failingSince.IsZero() {
-				f.failingSince = now
-			}
-			if !f.hasTimedOut(now) {
+			if timeout := f.getTransientTimeout(); now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout {
 				return nil
 			}
 			if answer.kind == "" {

@@ -30,6 +30,7 @@ type fetch struct {
 	path   string
 	only   *mirror // if set, the other mirrors are not asked
 	verify func(io.Reader) error
+	start  time.Time
 
 	wakeup   chan struct{}
 	buffered chan *transfer // whose prefix is complete, or that failed
@@ -53,7 +54,7 @@ func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content i
 }
 
 func (f *fetch) run(ctx context.Context) (string, error) {
-	f.wakeup, f.buffered = make(chan struct{}, 1), make(chan *transfer)
+	f.start, f.wakeup, f.buffered = time.Now(), make(chan struct{}, 1), make(chan *transfer)
 	defer f.cancelAttempts()
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()

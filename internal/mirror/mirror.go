@@ -58,6 +58,7 @@ type mirror struct {
 	failureRates    map[archive.Category]float64
 
 	consecutiveFailures int
+	failingSince        time.Time // the first of them
 	lastFailure         time.Time
 	blockedUntil        time.Time
 }
@@ -133,9 +134,11 @@ func (m *mirror) applyBackoff(err error, start, now time.Time) {
 		delay = status.retryAfter
 	}
 	// Requests that were in flight together count as one failure.
-	if start.After(m.lastFailure) {
+	if start.After(m.lastFailure) || m.consecutiveFailures == 0 {
 		m.lastFailure = now
-		m.consecutiveFailures++
+		if m.consecutiveFailures++; m.consecutiveFailures == 1 {
+			m.failingSince = now
+		}
 		delay = max(delay, computeBackoff(m.consecutiveFailures))
 		if hasStatus && status.code == http.StatusTooManyRequests {
 			m.wasThrottled = true
@@ -145,6 +148,14 @@ func (m *mirror) applyBackoff(err error, start, now time.Time) {
 	if until := now.Add(delay); until.After(m.blockedUntil) {
 		m.blockedUntil = until
 	}
+}
+
+// getOutageDuration returns how long every request has failed transiently.
+func (m *mirror) getOutageDuration(now time.Time) time.Duration {
+	if m.consecutiveFailures == 0 {
+		return 0
+	}
+	return now.Sub(m.failingSince)
 }
 
 // computeBackoff returns the jittered delay after consecutive failures. The first retry is immediate.
