@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 
@@ -55,6 +56,13 @@ type State struct {
 	NetworkPassphrase string // empty if absent
 	Levels            Levels
 	HotArchive        *Levels // nil before protocol 23
+}
+
+// ReadStateFile reads a state file, or of a larger input just enough for [ParseState] to reject it.
+func ReadStateFile(content io.Reader) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, 4<<10))
+	_, err := buffer.ReadFrom(io.LimitReader(content, MaxStateBytes+1))
+	return buffer.Bytes(), err
 }
 
 // ParseState parses a state file of version 1 or 2.

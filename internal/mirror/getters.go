@@ -67,7 +67,7 @@ func (p *Pool) fetchRecords(ctx context.Context, category archive.Category, ledg
 func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
 	request := Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint.Sequence}}
 	_, err = p.Fetch(ctx, request, func(content io.Reader) (err error) {
-		if data, err = readStateFile(content); err == nil {
+		if data, err = archive.ReadStateFile(content); err == nil {
 			_, err = archive.VerifyState(data, checkpoint)
 		}
 		return err
@@ -76,13 +76,6 @@ func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []b
 		return nil, err
 	}
 	return data, nil
-}
-
-// readStateFile reads one byte more than the parser accepts.
-func readStateFile(content io.Reader) ([]byte, error) {
-	buffer := bytes.NewBuffer(make([]byte, 0, 4<<10))
-	_, err := buffer.ReadFrom(io.LimitReader(content, archive.MaxStateBytes+1))
-	return buffer.Bytes(), err
 }
 
 // GetBucket implements [engine.Source]. An error of consume that the content

@@ -97,7 +97,7 @@ func (p *Pool) readRootState(ctx context.Context, m *mirror, isOptional bool) (s
 		Request: Request{File: archive.File{Category: archive.CategoryHistory}, IsOptional: isOptional},
 		pool:    p, path: archive.RootStatePath, only: m,
 		verify: func(content io.Reader) error {
-			data, err := readStateFile(content)
+			data, err := archive.ReadStateFile(content)
 			if err == nil {
 				state, err = archive.ParseState(data)
 			}
