@@ -58,7 +58,8 @@ type Prefetcher interface {
 	// Prefetch announces the input of a later call of Advance and does not
 	// block. It ignores input that does not follow the last ledger announced
 	// or closed, so the caller may repeat announcements.
-	Prefetch(input []chain.Ledger)
+	// The fetches carry the values of ctx, but only the session ends them.
+	Prefetch(ctx context.Context, input []chain.Ledger)
 }
 
 // UnsupportedError reports a protocol version or feature that an engine does not implement.

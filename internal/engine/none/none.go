@@ -118,7 +118,7 @@ type session struct {
 }
 
 // Prefetch implements [engine.Prefetcher].
-func (s *session) Prefetch(input []chain.Ledger) {
+func (s *session) Prefetch(ctx context.Context, input []chain.Ledger) {
 	start := s.closed
 	if len(s.jobs) > 0 {
 		start = s.jobs[len(s.jobs)-1].end
@@ -127,7 +127,7 @@ func (s *session) Prefetch(input []chain.Ledger) {
 		return
 	}
 	last := &input[len(input)-1]
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	j := &job{end: position{last.Sequence, last.Hash, start.state}, cancel: cancel, done: make(chan struct{})}
 	if last.Sequence.IsCheckpoint() {
 		j.end.state = &futureState{ready: make(chan struct{})}
@@ -155,7 +155,7 @@ func (s *session) Advance(ctx context.Context, input []chain.Ledger, horizon cha
 		s.cancelJobsAbove(0)
 	}
 	s.cancelJobsAbove(max(horizon, last.Sequence))
-	s.Prefetch(input)
+	s.Prefetch(ctx, input)
 	j := s.jobs[0]
 	select {
 	case <-j.done:

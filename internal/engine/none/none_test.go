@@ -92,7 +92,7 @@ func TestReferenceArchives(t *testing.T) {
 			requireNoError(t, err)
 			defer session.Close()
 			for _, input := range inputs {
-				session.(engine.Prefetcher).Prefetch(input)
+				session.(engine.Prefetcher).Prefetch(t.Context(), input)
 			}
 			for _, input := range inputs {
 				batch, err := session.Advance(t.Context(), input, reference.Range.Last)
@@ -119,7 +119,7 @@ func TestGeneratedChain(t *testing.T) {
 		requireNoError(t, err)
 		t.Cleanup(session.Close)
 		for _, input := range inputs {
-			session.(engine.Prefetcher).Prefetch(input)
+			session.(engine.Prefetcher).Prefetch(t.Context(), input)
 		}
 		return session
 	}
