@@ -162,9 +162,13 @@ func (f *fetch) recordSuccess(winner *transfer) {
 			continue
 		}
 		// The mirror may have sent bytes that were not read yet.
-		pool.duplicateBytes += min(size, loser.getProgress().receivedBytes+windowBytes)
-		if loser.monitor.slowCount > 0 {
-			loser.recordTiming()
+		current := loser.getProgress()
+		pool.duplicateBytes += current.receivedBytes + min(max(size-current.receivedBytes, 0), windowBytes)/4
+		if loser.monitor.slowCount > 0 && loser.start.Before(winner.start) {
+			// The speed of a stalled transfer is an outlier that would delay later hedges.
+			if loser.mirror != winner.mirror {
+				loser.mirror.recordLatency(current.waited)
+			}
 			loser.mirror.recordFailure(category)
 			loser.mirror.recordTransientError(f.path, "stalled; a later request finished first")
 		}

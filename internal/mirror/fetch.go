@@ -64,6 +64,7 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 		}
 		select {
 		case t := <-f.buffered:
+			f.releaseReservation()
 			err := f.verifyTransfer(t)
 			if consumer, ok := errors.AsType[consumerError](err); ok {
 				f.discardTransfer(t)
@@ -111,15 +112,15 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 		f.startTransfer(ctx, m, now)
 		return nil
 	}
-	if len(f.running) > 0 {
-		return nil
+	if len(f.running) == 0 {
+		if err := f.checkExhausted(now); err != nil {
+			return err
+		}
 	}
-	if err := f.checkExhausted(now); err != nil {
-		return err
-	}
-	if !f.isQueued {
-		f.isQueued = true
-		f.pool.queue = append(f.pool.queue, f)
+	if needsAttempt {
+		f.joinQueue()
+	} else {
+		f.leaveQueue()
 	}
 	return nil
 }
@@ -133,6 +134,10 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	var attemptContext context.Context
 	attemptContext, t.detach = context.WithCancel(ctx)
 	t.ctx, t.abort = context.WithCancelCause(attemptContext)
+	if len(f.running) > 0 { // Charged in advance, so that a burst of hedges cannot exceed the budget.
+		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], windowBytes/2))
+		f.pool.duplicateBytes += t.chargedBytes
+	}
 	f.attemptCount++
 	f.running = append(f.running, t)
 	go func() {
@@ -177,18 +182,27 @@ func (f *fetch) discardTransfer(t *transfer) {
 
 func (f *fetch) removeTransfer(t *transfer) {
 	f.running = slices.DeleteFunc(f.running, func(other *transfer) bool { return other == t })
+	f.pool.duplicateBytes -= t.chargedBytes
 	t.detach()
 	t.releaseSlot()
 }
 
-// cancelAttempts releases everything that f still holds.
-func (f *fetch) cancelAttempts() {
+// releaseReservation gives up f's position in the queue and any slot that it was granted.
+func (f *fetch) releaseReservation() {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	f.leaveQueue()
-	if f.granted != nil {
-		f.pool.releaseSlot(f.granted)
+	if m := f.granted; m != nil {
+		f.granted = nil
+		f.pool.releaseSlot(m)
 	}
+}
+
+// cancelAttempts releases everything that f still holds.
+func (f *fetch) cancelAttempts() {
+	f.releaseReservation()
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
 	for len(f.running) > 0 {
 		f.removeTransfer(f.running[0])
 	}

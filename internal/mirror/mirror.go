@@ -22,8 +22,9 @@ const (
 	// demotedFailureRate is reached by three consecutive failures.
 	demotedFailureRate = 0.5
 	// An unmeasured mirror is assumed to have this speed, over priorBytes.
-	priorSecondsPerByte = 1 / 100e6
-	priorBytes          = 4 << 10
+	priorSecondsPerByte  = 1 / 100e6
+	priorBytes           = 4 << 10
+	maxUnmeasuredLatency = 500 * time.Millisecond
 
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -52,6 +53,7 @@ type mirror struct {
 	// Moving averages. Failures are counted by category, because a mirror on a
 	// fork still has good empty files.
 	isMeasured      bool
+	firstRequest    time.Time
 	latencySeconds  float64
 	transferSeconds float64
 	transferBytes   float64
@@ -85,23 +87,36 @@ func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
 
 func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) }
 
+// hasHedgeSlot lets a hedge exceed a window that only slow start limits, since stalled requests may fill it.
+func (m *mirror) hasHedgeSlot() bool {
+	return m.hasFreeSlot() || !m.wasThrottled && m.inFlight < m.maxConcurrency
+}
+
 func (m *mirror) isDemoted(category archive.Category) bool {
 	return m.failureRates[category] > demotedFailureRate
 }
 
 // estimateSeconds predicts the duration of a request at the mirror's present load.
-func (m *mirror) estimateSeconds(sizeBytes float64) float64 {
-	return m.latencySeconds + sizeBytes*(m.transferSeconds+priorBytes*priorSecondsPerByte)/(m.transferBytes+priorBytes)
+func (m *mirror) estimateSeconds(sizeBytes float64, now time.Time) float64 {
+	latencySeconds := m.latencySeconds
+	if !m.isMeasured && m.inFlight > 0 { // The age of the first request is a lower bound.
+		latencySeconds = min(now.Sub(m.firstRequest), maxUnmeasuredLatency).Seconds()
+	}
+	return latencySeconds + sizeBytes*(m.transferSeconds+priorBytes*priorSecondsPerByte)/(m.transferBytes+priorBytes)
 }
 
 func updateAverage(average, sample float64) float64 { return average + sampleWeight*(sample-average) }
 
-// recordTiming adds a sample. For an interrupted transfer it is a lower bound.
-func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) {
+func (m *mirror) recordLatency(latency time.Duration) {
 	if !m.isMeasured {
 		m.isMeasured, m.latencySeconds = true, latency.Seconds()
 	}
 	m.latencySeconds = updateAverage(m.latencySeconds, latency.Seconds())
+}
+
+// recordTiming adds a sample. For an interrupted transfer it is a lower bound.
+func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) {
+	m.recordLatency(latency)
 	m.transferSeconds = updateAverage(m.transferSeconds, transfer.Seconds())
 	m.transferBytes = updateAverage(m.transferBytes, float64(sizeBytes))
 }

@@ -3,7 +3,6 @@ package mirror
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
@@ -17,10 +16,10 @@ const (
 	slowFactor = 3
 
 	// Duplicate transfers may cost hedgeBudgetRate of the verified bytes plus
-	// hedgeAllowanceBytes. Beyond that, windows are overBudgetFactor times longer.
+	// hedgeAllowanceBytes. Beyond that, a transfer must be overBudgetTolerance times slower.
 	hedgeBudgetRate     = 0.04
 	hedgeAllowanceBytes = 128 << 10
-	overBudgetFactor    = 8
+	overBudgetTolerance = 4
 
 	// Without any alternative, a transfer fails if it receives fewer than
 	// stallBytes within a timeout that grows with the mirror's usual delay.
@@ -35,9 +34,10 @@ var errTooSlow = errors.New("stalled or much slower than another mirror")
 
 // monitor holds the observation windows of a transfer.
 type monitor struct {
-	slowStart  progress
-	stallStart progress
-	slowCount  int // consecutive slow windows
+	slowStart      progress
+	stallStart     progress
+	lastSlowWaited time.Duration
+	slowCount      int // consecutive slow windows
 }
 
 // observeTransfer aborts t if it has stalled. It reports whether a window just
@@ -50,7 +50,10 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 			size = max(2*float64(current.receivedBytes), windowBytes)
 		}
 	}
-	ownSeconds := t.mirror.estimateSeconds(min(size, windowBytes))
+	var ownSeconds float64
+	if t.mirror.isMeasured {
+		ownSeconds = t.mirror.estimateSeconds(min(size, windowBytes), now)
+	}
 
 	timeout := min(stallTimeout+toDuration(4*ownSeconds), maxStallTimeout, max(f.getTransientTimeout(), minStallTimeout))
 	if received := current.receivedBytes - t.monitor.stallStart.receivedBytes; received >= stallBytes {
@@ -64,31 +67,32 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 	if alternative == nil {
 		alternative = t.mirror
 	}
-	window := minSlowWindow + toDuration(2*(ownSeconds+alternative.estimateSeconds(min(size, windowBytes))))
+	window := minSlowWindow + toDuration(2*(ownSeconds+alternative.estimateSeconds(min(size, windowBytes), now)))
+	tolerance := 1.0
 	isOverBudget := float64(f.pool.duplicateBytes) > hedgeAllowanceBytes+hedgeBudgetRate*float64(f.pool.verifiedBytes)
-	if isOverBudget || alternative.isDemoted(f.File.Category) {
-		window *= overBudgetFactor
+	if isOverBudget || alternative.isDemoted(f.File.Category) && !t.mirror.isDemoted(f.File.Category) {
+		tolerance = overBudgetTolerance
 	}
-	waited := current.waited - t.monitor.slowStart.waited
-	if waited < window {
-		return false
+	isSlow := min(current.idle, current.waited-t.monitor.lastSlowWaited).Seconds() >= tolerance*window.Seconds()
+	waited, received := current.waited-t.monitor.slowStart.waited, current.receivedBytes-t.monitor.slowStart.receivedBytes
+	// A shared mirror sends in bursts, so a window without bytes gives no rate.
+	if !isSlow && waited >= window && received > 0 {
+		remainingSeconds := (size - float64(current.receivedBytes)) / float64(received) * waited.Seconds()
+		isSlow = remainingSeconds > tolerance*(window.Seconds()+slowFactor*alternative.estimateSeconds(size, now))
+		if !isSlow {
+			t.monitor.slowStart, t.monitor.slowCount = current, 0
+		}
 	}
-	remainingSeconds := math.Inf(1)
-	if received := current.receivedBytes - t.monitor.slowStart.receivedBytes; received > 0 {
-		remainingSeconds = (size - float64(current.receivedBytes)) / float64(received) * waited.Seconds()
+	if isSlow {
+		t.monitor.slowStart, t.monitor.lastSlowWaited = current, current.waited
+		t.monitor.slowCount++
 	}
-	t.monitor.slowStart = current
-	if remainingSeconds <= window.Seconds()+slowFactor*alternative.estimateSeconds(size) {
-		t.monitor.slowCount = 0
-		return false
-	}
-	t.monitor.slowCount++
-	return true
+	return isSlow
 }
 
 func (f *fetch) findFastestCandidate(sizeBytes float64, now time.Time) (fastest *mirror) {
 	for _, m := range f.listCandidates(nil, now) {
-		if fastest == nil || m.estimateSeconds(sizeBytes) < fastest.estimateSeconds(sizeBytes) {
+		if fastest == nil || m.estimateSeconds(sizeBytes, now) < fastest.estimateSeconds(sizeBytes, now) {
 			fastest = m
 		}
 	}

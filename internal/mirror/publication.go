@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -55,10 +56,18 @@ func (p *Pool) recordMissingFile(m *mirror, file archive.File, reason string) {
 }
 
 func (p *Pool) decideMissingFiles(m *mirror) {
-	_, _ = p.readRootState(p.lifetime, m, true) // Without a root state file, nothing is held against m.
+	_, err := p.readRootState(p.lifetime, m, true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state := &m.publication
+	// Without a root state file, lag cannot be told from loss, so only that file is held against m.
+	if failure, ok := errors.AsType[*NoGoodCopyError](err); ok {
+		for _, answer := range failure.Failure.Answers {
+			if answer.Kind != protocol.AnswerTransient {
+				m.recordRejection(protocol.RejectedFile{Path: archive.RootStatePath, Reason: answer.Reason})
+			}
+		}
+	}
 	for _, missing := range state.undecided {
 		if missing.checkpoint < state.checkpoint { // The newest checkpoint may have appeared after the 404.
 			m.recordRejection(missing.file)

@@ -15,8 +15,8 @@ const (
 	explorationRate = 1.0 / 16
 	// baseCostSeconds keeps noise from deciding among fast mirrors.
 	baseCostSeconds = 0.002
-	// maxAttemptsPerMirror allows one hedge to a mirror that is already serving the file.
-	maxAttemptsPerMirror = 2
+	// maxAttemptsPerMirror allows two hedges to a mirror that is already serving the file.
+	maxAttemptsPerMirror = 3
 )
 
 // The functions in this file require Pool.mutex.
@@ -80,15 +80,17 @@ func (f *fetch) reserveMirror(now time.Time) *mirror {
 		bestCost := math.Inf(1)
 		for _, m := range f.listCandidates(storage[:0], now) {
 			successRate := max(1-m.failureRates[category], 0.01)
-			cost := (m.estimateSeconds(f.pool.typicalBytes[category]) + baseCostSeconds) *
+			cost := (m.estimateSeconds(f.pool.typicalBytes[category], now) + baseCostSeconds) *
 				float64(m.inFlight+1) / successRate * (1 + 0.2*rand.Float64())
-			if m.hasFreeSlot() && cost < bestCost {
+			if cost < bestCost && (m.hasFreeSlot() || len(f.running) > 0 && m.hasHedgeSlot()) {
 				best, bestCost = m, cost
 			}
 		}
 	}
 	if best != nil {
-		best.inFlight++
+		if best.inFlight++; best.firstRequest.IsZero() {
+			best.firstRequest = now
+		}
 	}
 	return best
 }
@@ -101,7 +103,13 @@ func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
 	}
 	m := f.pool.mirrors[rand.IntN(len(f.pool.mirrors))]
 	rank, isEligible := f.rankMirror(m, now)
-	if !isEligible || rank > 1 || !m.hasFreeSlot() || rand.Float64() < 0.9*m.failureRates[f.File.Category] {
+	if !isEligible || rank > 1 || !m.hasFreeSlot() {
+		return nil
+	}
+	// Failing and slow mirrors are explored less often, but not never.
+	category := f.File.Category
+	probability := (1 - m.failureRates[category]) * minSlowWindow.Seconds() / max(m.estimateSeconds(f.pool.typicalBytes[category], now), minSlowWindow.Seconds())
+	if rand.Float64() >= max(probability, 0.1) {
 		return nil
 	}
 	return m
@@ -124,6 +132,21 @@ func (p *Pool) dispatchQueue() {
 			index++
 		}
 	}
+}
+
+// joinQueue adds f to the queue, if it is not there. Retries and hedges precede first attempts.
+func (f *fetch) joinQueue() {
+	if f.isQueued {
+		return
+	}
+	index := len(f.pool.queue)
+	if f.attemptCount > 0 {
+		index = 0
+		for index < len(f.pool.queue) && f.pool.queue[index].attemptCount > 0 {
+			index++
+		}
+	}
+	f.isQueued, f.pool.queue = true, slices.Insert(f.pool.queue, index, f)
 }
 
 // leaveQueue removes f from the queue, if it is there.

@@ -46,8 +46,9 @@ type transfer struct {
 	err           error // sticky; io.EOF after the last byte
 
 	// Guarded by Pool.mutex.
-	holdsSlot bool
-	monitor   monitor
+	holdsSlot    bool
+	chargedBytes int64 // to the hedge budget, while it runs
+	monitor      monitor
 
 	mutex        sync.Mutex
 	progress     progress
@@ -64,6 +65,7 @@ type progress struct {
 	// time and the bandwidth cap, so that neither looks like a stall.
 	waited    time.Duration
 	throttled time.Duration
+	idle      time.Duration // in the read that is blocked now
 }
 
 func (t *transfer) getProgress() progress {
@@ -71,7 +73,8 @@ func (t *transfer) getProgress() progress {
 	defer t.mutex.Unlock()
 	current := t.progress
 	if !t.waitingSince.IsZero() {
-		current.waited += time.Since(t.waitingSince)
+		current.idle = time.Since(t.waitingSince)
+		current.waited += current.idle
 	}
 	if current.response == nil {
 		current.latency = current.waited
