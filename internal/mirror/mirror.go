@@ -18,7 +18,8 @@ const (
 	// initialConcurrency bounds the requests that an unproven mirror can waste.
 	initialConcurrency = 8
 	// sampleWeight is the weight of the newest sample in moving averages.
-	sampleWeight = 0.25
+	sampleWeight    = 0.25
+	maxSampleFactor = 4
 	// demotedFailureRate is reached by three consecutive failures.
 	demotedFailureRate = 0.5
 	// An unmeasured mirror is assumed to have this speed, over priorBytes.
@@ -115,7 +116,12 @@ func (m *mirror) recordLatency(latency time.Duration) {
 }
 
 // recordTiming adds a sample. For an interrupted transfer it is a lower bound.
+// An outlier is clamped, or one trickle would make the next look normal.
 func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) {
+	if m.isMeasured {
+		limit := minSlowWindow + toDuration(maxSampleFactor*m.estimateSeconds(float64(sizeBytes), time.Time{}))
+		latency, transfer = min(latency, limit), min(transfer, limit)
+	}
 	m.recordLatency(latency)
 	m.transferSeconds = updateAverage(m.transferSeconds, transfer.Seconds())
 	m.transferBytes = updateAverage(m.transferBytes, float64(sizeBytes))
@@ -193,5 +199,6 @@ func (m *mirror) recordRejection(file protocol.RejectedFile) {
 	if len(files) == protocol.MaxRejectedFiles {
 		files = slices.Delete(files, 0, 1)
 	}
-	m.stats.RejectedFiles = append(files, file)
+	files = append(files, file)
+	m.stats.RejectedFiles = files
 }

@@ -20,6 +20,8 @@ const (
 	hedgeBudgetRate     = 0.04
 	hedgeAllowanceBytes = 128 << 10
 	overBudgetTolerance = 4
+	// Below trickleBytesPerSecond, a duplicate costs so few bytes that the budget does not apply.
+	trickleBytesPerSecond = 2 << 10
 
 	// Without any alternative, a transfer fails if it receives fewer than
 	// stallBytes within a timeout that grows with the mirror's usual delay.
@@ -63,11 +65,13 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 		return false
 	}
 
+	// Most stalls affect one request, so the same mirror is an alternative too.
 	alternative := f.findFastestCandidate(size, now)
-	if alternative == nil {
+	if alternative == nil || t.mirror.isMeasured && t.mirror.estimateSeconds(size, now) < alternative.estimateSeconds(size, now) {
 		alternative = t.mirror
 	}
-	window := minSlowWindow + toDuration(2*(ownSeconds+alternative.estimateSeconds(min(size, windowBytes), now)))
+	alternativeSeconds := alternative.estimateSeconds(min(size, windowBytes), now)
+	window := minSlowWindow + toDuration(2*(alternativeSeconds+min(ownSeconds, 4*alternativeSeconds+minSlowWindow.Seconds())))
 	tolerance := 1.0
 	isOverBudget := float64(f.pool.duplicateBytes) > hedgeAllowanceBytes+hedgeBudgetRate*float64(f.pool.verifiedBytes)
 	if isOverBudget || alternative.isDemoted(f.File.Category) && !t.mirror.isDemoted(f.File.Category) {
@@ -78,6 +82,9 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 	// A shared mirror sends in bursts, so a window without bytes gives no rate.
 	if !isSlow && waited >= window && received > 0 {
 		remainingSeconds := (size - float64(current.receivedBytes)) / float64(received) * waited.Seconds()
+		if received < int64(trickleBytesPerSecond*waited.Seconds()) {
+			tolerance = 1
+		}
 		isSlow = remainingSeconds > tolerance*(window.Seconds()+slowFactor*alternative.estimateSeconds(size, now))
 		if !isSlow {
 			t.monitor.slowStart, t.monitor.slowCount = current, 0
