@@ -39,6 +39,7 @@ func TestFailoverKeepsContentAndFencesTheOldTerm(t *testing.T) {
 }
 
 func TestRestartOfAllMembersKeepsContent(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*testCluster){
 		"unchanged":       func(*testCluster) {},
 		"new addresses":   (*testCluster).assignAddresses,
@@ -59,6 +60,7 @@ func TestRestartOfAllMembersKeepsContent(t *testing.T) {
 }
 
 func TestMembersWithOldDirectoriesCatchUp(t *testing.T) {
+	t.Parallel()
 	for name, oldIndexes := range map[string][]int{"one": {1}, "two": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startCluster(t, 3)
@@ -125,6 +127,7 @@ func TestReformLeadsAloneAndAdmitsTheOthers(t *testing.T) {
 }
 
 func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {
+	t.Parallel()
 	getDatabasePath := func(dataPath string) string { return datadir.ToBackendFileName(dataPath) }
 	getLogPath := func(dataPath string) string {
 		return filepath.Join(datadir.ToWALDir(dataPath), "0000000000000000-0000000000000000.wal")

@@ -158,7 +158,9 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 		if f.node.identity.Engine != engine.NameNone {
 			tip = f.poller.getLatest()
 		}
-		if err := f.closeLedgers(ledgers[f.replayer.ledger+1-ledgers[0].Sequence:], tip); err != nil {
+		ledgers = ledgers[f.replayer.ledger+1-ledgers[0].Sequence:]
+		f.replayer.announceInput(ledgers, input)
+		if err := f.closeLedgers(ledgers, tip); err != nil {
 			return err
 		}
 	}

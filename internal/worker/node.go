@@ -7,6 +7,7 @@ import (
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/none"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
@@ -41,6 +42,9 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	switch identity.Engine {
 	case engine.NameReplay:
 		n.engine = replay.NewEngine(replay.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes}, n.source)
+	case engine.NameNone:
+		// It loads no snapshot buckets, so it has no use for the stores.
+		n.engine = none.New(none.Options{Source: pool, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.entryCacheBytes})
 	default:
 		pool.Close()
 		return nil, fmt.Errorf("engine %q is unknown", identity.Engine)

@@ -91,6 +91,20 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	return next.ledgers, nil
 }
 
+// iterateReady yields the next checkpoints as far as they have arrived, without taking them.
+func (p *prefetcher) iterateReady(yield func([]chain.Ledger) bool) {
+	for _, checkpoint := range p.window {
+		select {
+		case <-checkpoint.done:
+			if checkpoint.err != nil || !yield(checkpoint.ledgers) {
+				return
+			}
+		default:
+			return
+		}
+	}
+}
+
 func (p *prefetcher) dropAbove(end chain.Sequence) {
 	isAbove := func(anchor chain.Anchor) bool { return anchor.Ledger.CheckpointRange().First > end }
 	for len(p.anchors) > 0 && isAbove(p.anchors[len(p.anchors)-1]) {

@@ -66,8 +66,8 @@ func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
 func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	l := r.lease.Load()
 	if input[0].Sequence != r.ledger+1 || input[0].PreviousHash != r.boundary.HeaderHash {
-		return &conflictError{fmt.Sprintf("ledger %d follows hash %s, but ledger %d has hash %s",
-			input[0].Sequence, input[0].PreviousHash, r.ledger, r.boundary.HeaderHash)}
+		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
+			input[0].Sequence, input[0].PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
 	l.isInEngine.Store(true)
 	batch, err := r.session.Advance(l.ctx, input, horizon)
@@ -83,10 +83,15 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 	return err
 }
 
-// conflictError reports trusted hashes that are not of one chain.
-type conflictError struct{ detail string }
-
-func (e *conflictError) Error() string { return "the trusted hashes contradict each other: " + e.detail }
+// announceInput tells an engine that fetches files of its own about next and the input that is ready after it.
+func (r *replayer) announceInput(next []chain.Ledger, input *prefetcher) {
+	if session, ok := r.session.(engine.Prefetcher); ok {
+		session.Prefetch(next)
+		for ledgers := range input.iterateReady {
+			session.Prefetch(ledgers)
+		}
+	}
+}
 
 // replayChunk runs a LeaseReplay. It returns the replayer if that ends at a segment boundary.
 func (l *lease) replayChunk() (*replayer, error) {
@@ -114,7 +119,9 @@ func (l *lease) replayChunk() (*replayer, error) {
 	for end := l.getEnd(r.ledger); r.ledger < end && err == nil; end = l.getEnd(r.ledger) {
 		var ledgers []chain.Ledger
 		if ledgers, err = input.takeCheckpoint(end); err == nil {
-			err = r.closeLedgers(ledgers[:min(len(ledgers), int(end-r.ledger))], end, 0, sink)
+			ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
+			r.announceInput(ledgers, input)
+			err = r.closeLedgers(ledgers, end, 0, sink)
 		}
 	}
 	input.stop()

@@ -1,0 +1,118 @@
+package worker
+
+import (
+	"bytes"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/network"
+)
+
+func (f *fixture) startNetwork(retentionLedgers int) *network.Network {
+	live, err := network.Open(f.t.Context(), network.Options{Directory: f.chain.Directory, RetentionLedgers: retentionLedgers})
+	requireNoError(f.t, err)
+	f.t.Cleanup(live.Close)
+	server := httptest.NewServer(live)
+	f.t.Cleanup(server.Close)
+	f.settings.NetworkURL = server.URL
+	return live
+}
+
+func (f *fixture) assignFollow(first chain.Sequence) protocol.LeaseID {
+	return f.assignLease(protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: first}})
+}
+
+func (f *fixture) waitForUploaded(id protocol.LeaseID, ledger chain.Sequence) {
+	f.t.Helper()
+	f.waitForProgress(id, func(progress protocol.LeaseProgress) bool { return progress.Uploaded == ledger })
+}
+
+func TestFollowerUploadsShortSegmentsAndThenTheFullOne(t *testing.T) {
+	f := newFixture(t, 381)
+	live := f.startNetwork(0)
+	f.startWorker()
+	id := f.assignFollow(256)
+	f.waitForUploaded(id, 381)
+	for ledger := chain.Sequence(382); ledger <= 385; ledger++ {
+		requireNoError(t, live.CloseLedger(t.Context()))
+		f.waitForUploaded(id, ledger)
+	}
+	requireEqual(t, "segments", makeRanges(256, 381, 256, 383, 382, 382, 383, 383, 384, 384, 385, 385), f.stores[0].listRanges())
+
+	full, short := chain.Range{First: 256, Last: 383}, chain.Range{First: 383, Last: 383}
+	requireEqual(t, "digest of the last checkpoint", f.stores[0].receipts[full].CheckpointDigests[1:], f.stores[0].receipts[short].CheckpointDigests)
+	followed := f.stores[0].takeSegments()[full]
+	anchors := append(slices.Clone(f.anchors), chain.Anchor{Ledger: 383})
+	closed, _ := live.GetClose(383)
+	anchors[len(anchors)-1].Hash = closed.Hash
+	f.waitForResult(f.assignLease(protocol.Lease{Kind: protocol.LeaseReplay, Range: full, Anchors: anchors}), protocol.OutcomeDone)
+	requireEqual(t, "the full segment equals a chunk's", true, bytes.Equal(followed, f.stores[0].takeSegments()[full]))
+}
+
+func TestFollowerStartsAnywhere(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		first, tip       chain.Sequence
+		retentionLedgers int
+		expected         []chain.Range
+	}{
+		"at genesis":                   {1, 100, 256, makeRanges(1, 100)},
+		"at genesis behind the window": {1, 200, 64, makeRanges(1, 127, 128, 200)},
+		"behind the window":            {128, 500, 64, makeRanges(128, 255, 256, 383, 384, 500)},
+		"at the start of the window":   {128, 200, 73, makeRanges(128, 200)},
+		"with the tip at a boundary":   {128, 255, 256, makeRanges(128, 255)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.tip)
+			f.startNetwork(test.retentionLedgers)
+			f.startWorker()
+			f.waitForUploaded(f.assignFollow(test.first), test.tip)
+			requireEqual(t, "segments", test.expected, f.stores[0].listRanges())
+		})
+	}
+}
+
+func TestFollowerReportsMissingInputBehindTheWindow(t *testing.T) {
+	f := newFixture(t, 500)
+	f.startNetwork(64)
+	path := f.removeFile(archive.CategoryTransactions, 255)
+	f.startWorker()
+	result := f.waitForResult(f.assignFollow(128), protocol.OutcomeNoGoodCopy)
+	requireEqual(t, "path", path, result.File.Path)
+	requireEqual(t, "segments", makeRanges(128, 191), f.stores[0].listRanges())
+}
+
+func TestFollowerWithoutReplayMovesByCheckpoints(t *testing.T) {
+	f := newFixture(t, 250)
+	f.settings.Identity.Engine = engine.NameNone
+	live := f.startNetwork(0)
+	f.startWorker()
+	id := f.assignFollow(128)
+	f.waitForUploaded(id, 191)
+	for range 10 {
+		requireNoError(t, live.CloseLedger(t.Context()))
+	}
+	waitUntil(t, "the full segment is uploaded", func() bool { return len(f.stores[0].listRanges()) == 3 })
+	requireEqual(t, "segments", makeRanges(128, 191, 128, 255, 192, 255), f.stores[0].listRanges())
+}
+
+func TestPollScheduleIsTightOnlyAroundTheExpectedClose(t *testing.T) {
+	var schedule pollSchedule
+	startTime := time.Unix(0, 0)
+	requireEqual(t, "delay without history", tightPollInterval, schedule.getDelay(startTime.Add(time.Second), startTime))
+	for _, seconds := range []int64{5, 10, 16} {
+		schedule.recordArrival(time.Unix(seconds, 0))
+	}
+	for elapsed, expected := range map[time.Duration]time.Duration{
+		time.Second: idlePollInterval, 4400 * time.Millisecond: 100 * time.Millisecond,
+		5 * time.Second: tightPollInterval, 7 * time.Second: tightPollInterval, time.Minute: idlePollInterval,
+	} {
+		requireEqual(t, "delay after "+elapsed.String(), expected, schedule.getDelay(time.Unix(16, 0).Add(elapsed), startTime))
+	}
+}
