@@ -50,7 +50,7 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 			sleep(ctx, retryInterval)
 		case slices.ContainsFunc(view, func(peer observation) bool { return peer.reachability == notProbed || peer.IsRaftLeader }):
 			// A leader without a quorum soon steps down. Until then its heartbeats would crash raft on an old log.
-		case runningVoterCount >= m.getMajority() && time.Since(startTime) < electionWait:
+		case mode != modeReform && runningVoterCount >= m.getMajority() && time.Since(startTime) < electionWait:
 		case self.AppliedIndex > 0:
 			if s, err := m.resumeServer(mode); s != nil || err != nil {
 				return s, err
