@@ -43,8 +43,7 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	case engine.NameReplay:
 		n.engine = replay.NewEngine(replay.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes}, n.source)
 	case engine.NameNone:
-		// It loads no snapshot buckets, so it has no use for the stores.
-		n.engine = none.New(none.Options{Source: pool, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.entryCacheBytes})
+		n.engine = none.New(none.Options{Source: n.source, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.entryCacheBytes})
 	default:
 		pool.Close()
 		return nil, fmt.Errorf("engine %q is unknown", identity.Engine)

@@ -86,9 +86,9 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 // announceInput tells an engine that fetches files of its own about next and the input that is ready after it.
 func (r *replayer) announceInput(next []chain.Ledger, input *prefetcher) {
 	if session, ok := r.session.(engine.Prefetcher); ok {
-		session.Prefetch(next)
+		session.Prefetch(input.lease.ctx, next)
 		for ledgers := range input.iterateReady {
-			session.Prefetch(ledgers)
+			session.Prefetch(input.lease.ctx, ledgers)
 		}
 	}
 }
