@@ -128,7 +128,7 @@ func TestReformLeadsAloneAndAdmitsTheOthers(t *testing.T) {
 
 func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {
 	t.Parallel()
-	getDatabasePath := func(dataPath string) string { return datadir.ToBackendFileName(dataPath) }
+	getDatabasePath := datadir.ToBackendFileName
 	getLogPath := func(dataPath string) string {
 		return filepath.Join(datadir.ToWALDir(dataPath), "0000000000000000-0000000000000000.wal")
 	}

@@ -16,7 +16,9 @@ func startHeldLease(t *testing.T) (f *fixture, id protocol.LeaseID, release func
 	release = f.holdFile(archive.CategoryTransactions, 255)
 	f.startWorker()
 	id = f.assignReplay(1, 383)
-	f.waitForProgress(id, func(progress protocol.LeaseProgress) bool { return progress.Replayed == 191 && progress.Uploaded == 127 })
+	f.waitForProgress(id, func(progress protocol.LeaseProgress) bool {
+		return progress.Replayed == 191 && progress.Uploaded == 127
+	})
 	return f, id, release
 }
 

@@ -46,10 +46,8 @@ func (l *lease) walkHeaders(ledgers chain.Range, top *chain.Anchor) (*protocol.W
 		isAnchored := top != nil || link.Ledger < ledgers.Last
 		file := fetcher.takeFile(link.Ledger.CheckpointIndex())
 		first := link.Ledger.CheckpointRange().First
-		if isAnchored && l.ctx.Err() == nil && (file.err != nil || file.ledgers[link.Ledger-first].Hash != link.Hash) {
-			if file.err == nil {
-				fetcher.avoidMirror(file.mirror)
-			}
+		if isAnchored && file.err == nil && file.ledgers[link.Ledger-first].Hash != link.Hash {
+			fetcher.avoidMirror(file.mirror)
 			file = l.node.source.getHeaderFile(l.ctx, mirror.HeaderRequest{Checkpoint: link.Ledger, Anchor: &link})
 		}
 		if file.err != nil {
