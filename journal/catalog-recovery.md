@@ -1,0 +1,67 @@
+# Catalog recovery and election time
+
+## Problem
+
+etcd cannot tell an old directory from a current one. With its stock start-up, a member with an empty directory refuses
+to start or panics ("tocommit is out of range"), a member with an old one panics or votes with a log that it no longer
+has, three members need 2.1 to 2.4 s to the first write, and a failover takes 1.1 to 1.7 s. A short sync takes a few
+seconds in all, and no operator may be needed for one lost disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An incarnation counter in the directory, checked by the peers | Not built. It misses a copy taken during the last incarnation, which is the usual old disk |
+| Rejoin only after the panic | Not built. The member may vote with its old log first |
+| Always re-form from the member with the highest index | Not built. `ForceNewCluster` drops entries whose commit the member has not heard of, so an ordinary restart could lose a confirmed write |
+| **Distrust the directory whenever another member leads** | Chosen. Empty, old and current directories take one path, so every restart exercises it |
+
+The chosen rules, in `internal/catalog/start.go` and `supervise.go`:
+
+1. If a member leads, it removes the starting member's ID and adds a learner with a new one. The learner starts empty and
+   promotes itself after a linearizable read.
+2. If none leads, a member with a directory resumes raft, and an empty one waits.
+3. The first start is the same join: the lowest name creates a catalog of one voter. No term begins below a majority of
+   voters, so two catalogs cannot both have a quorum.
+4. If every member answers and no quorum can form (two empty disks, changed addresses, or 8 s without a leader), the one
+   with the highest index re-forms. `Reform` is needed only when members are gone.
+5. A directory that fails a page walk, etcd's own load, a value checksum, or three starts in a row is discarded.
+
+The cost: each restart copies the catalog, and until the promotion there are two voters. Losing one of those for good
+within that interval needs `Reform`.
+
+## Election time
+
+Three members that start together ask each other for their membership before any of them serves, and then wait out an
+election timeout. This explanation is from etcd's source; the two parts were not timed separately. A shorter timeout
+would invite elections whenever an fsync stalls the leader's raft loop. So the timeout stays at 0.8 to 1.6 s, and members
+poll each other's status. When no peer leads and the old leader is not merely silent, the best-ranked member campaigns at
+once, by sending itself `MsgTimeoutNow`.
+
+Measured with real processes, to the first saved write of the new term, on a 32-core machine with a load average of about
+15 from other work. The stock figures are from an earlier measurement on the same kind of machine, not alternated with these.
+
+| Event | Stock etcd | Now | Runs |
+|---|---|---|---|
+| Process start, one member | 0.15 to 1.05 s | 0.06 to 0.07 s | 5 |
+| Process start, three empty members | 2.1 to 2.4 s | 0.17 to 0.21 s | 5 |
+| SIGKILL and restart of all three | not measured | 0.21 to 0.24 s | 5 |
+| SIGKILL of the leader | 1.1 to 1.7 s | 0.14 to 0.19 s | 8 |
+| SIGSTOP of the leader | not measured | 0.81 to 1.03 s | 8 |
+
+No unplanned election occurred during these runs or in 30 further seconds of continuous writes at a load average of up
+to 27. A one-way partition is tested for safety (`TestUnreachableLeaderIsReplacedAndFenced`) but was not timed. A leader
+that can send but hears nothing stops reporting itself as leading after 0.8 s, which makes the others campaign.
+
+## What failed
+
+- A joining etcd lists every member as a voter until it has replayed the log. The first version believed that, never
+  promoted anyone, and never led.
+- A joining etcd takes its own ID from whichever peer answers `/members`. A lagging follower gave it the ID that had just
+  been removed, which would let an empty member use a voter's identity. Only the leader answers now, after a quorum read.
+- With two old directories, a member resumed while the leader had lost its quorum but not yet stepped down, and panicked
+  on the first heartbeat. It now waits while any peer is the raft leader. A paused leader that wakes can still cause
+  that panic; the member then discards its directory and exits once.
+- Re-forming after an address change took 4.5 s, of which 2.4 s were a wait for an election among members that could
+  not reach each other. A re-forming member no longer waits.
+- A changed byte in a value passes every check of etcd's database, so values carry their own checksum.
