@@ -159,8 +159,8 @@ func TestBadInputGetsOneMessageWithCauseAndValue(t *testing.T) {
 		"store --coordinator-addresses a:1":  "--secret-file is required",
 		"sim run --scenario /absent":         "/absent",
 
-		"init --coordinator-addresses a:1,b:1 --output " + data:               "is 2, expected 1 or 3",
-		"worker --config " + writeTestFile(t, "c.toml", "[worker]\nnmae = 1"): `unknown keys: "worker.nmae"`,
+		"init --coordinator-addresses a:1,b:1 --output " + data:                "is 2, expected 1 or 3",
+		"worker --config " + writeTestFile(t, "c.toml", "[worker]\nlabel = 1"): `unknown keys: "worker.label"`,
 	} {
 		var stdout, stderr strings.Builder
 		code := runCommandLine(t.Context(), strings.Fields(arguments), &stdout, &stderr)

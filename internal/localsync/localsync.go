@@ -82,7 +82,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer processes.Stop()
 	processes.Start()
-	fmt.Fprintf(options.Diagnostics, "Query endpoint and status page: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
+	fmt.Fprintf(options.Diagnostics, "Query endpoint: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
 		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())
 	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
 	return m.run(ctx)

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"ledgersync/internal/cluster"
 	"ledgersync/internal/store/segmentstore"
 )
@@ -73,6 +75,7 @@ func copyDirectory(source, destination string) error {
 	})
 }
 
+// copyFile skips holes, which are most of the files that etcd preallocates.
 func copyFile(source, destination string) error {
 	input, err := os.Open(source)
 	if err != nil {
@@ -83,6 +86,24 @@ func copyFile(source, destination string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(output, input)
-	return errors.Join(err, output.Close())
+	return errors.Join(copyExtents(output, input), output.Close())
+}
+
+func copyExtents(output, input *os.File) error {
+	sizeBytes, err := input.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = output.Truncate(sizeBytes)
+	}
+	for start, end := int64(0), int64(0); err == nil && end < sizeBytes; {
+		if start, err = input.Seek(end, unix.SEEK_DATA); errors.Is(err, syscall.ENXIO) {
+			return nil // only a hole remains
+		}
+		if err == nil {
+			end, err = input.Seek(start, unix.SEEK_HOLE)
+		}
+		if err == nil {
+			_, err = io.Copy(io.NewOffsetWriter(output, start), io.NewSectionReader(input, start, end-start))
+		}
+	}
+	return err
 }

@@ -154,7 +154,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		return err
 	}
 	defer r.cluster.Stop()
-	fmt.Fprintf(r.Diagnostics, "Starting %d coordinators, %d stores and %d workers with %d mirrors; status page at %s/\n",
+	fmt.Fprintf(r.Diagnostics, "Starting %d coordinators, %d stores and %d workers with %d mirrors; query endpoint %s\n",
 		spec.Coordinators, spec.Node.Stores, spec.Node.Workers, len(spec.Node.Mirrors), r.listEndpoints()[0])
 	recorder := checker.NewRecorder(r.listEndpoints())
 	r.injector.cluster, r.injector.start = r.cluster, time.Now()
