@@ -139,6 +139,9 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 		tasks = w.appendFileTasks(tasks, batch.Snapshot)
 	}
 	err := runTasks(w.pages, tasks, w.concurrency)
+	for i := range len(w.checkpoint) - w.blockLedgerCount {
+		w.checkpoint[i].Meta = nil // The checkpoint's files do not need it, and it is most of a ledger.
+	}
 	if batch.Snapshot != nil {
 		clear(w.checkpoint)
 		w.checkpoint = w.checkpoint[:0]

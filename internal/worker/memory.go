@@ -28,9 +28,11 @@ const (
 type memoryPlan struct {
 	entryCacheBytes   int64
 	memoryBucketBytes int
-	input             *byteBudget // fetched transactions that wait for the engine
-	batches           *byteBudget // closed ledgers that wait for the segment writer
-	spool             *byteBudget // segments that wait for a store
+	// advanceBytes bounds the input of one call to the engine, whose output is some six times as large.
+	advanceBytes int64
+	input        *byteBudget // fetched transactions that wait for the engine
+	batches      *byteBudget // closed ledgers that wait for the segment writer
+	spool        *byteBudget // segments that wait for a store
 	// The follower has budgets of its own, so that it never waits for a chunk.
 	followerInput   *byteBudget
 	followerBatches *byteBudget
@@ -40,9 +42,10 @@ func newMemoryPlan(budgetBytes int64) *memoryPlan {
 	return &memoryPlan{
 		entryCacheBytes:   budgetBytes / 8,
 		memoryBucketBytes: int(min(budgetBytes/64, 16<<20)),
+		advanceBytes:      min(budgetBytes/256, 4<<20),
 		input:             newByteBudget(budgetBytes / 16),
-		batches:           newByteBudget(min(budgetBytes/8, 128<<20)),
-		spool:             newByteBudget(budgetBytes / 8),
+		batches:           newByteBudget(min(budgetBytes/16, 128<<20)),
+		spool:             newByteBudget(budgetBytes / 16),
 		followerInput:     newByteBudget(budgetBytes / 32),
 		followerBatches:   newByteBudget(budgetBytes / 32),
 	}

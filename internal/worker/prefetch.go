@@ -19,14 +19,14 @@ const (
 	maxWindow         = 256
 	initialWindow     = 4
 	smallWindowBytes  = 512 << 10 // a window of this size is always allowed
-	bytesPerOperation = 256       // in a transactions file, roughly
+	bytesPerOperation = 320       // in a transactions file, roughly
 )
 
 // prefetchedCheckpoint is the input of one checkpoint. Its results are set when done is closed.
 type prefetchedCheckpoint struct {
 	anchor chain.Anchor
 	cancel context.CancelFunc
-	// admit lets the fetch proceed without a reservation, because the engine waits for it.
+	// admit lets the fetch proceed without a reservation, because the engine needs it next.
 	admit context.CancelFunc
 	done  chan struct{}
 
@@ -61,7 +61,7 @@ func (p *prefetcher) fillWindow(size int) {
 		go func() {
 			defer close(checkpoint.done)
 			checkpoint.ledgers, checkpoint.err = p.lease.fetchInput(ctx, checkpoint.anchor, func(sizeBytes int64) {
-				checkpoint.reservedBytes = p.budget.reserveBytes(admissionContext, min(sizeBytes, p.budget.capacityBytes/2))
+				checkpoint.reservedBytes = p.budget.reserveBytes(admissionContext, sizeBytes)
 			})
 		}()
 	}
@@ -73,9 +73,7 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	p.dropAbove(end)
 	p.fillWindow(1)
 	next := p.window[0]
-	for _, imminent := range p.window[:min(len(p.window), minWindow)] {
-		imminent.admit()
-	}
+	next.admit()
 	<-next.done
 	p.window[0], p.window = nil, p.window[1:]
 	next.cancel()
@@ -88,6 +86,9 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 		p.takeTimes = p.takeTimes[1:]
 	}
 	p.fillWindow(min(max(minWindow+len(p.takeTimes), int(smallWindowBytes/countBytes(next.ledgers))), maxWindow))
+	if len(p.window) > 0 {
+		p.window[0].admit()
+	}
 	return next.ledgers, nil
 }
 

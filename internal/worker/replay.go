@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,24 @@ func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
 // closeLedgers closes input, consecutive ledgers of one checkpoint, and passes
 // all that it closed to sink, also after an error.
 func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
+	limitBytes := r.lease.Load().worker.memory.advanceBytes
+	if _, ok := r.session.(engine.Prefetcher); ok {
+		limitBytes = math.MaxInt64 // it has been promised whole checkpoints
+	}
+	for len(input) > 0 {
+		count := 0
+		for sizeBytes := int64(0); count < len(input) && sizeBytes < limitBytes; count++ {
+			sizeBytes += countBytes(input[count : count+1])
+		}
+		if err := r.advanceSession(input[:count], horizon, tip, sink); err != nil {
+			return err
+		}
+		input = input[count:]
+	}
+	return nil
+}
+
+func (r *replayer) advanceSession(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	l := r.lease.Load()
 	if input[0].Sequence != r.ledger+1 || input[0].PreviousHash != r.boundary.HeaderHash {
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",

@@ -38,7 +38,7 @@ type segmentSink struct {
 	// The remaining fields belong to the goroutine.
 	uploads  *uploadQueue
 	boundary chain.Boundary // after the last written ledger
-	earlier  []chain.Ledger // the written ledgers of the unfinished checkpoint
+	earlier  []chain.Ledger // the written ledgers of the unfinished checkpoint, if isAtTip
 	// full starts at the aligned start. short starts after the last uploaded ledger.
 	full, short *openSegment
 	// isAtTip is true if the present aligned range is also uploaded in short segments.
@@ -122,7 +122,7 @@ func (s *segmentSink) writeBatch(batch queuedBatch) error {
 		return err
 	}
 	s.boundary = chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
-	if last.Sequence.IsCheckpoint() {
+	if last.Sequence.IsCheckpoint() || !s.isAtTip {
 		s.earlier = nil
 	} else {
 		s.earlier = append(s.earlier, batch.Ledgers...)
