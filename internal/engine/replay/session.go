@@ -27,6 +27,9 @@ type session struct {
 	signatures *signature.Pool
 	// parsed holds the transactions of the current ledger, and is reused for the next.
 	parsed []*envelope.Transaction
+	// envelopes is the copy that parsed points into. Unused elements and fields of
+	// parsed would otherwise keep the records of hundreds of past ledgers alive.
+	envelopes []byte
 }
 
 func (s *session) Close() { s.closer.close() }
@@ -132,7 +135,8 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 	var envelopes []byte
 	expectedCount := countEnvelopes(record)
 	if expectedCount > 0 {
-		envelopes = record[envelopesOffset : len(record)-len(emptyExtension)]
+		s.envelopes = append(s.envelopes[:0], record[envelopesOffset:len(record)-len(emptyExtension)]...)
+		envelopes = s.envelopes
 	}
 	if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
 		return nil, fmt.Errorf("transaction set: %w: expected %s, actual %s", archive.ErrHashMismatch, expectedSetHash, actual)
