@@ -251,7 +251,7 @@ func (f *fixture) startWorker() {
 		f.stopWorker()
 		requireNoError(f.t, <-f.workerDone)
 		for name, budget := range map[string]*byteBudget{
-			"input": f.memory.input, "batches": f.memory.batches, "spool": f.memory.spool,
+			"input": f.memory.input, "batches": f.memory.batches, "spool": f.memory.spool, "workingSets": f.memory.workingSets,
 			"followerInput": f.memory.followerInput, "followerBatches": f.memory.followerBatches,
 		} {
 			if !budget.tryReserveBytes(budget.capacityBytes) {

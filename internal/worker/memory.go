@@ -23,8 +23,7 @@ const (
 	garbagePercent = 400
 )
 
-// memoryPlan divides the budget. The parts total about half of it; the rest is
-// for the checkpoint being closed, compressors and garbage.
+// memoryPlan divides the budget. What the parts leave is for compressors and garbage.
 type memoryPlan struct {
 	entryCacheBytes   int64
 	memoryBucketBytes int
@@ -33,6 +32,8 @@ type memoryPlan struct {
 	input        *byteBudget // fetched transactions that wait for the engine
 	batches      *byteBudget // closed ledgers that wait for the segment writer
 	spool        *byteBudget // segments that wait for a store
+	// workingSets makes two chunks take turns, by segment, where both do not fit.
+	workingSets *byteBudget
 	// The follower has budgets of its own, so that it never waits for a chunk.
 	followerInput   *byteBudget
 	followerBatches *byteBudget
@@ -46,6 +47,7 @@ func newMemoryPlan(budgetBytes int64) *memoryPlan {
 		input:             newByteBudget(budgetBytes / 16),
 		batches:           newByteBudget(min(budgetBytes/16, 128<<20)),
 		spool:             newByteBudget(budgetBytes / 16),
+		workingSets:       newByteBudget(budgetBytes / 3),
 		followerInput:     newByteBudget(budgetBytes / 32),
 		followerBatches:   newByteBudget(budgetBytes / 32),
 	}

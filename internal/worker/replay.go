@@ -135,13 +135,8 @@ func (l *lease) replayChunk() (*replayer, error) {
 	l.isLoading.Store(false)
 
 	sink := startSink(l, l.worker.memory.batches, r.boundary)
-	for end := l.getEnd(r.ledger); r.ledger < end && err == nil; end = l.getEnd(r.ledger) {
-		var ledgers []chain.Ledger
-		if ledgers, err = input.takeCheckpoint(end); err == nil {
-			ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
-			r.announceInput(ledgers, input)
-			err = r.closeLedgers(ledgers, end, 0, sink)
-		}
+	for r.ledger < l.getEnd(r.ledger) && err == nil {
+		err = l.replaySegment(r, input, sink)
 	}
 	input.stop()
 	sink.finish()
@@ -150,6 +145,31 @@ func (l *lease) replayChunk() (*replayer, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+// replaySegment closes ledgers up to the end of the next aligned range, or of the lease.
+func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink) error {
+	// workingSetFactor is the memory of a running chunk over the input of one checkpoint.
+	const workingSetFactor = 12
+	segmentSize, budget := l.node.identity.SegmentSize, l.worker.memory.workingSets
+	aligned, reservedBytes := segmentSize.Range(segmentSize.Index(r.ledger+1)), int64(0)
+	defer func() { budget.releaseBytes(reservedBytes) }()
+	for end := l.getEnd(r.ledger); r.ledger < min(end, aligned.Last); end = l.getEnd(r.ledger) {
+		ledgers, err := input.takeCheckpoint(end)
+		if err != nil {
+			return err
+		}
+		if ledgers[0].Sequence == aligned.First {
+			l.isInEngine.Store(true) // the other chunk's computation counts as this one's activity
+			reservedBytes = budget.reserveBytes(l.ctx, workingSetFactor*countBytes(ledgers))
+		}
+		ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
+		r.announceInput(ledgers, input)
+		if err := r.closeLedgers(ledgers, end, 0, sink); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getEnd returns the last ledger to close, given that replayed is closed.

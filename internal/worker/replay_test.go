@@ -208,7 +208,7 @@ func TestFullDiskDelaysTheLease(t *testing.T) {
 func TestTinyBudgetsDoNotDeadlock(t *testing.T) {
 	f := newFixture(t, 1023)
 	f.memory.input, f.memory.batches, f.memory.spool = newByteBudget(2), newByteBudget(1), newByteBudget(spoolBlockBytes)
-	f.memory.advanceBytes = 8 << 10
+	f.memory.advanceBytes, f.memory.workingSets = 8<<10, newByteBudget(1)
 	f.startWorker()
 	for _, id := range []protocol.LeaseID{f.assignReplay(1, 511), f.assignReplay(512, 1023)} {
 		f.waitForResult(id, protocol.OutcomeDone)
