@@ -4,7 +4,7 @@ A replay lease has four stages that overlap: prefetch, the engine, the segment w
 between them (`internal/worker/memory.go`). A segment is held in memory as far as its budget allows and otherwise in an
 unlinked file, block by block, so a full disk delays a lease only when memory is full too.
 
-All figures are from an in-process worker with a fake coordinator and a fake store that does not sync, on a 32-core
+All figures are from a worker with a fake coordinator and a fake store that does not sync, on a 32-core
 machine with a load average of about 24 from other work.
 
 ## Prefetch window
@@ -24,7 +24,23 @@ bandwidth or CPU is. Its distance from the fixed 256 is the ramp, about 0.3 s on
 bytes was not built: with a slow engine a few MiB are minutes of work, which a split then wastes.
 
 A deep window can run into a sudden burst. Headers arrive first, so each transactions fetch reserves an estimate from the
-growth of the fee pool. The two checkpoints that the engine needs next skip the reservation, which rules out a deadlock.
+growth of the fee pool. The checkpoint that the engine needs next skips the reservation, which rules out a deadlock.
+
+## Memory
+
+Peak anonymous memory of a worker process with a budget of 512 MiB, for 1,024 ledgers of 820 transactions on a chain of
+600,000 accounts. One measured run each, at a load average of 25 to 55; each row includes the rows above it.
+
+| Change | One chunk | CPU | Two chunks at once | CPU |
+|---|---|---|---|---|
+| Whole checkpoints in every stage | 666 MiB | 120 s | 881 MiB | 144 s |
+| Engine calls of 2 MiB of input, meta dropped once written, smaller queues (not measured separately) | 492 MiB | 96 s | not measured | |
+| Parsed transactions point into a reused copy | 444 MiB | 49 s | 593 MiB | 103 s |
+| Dense chunks take turns by segment | 446 MiB | 54 s | 479 MiB | 65 s |
+
+The CPU times fall as the live heap moves away from the collector's limit. The prefetcher was the first suspect for 130 MB
+of transactions records, wrongly: 90 MB remained after the lease had ended. The engine reuses its parsed transactions,
+and their unused fields kept the records of hundreds of ledgers alive. A follower beside two dense chunks was not measured.
 
 ## Follower
 
