@@ -23,6 +23,7 @@ while (page.transactions.length > 0) {
   }
   const [listed] = page.transactions;
   const found = await server.getTransaction(listed.txHash);
+  assert(found.status !== rpc.Api.GetTransactionStatus.NOT_FOUND);
   assert.deepEqual([found.status, found.ledger, found.resultMetaXdr.toXDR()], [listed.status, listed.ledger, listed.resultMetaXdr.toXDR()]);
   actualCount += page.transactions.length;
   page = await server.getTransactions({ pagination: { cursor: page.cursor, limit: 200 } });
