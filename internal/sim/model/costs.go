@@ -1,0 +1,162 @@
+package model
+
+import (
+	"math"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/scheduler"
+	"ledgersync/internal/sim/scenario"
+)
+
+// Resource is a capacity that limits the sync.
+type Resource string
+
+// Resources, in the order of the elements of usage.
+var resources = [...]Resource{"worker CPU", "worker network", "mirrors", "store network", "store disks", "store CPU", "machine CPU"}
+
+const (
+	workerCPU = iota
+	workerNetwork
+	mirrorBytes
+	storeNetwork
+	storeDisk
+	storeCPU
+	hostCPU
+
+	// firstShared is the first resource that all workers share.
+	firstShared = mirrorBytes
+)
+
+// usage is an amount of each resource: seconds of CPU, or bytes.
+type usage [len(resources)]float64
+
+func (u *usage) add(other usage, factor float64) {
+	for i := range u {
+		u[i] += other[i] * factor
+	}
+}
+
+// getCapacity returns what one worker, or for shared resources the cluster, supplies a second.
+func (p *Parameters) getCapacity() usage {
+	const bytesPerMbit = 1e6 / 8
+	stores := float64(p.Stores)
+	capacity := usage{
+		workerCPU: p.WorkerCores, workerNetwork: p.WorkerMbit * bytesPerMbit, mirrorBytes: p.getMirrorMbit() * bytesPerMbit,
+		storeNetwork: stores * p.StoreMbit * bytesPerMbit, storeDisk: stores * p.StoreDiskMB * 1e6, storeCPU: stores * p.StoreCores,
+		hostCPU: math.Inf(1),
+	}
+	if p.ReplayHours > 0 && p.Engine == engine.NameReplay {
+		capacity[workerCPU] = min(p.WorkerCores, 1)
+	}
+	if p.HostCores > 0 {
+		capacity[hostCPU], capacity[storeDisk] = p.HostCores, p.StoreDiskMB*1e6
+		capacity[storeNetwork], capacity[workerNetwork] = math.Inf(1), math.Inf(1)
+	}
+	return capacity
+}
+
+// loadCurve is the cumulative transaction count at each checkpoint.
+type loadCurve []float64
+
+func newLoadCurve(p *Parameters) loadCurve {
+	description := scenario.Chain{Ledgers: chain.Sequence(p.Ledgers), Load: p.Load}
+	curve := make(loadCurve, p.Ledgers/chain.CheckpointLedgers+2)
+	for i := 1; i < len(curve); i++ {
+		middle := chain.Sequence(i*chain.CheckpointLedgers - chain.CheckpointLedgers/2)
+		curve[i] = curve[i-1] + chain.CheckpointLedgers*description.GetMeanLoad(middle)
+	}
+	return curve
+}
+
+func (c loadCurve) countThrough(ledger chain.Sequence) float64 {
+	index := ledger.CheckpointIndex()
+	return c[index] + (c[index+1]-c[index])*float64(ledger%chain.CheckpointLedgers)/chain.CheckpointLedgers
+}
+
+// costs converts ledgers and snapshots to resource usage.
+type costs struct {
+	parameters                *Parameters
+	curve                     loadCurve
+	transactionCount          float64
+	perLedger, perTransaction usage
+	// fetchedBuckets holds the level and the position of each bucket that has left the mirrors.
+	fetchedBuckets map[[2]int]bool
+}
+
+func newCosts(p *Parameters) *costs {
+	c := &costs{parameters: p, curve: newLoadCurve(p), fetchedBuckets: map[[2]int]bool{}}
+	c.transactionCount = c.curve.countThrough(chain.Sequence(p.Ledgers))
+	ledgers, replicas := float64(p.Ledgers), float64(p.getReplicas())
+	newUsage := func(cpuSeconds, fetchedGB, storedGB float64) usage {
+		storeSeconds := storedGB * replicas * p.StoreSecondsPerGB
+		return usage{
+			workerCPU: cpuSeconds, workerNetwork: max(fetchedGB, storedGB*replicas) * 1e9, mirrorBytes: fetchedGB * 1e9,
+			storeNetwork: storedGB * replicas * 1e9, storeDisk: storedGB * replicas * 1e9, storeCPU: storeSeconds, hostCPU: cpuSeconds + storeSeconds,
+		}
+	}
+	perLedger, perTransaction := newUsage(p.LedgerMicroseconds*1e-6*ledgers, p.HeaderGB, p.HeaderGB), usage{}
+	if restGB := p.ArchiveGB - p.HeaderGB; p.Engine == engine.NameNone {
+		perTransaction = newUsage(restGB*p.VerifySecondsPerGB, restGB, restGB)
+	} else {
+		perTransaction = newUsage(p.TransactionMicroseconds*1e-6*c.transactionCount, p.TransactionGB, restGB+p.DatabaseGB)
+		if p.ReplayHours > 0 {
+			perTransaction[workerCPU] = p.ReplayHours * 3600
+		}
+	}
+	c.perLedger.add(perLedger, 1/ledgers)
+	if c.transactionCount > 0 {
+		c.perTransaction.add(perTransaction, 1/c.transactionCount)
+	}
+	return c
+}
+
+// getReplayUsage returns the cost of the ledgers after from, through to.
+func (c *costs) getReplayUsage(from, to chain.Sequence) (total usage) {
+	total.add(c.perLedger, float64(to-from))
+	total.add(c.perTransaction, c.curve.countThrough(to)-c.curve.countThrough(from))
+	return total
+}
+
+// takeSnapshotUsage returns the cost of loading the snapshot at ledger. State
+// grows with the transactions, and a level holds the share of it that the
+// transactions of its span touch. Each bucket leaves the mirrors once.
+func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
+	p, transactions := c.parameters, c.curve.countThrough(ledger)
+	if p.Engine == engine.NameNone || transactions == 0 {
+		return usage{}
+	}
+	const changedBytesPerTransaction = 100
+	sizeBytes := p.SnapshotGB * 1e9 * transactions / c.transactionCount
+	var totalWeight, newWeight float64
+	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
+		older := min(chain.Sequence(4)<<(2*level), ledger)
+		if level == archive.LevelCount-1 {
+			older = ledger
+		}
+		changedBytes := changedBytesPerTransaction * (c.curve.countThrough(ledger-younger) - c.curve.countThrough(ledger-older))
+		weight := -math.Expm1(-changedBytes / sizeBytes)
+		totalWeight += weight
+		if key := [2]int{level, int(ledger >> (2 * level))}; !c.fetchedBuckets[key] {
+			c.fetchedBuckets[key], newWeight = true, newWeight+weight
+		}
+		younger = older
+	}
+	newBytes := sizeBytes * newWeight / totalWeight
+	if p.HostCores > 0 {
+		sizeBytes = newBytes
+	}
+	cpuSeconds := sizeBytes / 1e9 * p.SnapshotSecondsPerGB
+	return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, workerNetwork: sizeBytes, mirrorBytes: newBytes, storeNetwork: newBytes}
+}
+
+// newEstimate returns what the coordinator learns from sampleCount headers.
+func (c *costs) newEstimate(sampleCount int) scheduler.Estimate {
+	samples := make([]scheduler.LoadSample, sampleCount)
+	for i := range samples {
+		ledger := chain.Sequence(uint64(c.parameters.Ledgers) * uint64(i+1) / uint64(sampleCount))
+		samples[i] = scheduler.LoadSample{Ledger: ledger, Operations: c.curve.countThrough(ledger)}
+	}
+	return scheduler.NewEstimate(samples)
+}

@@ -1,0 +1,62 @@
+package model
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgersync/internal/engine"
+)
+
+// newTestParameters is a hundredth of the public network's ledgers on 16 workers.
+func newTestParameters() Parameters {
+	p := NewPublicParameters()
+	p.Ledgers, p.Workers, p.SnapshotGB, p.RestartSeconds = 480_000, 16, 0.1, 1
+	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.DatabaseGB = 0.6, 84, 300, 300
+	return p
+}
+
+func TestProjectionFollowsTheLimitingResource(t *testing.T) {
+	for _, test := range []struct {
+		limit        Resource
+		floorSeconds float64
+		change       func(*Parameters)
+	}{
+		{"worker CPU", 10 * 3600 / 16, func(p *Parameters) { p.ReplayHours = 10 }},
+		{"mirrors", 84.6e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit = []float64{60, 40} }},
+		{"mirrors", 300e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit, p.Engine = []float64{100}, engine.NameNone }},
+		{"store disks", 2 * 600e9 / (4 * 100e6), func(p *Parameters) { p.Stores, p.StoreDiskMB = 4, 100 }},
+	} {
+		p := newTestParameters()
+		test.change(&p)
+		projection, err := Project(t.Context(), p)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ratio := projection.Seconds / test.floorSeconds
+		if projection.Limit != test.limit || math.Abs(projection.FloorSeconds/test.floorSeconds-1) > 0.01 || ratio < 1 || ratio > 1.15 {
+			t.Errorf("expected %s with a floor of %.0f s, actual %+v", test.limit, test.floorSeconds, projection)
+		}
+	}
+}
+
+func TestLeastHardwareMeetsTheDeadline(t *testing.T) {
+	p := newTestParameters()
+	p.ReplayHours = 10
+	projection, err := FindLeastHardware(t.Context(), p, time.Hour)
+	if err != nil || projection.Workers != 11 || projection.Stores != 2 {
+		t.Fatalf("expected 11 workers and 2 stores, actual %+v, error %v", projection, err)
+	}
+	if _, err := FindLeastHardware(t.Context(), p, time.Minute); err == nil || !strings.Contains(err.Error(), "worker CPU") {
+		t.Fatalf("expected an error that names the limit, actual %v", err)
+	}
+}
+
+func TestInvalidParameterIsNamed(t *testing.T) {
+	p := newTestParameters()
+	p.Workers = 0
+	if _, err := Project(t.Context(), p); err == nil || !strings.Contains(err.Error(), "--workers is 0") {
+		t.Fatalf("expected an error about --workers, actual %v", err)
+	}
+}
