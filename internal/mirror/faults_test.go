@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"context"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -80,24 +81,35 @@ func TestMirrorFaults(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
-			_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 5})
-			config := newConfig(faultyURL, goodURL)
 			if kind.IsHarmless() {
-				config = newConfig(faultyURL)
-			}
-			pool := newPool(t, config)
-			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
-			switch stats := pool.GetStats()[0]; {
-			case kind == scenario.FaultHTML403 || kind == scenario.FaultHTML500:
-				if stats.TransientErrors == 0 || stats.RejectedCount != 0 {
-					t.Errorf("expected only transient errors, actual %+v", stats)
-				}
-			case kind.IsHarmless():
-				if stats.RejectedCount != 0 {
+				pool := newPool(t, newConfig(faultyURL))
+				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+				if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
 					t.Errorf("expected no rejection, actual %+v", stats)
 				}
-			default:
-				waitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
+				return
+			}
+			// The good mirror waits until the fault has reached the pool, or hedges could win every file first.
+			good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 5})
+			faultSeen := make(chan struct{})
+			pool := newPool(t, newConfig(faultyURL, startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				select {
+				case <-faultSeen:
+					good.ServeHTTP(writer, request)
+				case <-request.Context().Done():
+				}
+			})))
+			result := make(chan error, 1)
+			go func() { result <- fetchCheckpoints(t.Context(), pool, anchors) }()
+			isTransient := kind == scenario.FaultHTML403 || kind == scenario.FaultHTML500
+			waitUntil(t, "the fault is recorded", func() bool {
+				stats := pool.GetStats()[0]
+				return len(stats.RejectedFiles) > 0 || isTransient && stats.TransientErrors > 0
+			})
+			close(faultSeen)
+			requireNoError(t, <-result)
+			if stats := pool.GetStats()[0]; isTransient && stats.RejectedCount != 0 {
+				t.Errorf("expected only transient errors, actual %+v", stats)
 			}
 		})
 	}

@@ -19,6 +19,8 @@ const (
 	// one transfer of a file is verified at a time, so transfers race only
 	// until they have this much.
 	prefixBytes = 1 << 20
+	// unsizedPrefixBytes applies to a response without a length, which may be endless.
+	unsizedPrefixBytes = 32 << 10
 	// maxFailedResumes bounds consecutive Range requests that deliver nothing.
 	maxFailedResumes = 3
 	maxResumeDelay   = 5 * time.Second
@@ -134,8 +136,12 @@ func (t *transfer) readPrefix() {
 		t.setError(fmt.Errorf("%w: file has %d bytes, the limit is %d", archive.ErrLimitExceeded, capacity, t.maxBytes))
 		return
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(max(capacity, 0), prefixBytes)+bytes.MinRead))
-	_, _ = buffer.ReadFrom(io.LimitReader(t, prefixBytes)) // Read keeps the error in t.err.
+	if capacity < 0 {
+		capacity = unsizedPrefixBytes
+	}
+	capacity = min(max(capacity, 1), prefixBytes)
+	buffer := bytes.NewBuffer(make([]byte, 0, capacity+bytes.MinRead))
+	_, _ = buffer.ReadFrom(io.LimitReader(t, capacity)) // Read keeps the error in t.err.
 	t.prefix = buffer.Bytes()
 }
 

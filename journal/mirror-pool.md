@@ -1,0 +1,44 @@
+# Choosing mirrors and hedging
+
+**Problem.** Thirty processes share six mirrors without talking to each other. They must fill every mirror, fetch at most
+1.15 times the needed bytes, and not let one stalled file hold an in-order consumer for seconds. From one process, a
+saturated mirror and a stalled request look alike.
+
+## Design
+
+- Cost is estimated duration times requests in flight. Other processes' load shows in the duration.
+- Attempts race only for the first 1 MiB. Verification then runs on one stream, so consumers may have side effects.
+  Beyond that, a slow stream is first reconnected with `Range`, which costs no bytes, and then abandoned.
+- Failures are counted per file category, because a fork's empty transactions files are correct.
+- One first attempt in 16 explores, since the estimate of an unused mirror never recovers otherwise.
+
+## Measurements
+
+`go test -run xx -bench Pools -benchtime 1x ./internal/mirror`: headers and transactions of 100,000 ledgers from emulated
+mirrors on loopback. The floor of `mirror-bound` is 10.4 s. Single runs on a loaded 32-core machine. Each version bundles
+several changes, whose separate gains were not measured.
+
+| Version | mirror-bound, depth 4: time/floor, bytes | depth 16 | 3% stalls: p99, maximum | standard |
+|---|---|---|---|---|
+| 1. Hedge after a multiple of the estimate; charge the budget afterward | 2.68, 1.048 | 4.28, 1.414 | 2.5 s, 32 s | 2.7 s |
+| 2. Charge in advance; judge idle time and rate separately; age unmeasured mirrors; queue hedges first | 1.11, 1.019 | 3.29, 1.056 | 2.5 s, 21 s | 1.3 s |
+| 3. Clamp samples; the same mirror is an alternative; trickles bypass the budget | 1.16, 1.038 | 2.94 and 1.91, 1.06 | 0.51 s, 1.9 s | 1.2 s |
+
+## What went wrong
+
+- **Version 1 hedged everything at start-up.** No mirror had an estimate, all requests passed 200 ms together, and the
+  budget was charged only when they ended.
+- **A window without bytes is not a rate of zero.** A shared mirror sends in bursts that may be seconds apart.
+- **Outliers hid the next outlier.** The remaining maxima matched whole files at the trickle rate. The likely cause was
+  that one finished trickle raised the estimate, and with it the threshold; version 3 removed them from the stall case.
+- **Stalled requests filled the slow-start window**, so their hedges had no slot. With one mirror and 15% silent requests
+  a test took 42 s under the race detector, and 4 s after the fix.
+- **An endless body was examined only after 1 MiB.** Responses without a length now get a 32 KiB prefix. This did not
+  cure the test that prompted it: under the race detector the simulated mirror appears to build its bomb so slowly that
+  hedges win every file first. The test now holds the good mirror back until the fault is recorded.
+
+## Still weak
+
+With 480 requests queued at saturated mirrors, false hedges use up the budget, and a real stall then costs 15 to 27 s.
+That tail is what the depth 16 column shows on this short run. Callers should keep about a second of work in flight.
+Eight pools that share a mirror limited to four requests starve one another for up to 7 s.
