@@ -23,6 +23,7 @@ func TestMain(m *testing.M) {
 		main()
 	}
 	os.Setenv(childVariable, "1")
+	os.Setenv("GORACE", "halt_on_error=1") // a race in a child then ends it, which fails the test
 	os.Exit(m.Run())
 }
 

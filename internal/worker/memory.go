@@ -7,10 +7,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sync/semaphore"
+
+	"ledgersync/internal/machine"
 )
 
 const (
@@ -62,18 +62,7 @@ func resolveMemoryBudget(configuredBytes int64) (int64, error) {
 		}
 		return configuredBytes, nil
 	}
-	availableBytes := int64(2 << 30)
-	if content, err := os.ReadFile("/proc/meminfo"); err == nil {
-		var totalKiB int64
-		if _, err := fmt.Sscanf(string(content), "MemTotal: %d kB", &totalKiB); err == nil {
-			availableBytes = totalKiB << 10 / int64(runtime.NumCPU()) * int64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
-		}
-	}
-	if content, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
-		if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
-			availableBytes = min(availableBytes, limitBytes)
-		}
-	}
+	availableBytes := machine.GetMemoryShareBytes(runtime.GOMAXPROCS(0))
 	return min(max(availableBytes/2, minDefaultMemoryBytes), maxDefaultMemoryBytes), nil
 }
 

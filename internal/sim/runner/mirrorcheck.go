@@ -37,6 +37,9 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 				r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(kind))
 			}
 		}
+		if description.ForkFrom != nil {
+			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: "fork_from", Role: "mirror", Targets: []string{name}, Count: counters.Requests})
+		}
 		if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 {
 			r.report.addViolation(checker.ViolationFaultNotFired, "no request reached %s during its outages", name)
 		}
