@@ -8,11 +8,11 @@ import (
 	"ledgersync/internal/chain"
 )
 
-// ComputeBytesNeeded returns the mirror bytes that a sync needs: every header
+// ListNeededFiles returns the paths that a sync needs from the mirrors: every header
 // and transactions file, and the distinct snapshot files at the boundaries that
 // divide the transactions equally among workerCount workers. transactionCounts
 // has one element for each checkpoint in r.ArchiveDirectory.
-func (r *Reference) ComputeBytesNeeded(ctx context.Context, transactionCounts []uint64, workerCount int) (int64, error) {
+func (r *Reference) ListNeededFiles(ctx context.Context, transactionCounts []uint64, workerCount int) (map[string]bool, error) {
 	var total, before uint64
 	for _, count := range transactionCounts {
 		total += count
@@ -28,7 +28,7 @@ func (r *Reference) ComputeBytesNeeded(ctx context.Context, transactionCounts []
 		for ; total > 0 && nextWorker < uint64(workerCount) && before*uint64(workerCount) >= total*nextWorker; nextWorker++ {
 			buckets, err := r.listBuckets(ctx, checkpoint)
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
 			for _, path := range append(buckets, getCheckpointPath("history", checkpoint)) {
 				paths[path] = true
@@ -36,6 +36,15 @@ func (r *Reference) ComputeBytesNeeded(ctx context.Context, transactionCounts []
 		}
 	}
 	delete(paths, "")
+	return paths, nil
+}
+
+// ComputeBytesNeeded returns the total size of the files of ListNeededFiles.
+func (r *Reference) ComputeBytesNeeded(ctx context.Context, transactionCounts []uint64, workerCount int) (int64, error) {
+	paths, err := r.ListNeededFiles(ctx, transactionCounts, workerCount)
+	if err != nil {
+		return 0, err
+	}
 	var neededBytes int64
 	for path := range paths {
 		info, err := os.Stat(filepath.Join(r.ArchiveDirectory, path))

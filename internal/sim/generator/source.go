@@ -13,11 +13,11 @@ import (
 	"ledgersync/internal/chain"
 )
 
-// directorySource is an engine.Source over archive directories that the
+// DirectorySource is an engine.Source over archive directories that the
 // generator wrote. The first directory that has a file supplies it.
-type directorySource []string
+type DirectorySource []string
 
-func (d directorySource) readFile(path string, consume func(io.Reader) error) error {
+func (d DirectorySource) readFile(path string, consume func(io.Reader) error) error {
 	for _, directory := range d {
 		file, err := os.Open(filepath.Join(directory, path))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -34,7 +34,8 @@ func (d directorySource) readFile(path string, consume func(io.Reader) error) er
 	return fmt.Errorf("read %s in %q: %w", path, []string(d), fs.ErrNotExist)
 }
 
-func (d directorySource) readCompressedFile(path string, consume func(io.Reader) error) error {
+// ReadCompressedFile calls consume with the uncompressed content of the file at path.
+func (d DirectorySource) ReadCompressedFile(path string, consume func(io.Reader) error) error {
 	return d.readFile(path, func(file io.Reader) error {
 		content := archive.NewDecompressor(file)
 		defer content.Close()
@@ -42,8 +43,9 @@ func (d directorySource) readCompressedFile(path string, consume func(io.Reader)
 	})
 }
 
-func (d directorySource) readHeader(checkpoint chain.Sequence) (ledger *chain.Ledger, err error) {
-	err = d.readCompressedFile(archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) error {
+// ReadHeader returns the header of a checkpoint ledger.
+func (d DirectorySource) ReadHeader(checkpoint chain.Sequence) (ledger *chain.Ledger, err error) {
+	err = d.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) error {
 		ledgers, err := archive.ReadHeaders(content, checkpoint, nil)
 		if err == nil {
 			ledger = &ledgers[len(ledgers)-1]
@@ -53,7 +55,8 @@ func (d directorySource) readHeader(checkpoint chain.Sequence) (ledger *chain.Le
 	return ledger, err
 }
 
-func (d directorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
+// GetState implements engine.Source.
+func (d DirectorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
 	err = d.readFile(archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence), func(file io.Reader) error {
 		if data, err = io.ReadAll(io.LimitReader(file, archive.MaxStateBytes)); err == nil {
 			_, err = archive.VerifyState(data, checkpoint)
@@ -63,14 +66,16 @@ func (d directorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (
 	return data, err
 }
 
-func (d directorySource) GetResults(_ context.Context, ledgers []chain.Ledger) error {
-	return d.readCompressedFile(archive.GetCheckpointPath(archive.CategoryResults, ledgers[0].Sequence), func(content io.Reader) error {
+// GetResults implements engine.Source.
+func (d DirectorySource) GetResults(_ context.Context, ledgers []chain.Ledger) error {
+	return d.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryResults, ledgers[0].Sequence), func(content io.Reader) error {
 		return archive.ReadResults(content, ledgers)
 	})
 }
 
-func (d directorySource) GetBucket(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-	return d.readCompressedFile(archive.GetBucketPath(hash), func(content io.Reader) error {
+// GetBucket implements engine.Source.
+func (d DirectorySource) GetBucket(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return d.ReadCompressedFile(archive.GetBucketPath(hash), func(content io.Reader) error {
 		return consume(archive.NewBucketReader(content, hash))
 	})
 }

@@ -97,8 +97,8 @@ func (s *Stream) openProducer(ctx context.Context, options StreamOptions) (err e
 		s.producer, *s.genesis, err = replay.NewProducer(engineOptions)
 		return err
 	}
-	source := directorySource(options.ArchiveDirectories)
-	start, err := source.readHeader(options.Start)
+	source := DirectorySource(options.ArchiveDirectories)
+	start, err := source.ReadHeader(options.Start)
 	if err == nil {
 		s.producer, err = replay.OpenProducer(ctx, engineOptions, source, start)
 	}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"ledgersync/internal/sim/scenario"
+)
+
+// floor is the shortest time to synced that the rates allow.
+type floor struct {
+	Work  *minimumWork
+	Rates *machineRates
+	// Terms are the kinds of CPU work, in core-seconds.
+	Terms []term
+	// Limits are the CPU, the mirrors, the network and the disk, in seconds.
+	Limits  []term
+	Seconds float64
+	// SecondsWithOwnVerifier replaces the library's signature rate with ledgersync's.
+	SecondsWithOwnVerifier float64
+}
+
+// term is an amount of work at a rate.
+type term struct {
+	Name, Unit            string
+	Amount, Rate, Seconds float64
+}
+
+// newTerm treats a zero rate as unlimited.
+func newTerm(name, unit string, amount, rate float64) term {
+	if rate == 0 {
+		return term{name, unit, amount, 0, 0}
+	}
+	return term{name, unit, amount, rate, amount / rate}
+}
+
+func computeFloor(description *scenario.Scenario, work *minimumWork, rates *machineRates) *floor {
+	f := &floor{Work: work, Rates: rates, Terms: []term{
+		newTerm("signatures", "", work.Signatures, rates.Signatures),
+		newTerm("SHA-256", "B", work.HashedBytes, rates.SHA256),
+		newTerm("inflate", "B", work.InflatedBytes, rates.Inflate),
+		newTerm("deflate", "B", work.DeflatedBytes, rates.Deflate),
+		newTerm("meta, S2 or zstd", "B", work.MetaBytes, max(rates.S2, rates.Zstd)),
+	}}
+	var coreSeconds float64
+	for _, current := range f.Terms {
+		coreSeconds += current.Seconds
+	}
+	storedBytes := (work.ArchiveBytes + work.MetaBytes/rates.MetaCompressionRatio) * float64(min(2, description.Cluster.Stores))
+	f.Limits = []term{
+		newTerm("CPU", "core-s", coreSeconds, float64(rates.CoreCount)),
+		newTerm("mirrors", "B", work.MirrorBytes, sumMirrorCapacity(description.Mirrors)),
+		newTerm("network", "B", work.MirrorBytes+storedBytes, rates.LoopbackBytesPerSecond),
+		newTerm("disk", "B", storedBytes, rates.DiskBytesPerSecond),
+	}
+	otherSeconds := max(f.Limits[1].Seconds, f.Limits[2].Seconds, f.Limits[3].Seconds)
+	f.Seconds = max(f.Limits[0].Seconds, otherSeconds)
+	f.SecondsWithOwnVerifier = max((coreSeconds-f.Terms[0].Seconds+work.Signatures/rates.OwnSignatures)/float64(rates.CoreCount), otherSeconds)
+	return f
+}
+
+// sumMirrorCapacity returns bytes a second, or 0 if a mirror is unlimited.
+func sumMirrorCapacity(mirrors []scenario.Mirror) (bytesPerSecond float64) {
+	for _, mirror := range mirrors {
+		if mirror.MegabitsPerSecond == 0 {
+			return 0
+		}
+		bytesPerSecond += mirror.MegabitsPerSecond * 1e6 / 8
+	}
+	return bytesPerSecond
+}
+
+func (f *floor) writeText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeTerms := func(heading string, terms []term) {
+		fmt.Fprintln(table, heading)
+		for _, current := range terms {
+			rate := "unlimited"
+			if current.Rate > 0 {
+				rate = humanize.SIWithDigits(current.Rate, 2, current.Unit+"/s")
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%.1f\n", current.Name, humanize.SIWithDigits(current.Amount, 2, current.Unit), rate, current.Seconds)
+		}
+	}
+	writeTerms("work\tminimum\trate of one core\tcore-seconds", f.Terms)
+	writeTerms("limit\tminimum\trate of the machine\tseconds", f.Limits)
+	fmt.Fprintf(table, "floor %.2f s; %.2f s with ledgersync's own verifier (%.0f signatures/s). S2 %.0f MB/s, zstd %.0f MB/s.\n",
+		f.Seconds, f.SecondsWithOwnVerifier, f.Rates.OwnSignatures, f.Rates.S2/1e6, f.Rates.Zstd/1e6)
+	return table.Flush()
+}
