@@ -20,7 +20,8 @@ The chosen rules, in `internal/catalog/start.go` and `supervise.go`:
 
 1. If a member leads, it removes the starting member's ID and adds a learner with a new one. The learner starts empty and
    promotes itself after a linearizable read.
-2. If none leads, a member with a directory resumes raft, and an empty one waits.
+2. If none leads, the majority with the highest indexes resumes raft, and the others wait to join. An old directory does
+   vote then, since nothing can prove it old.
 3. The first start is the same join: the lowest name creates a catalog of one voter. No term begins below a majority of
    voters, so two catalogs cannot both have a quorum.
 4. If every member answers and no quorum can form (two empty disks, changed addresses, or 8 s without a leader), the one
@@ -62,6 +63,10 @@ that can send but hears nothing stops reporting itself as leading after 0.8 s, w
 - With two old directories, a member resumed while the leader had lost its quorum but not yet stepped down, and panicked
   on the first heartbeat. It now waits while any peer is the raft leader. A paused leader that wakes can still cause
   that panic; the member then discards its directory and exits once.
+- At first every member with a directory resumed. In about one run of nine, two old directories then elected one of
+  themselves before the current member won, and lost a confirmed write. Now only the best majority resumes, so the
+  current member's vote is needed. If it is unreachable, the two still roll the catalog back, and the stores restore it.
+  The table above was measured before this change.
 - Re-forming after an address change took 4.5 s, of which 2.4 s were a wait for an election among members that could
   not reach each other. A re-forming member no longer waits.
 - A changed byte in a value passes every check of etcd's database, so values carry their own checksum.

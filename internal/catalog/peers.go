@@ -28,6 +28,7 @@ type status struct {
 	IsVoter      bool
 	IsRaftLeader bool
 	IsLeading    bool // IsRaftLeader, and a quorum has answered it recently
+	IsWarm       bool // its next term would not be a cold start
 	VoterCount   int
 	MemberIDs    []uint64
 }
@@ -40,6 +41,7 @@ func (m *member) getStatus() status {
 	result := status{
 		Name: m.options.Name, AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
 		IsVoter: s.isVoter(), IsRaftLeader: s.isRaftLeader(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
+		IsWarm: m.sawLeadership.Load(),
 	}
 	for _, other := range s.etcd.Cluster().Members() {
 		result.MemberIDs = append(result.MemberIDs, uint64(other.ID))

@@ -22,6 +22,8 @@ const (
 	// electionWait is how long a starting member leaves the election to a
 	// running majority of the others, before it adds its own unproven vote.
 	electionWait = 3 * electionTimeout
+	// peerStartWait lets members that start together compare their directories before one resumes.
+	peerStartWait = 250 * time.Millisecond
 )
 
 // startMode is what a member does with its directory if no other member leads.
@@ -37,6 +39,7 @@ const (
 func (m *member) startServer(ctx context.Context, mode startMode) (*server, error) {
 	startTime, warningTime := time.Now(), time.Now()
 	var joinError error
+	isRefused := func(peer observation) bool { return peer.reachability == refused }
 	for ok := true; ok; ok = sleep(ctx, pollInterval) {
 		view, self := m.peers.getView(), m.getStatus()
 		runningVoterCount := view.countPeers(func(peer observation) bool { return peer.IsVoter })
@@ -51,6 +54,9 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 		case slices.ContainsFunc(view, func(peer observation) bool { return peer.reachability == notProbed || peer.IsRaftLeader }):
 			// A leader without a quorum soon steps down. Until then its heartbeats would crash raft on an old log.
 		case mode != modeReform && runningVoterCount >= m.getMajority() && time.Since(startTime) < electionWait:
+		case mode == modeResume && view.getRank(self) >= m.getMajority():
+			// Only the best majority resumes, so that two old directories cannot outvote a current one.
+		case self.AppliedIndex > 0 && mode == modeResume && time.Since(startTime) < peerStartWait && view.countPeers(isRefused) > 0:
 		case self.AppliedIndex > 0:
 			if s, err := m.resumeServer(mode); s != nil || err != nil {
 				return s, err

@@ -52,7 +52,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		}
 		leader := view.findLeader()
 		isIncluded := leader != nil && slices.Contains(leader.MemberIDs, uint64(s.etcd.MemberID()))
-		if isIncluded && self.IsVoter && raftLeader != 0 && !s.isRaftLeader() {
+		if isIncluded && leader.IsWarm && self.IsVoter {
 			m.sawLeadership.Store(true)
 		}
 		if exclusion.hasHeldFor(leader != nil && !isIncluded && (!self.IsLeading || leader.takesPrecedence(self)), exclusionDelay) {
@@ -68,6 +68,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		// A silent leader may only be slow, so raft's own timeout decides about it.
 		isVacant := isLeaderless && self.IsVoter && !isLeaderSilent(s, view) &&
 			1+view.countPeers(func(peer observation) bool { return peer.IsVoter }) > self.VoterCount/2
+		hasCampaigned = hasCampaigned && isVacant
 		if vacancy.hasHeldFor(isVacant, vacancyDelay+time.Duration(rank)*rankDelay) && !hasCampaigned {
 			hasCampaigned = true
 			s.startElection(ctx)

@@ -106,7 +106,7 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 }
 
 // IsColdStart is true unless this process has seen an earlier live leadership
-// of this catalog: it followed another leader, or saved in a term of its own.
+// of this catalog: a term of its own that saved, or a leader that had seen one.
 // After a cold start the content may be older than what was once saved.
 func (t *Term) IsColdStart() bool { return t.isColdStart }
 
