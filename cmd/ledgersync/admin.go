@@ -53,7 +53,7 @@ func newStoreDrainCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:     "drain NAME",
 		Short:   "Move a store's segments to the other stores and remove it from the cluster",
-		Example: "  ledgersync store drain --config ledgersync.toml node3:7702",
+		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
 	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
 		return protocol.AdminRequest{DrainStore: name}, nil
 	})

@@ -23,7 +23,7 @@ func newSimCheckCommand() *cobra.Command {
 		Long: `Check is the clients and the checker of sim run, for a cluster that it did not start.
 It queries every --node until the node has synced or halted and --duration has passed,
 then checks the history and the final data against the chain. Start it before the cluster.`,
-		Example: "  ledgersync sim check --chain chain --network http://node0:8100 --node http://node3:8000 --node http://node4:8000 --duration 2m",
+		Example: "  ledgersync sim check --chain chain --network http://network:8100 --node http://store-a:8000 --node http://store-b:8000 --duration 2m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, url := range options.Endpoints {

@@ -32,7 +32,7 @@ func newWorkerCommand() *cobra.Command {
 		Short: "Run a worker, which replays ranges of history",
 		Long:  "Workers are disposable and may join or leave at any time. On SIGTERM a worker hands back its chunk.",
 		Example: `  ledgersync worker --config ledgersync.toml --exit-when-idle
-  ledgersync worker --coordinator-addresses node0:7700 --secret-file secret`,
+  ledgersync worker --coordinator-addresses coordinator:7700 --secret-file secret`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runWorker(command.Context(), &options, nil) },
 	}
