@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/catalog"
@@ -77,7 +78,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	defer lock.Close()
 	return options.run(ctx, func(ctx context.Context) error {
 		return coordinator.Run(ctx, coordinator.Options{
-			Name: self.Name, Listener: listener, Credentials: credentials,
+			Name: self.Name, Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Catalog: catalog.Options{
 				Name: self.Name, Directory: options.directory, Peers: peers, Credentials: credentials, Reform: options.reform,
 				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/config"
@@ -81,16 +79,11 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			ServeQueries: func(ctx context.Context, source *reader.Reader) error {
-				return endpoint.Serve(ctx, queryListener, access.Certificate, newQueryHandler(source, access.Token))
+				handler := query.NewHandler(source, query.Options{BearerToken: access.Token})
+				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})
 	})
-}
-
-func newQueryHandler(source *reader.Reader, token string) http.Handler {
-	handler := query.NewHandler(source, query.Options{BearerToken: token})
-	handler.Handle("GET /metrics", promhttp.Handler())
-	return handler
 }
 
 // resolveAddress sets the default advertised address and name.

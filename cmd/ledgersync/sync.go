@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -33,10 +35,11 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 	flags.StringVar(&options.Directory, "data", "", "`directory` of the node")
 	flags.IntVar(&options.Spec.Coordinators, "coordinators", 0, "number of coordinators, 1 or 3 (default 1)")
 	flags.BoolVar(&options.ExitWhenSynced, "exit-when-synced", false, "exit at the target, or on a halt")
+	flags.StringVar(&options.AuditReportPath, "audit-report", "", "`file` that receives the JSON audit report when the command ends")
 	options.Spec.Node.AddFlags(flags)
 	options.Spec.Query.AddFlags(flags)
 	addWorkerMemoryFlag(flags, &workerMemoryMB)
-	config.MarkPaths(flags, "data")
+	config.MarkPaths(flags, "data", "audit-report")
 	return makeConfigurable(command)
 }
 
@@ -46,6 +49,11 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 	}
 	if err := errors.Join(rejectZeroCounts(command, "coordinators", "stores", "workers", "replicas"), checkWorkerMemory(workerMemoryMB)); err != nil {
 		return err
+	}
+	if path := options.AuditReportPath; path != "" && filepath.Dir(path) != filepath.Clean(options.Directory) {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return newUsageError("--audit-report %s: %w", path, err)
+		}
 	}
 	access, err := options.Spec.Query.LoadAccess()
 	if err != nil {

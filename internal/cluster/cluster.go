@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/audit"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/config"
 	"ledgersync/internal/endpoint"
@@ -147,6 +149,11 @@ func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
 		}
 	}()
 	return observations
+}
+
+// WriteAuditReport writes the node's audit report, as audit.WriteReport does.
+func (c *Cluster) WriteAuditReport(ctx context.Context, output io.Writer) error {
+	return audit.WriteReport(ctx, c.leader, output)
 }
 
 func (c *Cluster) prepare() error {

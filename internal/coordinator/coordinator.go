@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/catalog"
@@ -37,6 +38,8 @@ type Options struct {
 	Listener    net.Listener
 	Catalog     catalog.Options
 	Credentials *transport.Credentials
+	// Registerer receives the metrics. It may be nil.
+	Registerer prometheus.Registerer
 
 	Engine string
 	// Passphrase is found from the network or the mirrors if it is empty.
@@ -49,7 +52,7 @@ type Options struct {
 	Workers int
 
 	Mirrors       []protocol.MirrorConfig
-	TrustedHashes []chain.Anchor
+	TrustedHashes []chain.Anchor // in ascending order
 	NetworkURL    string
 	ReadThrough   bool
 
@@ -66,6 +69,7 @@ type server struct {
 	options Options
 	logger  *slog.Logger
 	survey  *surveyor
+	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
 
@@ -93,6 +97,7 @@ func Run(parent context.Context, options Options) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	s := &server{options: options, logger: slog.Default(), survey: survey, stop: stop, elected: make(chan struct{})}
+	s.metrics = newMetrics(s)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
@@ -108,6 +113,7 @@ func Run(parent context.Context, options Options) error {
 func (s *server) lead(ctx context.Context, term *catalog.Term) error {
 	l, err := newLeader(ctx, s, term)
 	if err == nil {
+		s.metrics.leaderships.Inc()
 		s.setLeader(l)
 		err = l.run()
 		s.setLeader(nil)
@@ -152,6 +158,10 @@ func (s *server) newHandler() http.Handler {
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
+	handleCall(s, mux, protocol.GetAuditProcedure, (*leader).getAudit)
+	handleCall(s, mux, protocol.ListTrustedHashesProcedure, (*leader).listTrustedHashes)
+	handleCall(s, mux, protocol.ListBoundariesProcedure, (*leader).listBoundaries)
+	handleCall(s, mux, protocol.GetTimelineProcedure, (*leader).getTimeline)
 	return mux
 }
 

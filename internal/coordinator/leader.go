@@ -68,6 +68,7 @@ type leader struct {
 	condition    condition
 	mirrorUse    mirrorUse
 	problems     problemLog
+	timeline     timeline
 }
 
 // signal wakes one goroutine. Notifications that arrive while it is busy merge into one.
@@ -134,6 +135,7 @@ func (l *leader) run() error {
 		now := time.Now()
 		l.step(now)
 		l.mutex.Unlock()
+		l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
 		time.Sleep(min(idleFactor*time.Since(now), tickInterval))
 	}
 }
@@ -151,6 +153,9 @@ func (l *leader) step(now time.Time) {
 		l.scheduleWorkers(now)
 	}
 	l.updateCondition(now)
+	if l.isReady() {
+		l.timeline.addSample(l.sampleProgress(now))
+	}
 	l.updateSettings()
 	l.unsavedAnchors = append(l.unsavedAnchors, l.scheduler.GetWalker().TakeProven()...)
 	l.wakeSave.notify()

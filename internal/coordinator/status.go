@@ -66,6 +66,10 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.buildStatus(), nil
+}
+
+func (l *leader) buildStatus() *protocol.Status {
 	now, target, counters := time.Now(), l.getTarget(), l.scheduler.GetCounters()
 	status := &protocol.Status{
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
@@ -87,7 +91,7 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 			Segments: store.SegmentCount, StoredBytes: store.storedBytes, FreeBytes: store.freeBytes,
 		})
 	}
-	return status, nil
+	return status
 }
 
 // getTipAge returns the time since the watermark ledger closed, or since the

@@ -5,9 +5,11 @@ package localsync
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"ledgersync/internal/chain"
@@ -28,6 +30,8 @@ type Options struct {
 	// Listen opens the query endpoint and returns it with its URL.
 	Listen         func() (*net.TCPListener, string, error)
 	ExitWhenSynced bool
+	// AuditReportPath, if not empty, is the file that receives the audit report when the sync ends.
+	AuditReportPath string
 	// Output receives the summary, and Diagnostics the progress, warnings and errors.
 	Output, Diagnostics io.Writer
 }
@@ -85,7 +89,22 @@ func Run(ctx context.Context, options Options) error {
 	fmt.Fprintf(options.Diagnostics, "Query endpoint: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
 		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())
 	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
-	return m.run(ctx)
+	err = m.run(ctx)
+	if options.AuditReportPath != "" && m.latest != nil {
+		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, options.AuditReportPath))
+	}
+	return err
+}
+
+func saveAuditReport(ctx context.Context, processes *cluster.Cluster, path string) error {
+	file, err := os.Create(path)
+	if err == nil {
+		err = errors.Join(processes.WriteAuditReport(ctx, file), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("--audit-report: %w", err)
+	}
+	return nil
 }
 
 // resolveSpec validates spec and sets its defaults.

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	_ "embed" // openapi.json
+	"io"
 	"iter"
 	"net/http"
 	"runtime"
@@ -51,6 +52,8 @@ type Backend interface {
 	verify.Checker
 	GetIdentity() (protocol.Identity, error)
 	GetStatus(ctx context.Context) (*protocol.Status, error)
+	GetTimeline(ctx context.Context) (*protocol.Timeline, error)
+	WriteAuditReport(ctx context.Context, output io.Writer) error
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
@@ -119,12 +122,10 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
 	h.mux.HandleFunc("GET /archive/{path...}", h.serveArchive)
 	h.mux.Handle("GET "+verify.PathPrefix, verify.NewHandler(backend))
+	h.addReportRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h
 }
-
-// Handle adds a route behind the bearer token. pattern is as for http.ServeMux.
-func (h *Handler) Handle(pattern string, handler http.Handler) { h.mux.Handle(pattern, handler) }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Cache-Control", "no-store")

@@ -182,6 +182,7 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 		reply, err := getWatermark(ctx, request)
 		return &protocol.Status{State: reply.State, Watermark: reply.Watermark.Ledger, Target: reply.Target}, err
 	})
+	handleReports(mux, identity, getWatermark)
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, func(_ context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
 		command := &protocol.StoreCommand{Settings: &protocol.Settings{Identity: identity, Replicas: 1}, Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests}
 		for ; ; command = (&protocol.StoreCommand{}) { // each report is answered with a heartbeat

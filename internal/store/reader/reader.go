@@ -62,6 +62,7 @@ type Reader struct {
 	reported  atomic.Uint32
 	watermark *batchedCall[protocol.WatermarkReply]
 	status    *batchedCall[protocol.Status]
+	timeline  *batchedCall[protocol.Timeline]
 }
 
 // New returns a Reader without segments or peers.
@@ -72,6 +73,7 @@ func New(options Options) *Reader {
 		cache:     newLedgerCache(options.CacheBytes),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
 		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},
+		timeline:  &batchedCall[protocol.Timeline]{ctx: ctx, leader: options.Leader, procedure: protocol.GetTimelineProcedure},
 	}
 	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
 	r.peers.Store(new([]*peer))

@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/buildinfo"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Audit, error) {
+	if err := l.awaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := l.buildStatus()
+	audit := &protocol.Audit{
+		GeneratedAt: time.Now(), Build: buildinfo.GetInfo(), Identity: status.Identity, Replicas: status.Replicas,
+		State: status.State, Watermark: status.Watermark, Target: status.Target,
+		HeaderHash: status.HeaderHash, StateHash: status.StateHash, ContentDigest: status.ContentDigest,
+		Trust:  protocol.TrustSummary{TrustedHashCount: len(l.options.TrustedHashes), LedgersAnchored: status.Progress.LedgersAnchored},
+		Ranges: status.Ranges, UnavailableRanges: status.UnavailableRanges,
+		BoundariesThrough: status.Watermark, CountersSince: l.startTime,
+		Retries: protocol.Retries{LeasesLost: status.Progress.LeasesLost, SegmentsRedone: status.Progress.SegmentsRedone},
+		Errors:  status.Errors, Halt: status.Halt,
+	}
+	if firstIncomplete := l.size.Range(len(l.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
+		audit.BoundariesThrough = firstIncomplete.First - 1
+	}
+	if l.options.NetworkURL != "" {
+		audit.Trust.NetworkURL = l.survey.network.String()
+	}
+	highest := &audit.Trust.HighestAnchor
+	highest.Ledger = l.anchors.GetHighest()
+	highest.Hash, _ = l.anchors.GetHash(highest.Ledger)
+
+	mirrors := l.listMirrors()
+	for _, url := range slices.Sorted(maps.Keys(l.mirrorUse.totals)) {
+		if len(withoutMirror(mirrors, url)) == len(mirrors) {
+			mirrors = append(mirrors, protocol.MirrorConfig{URL: url})
+		}
+	}
+	for _, mirror := range l.mirrorUse.listStatus(mirrors) {
+		audit.Mirrors = append(audit.Mirrors, mirror.MirrorStats)
+		audit.MirrorBytesFetched += mirror.BytesFetched
+		audit.Retries.TransientErrors += mirror.TransientErrors
+		audit.Retries.RejectedFiles += mirror.RejectedCount
+	}
+	return audit, nil
+}
+
+func (l *leader) listTrustedHashes(_ context.Context, within *chain.Range) (*protocol.Page[chain.Anchor], error) {
+	anchors := l.options.TrustedHashes
+	start, _ := slices.BinarySearchFunc(anchors, within.First, func(anchor chain.Anchor, ledger chain.Sequence) int {
+		return cmp.Compare(anchor.Ledger, ledger)
+	})
+	end := start
+	for end < min(len(anchors), start+protocol.MaxBatchItems) && anchors[end].Ledger <= within.Last {
+		end++
+	}
+	return &protocol.Page[chain.Anchor]{Items: anchors[start:end]}, nil
+}
+
+// listBoundaries lists completed aligned ranges. They never change, so it needs
+// no quorum and any leadership continues the list of another.
+func (l *leader) listBoundaries(_ context.Context, within *chain.Range) (*protocol.Page[protocol.SegmentBoundaries], error) {
+	l.mutex.Lock()
+	receipts, digests := l.stitcher.GetReceipts(), l.stitcher.GetDigests()
+	l.mutex.Unlock()
+	page := new(protocol.Page[protocol.SegmentBoundaries])
+	for index := l.size.Index(within.First); l.size.Range(index).Last <= within.Last && len(page.Items) < protocol.MaxBatchItems; index++ {
+		if index >= len(receipts) {
+			return nil, fmt.Errorf("the receipt of segment %s is not restored yet", l.size.Range(index))
+		}
+		receipt := receipts[index]
+		page.Items = append(page.Items, protocol.SegmentBoundaries{
+			Range: receipt.Range, Start: receipt.Start, End: receipt.End, ContentDigest: digests[receipt.Range.Last.CheckpointIndex()],
+		})
+	}
+	return page, nil
+}

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ledgersync/internal/protocol"
+)
+
+// With these limits the timeline spans the whole leadership, or its last 12 hours.
+const (
+	maxTimelineSamples  = 360
+	minTimelineInterval = 250 * time.Millisecond
+	maxTimelineInterval = 2 * time.Minute
+)
+
+// timeline holds evenly spaced samples of the progress. The zero value is empty.
+type timeline struct {
+	samples  []protocol.TimelineSample
+	interval time.Duration
+}
+
+// addSample appends sample unless it follows the last one too closely. When
+// the timeline is full it doubles the interval, or drops the oldest sample.
+func (t *timeline) addSample(sample protocol.TimelineSample) {
+	t.interval = max(t.interval, minTimelineInterval)
+	switch count := len(t.samples); {
+	case count > 0 && sample.Time.Sub(t.samples[count-1].Time) < t.interval:
+		return
+	case count < maxTimelineSamples:
+	case t.interval >= maxTimelineInterval:
+		t.samples = slices.Delete(t.samples, 0, 1)
+	default:
+		for index := range count / 2 {
+			t.samples[index] = t.samples[2*index]
+		}
+		t.samples, t.interval = t.samples[:count/2], 2*t.interval
+	}
+	t.samples = append(t.samples, sample)
+}
+
+func (l *leader) sampleProgress(now time.Time) protocol.TimelineSample {
+	progress := &l.condition.progress
+	return protocol.TimelineSample{
+		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: progress.LedgersCommitted, LedgersPerSecond: progress.LedgersPerSecond,
+	}
+}
+
+func (l *leader) getTimeline(ctx context.Context, _ *protocol.Empty) (*protocol.Timeline, error) {
+	if err := l.awaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &protocol.Timeline{Samples: append(slices.Clone(l.timeline.samples), l.sampleProgress(time.Now()))}, nil
+}

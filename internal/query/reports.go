@@ -1,0 +1,80 @@
+package query
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"ledgersync/internal/nodemetrics"
+	"ledgersync/internal/protocol"
+)
+
+const maxConcurrentAudits = 4
+
+func (h *Handler) addReportRoutes() {
+	auditSlots := make(semaphore, maxConcurrentAudits)
+	h.mux.HandleFunc("GET /v1/audit", func(writer http.ResponseWriter, request *http.Request) { h.serveAudit(writer, request, auditSlots) })
+	h.handleJSON("GET /v1/timeline", h.querySlots, func(ctx context.Context, _ *http.Request) (any, error) { return h.backend.GetTimeline(ctx) })
+	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
+}
+
+func (h *Handler) serveAudit(writer http.ResponseWriter, request *http.Request, slots semaphore) {
+	waitContext, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	if err := slots.acquire(waitContext); err != nil {
+		writeError(writer, err)
+		return
+	}
+	defer slots.release()
+	stream := &jsonStream{writer: writer}
+	if err := h.backend.WriteAuditReport(request.Context(), stream); err != nil && stream.isStarted {
+		panic(http.ErrAbortHandler) // the client must not take a partial report for a whole one
+	} else if err != nil {
+		writeError(writer, err)
+	}
+}
+
+// jsonStream is the body of a successful reply, whose header it sends with the first write.
+type jsonStream struct {
+	writer    http.ResponseWriter
+	isStarted bool
+}
+
+func (s *jsonStream) Write(content []byte) (int, error) {
+	if !s.isStarted {
+		s.isStarted = true
+		startJSON(s.writer, http.StatusOK)
+	}
+	extendWriteDeadline(s.writer)
+	return s.writer.Write(content)
+}
+
+// serveMetrics exports the metrics of the node and none of this process, because
+// consecutive requests to one endpoint may reach different stores.
+func (h *Handler) serveMetrics(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	registry := prometheus.NewRegistry()
+	hasQuorum := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "ledgersync_query_has_quorum", Help: "1 if a coordinator quorum confirmed the status. The node's metrics are absent otherwise.",
+	})
+	if status, err := h.backend.GetStatus(ctx); err == nil {
+		hasQuorum.Set(1)
+		registry.MustRegister(nodemetrics.NewCollector(func() *protocol.Status { return status }))
+	}
+	extendWriteDeadline(writer)
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+}
+
+// InstrumentHandler returns h with a histogram of its requests, which it registers.
+func InstrumentHandler(h *Handler, registerer prometheus.Registerer) http.Handler {
+	durations := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "ledgersync_store_query_duration_seconds", Help: "Time to answer a request on the query port.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
+	}, []string{"route", "code"})
+	// The mux sets Pattern, so the label has one value per route.
+	return promhttp.InstrumentHandlerDuration(durations, h, promhttp.WithLabelFromRequest("route", func(request *http.Request) string { return request.Pattern }))
+}
