@@ -109,7 +109,7 @@ func ReadContentDigest(ctx context.Context, endpoints []string, ledger chain.Seq
 func (f *finalCheck) requestUntilAnswered(ctx context.Context, index int, request request) (*Operation, error) {
 	for start := time.Now(); ; index++ {
 		operation := request(f.clients[index%len(f.clients)], ctx)
-		if operation.Outcome != OutcomeUnavailable && operation.Outcome != OutcomeNoReply {
+		if isAnswered(operation) {
 			validateReply(operation, &f.violations)
 			if operation.AtMost < f.watermark {
 				f.violations.add(ViolationGap, "%s: data below the final watermark %d is missing", operation, f.watermark)

@@ -23,14 +23,19 @@ type checkpointCheck struct {
 	expected map[Fact]chain.Hash
 }
 
-func (c *checkpointCheck) run(ctx context.Context) (err error) {
+func (c *checkpointCheck) run(ctx context.Context) error {
+	return c.runSteps(ctx, c.lookUpTransaction, c.deriveTransactions, c.readLedgers, c.readArchive, c.deriveFilesAndAccounts)
+}
+
+// runSteps reads the reference, lets each step add expected values and observations, and compares them.
+func (c *checkpointCheck) runSteps(ctx context.Context, steps ...func(context.Context) error) (err error) {
 	if c.ledgers, err = c.Reference.readLedgers(ctx, c.checkpoint); err != nil {
 		return err
 	}
 	for sequence, ledger := range c.ledgers {
 		c.addExpected(ledger.listClaims(sequence)...)
 	}
-	for _, step := range []func(context.Context) error{c.lookUpTransaction, c.deriveTransactions, c.readLedgers, c.readArchive, c.deriveFilesAndAccounts} {
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
 		}

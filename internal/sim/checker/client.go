@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/chain"
@@ -30,6 +31,9 @@ const (
 	kindArchiveRoot    = "archive_root"
 	kindProbe          = "probe"
 )
+
+// maxErrorBytes is how much of an error reply is read.
+const maxErrorBytes = 1024
 
 var (
 	clockStart  = time.Now()
@@ -92,7 +96,7 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 }
 
 func (o *Operation) classifyError(response *http.Response) {
-	body, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // only describes the error
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // only describes the error
 	o.Detail = strings.TrimSpace(string(body))
 	switch response.StatusCode {
 	case http.StatusNotFound:
@@ -115,6 +119,7 @@ func (c client) sendJSON(ctx context.Context, kind, path string, body []byte, re
 		_, err := buffer.ReadFrom(body)
 		return err
 	})
+	operation.replyHash = xxhash.Sum64(buffer.Bytes())
 	if operation.Outcome == OutcomeOK {
 		if err := json.Unmarshal(buffer.Bytes(), reply); err != nil {
 			operation.setDefect(ViolationInvalidReply, "decode the reply: %v", err)

@@ -47,6 +47,10 @@ type Operation struct {
 	Claims  []Claim        `json:"claims,omitempty"`
 	// Defect is set if the reply is wrong by itself.
 	Defect *Violation `json:"defect,omitempty"`
+
+	// The hash and size of the body of a JSON reply with status 200, for the benchmark.
+	replyHash  uint64
+	replyBytes int64
 }
 
 func (o *Operation) String() string {

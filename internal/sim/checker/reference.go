@@ -86,18 +86,26 @@ func computeStreamDigest(content io.Reader) (chain.Hash, error) {
 	return chain.Hash(hasher.Sum(nil)), err
 }
 
-// readRecords decodes every record of a compressed file.
-func readRecords[Record any, Pointer interface {
-	*Record
-	xdr.DecoderFrom
-}](ctx context.Context, reference *Reference, path string) ([]Record, error) {
-	file, err := reference.openFile(ctx, path)
+func (r *Reference) openStream(ctx context.Context, path string) (*xdr.Stream, error) {
+	file, err := r.openFile(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	stream, err := xdr.NewGzStream(file)
 	if err != nil {
 		return nil, fmt.Errorf("reference file %s: %w", path, err)
+	}
+	return stream, nil
+}
+
+// readRecords decodes every record of a compressed file.
+func readRecords[Record any, Pointer interface {
+	*Record
+	xdr.DecoderFrom
+}](ctx context.Context, reference *Reference, path string) ([]Record, error) {
+	stream, err := reference.openStream(ctx, path)
+	if err != nil {
+		return nil, err
 	}
 	defer stream.Close()
 	var records []Record

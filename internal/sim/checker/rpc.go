@@ -8,14 +8,16 @@ import (
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stellar/go-stellar-sdk/toid"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/chain"
 )
 
-// callRPC calls a method of /rpc. Stellar RPC refuses a start ledger above its
-// latest ledger as an invalid request, which is OutcomeNotSynced.
-func (c client) callRPC(ctx context.Context, method string, parameters, result any) *Operation {
+// maxScannedLedgers is the documented limit of one getTransactions.
+const maxScannedLedgers = 10_000
+
+func encodeRPCRequest(method string, parameters any) []byte {
 	body, err := json.Marshal(struct {
 		Version    string `json:"jsonrpc"`
 		ID         int    `json:"id"`
@@ -25,11 +27,17 @@ func (c client) callRPC(ctx context.Context, method string, parameters, result a
 	if err != nil {
 		panic(err)
 	}
+	return body
+}
+
+// callRPC calls a method of /rpc. Stellar RPC refuses a start ledger above its
+// latest ledger as an invalid request, which is OutcomeNotSynced.
+func (c client) callRPC(ctx context.Context, method string, parameters, result any) *Operation {
 	reply := struct {
 		Result any
 		Error  *jrpc2.Error
 	}{Result: result}
-	operation := c.sendJSON(ctx, method, "/rpc", body, &reply)
+	operation := c.sendJSON(ctx, method, "/rpc", encodeRPCRequest(method, parameters), &reply)
 	switch {
 	case operation.Outcome == OutcomeNotFound:
 		operation.setDefect(ViolationInvalidReply, "the endpoint does not exist")
@@ -104,6 +112,9 @@ func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit 
 		if len(reply.Ledgers) == 0 {
 			operation.AtMost = min(operation.AtMost, start-1)
 		}
+		if uint(len(reply.Ledgers)) < limit {
+			operation.checkShortPage(start+chain.Sequence(len(reply.Ledgers))-1, chain.Sequence(reply.LatestLedger))
+		}
 		for index, ledger := range reply.Ledgers {
 			sequence := start + chain.Sequence(index)
 			operation.checkSequence(sequence, chain.Sequence(ledger.Sequence))
@@ -115,6 +126,14 @@ func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit 
 		}
 	}
 	return operation
+}
+
+// checkShortPage checks the last ledger of a page with fewer items than its limit.
+// No page of a generated chain reaches the limit in bytes.
+func (o *Operation) checkShortPage(actual, expected chain.Sequence) {
+	if actual < expected {
+		o.setDefect(ViolationGap, "the page is not full and ends at ledger %d, expected %d", actual, expected)
+	}
 }
 
 func (o *Operation) addTransactionDetails(hash string, details *rpc.TransactionDetails) {
@@ -150,6 +169,11 @@ func (c client) callGetTransactions(ctx context.Context, start chain.Sequence, l
 		operation.setWatermark(chain.Sequence(reply.LatestLedger))
 		if len(reply.Transactions) == 0 {
 			operation.AtMost = min(operation.AtMost, start-1)
+		}
+		if cursor, err := strconv.ParseInt(reply.Cursor, 10, 64); err != nil {
+			operation.setDefect(ViolationInvalidReply, "cursor: %v", err)
+		} else if uint(len(reply.Transactions)) < limit {
+			operation.checkShortPage(chain.Sequence(toid.Parse(cursor).LedgerSequence), min(chain.Sequence(reply.LatestLedger), start+maxScannedLedgers-1))
 		}
 		ledger, position := start, 0
 		for _, transaction := range reply.Transactions {
