@@ -84,7 +84,7 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 		if isBatch {
 			_, _ = io.WriteString(writer, separator)
 		}
-		if page, isPage := response.Result.(pageWriter); isPage {
+		if page, isPage := response.Result.(*rpcPage); isPage {
 			page.writeResponse(writer, response.ID)
 		} else {
 			_ = json.NewEncoder(writer).Encode(response)

@@ -24,10 +24,11 @@ type rpcLatestLedger struct {
 	Meta   []byte `json:"metadataXdr,omitempty"`
 }
 
+// rpcLedger omits the XDR, which the page writes.
 type rpcLedger struct {
 	rpc.LedgerInfo
-	Header []byte `json:"headerXdr"`
-	Meta   []byte `json:"metadataXdr"`
+	Header []byte `json:"headerXdr,omitempty"`
+	Meta   []byte `json:"metadataXdr,omitempty"`
 }
 
 // getRPCHealth succeeds once a ledger is synced. /readyz reports the lag behind the tip.
@@ -101,14 +102,14 @@ func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequ
 		}
 		first = chain.Sequence(previous + 1)
 	}
-	page := &rpcPage[rpcLedger]{}
+	page := &rpcPage{xdrNames: []string{"headerXdr", "metadataXdr"}}
 	for ledger, err := range h.backend.ReadLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
 		if err != nil {
 			return nil, err
 		}
-		page.items = append(page.items, rpcLedger{
-			LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime},
-			Header:     ledger.Header, Meta: ledger.Meta,
+		page.items = append(page.items, rpcPageItem{
+			object:    &rpcLedger{LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}},
+			xdrValues: [3][]byte{ledger.Header, ledger.Meta},
 		})
 		if limit.addItem(ledger.Header, ledger.Meta); limit.isReached() {
 			break

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/creachadair/jrpc2"
+	"github.com/segmentio/asm/base64"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 )
 
@@ -17,21 +18,24 @@ const pageBufferBytes = 128 << 10
 
 var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, pageBufferBytes) }}
 
-// pageWriter is a result that writes its whole JSON-RPC response.
-type pageWriter interface {
-	writeResponse(writer io.Writer, id json.RawMessage)
-}
-
 // rpcPage is the result of a paged method. It is encoded item by item, so that
 // no buffer has the size of the page.
-type rpcPage[Item any] struct {
+type rpcPage struct {
 	// envelope is the SDK's response. Its first field is the list, which is empty and not nil.
 	envelope any
-	items    []Item
+	// xdrNames holds the JSON name of each element of an item's xdrValues.
+	xdrNames []string
+	items    []rpcPageItem
+}
+
+type rpcPageItem struct {
+	// object encodes as a JSON object with every field but the XDR, and at least one.
+	object    any
+	xdrValues [3][]byte
 }
 
 // writeResponse ignores errors, which occur only if the client has gone.
-func (p *rpcPage[Item]) writeResponse(writer io.Writer, id json.RawMessage) {
+func (p *rpcPage) writeResponse(writer io.Writer, id json.RawMessage) {
 	buffered := pageBuffers.Get().(*bufio.Writer)
 	buffered.Reset(writer)
 	defer func() {
@@ -41,17 +45,41 @@ func (p *rpcPage[Item]) writeResponse(writer io.Writer, id json.RawMessage) {
 	envelope, _ := json.Marshal(p.envelope)
 	beforeItems, afterItems, _ := bytes.Cut(envelope, []byte("[]"))
 	fmt.Fprintf(buffered, `{"jsonrpc":%q,"id":%s,"result":%s[`, jrpc2.Version, id, beforeItems)
-	encoder := json.NewEncoder(buffered)
-	for position := range p.items {
-		if position > 0 {
-			_ = buffered.WriteByte(',')
+	var object bytes.Buffer
+	encoder := json.NewEncoder(&object)
+	for position, item := range p.items {
+		if object.Reset(); position > 0 {
+			object.WriteByte(',')
 		}
-		if encoder.Encode(&p.items[position]) != nil {
+		_ = encoder.Encode(item.object)
+		_, _ = buffered.Write(bytes.TrimSuffix(object.Bytes(), []byte("}\n")))
+		for index, name := range p.xdrNames {
+			_, _ = buffered.Write(append(append(append(buffered.AvailableBuffer(), `,"`...), name...), `":"`...))
+			writeBase64(buffered, item.xdrValues[index])
+			_ = buffered.WriteByte('"')
+		}
+		if buffered.WriteByte('}') != nil {
 			return
 		}
 	}
 	fmt.Fprintf(buffered, "]%s}\n", afterItems)
 	_ = buffered.Flush()
+}
+
+// writeBase64 encodes content directly into the buffer of output, which keeps any error.
+func writeBase64(output *bufio.Writer, content []byte) {
+	for len(content) > 0 {
+		if output.Available() < 4 && output.Flush() != nil {
+			return
+		}
+		part := content[:min(len(content), output.Available()/4*3)]
+		encoded := output.AvailableBuffer()[:base64.StdEncoding.EncodedLen(len(part))]
+		base64.StdEncoding.Encode(encoded, part)
+		if _, err := output.Write(encoded); err != nil {
+			return
+		}
+		content = content[len(part):]
+	}
 }
 
 // checkRPCPage validates the parameters of a paged method and returns its cursor and limit.

@@ -27,11 +27,6 @@ type rpcTransaction struct {
 	rpcTransactionXDR
 }
 
-type rpcTransactionInfo struct {
-	rpc.TransactionInfo
-	rpcTransactionXDR
-}
-
 func describeRPCTransaction(transaction *ledgerview.Transaction, ledger chain.Sequence) (rpc.TransactionDetails, rpcTransactionXDR) {
 	details := rpc.TransactionDetails{
 		Status: rpc.TransactionStatusFailed, TransactionHash: transaction.Hash.String(),
@@ -89,7 +84,7 @@ func (h *Handler) getRPCTransactions(ctx context.Context, request *rpc.GetTransa
 		}
 		first, skipCount = chain.Sequence(position.LedgerSequence), int(position.TransactionOrder)
 	}
-	page := &rpcPage[rpcTransactionInfo]{}
+	page := &rpcPage{xdrNames: []string{"envelopeXdr", "resultXdr", "resultMetaXdr"}}
 	if first <= watermark.Ledger {
 		ledgers := chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}
 		if page.items, cursor, err = h.readTransactionPage(ctx, ledgers, skipCount, limit); err != nil {
@@ -104,12 +99,12 @@ func (h *Handler) getRPCTransactions(ctx context.Context, request *rpc.GetTransa
 }
 
 // readTransactionPage returns transactions of ledgers, after the first skipCount of the first ledger.
-func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, skipCount int, limit pageLimit) (items []rpcTransactionInfo, cursor string, err error) {
+func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, skipCount int, limit pageLimit) (items []rpcPageItem, cursor string, err error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return nil, "", err
 	}
-	items = make([]rpcTransactionInfo, 0, limit.itemCount)
+	items = make([]rpcPageItem, 0, limit.itemCount)
 	var transactions []ledgerview.Transaction
 	for ledger, err := range h.backend.ReadLedgers(ctx, ledgers) {
 		if err != nil {
@@ -120,7 +115,10 @@ func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, 
 		}
 		for position := skipCount; position < len(transactions); position++ {
 			details, encoded := describeRPCTransaction(&transactions[position], ledger.Sequence)
-			items = append(items, rpcTransactionInfo{rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, encoded})
+			items = append(items, rpcPageItem{
+				object:    &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime},
+				xdrValues: [3][]byte{encoded.Envelope, encoded.Result, encoded.Meta},
+			})
 			if limit.addItem(encoded.Envelope, encoded.Result, encoded.Meta); limit.isReached() {
 				return items, formatCursor(ledger.Sequence, position+1), nil
 			}
