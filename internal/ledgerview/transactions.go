@@ -21,6 +21,11 @@ type Transaction struct {
 	Meta       []byte // TransactionMeta; nil if the ledger has no meta
 }
 
+// HasHash reports whether hash is the transaction's own or its inner hash.
+func (t *Transaction) HasHash(hash chain.Hash) bool {
+	return t.Hash == hash || (t.InnerHash == hash && !hash.IsZero())
+}
+
 // walkResults visits the pairs of a TransactionHistoryResultEntry, which may be
 // nil, until visit returns false. It sets Index, the hashes and Result.
 func walkResults(record []byte, visit func(Transaction) bool) error {
@@ -66,7 +71,7 @@ func VisitHashes(results []byte, visit func(chain.Hash)) error {
 func FindTransaction(ledger *chain.Ledger, networkID, hash chain.Hash) (Transaction, bool, error) {
 	var found []Transaction
 	err := walkResults(ledger.Results, func(transaction Transaction) bool {
-		if transaction.Hash == hash || (transaction.InnerHash == hash && !hash.IsZero()) {
+		if transaction.HasHash(hash) {
 			found = append(found, transaction)
 		}
 		return found == nil

@@ -135,7 +135,7 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 	if err != nil {
 		return nil, err
 	}
-	transactions, err := ledgerview.GetTransactions(&ledger.Ledger, networkID)
+	transactions, err := ledger.GetTransactions(networkID)
 	if err != nil {
 		return nil, err
 	}

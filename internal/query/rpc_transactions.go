@@ -110,7 +110,7 @@ func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, 
 		if err != nil {
 			return nil, "", err
 		}
-		if transactions, err = ledgerview.GetTransactions(&ledger.Ledger, networkID); err != nil {
+		if transactions, err = ledger.GetTransactions(networkID); err != nil {
 			return nil, "", err
 		}
 		for position := skipCount; position < len(transactions); position++ {

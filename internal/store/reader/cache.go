@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
@@ -13,6 +14,8 @@ const (
 	cacheShardCount = 8
 	// ledgerOverheadBytes approximates the structures around a cached ledger.
 	ledgerOverheadBytes = 400
+	// transactionOverheadBytes is the size of a ledgerview.Transaction, which a cached ledger may keep.
+	transactionOverheadBytes = 168
 	// sharedBlockBytes is how much of other ledgers a segment's block may hold beside one ledger.
 	sharedBlockBytes = 64 << 10
 )
@@ -64,10 +67,11 @@ func (l *Ledger) getSizeBytes() int {
 }
 
 func (l *Ledger) getMemoryBytes() int64 {
-	if sizeBytes := l.getSizeBytes(); sizeBytes < sharedBlockBytes {
-		return int64(sizeBytes) + ledgerOverheadBytes
+	memoryBytes := int64(l.getSizeBytes()) + int64(archive.CountResults(l.Results))*transactionOverheadBytes
+	if l.getSizeBytes() < sharedBlockBytes {
+		return memoryBytes + ledgerOverheadBytes
 	}
-	return int64(l.getSizeBytes()) + sharedBlockBytes
+	return memoryBytes + sharedBlockBytes
 }
 
 // detachFromBlock copies a small ledger, so that it does not keep its block alive.

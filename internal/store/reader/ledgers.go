@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync/atomic"
 
 	"ledgersync/internal/chain"
+	"ledgersync/internal/ledgerview"
 	"ledgersync/internal/segment"
 )
 
@@ -20,6 +22,37 @@ const (
 type Ledger struct {
 	chain.Ledger
 	segment.Summary
+
+	transactions atomic.Pointer[[]ledgerview.Transaction] // set on first use
+	wasSearched  atomic.Bool
+}
+
+// GetTransactions returns the transactions in apply order. They are located
+// once and shared, so the caller must not modify them.
+func (l *Ledger) GetTransactions(networkID chain.Hash) ([]ledgerview.Transaction, error) {
+	if cached := l.transactions.Load(); cached != nil {
+		return *cached, nil
+	}
+	transactions, err := ledgerview.GetTransactions(&l.Ledger, networkID)
+	if err == nil {
+		l.transactions.Store(&transactions)
+	}
+	return transactions, err
+}
+
+// findTransaction is ledgerview.FindTransaction. Locating all transactions takes
+// twice as long as locating one, so it waits for the ledger's second search.
+func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transaction, bool, error) {
+	if !l.wasSearched.Swap(true) && l.transactions.Load() == nil {
+		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
+	}
+	transactions, err := l.GetTransactions(networkID)
+	for position := range transactions {
+		if transactions[position].HasHash(hash) {
+			return transactions[position], true, nil
+		}
+	}
+	return ledgerview.Transaction{}, false, err
 }
 
 type readLedgersRequest struct {

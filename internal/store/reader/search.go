@@ -38,7 +38,7 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 			return nil, err
 		}
 		ledger := (*ledgers)[0]
-		found, isFound, err := ledgerview.FindTransaction(&ledger.Ledger, e.networkID, request.Hash)
+		found, isFound, err := ledger.findTransaction(e.networkID, request.Hash)
 		if err != nil || isFound {
 			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime}, err
 		}
