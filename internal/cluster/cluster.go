@@ -310,7 +310,7 @@ func (c *Cluster) addWorkers() error {
 			return err
 		}
 		process.arguments = append(process.arguments, "--name", process.Name,
-			"--bucket-directory", c.directory.getPath(bucketDirectoryName), "--worker-memory-mb", strconv.Itoa(memoryMB))
+			"--bucket-directory", c.directory.getPath(BucketDirectoryName), "--worker-memory-mb", strconv.Itoa(memoryMB))
 		process.limitThreads(computeWorkerThreads(c.spec.Node.Workers))
 	}
 	return nil

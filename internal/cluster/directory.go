@@ -24,7 +24,7 @@ const (
 	endpointsFileName     = "endpoints.json"
 	trustedHashesFileName = "trusted-hashes.json"
 	LogDirectoryName      = "logs"
-	bucketDirectoryName   = "buckets"
+	BucketDirectoryName   = "buckets"
 )
 
 // Layout is what a data directory records of the cluster that last ran in it.

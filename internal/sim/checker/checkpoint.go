@@ -171,6 +171,15 @@ func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 
 // addMeta adds the header, transactions and results inside meta to the claims of operation.
 func (c *checkpointCheck) addMeta(operation *Operation, sequence chain.Sequence, encoded []byte) {
+	if c.Reference.HasNoMeta {
+		c.addExpected(newClaim(subjectMeta, sequence, "", nil))
+		if c.hasTransactionClaims(sequence) {
+			for _, pair := range c.ledgers[sequence].listResults() {
+				c.addExpected(newClaim(subjectTransactionMeta, sequence, pair.TransactionHash.HexString(), nil))
+			}
+		}
+		return
+	}
 	var meta xdr.LedgerCloseMeta
 	if count, err := xdr.NewBytesDecoder().DecodeBytes(&meta, encoded); err != nil || count != len(encoded) || meta.V0 == nil {
 		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta of version 0", operation)

@@ -24,6 +24,8 @@ import (
 
 // Reference is the true chain.
 type Reference struct {
+	// HasNoMeta is true if the node runs the engine none, which serves no meta and no accounts.
+	HasNoMeta        bool
 	ArchiveDirectory string
 	Passphrase       string
 	// NetworkURL, if set, is the sim network. It supplies the checkpoints that

@@ -31,6 +31,7 @@ type accountSample struct {
 // Workload draws requests to every endpoint from a sample of the reference. It is not safe for concurrent use.
 type Workload struct {
 	passphrase   string
+	hasMeta      bool
 	random       *rand.Rand
 	transactions []transactionSample // by ascending ledger
 	accounts     []accountSample
@@ -57,7 +58,7 @@ func NewWorkload(ctx context.Context, reference *Reference, lastCheckpoint chain
 		return nil, fmt.Errorf("sample the reference: %w", err)
 	}
 	w := &Workload{
-		passphrase: reference.Passphrase, random: rand.New(rand.NewPCG(uint64(seed), 0)),
+		passphrase: reference.Passphrase, hasMeta: !reference.HasNoMeta, random: rand.New(rand.NewPCG(uint64(seed), 0)),
 		transactions: slices.Concat(transactions...), accounts: slices.Concat(accounts...),
 	}
 	sum := 0.0
@@ -135,21 +136,26 @@ func (w *Workload) drawRequest(watermark chain.Sequence) request {
 		getLedger, getLedger, getLedger, requestStatus, client.getArchiveRoot, client.callGetHealth, client.callGetLatestLedger,
 		func(c client, ctx context.Context) *Operation { return c.callGetNetwork(ctx, w.passphrase) },
 		func(c client, ctx context.Context) *Operation { return c.getProbe(ctx, probePath) },
-		func(c client, ctx context.Context) *Operation { return c.callGetLedgers(ctx, ledger, 10) },
 		func(c client, ctx context.Context) *Operation { return c.getTransaction(ctx, absent) },
 		func(c client, ctx context.Context) *Operation {
 			return c.getArchiveFile(ctx, getCheckpointPath(category, ledger.Checkpoint()), ledger.Checkpoint())
 		},
 	}
+	if w.hasMeta {
+		requests = append(requests, func(c client, ctx context.Context) *Operation { return c.callGetLedgers(ctx, ledger, 10) })
+	}
 	if len(w.transactions) > 0 {
 		sample := w.drawTransaction(watermark)
 		getTransaction := func(c client, ctx context.Context) *Operation { return c.getTransaction(ctx, sample) }
 		callGetTransaction := func(c client, ctx context.Context) *Operation { return c.callGetTransaction(ctx, sample) }
-		requests = append(requests, getTransaction, getTransaction, getTransaction, callGetTransaction, callGetTransaction,
-			func(c client, ctx context.Context) *Operation { return c.callGetTransactions(ctx, sample.ledger, 20) },
+		requests = append(requests, getTransaction, getTransaction, getTransaction,
 			func(c client, ctx context.Context) *Operation { return c.getAccountHistory(ctx, sample) })
+		if w.hasMeta {
+			requests = append(requests, callGetTransaction, callGetTransaction,
+				func(c client, ctx context.Context) *Operation { return c.callGetTransactions(ctx, sample.ledger, 20) })
+		}
 	}
-	if len(w.accounts) > 0 {
+	if len(w.accounts) > 0 && w.hasMeta {
 		sample := w.accounts[w.drawIndex(len(w.accounts))]
 		requests = append(requests,
 			func(c client, ctx context.Context) *Operation {

@@ -13,10 +13,12 @@ import (
 	"runtime/debug"
 
 	"ledgersync/internal/cluster"
+	"ledgersync/internal/nodeclient"
 	"ledgersync/internal/progress"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/verify"
 )
 
 // checkNode checks the history and, unless skipData is set, the final data.
@@ -47,9 +49,27 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 		return err
 	}
 	r.report.Violations = append(r.report.Violations, violations...)
+	if !r.SkipDataCheck && len(endpoints) == r.Scenario.Cluster.Stores && status.Watermark > 0 {
+		if err := verifyNode(ctx, endpoints[0]); err != nil {
+			r.report.addViolation(checker.ViolationGap, "verify: %v", err)
+		}
+	}
 	if ledger := min(status.Watermark, r.environment.manifest.Tip).LastCheckpoint(); ledger > 0 && len(r.report.Violations) == 0 {
 		r.report.ComparedLedger = ledger
 		r.report.ComparedContentDigest, err = checker.ReadContentDigest(ctx, endpoints, ledger)
+	}
+	return err
+}
+
+// verifyNode checks every replica, which the queries of the final check do not.
+func verifyNode(ctx context.Context, nodeURL string) error {
+	client, err := nodeclient.New(nodeURL, "")
+	if err != nil {
+		return err
+	}
+	report, err := verify.Run(ctx, client, verify.Options{})
+	if err == nil && !report.IsIntact() {
+		err = fmt.Errorf("damaged ranges %+v, problems %+v", report.DamagedRanges, report.Problems)
 	}
 	return err
 }
@@ -58,7 +78,7 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 func (r *run) compareWithCleanRun(ctx context.Context) error {
 	description := &scenario.Scenario{
 		Chain: r.Scenario.Chain, Mirrors: []scenario.Mirror{{}}, Expected: scenario.Expected{Outcome: scenario.OutcomeSynced},
-		Cluster: scenario.Cluster{Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
+		Cluster: scenario.Cluster{Engine: r.Scenario.Cluster.Engine, Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
 	}
 	options := Options{
 		Scenario: description, WorkDirectory: filepath.Join(r.WorkDirectory, "clean"), ChainDirectory: filepath.Dir(r.environment.reference.ArchiveDirectory),

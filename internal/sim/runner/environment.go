@@ -12,10 +12,12 @@ import (
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/endpoint"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/progress"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/network"
+	"ledgersync/internal/sim/scenario"
 )
 
 // environment is everything outside the cluster: the chain, its mirrors and its network.
@@ -49,10 +51,16 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 	if e.anchors, err = archive.LoadAnchors(generator.GetTrustedHashesPath(directory), nil); err != nil {
 		return err
 	}
+	switch description.Trust {
+	case scenario.TrustOneHash:
+		e.anchors = e.anchors[len(e.anchors)-1:]
+	case scenario.TrustNetwork:
+		e.anchors = nil
+	}
 	archiveDirectory := generator.GetArchiveDirectory(directory)
-	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase}
+	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase, HasNoMeta: description.Cluster.Engine == engine.NameNone}
 	var liveDirectory string
-	if description.Live != nil || !description.Chain.Ledgers.IsCheckpoint() {
+	if description.Live != nil || description.Trust == scenario.TrustNetwork || !description.Chain.Ledgers.IsCheckpoint() {
 		liveDirectory = filepath.Join(options.WorkDirectory, "live")
 		if e.network, err = network.Open(ctx, network.Options{Directory: directory, PublishDirectory: liveDirectory}); err != nil {
 			return err
@@ -115,6 +123,14 @@ func (e *environment) getTip() chain.Sequence {
 		return e.manifest.Tip
 	}
 	return e.network.GetTip().Sequence
+}
+
+// getReachable returns the watermark of a node that is synced to tip.
+func (e *environment) getReachable(tip chain.Sequence) chain.Sequence {
+	if e.reference.HasNoMeta {
+		return tip.LastCheckpoint()
+	}
+	return tip
 }
 
 func (e *environment) computeBytesNeeded(ctx context.Context, workerCount int) (int64, error) {

@@ -10,8 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"ledgersync/internal/chain"
 	"ledgersync/internal/cluster"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
 )
 
@@ -21,11 +23,14 @@ type plannedFault struct {
 	// oldDisks holds a directory for each process of the role, once the copies for restore_old_disk exist.
 	oldDisks string
 
-	victims  []*cluster.Process // nil until it fires
-	firedAt  time.Time
-	before   *protocol.Status // the status that made it fire
-	returned bool
-	report   FiredFault
+	victims []*cluster.Process // nil until it fires
+	firedAt time.Time
+	before  *protocol.Status // the status that made it fire
+	// returnedAt is zero until the victims are back.
+	returnedAt time.Time
+	// isBlameDue is true while status has yet to blame the local disk for the fault.
+	isBlameDue bool
+	report     FiredFault
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
@@ -69,6 +74,7 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 		switch {
 		case fault.victims != nil:
 			fault.measureRecovery(observation.Status)
+			fault.observeBlame(observation.Status)
 		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == "":
 			if i.progress >= fault.AtProgress/2 {
 				fault.oldDisks = filepath.Join(i.workDirectory, "old-disks-"+strconv.Itoa(index))
@@ -78,7 +84,7 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 				i.lastEventAt = time.Now()
 			}
 		case i.progress >= fault.AtProgress && (firedProgress < 0 || firedProgress == fault.AtProgress):
-			if victims := i.selectVictims(fault, observation.Status); victims != nil {
+			if victims := i.selectVictims(fault, observation.Status); victims != nil && i.awaitStage(fault, victims, observation.Status) {
 				firedProgress = fault.AtProgress
 				if err := i.fire(fault, victims, observation.Status); err != nil {
 					return fmt.Errorf("inject %s into role %s: %w", fault.Action, fault.Role, err)
@@ -93,6 +99,9 @@ func (i *injector) listProcesses(role string) []*cluster.Process {
 	if role == scenario.RoleAll {
 		return slices.Clone(i.cluster.Processes)
 	}
+	if role == scenario.RoleFollower {
+		role = cluster.RoleWorker
+	}
 	return i.cluster.ListProcesses(role)
 }
 
@@ -100,9 +109,13 @@ func (i *injector) listProcesses(role string) []*cluster.Process {
 // fault of workers would hit only idle ones although work remains.
 func (i *injector) selectVictims(fault *plannedFault, status *protocol.Status) []*cluster.Process {
 	priorities := map[string]int{status.Leader: 1}
+	var followerName string
 	for _, worker := range status.Workers {
 		for _, lease := range worker.Leases {
 			priorities[worker.Name]++
+			if lease.Kind == protocol.LeaseFollow {
+				followerName = worker.Name
+			}
 			if lease.Kind == protocol.LeaseReplay {
 				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
 			}
@@ -113,7 +126,8 @@ func (i *injector) selectVictims(fault *plannedFault, status *protocol.Status) [
 		pid, _ := process.GetUsage()
 		other := i.affected[process]
 		isTemporary = isTemporary || other != nil && other.DurationMilliseconds != nil
-		return pid == 0 || other != nil
+		return pid == 0 || other != nil || fault.Role == scenario.RoleFollower && process.Name != followerName ||
+			fault.File != "" && selectFiles(fault, process, status) == nil
 	})
 	slices.SortStableFunc(candidates, func(a, b *cluster.Process) int { return cmp.Compare(priorities[b.Name], priorities[a.Name]) })
 	switch {
@@ -153,11 +167,18 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 		Action: fault.Action, Role: fault.Role, Count: int64(len(victims)),
 		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
 	}
-	if fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition {
+	if fault.File != "" && (fault.DurationMilliseconds == nil || *fault.DurationMilliseconds == 0) {
+		fault.returnedAt = fault.firedAt // the process keeps running
+	} else if !slices.Contains([]string{scenario.ActionPause, scenario.ActionPartition, scenario.ActionFillDisk}, fault.Action) {
 		cluster.StopProcesses(victims, 0)
 	}
+	if fault.Stage != "" {
+		defer i.partitioner.releaseStage()
+	}
 	for _, victim := range victims {
-		i.affected[victim] = fault
+		if fault.returnedAt.IsZero() {
+			i.affected[victim] = fault
+		}
 		fault.report.Targets = append(fault.report.Targets, victim.Name)
 		var err error
 		switch fault.Action {
@@ -165,6 +186,10 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 			err = victim.SendSignal(syscall.SIGSTOP)
 		case scenario.ActionPartition:
 			i.partitioner.setDirection(victim, cmp.Or(fault.Direction, scenario.DirectionBoth))
+		case scenario.ActionFillDisk:
+			fault.isBlameDue, err = true, fillDisks(victim)
+		case scenario.ActionFlipBit, scenario.ActionDeleteFile:
+			err = fault.damageFiles(victim, status)
 		case scenario.ActionWipeDisk:
 			err = os.RemoveAll(victim.Directory)
 		case scenario.ActionRestoreOldDisk:
@@ -183,6 +208,11 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 
 // endExpiredFaults brings back the processes whose fault has lasted its duration.
 func (i *injector) endExpiredFaults() {
+	for process, fault := range i.affected {
+		if fault.Action == scenario.ActionFillDisk {
+			_ = fillDisks(process) // takes what the process has freed; fire has shown that it works
+		}
+	}
 	for _, fault := range i.faults {
 		if !fault.isTemporarilyActive() || time.Since(fault.firedAt) < time.Duration(*fault.DurationMilliseconds)*time.Millisecond {
 			continue
@@ -194,17 +224,19 @@ func (i *injector) endExpiredFaults() {
 				_ = victim.SendSignal(syscall.SIGCONT) // an unplanned exit is reported by itself
 			case scenario.ActionPartition:
 				i.partitioner.setDirection(victim, "")
+			case scenario.ActionFillDisk:
+				freeDisks(victim)
 			default:
 				victim.Start()
 			}
 		}
-		fault.returned, i.lastEventAt = true, time.Now()
+		fault.returnedAt, i.lastEventAt = time.Now(), time.Now()
 		i.printf("%5.1fs  %v returned", time.Since(i.start).Seconds(), fault.report.Targets)
 	}
 }
 
 func (f *plannedFault) isTemporarilyActive() bool {
-	return f.victims != nil && f.DurationMilliseconds != nil && !f.returned
+	return f.victims != nil && f.DurationMilliseconds != nil && f.returnedAt.IsZero()
 }
 
 // isQuietSince reports whether no fault has fired or ended since moment, and none will end.
@@ -226,14 +258,29 @@ func (f *plannedFault) measureRecovery(status *protocol.Status) {
 	isRevoked := status.Progress.LeasesLost > f.before.Progress.LeasesLost || status.Epoch > f.before.Epoch
 	for _, lease := range lost {
 		isHeld := slices.ContainsFunc(listReplayLeases(status, f.report.Targets), func(held protocol.LeaseStatus) bool { return held.Range.First == lease.Range.First })
-		isWaiting := slices.ContainsFunc(status.Ranges, func(ledgers protocol.RangeStatus) bool {
-			return ledgers.State == protocol.RangeWaiting && ledgers.First <= lease.Range.Last && ledgers.Last > lease.Uploaded
-		})
-		if isWaiting || isHeld && !isRevoked {
+		if hasRange(status, protocol.RangeWaiting, chain.Range{First: lease.Uploaded + 1, Last: lease.Range.Last}) || isHeld && !isRevoked {
 			return
 		}
 	}
 	result.ReassignmentSeconds = seconds
+}
+
+// countDataQueries fills in the query counts of the first fault of a store, if it hit only one, up to the next such fault.
+// After that an earlier victim may still lack its data.
+func (i *injector) countDataQueries(history []*checker.Operation) {
+	faults := slices.DeleteFunc(slices.Clone(i.faults), func(fault *plannedFault) bool {
+		return !slices.ContainsFunc(fault.victims, func(victim *cluster.Process) bool { return victim.Role == cluster.RoleStore })
+	})
+	slices.SortFunc(faults, func(a, b *plannedFault) int { return a.firedAt.Compare(b.firedAt) })
+	if len(faults) == 0 || len(faults[0].victims) > 1 {
+		return
+	}
+	fault := faults[0]
+	end := cmp.Or(fault.returnedAt, time.Now())
+	if len(faults) > 1 && faults[1].firedAt.Before(end) {
+		end = faults[1].firedAt
+	}
+	fault.report.DataQueries, fault.report.FailedDataQueries = checker.CountDataQueries(history, fault.firedAt, end, []string{"http://" + fault.victims[0].QueryAddress})
 }
 
 func listReplayLeases(status *protocol.Status, workerNames []string) []protocol.LeaseStatus {

@@ -98,7 +98,12 @@ func (r *run) checkHalt(status *protocol.Status) {
 	if lowest == 0 {
 		return
 	}
-	if expected := lowest.CheckpointRange().First - 1; status.Watermark != expected {
+	expected := lowest.CheckpointRange().First - 1
+	isHeaderBad := slices.ContainsFunc(r.Scenario.NoGoodCopy, func(file scenario.NoGoodCopy) bool { return file.Category == scenario.CategoryLedger })
+	if isHeaderBad && len(r.environment.anchors) <= 1 {
+		expected = 0 // no trusted hash lies below the file
+	}
+	if status.Watermark != expected {
 		r.report.addViolation(checker.ViolationWrongBlame, "watermark of the halt at checkpoint %d: expected %d, actual %d", lowest, expected, status.Watermark)
 	}
 	if file := status.Halt.File; file == nil || !slices.Contains(paths, file.Path) || len(file.Answers) != len(r.Scenario.Mirrors) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ type partitioner struct {
 	directions map[*cluster.Process]string
 	changed    chan struct{} // closed when directions is replaced
 	changedAt  time.Time
+	// stage is what is held to keep the sync in one stage, or nil.
+	stage *stageHold
 
 	// callers maps the connections that the partitioned processes had opened at scannedAt to them.
 	scanMutex sync.Mutex
@@ -71,8 +74,14 @@ func (p *partitioner) setDirection(process *cluster.Process, direction string) {
 	if directions[process] = direction; direction == "" {
 		delete(directions, process)
 	}
+	p.directions = directions
+	p.announceChange()
+}
+
+// announceChange requires p.mutex.
+func (p *partitioner) announceChange() {
 	close(p.changed)
-	p.directions, p.changed, p.changedAt = directions, make(chan struct{}), time.Now()
+	p.changed, p.changedAt = make(chan struct{}), time.Now()
 }
 
 func (p *partitioner) proxyConnection(client *net.TCPConn, owner *cluster.Process, address string) {
@@ -100,7 +109,11 @@ func (p *partitioner) forward(l *link, destination, source net.Conn, towardOwner
 		if !p.waitUntilOpen(l, towardOwner) {
 			return
 		}
-		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
+		content := buffer[:count]
+		if towardOwner {
+			content = p.holdForStage(l, destination, content)
+		}
+		if _, err := destination.Write(content); err != nil || readError != nil {
 			return
 		}
 	}
@@ -132,7 +145,7 @@ func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
 	}
 }
 
-// identifyCaller returns the process that opened l if it is or was partitioned, and otherwise nil.
+// identifyCaller returns the process that opened l if it is or was partitioned or held, and otherwise nil.
 func (p *partitioner) identifyCaller(l *link, changedAt time.Time) *cluster.Process {
 	p.scanMutex.Lock()
 	defer p.scanMutex.Unlock()
@@ -141,12 +154,15 @@ func (p *partitioner) identifyCaller(l *link, changedAt time.Time) *cluster.Proc
 	}
 	if p.scannedAt.Before(l.acceptedAt) || p.scannedAt.Before(changedAt) {
 		p.mutex.Lock()
-		directions := p.directions
+		processes := slices.Collect(maps.Keys(p.directions))
+		if p.stage != nil {
+			processes = append(processes, p.stage.senders...)
+		}
 		p.scannedAt = time.Now()
 		p.mutex.Unlock()
 		p.callers = map[portPair]*cluster.Process{}
 		connections, _ := readConnections() // newPartitioner has shown that it works
-		for process := range directions {
+		for _, process := range processes {
 			pid, _ := process.GetUsage()
 			for _, target := range listDescriptors(pid) {
 				p.callers[connections[target]] = process

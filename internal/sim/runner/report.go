@@ -74,6 +74,12 @@ type ProcessFaultResult struct {
 	ReassignmentSeconds float64 `json:"reassignment_seconds,omitempty"`
 	// FailoverSeconds is the time until a new leadership answered, if the leader was a victim.
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
+	// BlameSeconds is the time until status blamed the local disk for a full disk or a damaged file.
+	BlameSeconds float64 `json:"blame_seconds,omitempty"`
+	// DataQueries counts the queries of stitched data that other stores got while one
+	// store, and no other, was down. FailedDataQueries counts those without an answer.
+	DataQueries       int `json:"data_queries,omitempty"`
+	FailedDataQueries int `json:"failed_data_queries,omitempty"`
 }
 
 func (r *Report) addViolation(kind checker.ViolationKind, format string, arguments ...any) {
@@ -114,6 +120,12 @@ func (r *Report) WriteText(output io.Writer) error {
 		}
 		if fault.FailoverSeconds > 0 {
 			fmt.Fprintf(table, ", failover in %.2fs", fault.FailoverSeconds)
+		}
+		if fault.BlameSeconds > 0 {
+			fmt.Fprintf(table, ", blamed on the disk in %.2fs", fault.BlameSeconds)
+		}
+		if fault.DataQueries > 0 {
+			fmt.Fprintf(table, ", %d of %d data queries failed", fault.FailedDataQueries, fault.DataQueries)
 		}
 		fmt.Fprintln(table)
 	}

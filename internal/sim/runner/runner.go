@@ -118,6 +118,8 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	counts := r.Scenario.Cluster
 	spec := cluster.Spec{Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors, WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment}
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
+	spec.Node.Engine, spec.Node.SegmentLedgers = cmp.Or(r.Node.Engine, counts.Engine), cmp.Or(r.Node.SegmentLedgers, counts.SegmentLedgers)
+	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
 	spec.Node.Mirrors, spec.Node.NetworkURL = r.environment.mirrors.urls, r.environment.reference.NetworkURL
 	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
 		r.report.Figures = "emulated"
@@ -139,7 +141,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		return err
 	}
 	r.injector = &injector{workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults), affected: map[*cluster.Process]*plannedFault{}}
-	if slices.ContainsFunc(r.Scenario.ProcessFaults, func(fault scenario.ProcessFault) bool { return fault.Action == scenario.ActionPartition }) {
+	if slices.ContainsFunc(r.Scenario.ProcessFaults, needsProxies) {
 		if r.injector.partitioner, err = newPartitioner(ctx); err != nil {
 			return err
 		}
@@ -153,7 +155,12 @@ func (r *run) runCluster(ctx context.Context) error {
 	if r.cluster, err = cluster.New(directory, spec); err != nil {
 		return err
 	}
+	unmount, err := mountSmallDisks(r.cluster, r.Scenario.ProcessFaults)
+	defer unmount()
 	defer r.cluster.Stop()
+	if err != nil {
+		return err
+	}
 	fmt.Fprintf(r.Diagnostics, "Starting %d coordinators, %d stores and %d workers with %d mirrors; query endpoint %s\n",
 		spec.Coordinators, spec.Node.Stores, spec.Node.Workers, len(spec.Node.Mirrors), r.listEndpoints()[0])
 	recorder := checker.NewRecorder(r.listEndpoints())
@@ -174,6 +181,7 @@ func (r *run) runCluster(ctx context.Context) error {
 	}
 	history := recorder.GetHistory()
 	r.report.Queries = checker.SummarizeQueries(history)
+	r.injector.countDataQueries(history)
 	if outcome == OutcomeStalled {
 		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
 	} else if err := r.checkData(ctx, status, history); err != nil {
@@ -216,6 +224,9 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 	for _, fault := range r.injector.faults {
 		if fault.victims != nil {
 			report.FaultsFired = append(report.FaultsFired, fault.report)
+			if fault.isBlameDue {
+				report.addViolation(checker.ViolationWrongBlame, "status does not blame the local disk for %s %s of %v", fault.Action, fault.File, fault.report.Targets)
+			}
 		} else {
 			report.addViolation(checker.ViolationFaultNotFired, "%s of role %s at progress %v did not fire; the run reached %.3f", fault.Action, fault.Role, fault.AtProgress, r.injector.progress)
 		}

@@ -116,7 +116,7 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	if activity := describeActivity(status); activity != w.activity {
 		w.activity, w.activeAt = activity, time.Now()
 	}
-	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.manifest.Tip
+	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.getReachable(w.environment.manifest.Tip)
 	isHalted := status.Halt != nil && status.Halt.Settled && w.repairedAt.IsZero()
 	if err := w.recordFirstOutcome(isSynced, isHalted); err != nil {
 		return "", err
@@ -124,7 +124,7 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	if err := w.injector.applyStatus(observation); err != nil || !w.injector.isQuietSince(observation.Invoked) {
 		return "", err
 	}
-	if !w.areProcessesRestored(status) {
+	if !w.areProcessesRestored(status) || w.injector.isAwaitingBlame() {
 		return "", nil
 	}
 	if isHalted {
@@ -135,12 +135,15 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	}
 	if w.followUntil == 0 {
 		w.followUntil = w.environment.getTip() + chain.Sequence(w.FollowLedgers)
+		if w.environment.reference.HasNoMeta && w.FollowLedgers > 0 {
+			w.followUntil = w.followUntil.Checkpoint()
+		}
 	}
 	if w.Scenario.Live != nil && w.environment.getTip() < w.followUntil {
 		w.activeAt = time.Now()
 		return "", nil
 	}
-	if err := w.stopNetwork(); err != nil || status.Watermark < w.environment.getTip() {
+	if err := w.stopNetwork(); err != nil || status.Watermark < w.environment.getReachable(w.environment.getTip()) {
 		return "", err
 	}
 	return scenario.OutcomeSynced, nil

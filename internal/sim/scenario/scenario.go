@@ -14,7 +14,8 @@ import (
 type Scenario struct {
 	Name          string         `json:"name,omitempty"`
 	Chain         Chain          `json:"chain"`
-	Live          *Live          `json:"live"` // nil: the chain does not grow
+	Live          *Live          `json:"live"`            // nil: the chain does not grow
+	Trust         string         `json:"trust,omitempty"` // empty means TrustCheckpoints
 	Cluster       Cluster        `json:"cluster"`
 	Mirrors       []Mirror       `json:"mirrors"`
 	NoGoodCopy    []NoGoodCopy   `json:"no_good_copy,omitempty"`
@@ -22,6 +23,13 @@ type Scenario struct {
 	Queries       *Queries       `json:"queries"` // nil: no query load
 	Expected      Expected       `json:"expected"`
 }
+
+// Values of Scenario.Trust: the trusted hashes that the node gets, beside the network if there is one.
+const (
+	TrustCheckpoints = "checkpoints" // one for each checkpoint
+	TrustOneHash     = "one_hash"    // that of the last checkpoint
+	TrustNetwork     = "network"     // none
+)
 
 // Chain holds every parameter that determines a generated chain.
 type Chain struct {
@@ -95,6 +103,17 @@ type Cluster struct {
 	Workers                             int     `json:"workers"`
 	WorkerMemoryMB                      int     `json:"worker_memory_mb,omitempty"` // 0: the worker's default
 	EmulatedReplayMillisecondsPerLedger float64 `json:"emulated_replay_ms_per_ledger,omitempty"`
+	// The zero value of each of these selects the node's default.
+	Engine                   string `json:"engine,omitempty"`
+	SegmentLedgers           int    `json:"segment_ledgers,omitempty"`
+	StoreTimeoutMilliseconds int    `json:"store_timeout_ms,omitempty"`
+}
+
+// CountProcesses returns the number of processes that a ProcessFault.Role selects from.
+func (c *Cluster) CountProcesses(role string) int {
+	return map[string]int{
+		RoleCoordinator: c.Coordinators, RoleStore: c.Stores, RoleWorker: c.Workers, RoleFollower: 1, RoleAll: c.Coordinators + c.Stores + c.Workers,
+	}[role]
 }
 
 // Values of NoGoodCopy.Category.
@@ -117,6 +136,23 @@ const (
 	ActionPartition      = "partition"
 	ActionWipeDisk       = "wipe_disk"
 	ActionRestoreOldDisk = "restore_old_disk"
+	ActionFillDisk       = "fill_disk"
+	ActionFlipBit        = "flip_bit"
+	ActionDeleteFile     = "delete_file"
+)
+
+// Values of ProcessFault.File.
+const (
+	FileSegment = "segment" // a stitched segment of a store
+	FileIndex   = "index"   // a merged index file of a store
+	FileCache   = "cache"   // every bucket file of the workers
+)
+
+// Values of ProcessFault.Stage.
+const (
+	StageUpload  = "upload"   // a store has received part of a segment
+	StageCommit  = "commit"   // a store has acknowledged a segment that the coordinator does not know of
+	StageHandOff = "hand_off" // every chunk is in its last segment
 )
 
 // Values of ProcessFault.Role.
@@ -124,7 +160,8 @@ const (
 	RoleCoordinator = "coordinator"
 	RoleStore       = "store"
 	RoleWorker      = "worker"
-	RoleAll         = "all" // every process of the cluster, whatever ProcessFault.Count
+	RoleFollower    = "follower" // the worker that holds the follow lease
+	RoleAll         = "all"      // every process of the cluster, whatever ProcessFault.Count
 )
 
 // Values of ProcessFault.Direction: the traffic of the affected processes that a partition stops.
@@ -141,7 +178,11 @@ type ProcessFault struct {
 	Role       string  `json:"role"`
 	Count      int     `json:"count"`
 	Direction  string  `json:"direction,omitempty"` // of a partition; empty means DirectionBoth
-	// DurationMilliseconds is nil if the processes never return.
+	// Stage, if set, delays the fault from AtProgress until the sync is in that stage.
+	Stage string `json:"stage,omitempty"`
+	File  string `json:"file,omitempty"` // of ActionFlipBit and ActionDeleteFile
+	// DurationMilliseconds is nil if the processes never return. A fault with
+	// a File stops the process only if it is above zero.
 	DurationMilliseconds *int `json:"duration_ms"`
 }
 

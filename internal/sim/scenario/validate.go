@@ -1,12 +1,16 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/engine"
 )
 
 // Limits of a scenario.
@@ -58,6 +62,12 @@ func (s *Scenario) Validate() error {
 	checkRange(v, "cluster.workers", s.Cluster.Workers, 1, MaxProcessesPerRole)
 	checkRange(v, "cluster.worker_memory_mb", s.Cluster.WorkerMemoryMB, 0, 1<<24)
 	checkRange(v, "cluster.emulated_replay_ms_per_ledger", s.Cluster.EmulatedReplayMillisecondsPerLedger, 0, 60_000)
+	checkRange(v, "cluster.store_timeout_ms", s.Cluster.StoreTimeoutMilliseconds, 0, MaxMilliseconds)
+	if size := s.Cluster.SegmentLedgers; size < 0 || size%chain.CheckpointLedgers != 0 {
+		v.fail("cluster.segment_ledgers=%d is invalid, expected a multiple of %d", size, chain.CheckpointLedgers)
+	}
+	checkChoice(v, "cluster.engine", cmp.Or(s.Cluster.Engine, engine.NameReplay), engine.NameReplay, engine.NameNone)
+	checkChoice(v, "trust", cmp.Or(s.Trust, TrustCheckpoints), TrustCheckpoints, TrustOneHash, TrustNetwork)
 	checkRange(v, "length of mirrors", len(s.Mirrors), 1, MaxMirrors)
 	for index := range s.Mirrors {
 		s.Mirrors[index].validate(v, fmt.Sprintf("mirrors[%d].", index))
@@ -67,23 +77,8 @@ func (s *Scenario) Validate() error {
 		checkChoice(v, prefix+"category", file.Category, CategoryLedger, CategoryTransactions)
 		checkRange(v, prefix+"at", file.At, 0, 1)
 	}
-	processCounts := map[string]int{RoleCoordinator: s.Cluster.Coordinators, RoleStore: s.Cluster.Stores, RoleWorker: s.Cluster.Workers}
-	processCounts[RoleAll] = s.Cluster.Coordinators + s.Cluster.Stores + s.Cluster.Workers
-	for index, fault := range s.ProcessFaults {
-		prefix := fmt.Sprintf("process_faults[%d].", index)
-		checkRange(v, prefix+"at_progress", fault.AtProgress, 0, 1)
-		checkChoice(v, prefix+"action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk)
-		checkChoice(v, prefix+"role", fault.Role, RoleCoordinator, RoleStore, RoleWorker, RoleAll)
-		if fault.Direction != "" {
-			checkChoice(v, prefix+"direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
-			if fault.Action != ActionPartition {
-				v.fail("%sdirection=%q applies only to the action %q, not to %q", prefix, fault.Direction, ActionPartition, fault.Action)
-			}
-		}
-		checkRange(v, prefix+"count", fault.Count, 1, processCounts[fault.Role])
-		if fault.DurationMilliseconds != nil {
-			checkRange(v, prefix+"duration_ms", *fault.DurationMilliseconds, 0, MaxMilliseconds)
-		}
+	for index := range s.ProcessFaults {
+		s.ProcessFaults[index].validate(v, fmt.Sprintf("process_faults[%d].", index), &s.Cluster)
 	}
 	if s.Queries != nil {
 		checkRange(v, "queries.per_second", s.Queries.PerSecond, 0.001, 1_000_000)
@@ -112,6 +107,37 @@ func (c *Chain) Validate() error {
 		}
 	}
 	return v.err
+}
+
+func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
+	checkRange(v, prefix+"at_progress", f.AtProgress, 0, 1)
+	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionFillDisk, ActionFlipBit, ActionDeleteFile)
+	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll)
+	if f.Direction != "" {
+		checkChoice(v, prefix+"direction", f.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
+		if f.Action != ActionPartition {
+			v.fail("%sdirection=%q applies only to the action %q, not to %q", prefix, f.Direction, ActionPartition, f.Action)
+		}
+	}
+	if f.Stage != "" {
+		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff)
+	}
+	isFileAction := f.Action == ActionFlipBit || f.Action == ActionDeleteFile
+	if isFileAction || f.Action == ActionFillDisk {
+		checkChoice(v, prefix+"role", f.Role, RoleStore, RoleWorker)
+	}
+	switch {
+	case isFileAction && f.Role == RoleStore:
+		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex)
+	case isFileAction:
+		checkChoice(v, prefix+"file", f.File, FileCache)
+	case f.File != "":
+		v.fail("%sfile=%.60q applies only to the actions %q and %q, not to %q", prefix, f.File, ActionFlipBit, ActionDeleteFile, f.Action)
+	}
+	checkRange(v, prefix+"count", f.Count, 1, counts.CountProcesses(f.Role))
+	if f.DurationMilliseconds != nil {
+		checkRange(v, prefix+"duration_ms", *f.DurationMilliseconds, 0, MaxMilliseconds)
+	}
 }
 
 func (m *Mirror) validate(v *validator, prefix string) {

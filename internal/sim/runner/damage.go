@@ -1,0 +1,169 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/store/segmentstore"
+)
+
+const (
+	// blameTimeout allows for several passes of the background scrub.
+	blameTimeout = 70 * time.Second
+	// smallDiskBytes is the size of each file system that scenario.ActionFillDisk fills.
+	smallDiskBytes = 256 << 20
+	fillerFileName = "filler"
+)
+
+// listDiskDirectories returns the directories that a store or a worker writes to.
+func listDiskDirectories(process *cluster.Process) []string {
+	if process.Role == cluster.RoleWorker {
+		return []string{process.Directory, getBucketDirectory(process)}
+	}
+	return []string{process.Directory}
+}
+
+func getBucketDirectory(worker *cluster.Process) string {
+	return filepath.Join(filepath.Dir(worker.Directory), cluster.BucketDirectoryName)
+}
+
+// mountSmallDisks gives each directory that a fault may fill a file system of its own. unmount is never nil.
+func mountSmallDisks(processes *cluster.Cluster, faults []scenario.ProcessFault) (unmount func(), err error) {
+	var mounted []string
+	unmount = func() {
+		for _, directory := range mounted {
+			unmountDisk(directory)
+		}
+	}
+	for _, process := range processes.Processes {
+		if !slices.ContainsFunc(faults, func(fault scenario.ProcessFault) bool {
+			return fault.Action == scenario.ActionFillDisk && fault.Role == process.Role
+		}) {
+			continue
+		}
+		for _, directory := range listDiskDirectories(process) {
+			if slices.Contains(mounted, directory) {
+				continue
+			}
+			if err = os.MkdirAll(directory, 0o700); err == nil {
+				err = mountDisk(directory, smallDiskBytes)
+			}
+			if err != nil {
+				return unmount, fmt.Errorf("%s needs Linux and the privilege to mount a tmpfs on %s: %w", scenario.ActionFillDisk, directory, err)
+			}
+			mounted = append(mounted, directory)
+		}
+	}
+	return unmount, nil
+}
+
+// fillDisks takes all free space of a process that mountSmallDisks has prepared.
+func fillDisks(process *cluster.Process) error {
+	for _, directory := range listDiskDirectories(process) {
+		file, err := os.OpenFile(filepath.Join(directory, fillerFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		block := make([]byte, 64<<10)
+		for writtenBytes := 0; err == nil && writtenBytes <= smallDiskBytes; writtenBytes += len(block) {
+			_, err = file.Write(block)
+		}
+		if _ = file.Close(); !errors.Is(err, syscall.ENOSPC) {
+			return fmt.Errorf("fill %s: expected ENOSPC within %d bytes, actual %w", directory, smallDiskBytes, err)
+		}
+	}
+	return nil
+}
+
+func freeDisks(process *cluster.Process) {
+	for _, directory := range listDiskDirectories(process) {
+		_ = os.Remove(filepath.Join(directory, fillerFileName)) // workers share one
+	}
+}
+
+// selectFiles returns the files of process that fault damages, or nil if there are none yet.
+func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol.Status) []string {
+	if fault.File == scenario.FileCache {
+		paths, _ := filepath.Glob(filepath.Join(getBucketDirectory(process), "*.bucket"))
+		return paths
+	}
+	paths, _ := filepath.Glob(filepath.Join(process.Directory, "index", "*.run"))
+	if fault.File == scenario.FileSegment {
+		paths, _ = filepath.Glob(filepath.Join(process.Directory, "segments", "*"+segmentstore.FileSuffix))
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			var ledgers chain.Range
+			_, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &ledgers.First, &ledgers.Last)
+			return err != nil || ledgers.Last > status.Watermark || !status.Identity.SegmentSize.IsFull(ledgers)
+		})
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return paths[len(paths)/2:][:1]
+}
+
+// damageFile deletes the file at path or flips a bit at a position that seed determines.
+func damageFile(action, path string, seed uint64) error {
+	if action == scenario.ActionDeleteFile {
+		return os.Remove(path)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1)
+	offset := random.Int64N(max(info.Size(), 1))
+	if _, err = file.ReadAt(content, offset); err == nil {
+		_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
+	}
+	return err
+}
+
+// damageFiles applies fault to victim. A cache file need not be read again, and a
+// deleted index file stays readable until it is merged, so neither must be blamed.
+func (f *plannedFault) damageFiles(victim *cluster.Process, status *protocol.Status) error {
+	for index, path := range selectFiles(f, victim, status) {
+		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index)); {
+		case err == nil:
+			f.isBlameDue = f.File == scenario.FileSegment || f.File == scenario.FileIndex && f.Action == scenario.ActionFlipBit
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		}
+	}
+	return nil
+}
+
+// observeBlame records when status first blames the disk of a victim. Workers share their cache, so any of them may report it.
+func (f *plannedFault) observeBlame(status *protocol.Status) {
+	if f.report.BlameSeconds > 0 || f.File == "" && f.Action != scenario.ActionFillDisk {
+		return
+	}
+	if slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
+		return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || slices.Contains(f.report.Targets, problem.Source))
+	}) {
+		f.isBlameDue, f.report.BlameSeconds = false, time.Since(f.firedAt).Seconds()
+	}
+}
+
+// isAwaitingBlame reports whether the scrub may still find a damaged file.
+func (i *injector) isAwaitingBlame() bool {
+	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
+		return fault.isBlameDue && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
+	})
+}

@@ -1,0 +1,130 @@
+package runner
+
+import (
+	"maps"
+	"net"
+	"slices"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/cluster"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/scenario"
+)
+
+// minUploadReadBytes tells the body of an upload from a handshake or a request without one.
+const minUploadReadBytes = 4096
+
+// stageHold keeps a sync in a stage that otherwise lasts milliseconds. For
+// scenario.StageUpload the proxies withhold the end of each upload, and for
+// scenario.StageCommit the stores' reports to the coordinators.
+type stageHold struct {
+	stage        string
+	senders      []*cluster.Process
+	receiverRole string
+	released     chan struct{}
+	// held has both ends of each held connection. The partitioner's mutex guards it.
+	held map[*cluster.Process]bool
+}
+
+func needsProxies(fault scenario.ProcessFault) bool {
+	return fault.Action == scenario.ActionPartition || fault.Stage == scenario.StageUpload || fault.Stage == scenario.StageCommit
+}
+
+// holdStage starts a hold unless one is active, and returns the processes that a hold of stage has caught.
+func (p *partitioner) holdStage(stage string, processes *cluster.Cluster) map[*cluster.Process]bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.stage == nil {
+		senderRole, receiverRole := cluster.RoleWorker, cluster.RoleStore
+		if stage == scenario.StageCommit {
+			senderRole, receiverRole = cluster.RoleStore, cluster.RoleCoordinator
+		}
+		p.stage = &stageHold{
+			stage: stage, senders: processes.ListProcesses(senderRole), receiverRole: receiverRole,
+			released: make(chan struct{}), held: map[*cluster.Process]bool{},
+		}
+		p.announceChange()
+	}
+	if p.stage.stage != stage {
+		return nil
+	}
+	return maps.Clone(p.stage.held)
+}
+
+// releaseStage ends the hold, if there is one. A nil p is allowed.
+func (p *partitioner) releaseStage() {
+	if p == nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.stage != nil {
+		close(p.stage.released)
+		p.stage = nil
+	}
+}
+
+// holdForStage waits while a hold applies to content, which travels to the owner of l. It returns the part that is still to be sent.
+func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte) []byte {
+	p.mutex.Lock()
+	hold, changedAt := p.stage, p.changedAt
+	p.mutex.Unlock()
+	if hold == nil || l.owner.Role != hold.receiverRole || hold.stage == scenario.StageUpload && len(content) < minUploadReadBytes {
+		return content
+	}
+	caller := p.identifyCaller(l, changedAt)
+	if !slices.Contains(hold.senders, caller) {
+		return content
+	}
+	if hold.stage == scenario.StageUpload {
+		sentCount, _ := destination.Write(content[:len(content)-1]) // the next write fails too
+		content = content[sentCount:]
+	}
+	p.mutex.Lock()
+	hold.held[caller], hold.held[l.owner] = true, true
+	p.mutex.Unlock()
+	select {
+	case <-hold.released:
+		p.waitUntilOpen(l, true)
+	case <-p.ctx.Done():
+	}
+	return content
+}
+
+// awaitStage reports whether the sync is in the stage of fault, with the first of victims taking part.
+func (i *injector) awaitStage(fault *plannedFault, victims []*cluster.Process, status *protocol.Status) bool {
+	if fault.Stage == "" {
+		return true
+	}
+	var workerNames []string
+	for _, worker := range status.Workers {
+		if fault.Role != scenario.RoleWorker || fault.Stage == scenario.StageHandOff || worker.Name == victims[0].Name {
+			workerNames = append(workerNames, worker.Name)
+		}
+	}
+	leases := listReplayLeases(status, workerNames)
+	if fault.Stage == scenario.StageHandOff {
+		return !hasRange(status, protocol.RangeWaiting, chain.Range{First: 1, Last: status.Target}) &&
+			!slices.ContainsFunc(leases, func(lease protocol.LeaseStatus) bool {
+				return lease.Replayed+chain.Sequence(status.Identity.SegmentSize) < lease.Range.Last
+			})
+	}
+	if status.State == protocol.StateSynced || status.Halt != nil && status.Halt.Settled {
+		i.partitioner.releaseStage() // the fault is reported as not fired
+		return false
+	}
+	held := i.partitioner.holdStage(fault.Stage, i.cluster)
+	if fault.Stage == scenario.StageUpload {
+		return held[victims[0]] || len(held) > 0 && victims[0].Role == cluster.RoleCoordinator
+	}
+	return len(held) > 0 && slices.ContainsFunc(leases, func(lease protocol.LeaseStatus) bool {
+		return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
+	})
+}
+
+// hasRange reports whether any of ledgers is in state.
+func hasRange(status *protocol.Status, state protocol.RangeState, ledgers chain.Range) bool {
+	return slices.ContainsFunc(status.Ranges, func(run protocol.RangeStatus) bool {
+		return run.State == state && run.First <= ledgers.Last && run.Last >= ledgers.First
+	})
+}
