@@ -21,7 +21,7 @@ const (
 	maxSamples           = 16
 	// The bytes of one replica, for each ledger and for each uncompressed byte of the transactions files.
 	storedBytesPerLedger = 500
-	replayExpansion      = 5
+	replayExpansion      = 6
 	noneExpansion        = 3
 )
 
