@@ -94,7 +94,7 @@ func TestSimCheckCatchesPlantedDefects(t *testing.T) {
 		"wrong byte in a header":     {"/v1/ledgers/200", replaceField("header_xdr", flipEncodedBit), checker.ViolationWrongBytes},
 		"wrong byte in an envelope":  {"/v1/transactions/", replaceField("envelope_xdr", flipEncodedBit), checker.ViolationWrongBytes},
 		"wrong byte in meta":         {"/v1/ledgers/200", replaceField("meta_xdr", flipEncodedBit), checker.ViolationWrongDigest},
-		"wrong byte in a bucket":     {"/archive/bucket/", func(body []byte) []byte { return flipMiddleBit(body) }, checker.ViolationWrongBytes},
+		"wrong byte in a bucket":     {"/archive/bucket/", flipMiddleBit, checker.ViolationWrongBytes},
 		"wrong state hash":           {"/v1/status", replaceField("state_hash", func(any) any { return strings.Repeat("1", 64) }), checker.ViolationWrongStateHash},
 		"repeated records in a file": {"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 127), func(body []byte) []byte { return bytes.Repeat(body, 2) }, checker.ViolationWrongBytes},
 		"backward watermark": {"/v1/status", replaceField("watermark", func(value any) any {

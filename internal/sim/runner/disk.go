@@ -94,7 +94,8 @@ func copyExtents(output, input *os.File) error {
 	if err == nil {
 		err = output.Truncate(sizeBytes)
 	}
-	for start, end := int64(0), int64(0); err == nil && end < sizeBytes; {
+	var start, end int64
+	for err == nil && end < sizeBytes {
 		if start, err = input.Seek(end, unix.SEEK_DATA); errors.Is(err, syscall.ENXIO) {
 			return nil // only a hole remains
 		}
