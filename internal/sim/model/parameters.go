@@ -94,7 +94,7 @@ func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parame
 	ledgers, transactions := float64(p.Ledgers), newLoadCurve(&p).countThrough(chain.Sequence(p.Ledgers))
 	p.HeaderGB, p.TransactionGB = 151e-9*ledgers, 164e-9*transactions
 	p.ArchiveGB, p.DatabaseGB = 215e-9*ledgers+850e-9*transactions, 300e-9*ledgers+560e-9*transactions
-	p.SnapshotGB = 160e-9 * min(float64(description.Chain.Accounts), transactions)
+	p.SnapshotGB = 77e-9*min(float64(description.Chain.Accounts), transactions) + 9.4e-9*transactions
 	p.Workers, p.Stores, p.HostCores = description.Cluster.Workers, description.Cluster.Stores, float64(hostCores)
 	p.ReplayHours = description.Cluster.EmulatedReplayMillisecondsPerLedger * ledgers / 3.6e6
 	for _, mirror := range description.Mirrors {
