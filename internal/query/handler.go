@@ -1,6 +1,6 @@
 // Package query serves the public, read-only HTTP API of a node: /v1/, Stellar
-// RPC at /rpc, the history archive at /archive/, and the probes. docs/api.md is
-// its reference. Stored XDR is copied into replies without being decoded.
+// RPC at /rpc, the history archive at /archive/, the status page, metrics and the
+// probes. docs/api.md is its reference. Stored XDR is copied into replies without being decoded.
 package query
 
 import (
@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/index"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/statuspage"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/verify"
 )
@@ -135,6 +136,10 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes))
 	case !h.isAuthorized(request):
 		writer.Header().Set("WWW-Authenticate", "Bearer")
+		if request.URL.Path == "/" {
+			statuspage.WritePage(writer, http.StatusUnauthorized) // it has no data, and asks for the token
+			return
+		}
 		writeError(writer, &apiError{http.StatusUnauthorized, "unauthenticated", "the Authorization header has no valid bearer token"})
 	default:
 		h.mux.ServeHTTP(writer, request)

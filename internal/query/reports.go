@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/nodemetrics"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/statuspage"
 )
 
 const maxConcurrentAudits = 4
@@ -18,6 +19,7 @@ func (h *Handler) addReportRoutes() {
 	auditSlots := make(semaphore, maxConcurrentAudits)
 	h.mux.HandleFunc("GET /v1/audit", func(writer http.ResponseWriter, request *http.Request) { h.serveAudit(writer, request, auditSlots) })
 	h.handleJSON("GET /v1/timeline", h.querySlots, func(ctx context.Context, _ *http.Request) (any, error) { return h.backend.GetTimeline(ctx) })
+	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 }
 

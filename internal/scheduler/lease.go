@@ -112,7 +112,9 @@ func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 // loseLease releases a lease whose worker cannot finish it.
 func (s *Scheduler) loseLease(now time.Time, l *lease) {
 	s.releaseLease(now, l)
-	s.counters.LeasesLost++
+	if !l.worker.leaving { // a lease that is handed back is not a failure
+		s.counters.LeasesLost++
+	}
 	if l.Kind == protocol.LeaseWalk {
 		return
 	}

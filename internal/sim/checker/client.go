@@ -325,7 +325,7 @@ func (c client) getArchiveRoot(ctx context.Context) *Operation {
 }
 
 // probePaths lists the endpoints whose replies state nothing about the chain.
-var probePaths = []string{"/metrics", "/healthz", "/readyz"}
+var probePaths = []string{"/", "/metrics", "/healthz", "/readyz"}
 
 func (c client) getProbe(ctx context.Context, path string) *Operation {
 	operation := c.send(ctx, kindProbe, path, nil, func(body io.Reader) error {

@@ -1,0 +1,277 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/sim/generator/generatortest"
+)
+
+// hasUploaded reports whether the named worker is in a chunk of which it has uploaded a part.
+func hasUploaded(status *protocol.Status, name string) bool {
+	return slices.ContainsFunc(status.Workers, func(worker protocol.WorkerStatus) bool {
+		return worker.Name == name && slices.ContainsFunc(worker.Leases, func(lease protocol.LeaseStatus) bool { return lease.Uploaded >= lease.Range.First })
+	})
+}
+
+// requireSurplusWorkersExit waits until all but the two workers that a node keeps have exited successfully.
+func requireSurplusWorkersExit(t *testing.T, cluster *testCluster, workers []*commandProcess) {
+	t.Helper()
+	var exited []*commandProcess
+	waitUntil(t, "the exit of the surplus workers", func() bool {
+		exited = slices.DeleteFunc(slices.Clone(workers), func(worker *commandProcess) bool { return !worker.hasExited() })
+		return len(exited) >= len(workers)-2
+	})
+	for _, worker := range exited {
+		worker.requireExit(t, exitSuccess)
+	}
+	cluster.waitForStatus("two remaining workers", func(status *protocol.Status) bool { return len(status.Workers) == 2 })
+}
+
+func startExitingWorkers(cluster *testCluster, count int) (workers []*commandProcess) {
+	for index := range count {
+		workers = append(workers, cluster.startWorker(fmt.Sprint("exiting-", index), "--exit-when-idle"))
+	}
+	return workers
+}
+
+func TestWorkersJoinHandBackTheirChunksAndExitWhenIdle(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 8191, 0.2)
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64")
+	cluster.startStore("store")
+	var slowWorkers []*commandProcess
+	for _, name := range []string{"first", "second"} {
+		slowWorkers = append(slowWorkers, cluster.startSlowWorker(name))
+		cluster.waitForStatus("an upload of worker "+name, func(status *protocol.Status) bool { return hasUploaded(status, name) })
+	}
+	for _, worker := range slowWorkers {
+		worker.terminate(t)
+	}
+	status := cluster.waitForStatus("the return of every chunk", func(status *protocol.Status) bool {
+		return len(status.Workers) == 0 && !slices.ContainsFunc(status.Ranges, func(run protocol.RangeStatus) bool { return run.State == protocol.RangeRunning })
+	})
+	if status.State != protocol.StateSyncing || status.Progress.LeasesLost != 0 {
+		t.Errorf("expected an unfinished sync and no lost lease, actual %s and %+v", status.State, status.Progress)
+	}
+	workers := startExitingWorkers(cluster, 4)
+	cluster.requireSynced(source)
+	requireSurplusWorkersExit(t, cluster, workers)
+}
+
+type auditReport struct {
+	protocol.Audit
+	TrustedHashes []chain.Anchor               `json:"trusted_hashes"`
+	Segments      []protocol.SegmentBoundaries `json:"segments"`
+}
+
+// parseAuditReport checks that the segments of a report lead from genesis to its watermark, through the trusted hashes of source.
+func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (report auditReport) {
+	t.Helper()
+	requireNoError(t, json.Unmarshal([]byte(text), &report))
+	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	if !slices.Equal(report.TrustedHashes, anchors) || report.Engine != "replay" || report.Build.GoVersion == "" {
+		t.Errorf("expected the trusted hashes, the engine and the build, actual:\n%s", text)
+	}
+	var last protocol.SegmentBoundaries
+	for _, segment := range report.Segments {
+		if segment.Range.First != last.Range.Last+1 || segment.Start != last.End || !slices.Contains(anchors, chain.Anchor{Ledger: segment.Range.Last, Hash: segment.End.HeaderHash}) {
+			t.Errorf("expected an anchored segment that continues %+v, actual %+v", last, segment)
+		}
+		last = segment
+	}
+	if last.Range.Last != report.Watermark || last.ContentDigest != report.ContentDigest || last.End.StateHash != report.StateHash {
+		t.Errorf("expected the last segment to end at watermark %d with digest %s, actual %+v", report.Watermark, report.ContentDigest, last)
+	}
+	return report
+}
+
+// moveFile moves an archive file of source into a new directory, which it returns.
+func moveFile(t *testing.T, source *generatortest.Chain, path string) string {
+	directory := t.TempDir()
+	requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o755))
+	requireNoError(t, os.Rename(filepath.Join(source.ArchiveDirectory, path), filepath.Join(directory, path)))
+	return directory
+}
+
+func TestWorkersExitInAHaltThatOneGoodFileEnds(t *testing.T) {
+	t.Parallel()
+	source, path := generatortest.Generate(t, 2047, 1), archive.GetCheckpointPath(archive.CategoryTransactions, 703)
+	recovered := moveFile(t, source, path)
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
+	cluster.startStore("store")
+	requireSurplusWorkersExit(t, cluster, startExitingWorkers(cluster, 4))
+	report := parseAuditReport(t, source, startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitSuccess))
+	if report.State != protocol.StateHalted || report.Watermark != 639 || report.Halt.File.Path != path || report.Mirrors[0].RejectedFiles[0].Path != path {
+		t.Errorf("expected a halt at ledger 639 for the rejected file %s, actual %+v", path, report.Audit)
+	}
+
+	cluster.administer("mirror", "add", recovered)
+	cluster.requireSynced(source)
+	cluster.waitForStatus("the statistics of the added mirror", func(status *protocol.Status) bool { return status.Mirrors[1].FilesVerified > 0 })
+	cluster.administer("mirror", "remove", recovered)
+	report = parseAuditReport(t, source, startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitSuccess))
+	if report.Halt != nil || len(report.Mirrors) != 2 || report.MirrorBytesFetched != report.Mirrors[0].BytesFetched+report.Mirrors[1].BytesFetched {
+		t.Errorf("expected no halt and the bytes of the removed mirror, actual %+v", report.Audit)
+	}
+}
+
+func TestSyncWritesAnAuditReport(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 703, 1), filepath.Join(t.TempDir(), "node")
+	path := filepath.Join(directory, "audit.json")
+	startSync(t, directory, source, "--audit-report", "/absent/audit.json").requireExit(t, exitUsage, "--audit-report /absent/audit.json")
+	startSync(t, directory, source, "--exit-when-synced", "--audit-report", path).requireExit(t, exitSuccess)
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	if report := parseAuditReport(t, source, string(content)); report.Watermark != 703 || report.MirrorBytesFetched == 0 {
+		t.Errorf("expected watermark 703 and fetched bytes, actual %+v", report.Audit)
+	}
+}
+
+// startContinuousReads reads every ledger in turn without retries, and fails the test on any error, until stop is called.
+func startContinuousReads(t *testing.T, cluster *testCluster, last chain.Sequence) (stop func()) {
+	client := *cluster.client
+	client.RetryTimeout = 0
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for count := chain.Sequence(0); ctx.Err() == nil; count++ {
+			if _, err := client.GetHeader(ctx, count*67%last+1); err != nil && ctx.Err() == nil {
+				t.Errorf("read %d: %v", count, err)
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 2047, 1)
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--stores", "3")
+	cluster.startStore("kept")
+	drained, replaced, worker := cluster.startStore("drained"), cluster.startStore("replaced"), cluster.startWorker("worker")
+	before := cluster.requireSynced(source)
+	worker.terminate(t) // so that segments can only be copied
+	stopReads := startContinuousReads(t, cluster, before.Watermark)
+
+	cluster.startStore("added")
+	cluster.waitForStatus("the added store", func(status *protocol.Status) bool { return len(status.Stores) == 4 })
+	cluster.administer("store", "drain", "drained")
+	cluster.waitForStatus("the end of the drain", func(status *protocol.Status) bool {
+		_, isMember := findStore(status, "drained")
+		return !isMember
+	})
+	drained.terminate(t)
+
+	requireNoError(t, replaced.Process.Kill())
+	cluster.waitForStatus("the loss of a store", func(status *protocol.Status) bool {
+		store, _ := findStore(status, "replaced")
+		return !store.Connected
+	})
+	cluster.startStore("replaced")
+	after := cluster.waitForStatus("the refill of the replacement", func(status *protocol.Status) bool {
+		store, _ := findStore(status, "replaced")
+		return store.Connected && store.Segments > 0 && status.Progress.SegmentsUnderReplicated == 0
+	})
+	stopReads()
+	if added, _ := findStore(after, "added"); added.Segments == 0 || after.State != protocol.StateSynced || after.ContentDigest != before.ContentDigest {
+		t.Errorf("expected segments on the added store and an unchanged node, actual %+v", after)
+	}
+	startCommand(t, "verify", "--node", cluster.url).requireExit(t, exitSuccess)
+}
+
+// countingMirror serves an archive under a path prefix, with a latency.
+type countingMirror struct {
+	url                         string
+	requestCount, sentBytes     atomic.Int64
+	mutex                       sync.Mutex
+	activeCount, maxActiveCount int
+}
+
+func startCountingMirror(t *testing.T, source *generatortest.Chain, latency time.Duration) *countingMirror {
+	m := new(countingMirror)
+	addActive := func(delta int) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.activeCount += delta
+		m.maxActiveCount = max(m.maxActiveCount, m.activeCount)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		m.requestCount.Add(1)
+		addActive(1)
+		select {
+		case <-time.After(latency):
+		case <-request.Context().Done():
+		}
+		addActive(-1)
+		content, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, strings.TrimPrefix(request.URL.Path, "/prefix/")))
+		if err != nil {
+			http.NotFound(writer, request)
+			return
+		}
+		m.sentBytes.Add(int64(len(content)))
+		_, _ = writer.Write(content)
+	}))
+	t.Cleanup(server.Close)
+	m.url = server.URL + "/prefix/"
+	return m
+}
+
+func TestMirrorIsReplacedDuringASyncAndItsConcurrencyIsCapped(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 4095, 0.5)
+	removed, added := startCountingMirror(t, source, 0), startCountingMirror(t, source, 10*time.Millisecond)
+	cluster := startCluster(t, source, "--mirror", removed.url, "--segment-ledgers", "64", "--workers", "1")
+	cluster.startStore("store")
+	slow := cluster.startSlowWorker("slow")
+	cluster.waitForStatus("an upload", func(status *protocol.Status) bool { return hasUploaded(status, "slow") })
+	slow.terminate(t)
+	cluster.administer("mirror", "add", added.url+"#max_concurrency=2")
+	cluster.administer("mirror", "remove", strings.TrimSuffix(removed.url, "/"))
+	expectedCount := removed.requestCount.Load()
+	cluster.startWorker("fast")
+	if status := cluster.requireSynced(source); len(status.Mirrors) != 1 || removed.requestCount.Load() != expectedCount {
+		t.Errorf("expected one mirror and no request to the removed one, actual %+v and %d", status.Mirrors, removed.requestCount.Load()-expectedCount)
+	}
+	added.mutex.Lock()
+	defer added.mutex.Unlock()
+	if added.maxActiveCount != 2 {
+		t.Errorf("concurrent requests: expected 2, actual %d", added.maxActiveCount)
+	}
+}
+
+// A loaded machine can only lower the measured rate.
+func TestMirrorBandwidthIsCappedOverAllWorkers(t *testing.T) {
+	t.Parallel()
+	const maxMbitPerSecond = 8
+	source := generatortest.Generate(t, 2047, 16)
+	capped := startCountingMirror(t, source, 0)
+	start := time.Now()
+	startCommand(t, "sync", "--data", t.TempDir(), "--mirror", fmt.Sprintf("%s#max_mbit_s=%d", capped.url, maxMbitPerSecond), "--trusted-hashes", source.TrustedHashesPath,
+		"--listen", "127.0.0.1:0", "--workers", "4", "--exit-when-synced").requireExit(t, exitSuccess)
+	actual := 8e-6 * float64(capped.sentBytes.Load()) / time.Since(start).Seconds()
+	t.Logf("%d bytes at %.1f Mbit/s", capped.sentBytes.Load(), actual)
+	if actual > 1.25*maxMbitPerSecond {
+		t.Errorf("expected at most %d Mbit/s and an initial burst, actual %.1f", maxMbitPerSecond, actual)
+	}
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/keypair"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/testutil/browser"
+)
+
+func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
+	t.Parallel()
+	const token = "token-value"
+	source, directory, path := generatortest.Generate(t, 1023, 2), t.TempDir(), archive.GetCheckpointPath(archive.CategoryTransactions, 447)
+	recovered := moveFile(t, source, path)
+	url := startSync(t, directory, source, "--token-file", writeTestFile(t, "token", token), "--stores", "2").waitForOutput(t, endpointMarker)
+	for _, path := range []string{"/", "/metrics", "/v1/audit", "/v1/timeline"} {
+		if statusCode, _ := fetchURL(t, url+path); statusCode != http.StatusUnauthorized {
+			t.Errorf("GET %s without the token: expected status 401, actual %d", path, statusCode)
+		}
+	}
+
+	page := browser.Open(t, url)
+	page.WaitForText("#token-form", "requires its bearer token")
+	page.Submit("#token-input", "wrong")
+	page.WaitForText("#token-form", "refused")
+	page.Submit("#token-input", token)
+	page.WaitForText("#halt", "cannot pass ledger 383", path, source.ArchiveDirectory, "missing", "ledgersync mirror add")
+	page.WaitForText("#map-legend", "stitched 383", "blocked")
+	page.SaveScreenshot("halted")
+
+	startCommand(t, "mirror", "add", "--data", directory, recovered).requireExit(t, exitSuccess)
+	page.WaitForText("#state", "synced")
+	page.WaitForText("#hashes", source.Manifest.TipStateHash.String())
+	page.WaitForText("#replicas", "2 replicas", "all replicated")
+	page.WaitForText("#mirrors", recovered)
+	page.WaitForText("#worker-grid", "worker-0")
+	if text := browser.Evaluate[string](page, "document.body.innerText"); strings.Contains(text, "undefined") || strings.Contains(text, "NaN") || strings.Contains(text, "cannot pass") {
+		t.Errorf("expected every value to be defined and no halt, actual:\n%s", text)
+	}
+
+	page.Submit("#lookup-input", "1,023")
+	page.WaitForText("#lookup", source.Manifest.TipHash.String())
+	page.Submit("#lookup-input", "1024")
+	page.WaitForText("#lookup .failure", "1024")
+	client, err := nodeclient.New(url, token)
+	requireNoError(t, err)
+	defer client.Close()
+	status, err := client.GetStatus(t.Context())
+	requireNoError(t, err)
+	page.Submit("#lookup-input", keypair.Root(status.Identity.Passphrase).Address())
+	page.WaitForText("#lookup", "native", "Latest transactions")
+	page.SaveScreenshot("lookup")
+	page.Click("#lookup table:last-child button")
+	page.WaitForText("#lookup", "application_order")
+}
