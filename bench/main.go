@@ -30,9 +30,15 @@ type options struct {
 	binaries, variants                          []string
 	roundCount                                  int
 	isFloorOnly                                 bool
+	comparisonName                              string
+	chunkCounts, concurrencies                  []int
 }
 
 func main() {
+	if os.Getenv(queueWorkerVariable) != "" {
+		exitOnError(runQueueWorker(context.Background(), os.Stdin, os.Stdout))
+		return
+	}
 	var o options
 	pflag.StringVar(&o.scenarioPath, "scenario", "", "scenario `file` (required)")
 	pflag.StringVar(&o.chainDirectory, "chain", "", "`directory` of the scenario's chain; generated if absent (default: a temporary directory)")
@@ -43,6 +49,9 @@ func main() {
 	pflag.StringVar(&o.expectedDigest, "expected-digest", "", "`prefix` of the content digest that every run must give (default: the first run reads all data back and supplies it)")
 	pflag.BoolVar(&o.isFloorOnly, "floor-only", false, "print the rates, the minimum work and the floor, and start no node")
 	pflag.StringVar(&o.reportPath, "report", "", "`file` to write all figures to, as JSON")
+	pflag.StringVar(&o.comparisonName, "compare", "", "run a `comparison` instead: queue (equal chunks and a serial merge), archivist (stellar-archivist) or commands (generate, restart, verify, export)")
+	pflag.IntSliceVar(&o.chunkCounts, "chunks", []int{1500, 480, 120}, "chunk `counts` of --compare queue")
+	pflag.IntSliceVar(&o.concurrencies, "concurrency", []int{32, 128, 512}, "`values` of stellar-archivist's --concurrency for --compare archivist")
 	pflag.Parse()
 	if o.scenarioPath == "" || o.roundCount < 1 || pflag.NArg() > 0 {
 		pflag.Usage()
@@ -50,7 +59,12 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, &o)
-	if stop(); err != nil {
+	stop()
+	exitOnError(err)
+}
+
+func exitOnError(err error) {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)
 		os.Exit(1)
 	}
@@ -65,6 +79,9 @@ func runBenchmark(ctx context.Context, o *options) error {
 		return fmt.Errorf("--work-directory: %w", err)
 	}
 	defer os.RemoveAll(o.workDirectory)
+	if o.comparisonName != "" {
+		return runComparison(ctx, o, description)
+	}
 	var result report
 	if !o.isFloorOnly {
 		if result.Series, err = planSeries(ctx, o); err != nil {

@@ -122,7 +122,11 @@ func (s *series) computeSpread(getFigure func(*runner.Report) float64) spread {
 	for index := range s.Runs {
 		values[index] = getFigure(&s.Runs[index])
 	}
-	slices.Sort(values)
+	return computeSpread(values)
+}
+
+func computeSpread(values []float64) spread {
+	values = slices.Sorted(slices.Values(values))
 	return spread{(values[len(values)/2] + values[(len(values)-1)/2]) / 2, values[0], values[len(values)-1]}
 }
 

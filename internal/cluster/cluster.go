@@ -311,7 +311,7 @@ func (c *Cluster) addWorkers() error {
 		}
 		process.arguments = append(process.arguments, "--name", process.Name,
 			"--bucket-directory", c.directory.getPath(BucketDirectoryName), "--worker-memory-mb", strconv.Itoa(memoryMB))
-		process.limitThreads(computeWorkerThreads(c.spec.Node.Workers))
+		process.limitThreads(ComputeWorkerThreads(c.spec.Node.Workers))
 	}
 	return nil
 }

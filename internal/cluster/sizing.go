@@ -24,8 +24,8 @@ func computeWorkerMemoryMB(workerCount int) int {
 	return min(max(int(machine.GetMemoryBytes()>>20)/2/workerCount, minWorkerMemoryMB), maxWorkerMemoryMB)
 }
 
-// computeWorkerThreads allows several times a worker's share of the cores, for
+// ComputeWorkerThreads allows several times a worker's share of the cores, for
 // those that the other workers leave idle at the end of a sync.
-func computeWorkerThreads(workerCount int) int {
+func ComputeWorkerThreads(workerCount int) int {
 	return max(2, 4*runtime.GOMAXPROCS(0)/workerCount)
 }
