@@ -32,8 +32,6 @@ type Snapshot struct {
 	// NewBuckets holds each non-empty bucket that State references and the
 	// previous checkpoint's state does not, once, in ascending hash order.
 	NewBuckets []Bucket
-	// Downloads, if not nil, writes the mirror's gzip file of each new bucket, and under the zero hash the results file.
-	Downloads map[Hash]func(io.Writer) error
 }
 
 // Release releases every bucket of s. A nil s is allowed.

@@ -54,19 +54,10 @@ type SegmentSize uint32
 const DefaultSegmentSize SegmentSize = 256
 
 // Index returns the zero-based index of the aligned range that contains sequence.
-func (z SegmentSize) Index(sequence Sequence) int {
-	if z == derivedSize && derivedStarts != nil {
-		index := getDerivedIndex(sequence)
-		return index + int((sequence-derivedStarts[index])/Sequence(z))
-	}
-	return int(uint32(sequence) / uint32(z))
-}
+func (z SegmentSize) Index(sequence Sequence) int { return int(uint32(sequence) / uint32(z)) }
 
 // Range returns the aligned range with the given index. Range 0 starts at ledger 1.
 func (z SegmentSize) Range(index int) Range {
-	if z == derivedSize && derivedStarts != nil {
-		return Range{First: max(getDerivedStart(index), 1), Last: getDerivedStart(index+1) - 1}
-	}
 	first := Sequence(index) * Sequence(z)
 	return Range{First: max(first, 1), Last: first + Sequence(z) - 1}
 }

@@ -59,15 +59,9 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		return
 	}
 	candidates := s.listCandidates(now, runs)
-	if shouldSpeculate {
-		candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.lease != nil })
-	}
 	s.distributeWorkers(now, candidates, len(idle)+s.countJoiningWorkers(now))
 	for _, c := range candidates {
 		idle = s.cutCandidate(now, c, idle)
-	}
-	if shouldSpeculate && s.countJoiningWorkers(now) == 0 {
-		s.assignCopies(now, idle)
 	}
 	if len(idle) > 0 {
 		s.orphans = nil // every startable run has a worker

@@ -16,8 +16,6 @@ type lease struct {
 	worker *worker
 	// isRetry is true if the lease only tries a blocked range again.
 	isRetry bool
-	// hasCopy is true if another lease replays the same range.
-	hasCopy bool
 	// loadsSnapshot is true if the load time says how long snapshots take.
 	loadsSnapshot bool
 	startTime     time.Time
@@ -164,7 +162,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 			continue
 		}
 		newLast := min(last, nextIndex-1)
-		if stalled || l.hasCopy {
+		if stalled {
 			newLast = min(last, stop) // its range is lent, not taken
 		}
 		for newLast >= current && !s.isNeeded(newLast) {
@@ -177,7 +175,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		case max(newLast, current) < last:
 			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
 		}
-		if !stalled && !l.hasCopy && newLast >= current {
+		if !stalled && newLast >= current {
 			nextIndex = current
 		}
 	}

@@ -211,9 +211,6 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task 
 	})
 	for kind := kindHeaders; kind <= kindResults; kind++ {
 		addFile(kind, chain.Hash{}, func(output io.Writer) error {
-			if kind == kindResults && snapshot.Downloads != nil {
-				return snapshot.Downloads[chain.Hash{}](output)
-			}
 			return archive.WriteCheckpointFile(output, checkpointCategories[kind], w.checkpoint)
 		})
 	}
@@ -224,9 +221,6 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task 
 			continue
 		}
 		addFile(kindBucket, hash, func(output io.Writer) error {
-			if snapshot.Downloads != nil {
-				return snapshot.Downloads[hash](output)
-			}
 			if err := archive.WriteBucketFile(output, bucket); err != nil {
 				return fmt.Errorf("bucket %s: %w", hash, err)
 			}

@@ -89,9 +89,7 @@ func (r *replayer) advanceSession(input []chain.Ledger, horizon, tip chain.Seque
 			input[0].Sequence, input[0].PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
 	l.isInEngine.Store(true)
-	startTime := time.Now()
 	batch, err := r.session.Advance(l.ctx, input, horizon)
-	l.emulateSlowWorker(time.Since(startTime))
 	l.isInEngine.Store(false)
 	if len(batch.Ledgers) > 0 {
 		last := &batch.Ledgers[len(batch.Ledgers)-1]

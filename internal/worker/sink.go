@@ -57,7 +57,6 @@ func startSink(l *lease, budget *byteBudget, start chain.Boundary) *segmentSink 
 
 // addBatch takes ownership of a batch that is not empty. It waits while the writer is behind.
 func (s *segmentSink) addBatch(batch chain.Batch, tip chain.Sequence) {
-	s.lease.startDownloads(batch)
 	s.batches <- queuedBatch{Batch: batch, tip: tip, reservedBytes: s.budget.reserveBytes(s.lease.ctx, countBytes(batch.Ledgers))}
 }
 

@@ -78,7 +78,7 @@ func findGap(coverages []*coverage, within chain.Range, size chain.SegmentSize) 
 			}
 		}
 		if fullCount := bits.TrailingZeros64(^(word >> (rangeIndex % 64))); fullCount > 0 {
-			next = uint64(size.Range(rangeIndex+fullCount-1).Last) + 1
+			next = uint64(rangeIndex+fullCount) * uint64(size)
 			continue
 		}
 		var end chain.Sequence
