@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 )
 
 // gatedWriter blocks while its gate is locked.
@@ -70,4 +71,46 @@ func TestUnreachableLeaderIsReplacedAndFenced(t *testing.T) {
 	c.waitForAllVoters()
 	c.stopMember(c.saveValue(next, "second").index)
 	c.requireValue("second")
+}
+
+// Two old directories elect a leader while the current member is cut off, so their log and its log diverge.
+func TestDivergedMemberRejoins(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	gates := []*sync.RWMutex{c.insertProxy(0), c.insertProxy(1), c.insertProxy(2)}
+	c.startAll()
+	c.waitForAllVoters()
+	current := c.saveValue(c.waitForLeader(), "first")
+	time.Sleep(electionTimeout) // the copies must not overlap a write of the database
+	restorers := []func(){c.copyDirectory(0), c.copyDirectory(1), c.copyDirectory(2)}
+	for range 20 {
+		current = c.saveValue(current, "lost")
+	}
+	gates[current.index].Lock()
+	heal := sync.OnceFunc(gates[current.index].Unlock)
+	defer heal()
+	etcd, oldIndexes := current.server.etcd, []int{(current.index + 1) % 3, (current.index + 2) % 3}
+	for _, peer := range etcd.Cluster().Members() {
+		etcd.CutPeer(peer.ID)
+	}
+	for _, index := range oldIndexes {
+		c.stopMember(index)
+		restorers[index]()
+	}
+	for _, index := range oldIndexes {
+		c.startMember(index)
+	}
+	leader := c.saveValue(c.waitForLeader(), "second")
+	heal()
+	for _, peer := range etcd.Cluster().Members() {
+		etcd.MendPeer(peer.ID)
+	}
+	select {
+	case <-etcd.StopNotify():
+	case <-time.After(testTimeout):
+		t.Fatal("the diverged member keeps its log")
+	}
+	c.waitForAllVoters()
+	c.stopMember(c.saveValue(leader, "third").index)
+	c.requireValue("third")
 }

@@ -87,6 +87,13 @@ func (v peerView) areAllEmpty() bool {
 	return v.haveAllAnswered() && !slices.ContainsFunc(v, func(peer observation) bool { return peer.AppliedIndex > 0 })
 }
 
+func (v peerView) getHighestIndex() (index uint64) {
+	for _, peer := range v {
+		index = max(index, peer.AppliedIndex)
+	}
+	return index
+}
+
 // getRank returns the number of answering peers with a better claim to lead than self.
 func (v peerView) getRank(self status) int {
 	return v.countPeers(func(peer observation) bool {

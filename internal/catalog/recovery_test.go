@@ -91,6 +91,32 @@ func TestMembersWithOldDirectoriesCatchUp(t *testing.T) {
 	}
 }
 
+// The current member is stopped too, so that it cannot win the election by being the first to campaign.
+func TestTwoOldDirectoriesDoNotOutvoteTheCurrentOne(t *testing.T) {
+	c, _ := startCluster(t, 3)
+	c.stopAll()
+	restorers := []func(){c.copyDirectory(1), c.copyDirectory(2)}
+	c.startAll()
+	leader := c.waitForLeader()
+	c.waitForAllVoters()
+	for range 20 {
+		leader = c.saveValue(leader, "second")
+	}
+	c.stopMember(1)
+	c.startMember(1) // a new member ID, which the old directories do not know
+	c.waitForAllVoters()
+	c.stopMember(0)
+	c.startMember(0)
+	c.waitForAllVoters()
+	c.stopAll()
+	for _, restore := range restorers {
+		restore()
+	}
+	c.startAll()
+	c.requireValue("second")
+	c.waitForAllVoters()
+}
+
 func TestEmptyMemberDoesNotVote(t *testing.T) {
 	c, _ := startCluster(t, 3)
 	c.stopAll()

@@ -123,6 +123,10 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 		return nil, s.crash.err
 	case <-loaded:
 	}
+	if len(m.options.Peers) > 1 && len(how.peers) == 0 {
+		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.
+		s.etcd.ForceSnapshot()
+	}
 	s.etcd.Start()
 	s.peerHandler = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
 	return s, nil

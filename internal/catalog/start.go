@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -39,6 +40,7 @@ const (
 func (m *member) startServer(ctx context.Context, mode startMode) (*server, error) {
 	startTime, warningTime := time.Now(), time.Now()
 	var joinError error
+	readLastIndex := sync.OnceValue(m.directory.readLastIndex)
 	isRefused := func(peer observation) bool { return peer.reachability == refused }
 	for ok := true; ok; ok = sleep(ctx, pollInterval) {
 		view, self := m.peers.getView(), m.getStatus()
@@ -57,6 +59,12 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 		case mode == modeResume && view.getRank(self) >= m.getMajority():
 			// Only the best majority resumes, so that two old directories cannot outvote a current one.
 		case self.AppliedIndex > 0 && mode == modeResume && time.Since(startTime) < peerStartWait && view.countPeers(isRefused) > 0:
+		case mode == modeResume && self.AppliedIndex > 0 && view.haveAllAnswered() && view.getHighestIndex() > self.AppliedIndex && view.getHighestIndex() > readLastIndex():
+			// The peer has every committed entry of this log. Two rolled-back logs would outvote it.
+			slog.Info("discarding the catalog directory, which is behind that of a peer", "directory", m.directory)
+			if err := m.discardDirectory(); err != nil {
+				return nil, err
+			}
 		case self.AppliedIndex > 0:
 			if s, err := m.resumeServer(mode); s != nil || err != nil {
 				return s, err

@@ -38,8 +38,8 @@ func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
 // superviseServer shortens elections, and returns errMustRejoin or
 // errMustReform when raft alone cannot make s part of a working catalog.
 func (m *member) superviseServer(ctx context.Context, s *server) error {
-	var vacancy, exclusion, deadlock, abandonment stopwatch
-	var lastLeader uint64
+	var vacancy, exclusion, divergence, deadlock, abandonment stopwatch
+	var lastLeader, lastIndex uint64
 	hasCampaigned, hasStarted := false, false
 	for delay := pollInterval; sleep(ctx, delay); {
 		view, self, raftLeader := m.peers.getView(), m.getStatus(), s.etcd.Lead()
@@ -56,6 +56,12 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 			m.sawLeadership.Store(true)
 		}
 		if exclusion.hasHeldFor(leader != nil && !isIncluded && (!self.IsLeading || leader.takesPrecedence(self)), exclusionDelay) {
+			return errMustRejoin
+		}
+		// After an election among rolled-back logs, a voter with other committed entries can never append again.
+		isDiverged := isIncluded && self.IsVoter && view.haveAllAnswered() && leader.VoterCount == len(m.options.Peers) &&
+			self.AppliedIndex == lastIndex && self.AppliedIndex != leader.AppliedIndex
+		if lastIndex = self.AppliedIndex; divergence.hasHeldFor(isDiverged, deadlockTimeout) {
 			return errMustRejoin
 		}
 
@@ -76,7 +82,9 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 
 		// Every member answers, so no quorum can be at work unobserved.
 		isCandidate := isLeaderless && view.haveAllAnswered() && rank == 0
-		isDeadlocked := deadlock.hasHeldFor(isCandidate, deadlockTimeout)
+		// A raft leader that cannot commit counts as none. Members that wait to start cannot re-form, so they have no rank here.
+		running := slices.DeleteFunc(slices.Clone(view), func(peer observation) bool { return len(peer.MemberIDs) == 0 })
+		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, deadlockTimeout)
 		if abandonment.hasHeldFor(isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), 2*vacancyDelay+rankDelay) || isDeadlocked {
 			return errMustReform
 		}
