@@ -56,6 +56,8 @@ type leader struct {
 	stitcher  *stitcher.Stitcher
 	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
 	unavailable *roaring.Bitmap
+	// hasCheckedInventories is true once all stores have been connected at the same time.
+	hasCheckedInventories bool
 
 	workers map[string]*workerSession
 	stores  map[string]*member
@@ -149,6 +151,7 @@ func (l *leader) step(now time.Time) {
 	l.stitchSegments(now)
 	l.updateReported(now)
 	if l.isReady() {
+		l.blameLostSegments(now)
 		l.executeRepairs(now)
 		l.scheduleWorkers(now)
 	}

@@ -58,10 +58,10 @@ func (s *storeSession) connect(now time.Time, report *protocol.StoreReport) erro
 		}
 		l.metadata.Drained = removeName(l.metadata.Drained, hello.Name) // an empty store reuses the name
 	}
-	if !l.hasEpoch && report.Record.Epoch > l.metadata.Record.Epoch {
-		// The catalog is behind, so its membership may be too.
+	if !l.hasEpoch && report.Record.Epoch >= l.metadata.Record.Epoch {
+		// The catalog may be behind, also within its epoch, and so may its membership.
 		for _, address := range report.Record.Members {
-			if l.stores[address.Name] == nil {
+			if l.stores[address.Name] == nil && !slices.Contains(l.metadata.Drained, address.Name) {
 				l.addMember(now, address)
 			}
 		}
@@ -113,12 +113,20 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		s.applyRecord(*report.Record)
 	}
 	s.held, s.changes = append(s.held, report.Held...), append(s.changes, report.Changes...)
+	var previousCopies []chain.Range
 	if report.InventoryComplete {
+		previousCopies = l.table.ListCopies(store.Store)
 		l.table.ClearStore(store.Store)
 		l.table.SetCondition(store.Store, inventory.Connected)
 	}
 	if store.Condition == inventory.Connected {
 		s.applySegments(now)
+	}
+	if lost := slices.DeleteFunc(previousCopies, func(ledgers chain.Range) bool { return l.table.HasCopy(store.Store, ledgers) }); len(lost) > 0 {
+		l.addProblem(now, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Source: store.Name, Range: &lost[0],
+			Message: fmt.Sprintf("store %s has returned without %d of its segments, starting with %s; they are copied or replayed again", store.Name, len(lost), lost[0]),
+		})
 	}
 	for _, ledgers := range report.Conflicts {
 		l.resolveConflict(now, store.Name, ledgers)
@@ -138,6 +146,7 @@ func (s *storeSession) applyRecord(record protocol.Record) {
 		l.end(fmt.Errorf("store %s has epoch %d, above this leader's %d", s.member.Name, record.Epoch, l.metadata.Record.Epoch))
 	case record.Watermark.Ledger > l.metadata.Record.Watermark.Ledger:
 		l.raiseFloor(record.Watermark)
+		l.updateCondition(time.Now()) // a status before the next step must agree with the unavailable ranges
 	}
 }
 

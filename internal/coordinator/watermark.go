@@ -50,8 +50,9 @@ func (l *leader) chooseEpoch(now time.Time) bool {
 	if l.term.IsColdStart() {
 		wait = coldStoreWait
 	}
-	// Without a catalog, the records must intersect every majority that may have persisted a watermark.
-	isInformed := hasCatalog || recordCount == 0 || recordCount > memberCount-getMajority(memberCount)
+	// Unless the catalog is known to be current, the records must intersect every majority that may have persisted a watermark.
+	isCatalogTrusted := hasCatalog && (!l.term.IsColdStart() || now.Sub(l.startTime) > l.options.StoreTimeout)
+	isInformed := isCatalogTrusted || record.Epoch == 0 || recordCount > memberCount-getMajority(memberCount)
 	if answerCount < memberCount && (now.Sub(l.startTime) < wait || answerCount < getMajority(memberCount) || !isInformed) {
 		l.warnAboutStores(now, answerCount, memberCount)
 		return false
@@ -105,12 +106,8 @@ func (l *leader) stitchSegments(now time.Time) {
 	floor := l.metadata.Record.Watermark
 	for index := -1; len(changed) > 0 && index < len(l.stitcher.GetReceipts()); {
 		index = len(l.stitcher.GetReceipts())
-		requirement := inventory.Durable
-		if l.size.Range(index).Last <= floor.Ledger {
-			requirement = inventory.Readable
-		}
 		var path []*chain.Receipt
-		for _, segment := range l.table.FindChain(index, requirement) {
+		for _, segment := range l.table.FindStitchableChain(index, floor.Ledger) {
 			path = append(path, segment.Receipt)
 		}
 		if failure, failed := errors.AsType[*stitcher.BoundaryError](l.stitcher.Extend(path...)); failed {
@@ -150,6 +147,21 @@ func (l *leader) updateReported(now time.Time) {
 	if !l.isReady() {
 		close(l.ready)
 		l.logger.Info("ready", "epoch", l.metadata.Record.Epoch, "watermark", l.reported.Ledger)
+	}
+}
+
+// blameLostSegments reports stitched ledgers that no store has although all are connected. Their
+// files were lost while no leader ran, so that no store's inventory could be compared with an earlier one.
+func (l *leader) blameLostSegments(now time.Time) {
+	if l.hasCheckedInventories || slices.ContainsFunc(l.storeList, func(store protocol.StoreInfo) bool { return !store.Connected }) {
+		return
+	}
+	l.hasCheckedInventories = true
+	if ranges := l.listUnavailableRanges(1); len(ranges) > 0 {
+		l.addProblem(now, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Range: &ranges[0],
+			Message: fmt.Sprintf("the stores' disks lack %d stitched segments, starting with ledgers %s; they are replayed again", l.unavailable.GetCardinality(), ranges[0]),
+		})
 	}
 }
 

@@ -68,16 +68,28 @@ func (t *Table) meetsRequirement(segment *Segment, requirement Requirement) bool
 // equally long chains it prefers long segments, so a full segment supersedes
 // short ones.
 func (t *Table) FindChain(index int, requirement Requirement) []*Segment {
+	return t.findChain(index, func(segment *Segment) bool { return t.meetsRequirement(segment, requirement) })
+}
+
+// FindStitchableChain is FindChain with the requirement Durable above watermark and Readable up
+// to it. The segments up to it were durable once, and a replica may be on an Unknown store.
+func (t *Table) FindStitchableChain(index int, watermark chain.Sequence) []*Segment {
+	return t.findChain(index, func(segment *Segment) bool {
+		return t.meetsRequirement(segment, Durable) || segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
+	})
+}
+
+func (t *Table) findChain(index int, isEligible func(*Segment) bool) []*Segment {
 	segments := t.getSegments(index)
 	aligned := t.size.Range(index)
-	if position, found := t.findSegment(aligned); found && t.meetsRequirement(segments[position], requirement) {
+	if position, found := t.findSegment(aligned); found && isEligible(segments[position]) {
 		return segments[position : position+1 : position+1]
 	}
 	endingAt := map[chain.Sequence]*Segment{}
 	last := aligned.First - 1
 	for _, segment := range segments {
 		connected := segment.Range.First == aligned.First || endingAt[segment.Range.First-1] != nil
-		if connected && endingAt[segment.Range.Last] == nil && t.meetsRequirement(segment, requirement) {
+		if connected && endingAt[segment.Range.Last] == nil && isEligible(segment) {
 			endingAt[segment.Range.Last] = segment
 			last = max(last, segment.Range.Last)
 		}

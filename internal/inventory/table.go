@@ -113,6 +113,25 @@ func (t *Table) HasUnknownStore() bool {
 	return slices.ContainsFunc(t.stores, func(store *Store) bool { return store.Condition == Unknown })
 }
 
+// ListCopies returns the ranges of the segments that store holds, in ascending order.
+func (t *Table) ListCopies(store *Store) []chain.Range {
+	copies := make([]chain.Range, 0, store.SegmentCount)
+	for index := 0; len(copies) < store.SegmentCount; index++ {
+		for _, segment := range t.ranges[index] {
+			if slices.Contains(segment.holders, store) {
+				copies = append(copies, segment.Range)
+			}
+		}
+	}
+	return copies
+}
+
+// HasCopy reports whether store holds the segment of ledgers.
+func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
+	position, found := t.findSegment(ledgers)
+	return found && slices.Contains(t.ranges[t.size.Index(ledgers.First)][position].holders, store)
+}
+
 // ClearStore removes every copy on store, before its new inventory is added.
 func (t *Table) ClearStore(store *Store) {
 	for index := 0; index < len(t.ranges) && store.SegmentCount > 0; index++ {
