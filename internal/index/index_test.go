@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math"
@@ -340,11 +341,11 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 				requireNoError(t, x.Close())
 				x = openTestIndex(t, fileSystem, segments)
 			}
-			if err := x.Scrub(t.Context()); err == nil && x.loadCount.Load() == 0 {
+			if err := x.Scrub(t.Context(), io.Discard); err == nil && x.loadCount.Load() == 0 {
 				t.Errorf("%s, isRestarted=%t: damage was not detected", name, isRestarted)
 			}
 			x.waitUntilIdle()
-			requireNoError(t, x.Scrub(t.Context()))
+			requireNoError(t, x.Scrub(t.Context(), io.Discard))
 			checkIndex(t, x, segments)
 			requireNoError(t, x.Close())
 		}

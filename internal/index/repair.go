@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -99,13 +100,14 @@ func (x *Index) loadUncoveredSegments() {
 }
 
 // Scrub rereads every run from its path and verifies all checksums. It starts
-// the rebuild of each damaged or deleted one, and returns their errors.
-func (x *Index) Scrub(ctx context.Context) error {
+// the rebuild of each damaged or deleted one, and returns their errors. It writes
+// what it has read to sink, which sets the pace and fails only when ctx has ended.
+func (x *Index) Scrub(ctx context.Context, sink io.Writer) error {
 	snapshot := x.Acquire()
 	defer snapshot.Release()
 	var failures []error
 	for _, current := range snapshot.runs {
-		err := x.verifyRun(ctx, current)
+		err := x.verifyRun(ctx, current, sink)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -119,7 +121,7 @@ func (x *Index) Scrub(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-func (x *Index) verifyRun(ctx context.Context, current *run) error {
+func (x *Index) verifyRun(ctx context.Context, current *run, sink io.Writer) error {
 	if current.file != nil {
 		reopened, err := x.openFile(current.path)
 		if err != nil {
@@ -131,11 +133,15 @@ func (x *Index) verifyRun(ctx context.Context, current *run) error {
 	scan := newCursor(current.runReader, true)
 	defer scan.release()
 	isValid := scan.seekFirst()
-	for isValid && ctx.Err() == nil {
+	for windowOffset := int64(-1); isValid && ctx.Err() == nil; {
+		if windowOffset != scan.windowOffset {
+			windowOffset = scan.windowOffset
+			_, _ = sink.Write(scan.window)
+		}
 		isValid = scan.moveToNextBlock()
 	}
 	if scan.err != nil || ctx.Err() != nil {
 		return scan.err
 	}
-	return current.verifyFilters()
+	return current.verifyFilters(sink)
 }

@@ -122,7 +122,7 @@ func (r *runReader) mayContain(buffer *[]byte, prefix uint64) (bool, error) {
 }
 
 // verifyFilters checks the blocks that a scan of the entries does not read.
-func (r *runReader) verifyFilters() error {
+func (r *runReader) verifyFilters(sink io.Writer) error {
 	var buffer []byte
 	for i := range r.partitions {
 		offset := r.partitions[i].getFilterOffset()
@@ -133,6 +133,7 @@ func (r *runReader) verifyFilters() error {
 		if err != nil {
 			return err
 		}
+		_, _ = sink.Write(filter)
 	}
 	return nil
 }

@@ -110,7 +110,7 @@ func FuzzRun(f *testing.F) {
 				isValid = scan.moveNext()
 			}
 			snapshot := &Snapshot{covered: rangeSet{allLedgers}}
-			err = errors.Join(scan.err, reader.verifyFilters(),
+			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
 				snapshot.collectNewest(newRun(reader, nil), getTrustLinePrefix(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) {

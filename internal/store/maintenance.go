@@ -17,10 +17,11 @@ func (s *server) startMaintenance() {
 		s.bucketCache.EvictIdle()
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
+		sink := segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)
 		// Both report the damage that they find through their callbacks.
-		_ = segments.ScrubIndex(s.ctx)
-		_ = s.bucketCache.Scrub(s.ctx)
-		segments.ScrubSegments(s.ctx, s.options.ScrubBytesPerSecond)
+		_ = segments.ScrubIndex(s.ctx, sink)
+		_ = s.bucketCache.Scrub(s.ctx, sink)
+		segments.ScrubSegments(s.ctx, sink)
 		s.metrics.scrubPasses.Inc()
 	})
 }

@@ -202,8 +202,9 @@ func (c *Cache) Purge() {
 	c.evict(func(*entry) bool { return true })
 }
 
-// Scrub rereads every file, discards the damaged ones and returns their errors.
-func (c *Cache) Scrub(ctx context.Context) error {
+// Scrub rereads every file, discards the damaged ones and returns their errors. It
+// writes what it has read to sink, which sets the pace.
+func (c *Cache) Scrub(ctx context.Context, sink io.Writer) error {
 	c.mutex.Lock()
 	entries := slices.DeleteFunc(slices.Collect(maps.Values(c.entries)), func(cached *entry) bool { return !cached.isComplete })
 	c.mutex.Unlock()
@@ -214,7 +215,7 @@ func (c *Cache) Scrub(ctx context.Context) error {
 		}
 		file, err := c.openFile(cached)
 		if err == nil {
-			_, err = io.Copy(io.Discard, file)
+			_, err = io.Copy(sink, file)
 			_ = file.Close() // read-only
 		}
 		if errors.Is(err, errDamaged) {

@@ -90,12 +90,12 @@ func TestScrubDiscardsDamagedFiles(t *testing.T) {
 	for name, replacement := range map[string][]byte{"deleted": nil, "truncated": getContent(hash)[:300_000], "changed": getContent(chain.Hash{2})} {
 		f := newFixture(t, bucketBytes)
 		f.requireBucket(t, hash)
-		requireNoError(t, f.Scrub(t.Context()))
+		requireNoError(t, f.Scrub(t.Context(), io.Discard))
 		path := "/cache/" + f.listFiles(t)[0]
 		if requireNoError(t, f.fileSystem.Remove(path)); replacement != nil {
 			requireNoError(t, vfs.WriteFile(f.fileSystem, path, replacement))
 		}
-		if f.Scrub(t.Context()) == nil || f.damageCount.Load() != 1 {
+		if f.Scrub(t.Context(), io.Discard) == nil || f.damageCount.Load() != 1 {
 			t.Fatalf("%s: the damage was not reported", name)
 		}
 		f.requireBucket(t, hash)

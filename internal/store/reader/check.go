@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -43,7 +44,7 @@ func (e execution) checkSegments(within *chain.Range) (*checkSegmentsReply, erro
 
 func (e execution) checkDerivedFiles(*protocol.Empty) (*checkDerivedReply, error) {
 	var reply checkDerivedReply
-	if err := errors.Join(e.segments.ScrubIndex(e.ctx), e.reader.options.CheckCache(e.ctx)); err != nil {
+	if err := errors.Join(e.segments.ScrubIndex(e.ctx, io.Discard), e.reader.options.CheckCache(e.ctx, io.Discard)); err != nil {
 		reply.Damage = err.Error()
 	}
 	return &reply, e.ctx.Err()

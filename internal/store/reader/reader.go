@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
 
@@ -46,7 +47,7 @@ type Options struct {
 	// CacheBytes bounds the cache of decompressed ledgers.
 	CacheBytes int64
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
-	CheckCache func(context.Context) error
+	CheckCache func(ctx context.Context, sink io.Writer) error
 }
 
 // Reader answers for the whole cluster. It is safe for concurrent use. Except

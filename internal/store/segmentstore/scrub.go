@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"runtime"
@@ -27,6 +28,11 @@ type rateLimitedSink struct {
 	limiter *rate.Limiter
 }
 
+// NewScrubSink returns a writer that discards bytesPerSecond, and fails once ctx has ended.
+func NewScrubSink(ctx context.Context, bytesPerSecond int64) io.Writer {
+	return rateLimitedSink{ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)}
+}
+
 func (w rateLimitedSink) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, scrubBurstBytes) {
 		if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
@@ -36,15 +42,15 @@ func (w rateLimitedSink) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// ScrubSegments verifies the checksums of every segment once, at no more than
-// bytesPerSecond, and discards the damaged ones. It starts at a random segment,
+// ScrubSegments verifies the checksums of every segment once, at the pace of
+// sink, and discards the damaged ones. It starts at a random segment,
 // so that a store that restarts often still reaches all of them.
-func (s *Store) ScrubSegments(ctx context.Context, bytesPerSecond int64) {
-	sink := rateLimitedSink{ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)}
+func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
+	fileCost := make([]byte, fileCostBytes)
 	entries := s.listEntries()
 	start := rand.IntN(len(entries) + 1)
 	for _, held := range slices.Concat(entries[start:], entries[:start]) {
-		if sink.limiter.WaitN(ctx, fileCostBytes) != nil {
+		if _, err := sink.Write(fileCost); err != nil {
 			return
 		}
 		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && ctx.Err() == nil {
@@ -53,8 +59,10 @@ func (s *Store) ScrubSegments(ctx context.Context, bytesPerSecond int64) {
 	}
 }
 
-// ScrubIndex verifies the index files. A damaged one is reported and rebuilt.
-func (s *Store) ScrubIndex(ctx context.Context) error { return s.index.Scrub(ctx) }
+// ScrubIndex verifies the index files at the pace of sink. A damaged one is reported and rebuilt.
+func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
+	return s.index.Scrub(ctx, sink)
+}
 
 // DiscardMissing discards the segments whose files were deleted. It reads only the directory.
 func (s *Store) DiscardMissing() {
