@@ -118,7 +118,7 @@ func (d *drawer) drawHalt() {
 // drawProcessFaults loses the disks of either the coordinators or the stores, since the watermark must survive on one side.
 func (d *drawer) drawProcessFaults() {
 	roles := []string{scenario.RoleWorker, scenario.RoleCoordinator, scenario.RoleCoordinator, scenario.RoleStore, scenario.RoleStore, scenario.RoleAll}
-	if d.Live != nil && d.NoGoodCopy == nil {
+	if d.Live != nil && d.NoGoodCopy == nil && d.Cluster.Engine == engine.NameReplay { // otherwise there may be no follower
 		roles = append(roles, scenario.RoleFollower)
 	}
 	diskRole := choose(d, scenario.RoleCoordinator, scenario.RoleStore)

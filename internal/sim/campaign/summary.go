@@ -9,7 +9,7 @@ import (
 )
 
 // WriteSummary writes the recovery times of all runs and returns the names of those that failed.
-// A time includes the effect of any other fault that overlapped it.
+// Times count only for a fault of one process that no other fault overlapped, and a failover only with three coordinators.
 func WriteSummary(output io.Writer, results []Result) (failedNames []string, err error) {
 	samples := map[string][]float64{}
 	var faultCount, redoneCount, queryCount, failedQueryCount int
@@ -26,8 +26,12 @@ func WriteSummary(output io.Writer, results []Result) (failedNames []string, err
 				continue
 			}
 			faultCount, queryCount, failedQueryCount = faultCount+1, queryCount+fault.DataQueries, failedQueryCount+fault.FailedDataQueries
-			for name, seconds := range map[string]float64{"reassignment": fault.ReassignmentSeconds, "failover": fault.FailoverSeconds, "blame": fault.BlameSeconds} {
-				if key := name + " after " + fault.Action; seconds > 0 {
+			times := map[string]float64{"reassignment": fault.ReassignmentSeconds, "blame": fault.BlameSeconds}
+			if result.Report.Cluster.Coordinators > 1 {
+				times["failover"] = fault.FailoverSeconds
+			}
+			for name, seconds := range times {
+				if key := name + " after " + fault.Action; seconds > 0 && fault.Count == 1 && !fault.Overlapped {
 					samples[key] = append(samples[key], seconds)
 				}
 			}

@@ -135,13 +135,14 @@ func damageFile(action, path string, seed uint64) error {
 	return err
 }
 
-// damageFiles applies fault to victim. A cache file need not be read again, and a
-// deleted index file stays readable until it is merged, so neither must be blamed.
+// damageFiles applies fault to victim. A cache file need not be read again, so it need not be blamed.
 func (f *plannedFault) damageFiles(victim *cluster.Process, status *protocol.Status) error {
 	for index, path := range selectFiles(f, victim, status) {
 		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index)); {
 		case err == nil:
-			f.isBlameDue = f.File == scenario.FileSegment || f.File == scenario.FileIndex && f.Action == scenario.ActionFlipBit
+			if f.File != scenario.FileCache {
+				f.unblamedNames = append(f.unblamedNames, victim.Name)
+			}
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
@@ -149,21 +150,29 @@ func (f *plannedFault) damageFiles(victim *cluster.Process, status *protocol.Sta
 	return nil
 }
 
-// observeBlame records when status first blames the disk of a victim. Workers share their cache, so any of them may report it.
+// observeBlame records when status first blames the disk of every victim. Workers share their cache, so any of them may report it.
 func (f *plannedFault) observeBlame(status *protocol.Status) {
-	if f.report.BlameSeconds > 0 || f.File == "" && f.Action != scenario.ActionFillDisk {
+	if len(f.unblamedNames) == 0 {
 		return
 	}
-	if slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
-		return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || slices.Contains(f.report.Targets, problem.Source))
-	}) {
-		f.isBlameDue, f.report.BlameSeconds = false, time.Since(f.firedAt).Seconds()
+	f.unblamedNames = slices.DeleteFunc(f.unblamedNames, func(name string) bool {
+		return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
+			return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || problem.Source == name)
+		})
+	})
+	if len(f.unblamedNames) == 0 {
+		f.report.BlameSeconds = time.Since(f.firedAt).Seconds()
 	}
+}
+
+// isBlameMissing excepts a deleted index file, which stays readable and may be merged before the scrub misses it.
+func (f *plannedFault) isBlameMissing() bool {
+	return len(f.unblamedNames) > 0 && (f.File != scenario.FileIndex || f.Action != scenario.ActionDeleteFile)
 }
 
 // isAwaitingBlame reports whether the scrub may still find a damaged file.
 func (i *injector) isAwaitingBlame() bool {
 	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
-		return fault.isBlameDue && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
+		return len(fault.unblamedNames) > 0 && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
 	})
 }

@@ -28,9 +28,9 @@ type plannedFault struct {
 	before  *protocol.Status // the status that made it fire
 	// returnedAt is zero until the victims are back.
 	returnedAt time.Time
-	// isBlameDue is true while status has yet to blame the local disk for the fault.
-	isBlameDue bool
-	report     FiredFault
+	// unblamedNames lists the victims whose local disk status has yet to blame.
+	unblamedNames []string
+	report        FiredFault
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
@@ -167,6 +167,10 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 		Action: fault.Action, Role: fault.Role, Count: int64(len(victims)),
 		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
 	}
+	fault.report.Overlapped = len(i.affected) > 0
+	for _, other := range i.affected {
+		other.report.Overlapped = other.report.Overlapped || other.report.ReassignmentSeconds+other.report.FailoverSeconds == 0
+	}
 	if fault.File != "" && (fault.DurationMilliseconds == nil || *fault.DurationMilliseconds == 0) {
 		fault.returnedAt = fault.firedAt // the process keeps running
 	} else if !slices.Contains([]string{scenario.ActionPause, scenario.ActionPartition, scenario.ActionFillDisk}, fault.Action) {
@@ -187,7 +191,7 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 		case scenario.ActionPartition:
 			i.partitioner.setDirection(victim, cmp.Or(fault.Direction, scenario.DirectionBoth))
 		case scenario.ActionFillDisk:
-			fault.isBlameDue, err = true, fillDisks(victim)
+			fault.unblamedNames, err = append(fault.unblamedNames, victim.Name), fillDisks(victim)
 		case scenario.ActionFlipBit, scenario.ActionDeleteFile:
 			err = fault.damageFiles(victim, status)
 		case scenario.ActionWipeDisk:

@@ -70,6 +70,8 @@ type ProcessFaultResult struct {
 	PlannedProgress float64 `json:"planned_progress"`
 	Progress        float64 `json:"progress"`
 	Seconds         float64 `json:"seconds"`
+	// Overlapped is true if another fault was active before the recovery from this one.
+	Overlapped bool `json:"overlapped,omitempty"`
 	// ReassignmentSeconds is the time until the victims' ranges were running again, if they had any.
 	ReassignmentSeconds float64 `json:"reassignment_seconds,omitempty"`
 	// FailoverSeconds is the time until a new leadership answered, if the leader was a victim.

@@ -224,8 +224,8 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 	for _, fault := range r.injector.faults {
 		if fault.victims != nil {
 			report.FaultsFired = append(report.FaultsFired, fault.report)
-			if fault.isBlameDue {
-				report.addViolation(checker.ViolationWrongBlame, "status does not blame the local disk for %s %s of %v", fault.Action, fault.File, fault.report.Targets)
+			if fault.isBlameMissing() {
+				report.addViolation(checker.ViolationWrongBlame, "status does not blame the local disk for %s %s of %v", fault.Action, fault.File, fault.unblamedNames)
 			}
 		} else {
 			report.addViolation(checker.ViolationFaultNotFired, "%s of role %s at progress %v did not fire; the run reached %.3f", fault.Action, fault.Role, fault.AtProgress, r.injector.progress)
