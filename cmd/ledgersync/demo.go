@@ -21,7 +21,8 @@ func newDemoCommand() *cobra.Command {
 		Long: `Demo generates a chain, serves it from six faulty mirrors, and syncs it while it kills
 workers and the leading coordinator. It then follows the live tip, verifies the node
 and compares every ledger with the generated archive. It needs no network access.`,
-		Args: cobra.NoArgs,
+		Example: "  ledgersync demo\n  ledgersync demo --keep demo-files",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options := runner.Options{Scenario: runner.NewDemoScenario(), FollowLedgers: 3}
 			options.Inspect = func(ctx context.Context, nodeURL string) error {

@@ -71,6 +71,13 @@ func TestWorkersJoinHandBackTheirChunksAndExitWhenIdle(t *testing.T) {
 	workers := startExitingWorkers(cluster, 4)
 	cluster.requireSynced(source)
 	requireSurplusWorkersExit(t, cluster, workers)
+
+	// The two that the node has kept are released once others stay.
+	cluster.startWorker("permanent-0")
+	cluster.startWorker("permanent-1")
+	for _, worker := range workers {
+		worker.requireExit(t, exitSuccess)
+	}
 }
 
 type auditReport struct {

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"ledgersync/internal/engine"
 )
 
 // Each command's file appends its constructor to one of these in its init function.
@@ -31,7 +33,26 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 	flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
 	flags.String("log-level", getEnvironmentValue("LEDGERSYNC_LOG_LEVEL", "info"), "lowest `level` to log: debug, info, warn or error")
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return configureLogging(command) }
+	registerCompletions(root)
 	return root
+}
+
+// flagValues lists the values of each flag that has a fixed set.
+var flagValues = map[string][]string{
+	"engine":     {engine.NameReplay, engine.NameNone},
+	"log-format": {"text", "json"},
+	"log-level":  {"debug", "info", "warn", "error"},
+}
+
+// registerCompletions makes the shell complete flagValues for command and its descendants.
+func registerCompletions(command *cobra.Command) {
+	for name, values := range flagValues {
+		// It fails for a flag that the command lacks, or inherits from one that has registered it.
+		_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp))
+	}
+	for _, child := range command.Commands() {
+		registerCompletions(child)
+	}
 }
 
 // newParentCommand returns a command that only groups others. An unknown

@@ -14,9 +14,10 @@ func init() { rootCommands = append(rootCommands, newVersionCommand) }
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version of this binary and of its formats",
-		Args:  cobra.NoArgs,
+		Use:     "version",
+		Short:   "Print the version of this binary and of its formats",
+		Example: "  ledgersync version",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			info := buildinfo.GetInfo()
 			_, err := fmt.Fprintf(command.OutOrStdout(), "ledgersync %s (%s %s/%s), on-disk format %d, cluster protocol %d\n",

@@ -74,6 +74,8 @@ type WorkerReport struct {
 	Problems []Problem
 	// Leaving is true after SIGTERM: the worker takes no more leases.
 	Leaving bool
+	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.
+	ExitsWhenIdle bool
 }
 
 // LeaseProgress is the state of a running lease.

@@ -24,6 +24,7 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	}
 	w := s.workers[position]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
+	w.exitsWhenIdle = report.ExitsWhenIdle
 	for i := range report.Results {
 		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
 			return err

@@ -42,6 +42,10 @@ func (s *Scheduler) assignFollower(now time.Time) {
 	if len(available) == 0 {
 		return
 	}
+	// The follower is never idle, so it goes to a worker that stays anyway if there is one.
+	if slices.ContainsFunc(available, func(w *worker) bool { return !w.exitsWhenIdle }) {
+		available = slices.DeleteFunc(available, func(w *worker) bool { return w.exitsWhenIdle })
+	}
 	w := slices.MinFunc(available, func(a, b *worker) int { return len(a.leases) - len(b.leases) })
 	if position := s.findRetainingWorker(available, index); position >= 0 {
 		w = available[position]

@@ -54,6 +54,7 @@ type worker struct {
 	name           string
 	connected      bool
 	leaving        bool
+	exitsWhenIdle  bool
 	disconnectTime time.Time
 	leases         []*lease
 	retainedLedger chain.Sequence

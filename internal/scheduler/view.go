@@ -46,18 +46,18 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 }
 
 // ListSurplusWorkers returns the workers that a node without work can release:
-// the idle ones beyond the two that stay for following and repair.
+// the idle ones that exit when idle, beyond the two that stay for following and repair.
 func (s *Scheduler) ListSurplusWorkers() []string {
 	var surplus []string
 	keptCount := 0
 	for _, w := range s.workers {
-		if w.connected && len(w.leases) > 0 {
+		if w.connected && !w.leaving && (len(w.leases) > 0 || !w.exitsWhenIdle) {
 			keptCount++
 		}
 	}
 	for _, w := range s.workers {
 		switch {
-		case !w.connected || w.leaving || len(w.leases) > 0:
+		case !w.connected || w.leaving || len(w.leases) > 0 || !w.exitsWhenIdle:
 		case keptCount < 2:
 			keptCount++
 		default:

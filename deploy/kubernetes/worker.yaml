@@ -1,0 +1,58 @@
+# The workers that stay, to follow the tip and to repair.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: worker
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: worker}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: worker}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7710"}
+    spec:
+      automountServiceAccountToken: false
+      # Service links would add LEDGERSYNC_* variables, which the process reads as configuration.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: worker
+          image: ledgersync
+          args:
+            - worker
+            - --config=/etc/ledgersync/ledgersync.toml
+            - --data=/data/worker
+            - --admin-listen=:7710
+            - --log-format=json
+            - --name=$(POD_NAME)
+            - --worker-memory-mb=2048
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+          ports:
+            - {name: admin, containerPort: 7710}
+          livenessProbe:
+            httpGet: {path: /healthz, port: admin}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          resources:
+            requests: {cpu: "1", memory: 4Gi, ephemeral-storage: 64Gi}
+            limits: {memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: configuration, mountPath: /etc/ledgersync, readOnly: true}
+            - {name: data, mountPath: /data}
+      volumes:
+        - name: configuration
+          secret: {secretName: ledgersync, defaultMode: 0440}
+        - name: data
+          emptyDir: {}

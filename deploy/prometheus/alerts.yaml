@@ -1,0 +1,92 @@
+# Alert rules for one node. docs/monitoring.md says what to do about each.
+groups:
+  - name: ledgersync
+    rules:
+      - alert: LedgersyncNoLeader
+        expr: absent(ledgersync_node_watermark_ledger)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads with a majority of the stores.
+      - alert: LedgersyncHalted
+        expr: max(ledgersync_node_state{state="halted"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The sync is halted. The status page gives the cause and the remedy.
+      - alert: LedgersyncLedgersUnavailable
+        expr: max(ledgersync_node_unavailable_ledgers) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Stitched ledgers have no copy on a connected store.
+      - alert: LedgersyncStalled
+        expr: >-
+          max(changes(ledgersync_node_committed_ledgers[30m])) == 0
+          and max(ledgersync_node_target_ledger - ledgersync_node_watermark_ledger) > 0
+          and max(ledgersync_node_state{state="halted"}) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Ledgers remain, and none was committed for an hour.
+      - alert: LedgersyncBehindTip
+        expr: >-
+          max(ledgersync_node_tip_age_seconds) > 600
+          and max(ledgersync_node_following) == 1
+          and max(max_over_time(ledgersync_node_state{state="synced"}[1d])) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A node that was synced has not reached a new tip for over 10 minutes.
+      - alert: LedgersyncNoWorkers
+        expr: sum(max by (activity) (ledgersync_node_workers)) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No worker is connected, so the node cannot sync, follow or replay a lost segment.
+      - alert: LedgersyncStoreDisconnected
+        expr: max by (store) (ledgersync_node_store_connected) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Store {{ $labels.store }} is disconnected.
+      - alert: LedgersyncUnderReplicated
+        expr: max(ledgersync_node_under_replicated_segments) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Segments have had fewer copies than replicas for 30 minutes.
+      - alert: LedgersyncDiskFull
+        expr: max by (store) (ledgersync_node_store_disk_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Store {{ $labels.store }} refuses uploads because its disk is full.
+      - alert: LedgersyncDiskFilling
+        expr: max by (store) (predict_linear(ledgersync_node_store_free_bytes[30m], 4 * 3600)) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: At the present rate, the disk of store {{ $labels.store }} is full within 4 hours.
+      - alert: LedgersyncMirrorFailing
+        expr: >-
+          max by (mirror) (rate(ledgersync_node_mirror_rejected_files_total[15m]) + rate(ledgersync_node_mirror_transient_errors_total[15m]))
+          > 0.02 + max by (mirror) (rate(ledgersync_node_mirror_verified_files_total[15m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Most requests to mirror {{ $labels.mirror }} fail or return a bad file.
+      - alert: LedgersyncErrors
+        expr: max by (party) (ledgersync_node_errors{party=~"local_disk|replay|trust_source"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The status lists errors of party {{ $labels.party }}.
+      - alert: LedgersyncQueriesUnavailable
+        expr: >-
+          sum(rate(ledgersync_store_query_duration_seconds_count{code="503", route!="GET /readyz"}[5m]))
+          > 0.05 * sum(rate(ledgersync_store_query_duration_seconds_count{route!="GET /readyz"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of queries are answered with 503.
