@@ -148,6 +148,8 @@ func (f *bucketFile) close() {
 	_ = syscall.Munmap(f.mapping) // fails only for an invalid mapping
 	if f.isMergeOutput && f.superseded.Load() && tryLock(f.handle, syscall.LOCK_EX) == nil {
 		removeIfSameFile(f.getPath(), f.handle)
+		f.handle.Close()
+		return // The unreferenced bytes did not grow, and eviction opens every file of the host.
 	}
 	f.handle.Close()
 	f.directory.evictFiles(f.directory.options.MaxUnreferencedBytes)
