@@ -53,6 +53,13 @@ type Session interface {
 	Close()
 }
 
+// GroupAdvancer is implemented by a Session that closes several checkpoints at a lower cost together.
+type GroupAdvancer interface {
+	// AdvanceGroup has the effect of Advance on each of inputs, none of which is
+	// empty, up to the first error. It returns no empty batch.
+	AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, horizon chain.Sequence) ([]chain.Batch, error)
+}
+
 // Prefetcher is implemented by a Session that fetches data for each input.
 type Prefetcher interface {
 	// Prefetch announces the input of a later call of Advance and does not

@@ -74,7 +74,7 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 		for sizeBytes := int64(0); count < len(input) && sizeBytes < limitBytes; count++ {
 			sizeBytes += countBytes(input[count : count+1])
 		}
-		if err := r.advanceSession(input[:count], horizon, tip, sink); err != nil {
+		if err := r.advanceSession([][]chain.Ledger{input[:count]}, horizon, tip, sink); err != nil {
 			return err
 		}
 		input = input[count:]
@@ -82,24 +82,53 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 	return nil
 }
 
-func (r *replayer) advanceSession(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
+// advanceSession makes one call to the engine. Several inputs require an engine.GroupAdvancer.
+func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) (err error) {
 	l := r.lease.Load()
-	if input[0].Sequence != r.ledger+1 || input[0].PreviousHash != r.boundary.HeaderHash {
+	if first := &inputs[0][0]; first.Sequence != r.ledger+1 || first.PreviousHash != r.boundary.HeaderHash {
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
-			input[0].Sequence, input[0].PreviousHash, r.ledger, r.boundary.HeaderHash)
+			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
 	l.isInEngine.Store(true)
-	batch, err := r.session.Advance(l.ctx, input, horizon)
+	batches := make([]chain.Batch, 1)
+	if len(inputs) > 1 {
+		batches, err = r.session.(engine.GroupAdvancer).AdvanceGroup(l.ctx, inputs, horizon)
+	} else {
+		batches[0], err = r.session.Advance(l.ctx, inputs[0], horizon)
+	}
 	l.isInEngine.Store(false)
-	if len(batch.Ledgers) > 0 {
-		last := &batch.Ledgers[len(batch.Ledgers)-1]
-		r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
-		l.replayed.Store(uint32(last.Sequence))
-		l.noteActivity()
-		l.worker.metrics.ledgers.Add(float64(len(batch.Ledgers)))
-		sink.addBatch(batch, tip)
+	for _, batch := range batches {
+		if len(batch.Ledgers) > 0 {
+			last := &batch.Ledgers[len(batch.Ledgers)-1]
+			r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
+			l.replayed.Store(uint32(last.Sequence))
+			l.noteActivity()
+			l.worker.metrics.ledgers.Add(float64(len(batch.Ledgers)))
+			sink.addBatch(batch, tip)
+		}
 	}
 	return err
+}
+
+// takeGroup returns next and the checkpoints up to last that have arrived
+// after it, as far as the engine can close them in one call. The lease ends at end.
+func (r *replayer) takeGroup(next []chain.Ledger, input *prefetcher, last, end chain.Sequence) [][]chain.Ledger {
+	group := [][]chain.Ledger{next}
+	if _, ok := r.session.(engine.GroupAdvancer); !ok {
+		return group
+	}
+	sizeBytes, previousHash := countBytes(next), next[len(next)-1].Hash
+	for ledgers := range input.iterateReady {
+		newest := &ledgers[len(ledgers)-1]
+		if sizeBytes += countBytes(ledgers); sizeBytes > input.lease.worker.memory.advanceBytes || newest.Sequence > last || ledgers[0].PreviousHash != previousHash {
+			break
+		}
+		group, previousHash = append(group, ledgers), newest.Hash
+	}
+	for range group[1:] {
+		_, _ = input.takeCheckpoint(end) // It has arrived without an error.
+	}
+	return group
 }
 
 // announceInput tells an engine that fetches files of its own about next and the input that is ready after it.
@@ -165,7 +194,12 @@ func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink)
 		}
 		ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
 		r.announceInput(ledgers, input)
-		if err := r.closeLedgers(ledgers, end, 0, sink); err != nil {
+		if group := r.takeGroup(ledgers, input, min(end, aligned.Last), end); len(group) > 1 {
+			err = r.advanceSession(group, end, 0, sink)
+		} else {
+			err = r.closeLedgers(ledgers, end, 0, sink)
+		}
+		if err != nil {
 			return err
 		}
 	}

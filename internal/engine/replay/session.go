@@ -38,51 +38,73 @@ func (s *session) Advance(ctx context.Context, input []chain.Ledger, horizon cha
 	if len(input) == 0 {
 		return chain.Batch{}, nil
 	}
-	first, last := s.closer.previous.sequence+1, s.closer.previous.sequence+chain.Sequence(len(input))
-	if input[0].Sequence != first || input[len(input)-1].Sequence != last || last > first.Checkpoint() {
-		return chain.Batch{}, fmt.Errorf("input has %d ledgers from %d to %d, expected consecutive ledgers from %d to at most %d",
-			len(input), input[0].Sequence, input[len(input)-1].Sequence, first, first.Checkpoint())
+	batches, err := s.AdvanceGroup(ctx, [][]chain.Ledger{input}, horizon)
+	if len(batches) == 0 {
+		return chain.Batch{}, err
 	}
-	s.closer.list.SetHorizon(horizon)
-	ledgers, err := s.replayAndVerify(ctx, input)
-	if err != nil {
-		return chain.Batch{Ledgers: ledgers}, err
-	}
-	snapshot, err := s.closer.getSnapshot()
-	if err != nil {
-		return chain.Batch{Ledgers: ledgers[:len(ledgers)-1]}, err
-	}
-	return chain.Batch{Ledgers: ledgers, Snapshot: snapshot}, nil
+	return batches[0], err
 }
 
-// replayAndVerify first assumes that every signature whose hint matches is
-// valid, and verifies those signatures in batches meanwhile. If a batch or any
-// ledger fails, it starts again by the exact rule, which alone decides a failure.
-func (s *session) replayAndVerify(ctx context.Context, input []chain.Ledger) ([]chain.Ledger, error) {
+// AdvanceGroup implements engine.GroupAdvancer. It first assumes that every
+// signature whose hint matches is valid, and verifies those signatures in batches
+// meanwhile. If a batch or any ledger fails, it starts again by the exact rule,
+// which alone decides a failure.
+func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, horizon chain.Sequence) ([]chain.Batch, error) {
 	c := s.closer
+	first, transactionCount := c.previous.sequence+1, 0
+	for _, input := range inputs {
+		last := first + chain.Sequence(len(input)) - 1
+		if input[0].Sequence != first || input[len(input)-1].Sequence != last || last > first.Checkpoint() {
+			return nil, fmt.Errorf("input has %d ledgers from %d to %d, expected consecutive ledgers from %d to at most %d",
+				len(input), input[0].Sequence, input[len(input)-1].Sequence, first, first.Checkpoint())
+		}
+		for index := range input {
+			transactionCount += countEnvelopes(input[index].Transactions)
+		}
+		first = last + 1
+	}
+	c.list.SetHorizon(horizon)
 	savedList, savedHeader, savedHash := c.list.Clone(), c.previous, c.lastHash
 	defer savedList.Close()
-	transactionCount := 0
-	for index := range input {
-		transactionCount += countEnvelopes(input[index].Transactions)
-	}
 	deferred := s.signatures.NewDeferred(transactionCount)
-	ledgers, err := s.replayLedgers(ctx, input, deferred)
+	batches, err := s.replayInputs(ctx, inputs, deferred)
 	if err != nil {
 		deferred.Discard()
 	} else if deferred.Wait() {
-		return ledgers, nil
+		return batches, nil
 	}
 
+	for _, batch := range batches {
+		batch.Snapshot.Release()
+	}
 	c.replaceList(savedList.Clone(), &savedHeader, savedHash)
-	ledgers, err = s.replayLedgers(ctx, input, signature.Exact{})
+	batches, err = s.replayInputs(ctx, inputs, signature.Exact{})
 	if err != nil && ctx.Err() == nil {
 		// A damaged bucket file can cause any failure, and is a fault of the local disk.
 		if diskErr := errors.Join(savedList.Verify(), c.list.Verify()); diskErr != nil {
-			return ledgers, diskErr
+			return batches, diskErr
 		}
 	}
-	return ledgers, err
+	return batches, err
+}
+
+// replayInputs returns a batch for each input, as far as ledgers were closed before any error.
+func (s *session) replayInputs(ctx context.Context, inputs [][]chain.Ledger, verifier signature.Verifier) (batches []chain.Batch, err error) {
+	for _, input := range inputs {
+		var batch chain.Batch
+		if batch.Ledgers, err = s.replayLedgers(ctx, input, verifier); err == nil {
+			if batch.Snapshot, err = s.closer.getSnapshot(); err != nil {
+				batch.Ledgers = batch.Ledgers[:len(batch.Ledgers)-1]
+			}
+		}
+		if len(batch.Ledgers) > 0 {
+			batches = append(batches, batch)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return batches, err
 }
 
 // replayLedgers returns the ledgers that were closed with their anchored hash before any error.
