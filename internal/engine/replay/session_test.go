@@ -93,6 +93,30 @@ func TestInvalidSignatureInAnchoredLedger(t *testing.T) {
 	}
 }
 
+// The failed batch covers all three inputs, so the checkpoint before the signature is closed twice.
+func TestGroupStopsAtInvalidSignature(t *testing.T) {
+	c := newTestChain(t, alice, bob)
+	for c.getLastSequence() < 69 {
+		c.mustApply(bob, pay(alice, native, 1))
+	}
+	c.producer.verifier = signature.Trusted{}
+	envelope := signEnvelope(c.newEnvelope(alice.getID(), pay(bob, native, 5)), alice)
+	envelope.V1.Signatures[0].Signature[40] ^= 1
+	for c.closeLedger(envelope); c.getLastSequence() < 130; {
+		c.closeLedger()
+	}
+	session := must(NewEngine(Options{Passphrase: testPassphrase}, nil).Open(t.Context(), nil))
+	defer session.Close()
+	inputs := [][]chain.Ledger{c.listInput(1, 63), c.listInput(64, 127), c.listInput(128, 130)}
+	batches, err := session.(engine.GroupAdvancer).AdvanceGroup(t.Context(), inputs, 130)
+	if divergence, ok := errors.AsType[*engine.DivergenceError](err); !ok || divergence.Ledger != 70 || len(batches) != 2 {
+		t.Fatalf("expected 2 batches and a divergence at ledger 70, actual %d and error %v", len(batches), err)
+	}
+	defer batches[0].Snapshot.Release()
+	checkEqual(t, "ledgers", c.ledgers[:69], append(batches[0].Ledgers, batches[1].Ledgers...))
+	checkEqual(t, "state", c.states[63], batches[0].Snapshot.State)
+}
+
 // replaceHeader returns ledger with a modified header and its hash.
 func replaceHeader(ledger chain.Ledger, modify func(*xdr.LedgerHeader)) chain.Ledger {
 	header := decode[xdr.LedgerHeaderHistoryEntry](ledger.Header).Header
