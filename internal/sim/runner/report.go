@@ -47,6 +47,7 @@ type Report struct {
 	MirrorBytesFetched int64            `json:"mirror_bytes_fetched"`
 	MirrorBytesNeeded  int64            `json:"mirror_bytes_needed"`
 	SegmentsRedone     int              `json:"segments_redone"`
+	LiveLatency        *LiveLatency     `json:"live_latency,omitempty"`
 
 	FaultsFired []FiredFault `json:"faults_fired"`
 	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
@@ -130,6 +131,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			fmt.Fprintf(table, ", %d of %d data queries failed", fault.FailedDataQueries, fault.DataQueries)
 		}
 		fmt.Fprintln(table)
+	}
+	if live := r.LiveLatency; live != nil {
+		fmt.Fprintf(table, "live ledgers\tdurable during the sync: %s; queryable once synced: %s\n", live.Durable, live.Queryable)
 	}
 	fmt.Fprintf(table, "mirror faults\t%d requests affected\n", mirrorFaults)
 	for _, violation := range r.Violations {

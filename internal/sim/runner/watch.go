@@ -27,6 +27,8 @@ type watch struct {
 	// stopNetwork stops the closing of ledgers and waits for it. It is idempotent.
 	stopNetwork func() error
 
+	liveMeter *liveMeter // nil unless the chain grows
+
 	latest *protocol.Status // nil before the first
 	// followUntil is the live ledger that the node must reach, or 0 until it is synced and no fault is pending.
 	followUntil chain.Sequence
@@ -49,6 +51,13 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 	clients.Go(func() { recorder.Run(ctx, r.workload, perSecond) })
 	w := &watch{run: r, recorder: recorder, stopNetwork: r.startNetwork(ctx), activeAt: time.Now()}
 	defer w.stopNetwork() //nolint:errcheck // an outcome has seen its error
+	if r.Scenario.Live != nil {
+		w.liveMeter = &liveMeter{ctx: ctx, network: r.environment.network}
+		defer func() {
+			cancel()
+			r.report.LiveLatency = w.liveMeter.finish()
+		}()
+	}
 	reporter := progress.Start(r.Diagnostics, "sync", "ledgers")
 	defer reporter.Finish()
 	r.injector.printf = reporter.Printf
@@ -118,6 +127,7 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	}
 	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.getReachable(w.environment.manifest.Tip)
 	isHalted := status.Halt != nil && status.Halt.Settled && w.repairedAt.IsZero()
+	w.liveMeter.applyStatus(status, isSynced, w.listEndpoints())
 	if err := w.recordFirstOutcome(isSynced, isHalted); err != nil {
 		return "", err
 	}
