@@ -20,7 +20,7 @@ const (
 	minDefaultMemoryBytes = 256 << 20
 	maxDefaultMemoryBytes = 4 << 30
 	// garbagePercent trades memory for fewer collections, up to the memory limit.
-	garbagePercent = 400
+	garbagePercent = 100
 )
 
 // memoryPlan divides the budget. What the parts leave is for compressors and garbage.

@@ -25,6 +25,8 @@ const (
 	defaultCacheBytes = 64 << 20
 	// keyCacheDivisor sizes the cache of decompressed public keys relative to the entry cache.
 	keyCacheDivisor = 4
+	// maxKeyCacheBytes holds 85,000 keys. A larger cache costs more in page faults than it saves.
+	maxKeyCacheBytes = 16 << 20
 )
 
 // Options configures an Engine or a Producer.
@@ -71,7 +73,7 @@ type Engine struct {
 // NewEngine returns an engine that loads snapshots from source.
 func NewEngine(options Options, source engine.Source) *Engine {
 	concurrency := cmp.Or(options.SignatureConcurrency, runtime.GOMAXPROCS(0))
-	return &Engine{options: options, source: source, signatures: signature.NewPool(concurrency, options.getCacheBytes()/keyCacheDivisor)}
+	return &Engine{options: options, source: source, signatures: signature.NewPool(concurrency, min(options.getCacheBytes()/keyCacheDivisor, maxKeyCacheBytes))}
 }
 
 // Open implements engine.Engine.
