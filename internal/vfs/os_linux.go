@@ -24,3 +24,14 @@ func syncData(file *os.File) error {
 		}
 	}
 }
+
+// writeDirectly writes a prefix of data with O_DIRECT and returns its size. It
+// reports no error: the caller writes the rest normally, which fails if the cause persists.
+func writeDirectly(file *os.File, data []byte) int {
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		return 0
+	}
+	byteCount, _ := unix.Write(int(file.Fd()), data)
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0) // clearing the flag cannot fail
+	return max(byteCount, 0)
+}

@@ -8,3 +8,6 @@ import "os"
 func startWriteback(*os.File, int64, int64) {}
 
 func syncData(file *os.File) error { return file.Sync() }
+
+// writeDirectly writes nothing outside Linux.
+func writeDirectly(*os.File, []byte) int { return 0 }

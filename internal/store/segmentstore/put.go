@@ -26,7 +26,7 @@ type diskError struct{ error }
 
 func (e diskError) Unwrap() error { return e.error }
 
-type diskWriter struct{ file vfs.File }
+type diskWriter struct{ file io.Writer }
 
 func (w diskWriter) Write(data []byte) (int, error) {
 	byteCount, err := w.file.Write(data)
@@ -78,7 +78,7 @@ func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, 
 		return nil, nil, nil, diskError{err}
 	}
 	defer file.Close() // Sync has reported any write error
-	info, sizeBytes, err := segment.CopyValidated(diskWriter{file}, source)
+	info, sizeBytes, err := segment.CopyValidated(diskWriter{vfs.NewUncachedWriter(file)}, source)
 	if err == nil {
 		err = s.checkIdentity(&info)
 	}
