@@ -58,6 +58,7 @@ func TestOperationFailures(t *testing.T) {
 		"source merged":        {0, []xdr.Operation{mergeAccount(bob), bumpSequence(0)}, xdr.OperationResultCodeOpNoAccount},
 		"unknown flag":         {0, []xdr.Operation{setFlags(16)}, xdr.SetOptionsResultCodeSetOptionsUnknownFlag},
 		"immutable flags":      {0, []xdr.Operation{setFlags(4), setFlags(1)}, xdr.SetOptionsResultCodeSetOptionsCantChange},
+		"immutable clawback":   {0, []xdr.Operation{setFlags(2 | 4), setFlags(8)}, xdr.SetOptionsResultCodeSetOptionsCantChange},
 		"clawback only":        {0, []xdr.Operation{setFlags(8)}, xdr.SetOptionsResultCodeSetOptionsAuthRevocableRequired},
 		"too many signers":     {0, manySigners, xdr.SetOptionsResultCodeSetOptionsTooManySigners},
 		"invalid inflation": {0, []xdr.Operation{setOptions(xdr.SetOptionsOp{InflationDest: new(absent.getID())})},

@@ -10,7 +10,8 @@ import (
 )
 
 // immutableFlags cannot be set or cleared once AUTH_IMMUTABLE is set.
-const immutableFlags = xdr.AccountFlagsAuthRequiredFlag | xdr.AccountFlagsAuthRevocableFlag | xdr.AccountFlagsAuthImmutableFlag
+const immutableFlags = xdr.AccountFlagsAuthRequiredFlag | xdr.AccountFlagsAuthRevocableFlag |
+	xdr.AccountFlagsAuthImmutableFlag | xdr.AccountFlagsAuthClawbackEnabledFlag
 
 // changesAuthorization reports whether options needs the high threshold.
 func changesAuthorization(options *envelope.Options) bool {
