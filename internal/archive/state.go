@@ -114,6 +114,17 @@ func VerifyState(data []byte, checkpoint *chain.Ledger) (*State, error) {
 	return state, nil
 }
 
+// ClearPendingMerges clears every Next, and reports whether any was set.
+func (s *State) ClearPendingMerges() (wasSet bool) {
+	for _, levels := range []*Levels{&s.Levels, s.HotArchive} {
+		for index := 0; levels != nil && index < LevelCount; index++ {
+			wasSet = wasSet || levels[index].Next != Next{}
+			levels[index].Next = Next{}
+		}
+	}
+	return wasSet
+}
+
 // ComputeHash returns the bucketListHash of the header that s belongs to.
 func (s *State) ComputeHash() chain.Hash {
 	if s.HotArchive == nil {

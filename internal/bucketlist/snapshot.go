@@ -16,7 +16,7 @@ import (
 // ErrMergeNotRestartable reports a snapshot below protocol 12 that lacks the
 // output of a pending merge. Such a merge depends on buckets of an earlier
 // ledger, so the caller must replay from an earlier checkpoint.
-var ErrMergeNotRestartable = errors.New("pending merge depends on shadow buckets and its output is not published")
+var ErrMergeNotRestartable = errors.New("pending merge depends on shadow buckets and its output is not known")
 
 // Level is one level as a history archive state lists it.
 type Level struct {

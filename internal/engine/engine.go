@@ -21,7 +21,8 @@ const (
 // return its errors wrapped with %w.
 type Source interface {
 	// GetState returns a state file of the checkpoint ledger whose bucket list
-	// hash equals checkpoint.StateHash. Its other fields are not proven.
+	// hash equals checkpoint.StateHash. Its pending merges are clear unless this
+	// node's replay computed them. Its other fields are not proven.
 	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
 	// GetResults sets Results in ledgers, consecutive anchored ledgers of one checkpoint.
 	GetResults(ctx context.Context, ledgers []chain.Ledger) error

@@ -63,12 +63,16 @@ func (p *Pool) fetchRecords(ctx context.Context, category archive.Category, ledg
 	return err
 }
 
-// GetState implements [engine.Source].
+// GetState implements [engine.Source]. It clears the pending merges, which no hash proves.
 func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
 	request := Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint.Sequence}}
 	_, err = p.Fetch(ctx, request, func(content io.Reader) (err error) {
-		if data, err = archive.ReadStateFile(content); err == nil {
-			_, err = archive.VerifyState(data, checkpoint)
+		if data, err = archive.ReadStateFile(content); err != nil {
+			return err
+		}
+		state, err := archive.VerifyState(data, checkpoint)
+		if err == nil && state.ClearPendingMerges() {
+			data = state.Encode()
 		}
 		return err
 	})

@@ -76,12 +76,7 @@ func (e *Engine) fetchState(ctx context.Context, checkpoint *chain.Ledger) (*arc
 		return nil, err
 	}
 	state.NetworkPassphrase = e.options.Passphrase
-	for index := range archive.LevelCount {
-		state.Levels[index].Next = archive.Next{}
-		if state.HotArchive != nil {
-			state.HotArchive[index].Next = archive.Next{}
-		}
-	}
+	state.ClearPendingMerges()
 	return state, nil
 }
 

@@ -84,9 +84,6 @@ func TestReferenceArchives(t *testing.T) {
 				requireNoError(t, err)
 				state, err = archive.ParseState(data)
 				requireNoError(t, err)
-				for index := range state.Levels {
-					state.Levels[index].Next = archive.Next{}
-				}
 			}
 			session, err := none.New(none.Options{Source: pool, SpoolDirectory: t.TempDir(), MemoryBytes: 300 << 10}).Open(t.Context(), start)
 			requireNoError(t, err)

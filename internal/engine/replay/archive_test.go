@@ -19,6 +19,8 @@ import (
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/mirror"
+	"ledgersync/internal/protocol"
 	"ledgersync/internal/testutil"
 )
 
@@ -77,6 +79,17 @@ func TestPublicNetworkGenesis(t *testing.T) {
 			checkEqual(t, "levels", published.Levels, must(archive.ParseState(batch.Snapshot.State)).Levels)
 		}
 		checkEqual(t, "hash of ledger 127", "ed7aa13356eeb067ca6098bfbff9472ff203a7f87fe9330b4c3c58c0abbcf100", last.Hash.String())
+	}
+}
+
+// A forged output would be stored and served until the ledger that commits it, and then blamed on replay.
+func TestPendingMergeOutputsOfAMirrorAreNotUsed(t *testing.T) {
+	source := openReferenceArchive(t, "pubnet-genesis")
+	pool := must(mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: string(source)}}}))
+	defer pool.Close()
+	_, err := NewEngine(Options{Passphrase: network.PublicNetworkPassphrase}, pool).Open(t.Context(), &source.readInput(63)[62])
+	if !errors.Is(err, bucketlist.ErrMergeNotRestartable) {
+		t.Fatalf("expected ErrMergeNotRestartable, actual %v", err)
 	}
 }
 
