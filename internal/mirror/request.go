@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -17,10 +16,10 @@ import (
 	"time"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/httpclient"
 )
 
 const (
-	maxRedirects  = 10
 	maxRetryAfter = 10 * time.Minute
 	// maxErrorBodyBytes is the largest error body that is read to keep its connection.
 	maxErrorBodyBytes = 16 << 10
@@ -47,37 +46,10 @@ type fileRequest struct {
 	previous *response
 }
 
+// newHTTPClient gives each request its own connection, so a hedge does not share
+// a stalled one. It does not decompress: readContent does, after any resumption.
 func newHTTPClient() *http.Client {
-	// HTTP/1.1 gives each request its own connection, so a hedge does not share a stalled one.
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	return &http.Client{
-		CheckRedirect: checkRedirect,
-		Transport: &http.Transport{
-			Proxy:                  http.ProxyFromEnvironment,
-			DialContext:            (&net.Dialer{Timeout: maxStallTimeout}).DialContext,
-			TLSHandshakeTimeout:    maxStallTimeout,
-			Protocols:              &protocols,
-			DisableCompression:     true, // readContent decodes, after any resumption
-			MaxIdleConnsPerHost:    1024,
-			IdleConnTimeout:        time.Minute,
-			MaxResponseHeaderBytes: 64 << 10,
-			ReadBufferSize:         16 << 10,
-		},
-	}
-}
-
-// checkRedirect confines credentials to the mirror's origin. By default
-// net/http sends them to subdomains and other ports, and the query in Referer.
-func checkRedirect(request *http.Request, previous []*http.Request) error {
-	if len(previous) > maxRedirects {
-		return fmt.Errorf("more than %d redirects", maxRedirects)
-	}
-	request.Header.Del("Referer")
-	if origin := previous[0].URL; request.URL.Scheme != origin.Scheme || request.URL.Host != origin.Host {
-		request.Header.Del("Authorization")
-	}
-	return nil
+	return &http.Client{Transport: httpclient.NewTransport(), CheckRedirect: httpclient.ConfineCredentials}
 }
 
 // openFile sends request. A *missingError is definite; any other error is transient.

@@ -14,6 +14,7 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
+	"ledgersync/internal/httpclient"
 	"ledgersync/internal/protocol"
 )
 
@@ -23,11 +24,10 @@ const (
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = time.Minute
 
-	maxReplyBytes      = 512 << 20
-	maxErrorBytes      = 4 << 10
-	maxIdleConnections = 256
-	minRetryDelay      = 20 * time.Millisecond
-	maxRetryDelay      = time.Second
+	maxReplyBytes = 512 << 20
+	maxErrorBytes = 4 << 10
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // Client is a node's client. It is safe for concurrent use. A copy shares the
@@ -52,13 +52,11 @@ func New(nodeURL, token string) (*Client, error) {
 		withoutCredentials := nodeURL[strings.LastIndex(nodeURL, "@")+1:]
 		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", withoutCredentials)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
-	transport.DisableCompression = true // Archive files must arrive as they are stored.
+	transport := httpclient.NewTransport()
 	transport.ReadBufferSize = 64 << 10
 	return &Client{
 		RetryTimeout: DefaultRetryTimeout, StallTimeout: DefaultStallTimeout,
-		baseURL: baseURL, token: token, http: &http.Client{Transport: transport},
+		baseURL: baseURL, token: token, http: &http.Client{Transport: transport, CheckRedirect: httpclient.ConfineCredentials},
 	}, nil
 }
 
@@ -106,13 +104,9 @@ func (c *Client) Get(ctx context.Context, path string, consume func(body io.Read
 	}
 }
 
-var errStalled = errors.New("the node stopped sending")
-
 func (c *Client) attemptGet(ctx context.Context, target string, consume func(io.Reader) error) (isTransient bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(c.StallTimeout, func() { cancel(errStalled) })
-	defer timer.Stop()
+	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
+	defer stall.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return false, err
@@ -135,30 +129,11 @@ func (c *Client) attemptGet(ctx context.Context, target string, consume func(io.
 			return false, failure
 		}
 	}
-	body := &monitoredBody{source: response.Body, timer: timer, timeout: c.StallTimeout}
-	if err = consume(body); err != nil && body.err != nil {
-		return true, body.err
+	body := stall.MonitorBody(response.Body)
+	if err = consume(body); err != nil && body.Err != nil {
+		return true, body.Err
 	}
 	return false, err
-}
-
-// monitoredBody runs the stall timer only while it waits for the node, and
-// records a failure of the connection.
-type monitoredBody struct {
-	source  io.Reader
-	timer   *time.Timer
-	timeout time.Duration
-	err     error
-}
-
-func (b *monitoredBody) Read(buffer []byte) (int, error) {
-	b.timer.Reset(b.timeout)
-	count, err := b.source.Read(buffer)
-	b.timer.Stop()
-	if err != nil && !errors.Is(err, io.EOF) {
-		b.err = err
-	}
-	return count, err
 }
 
 // GetJSON decodes the reply to path into reply.

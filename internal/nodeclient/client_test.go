@@ -1,6 +1,7 @@
 package nodeclient_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/httpclient"
 	"ledgersync/internal/nodeclient"
 )
 
@@ -62,8 +64,26 @@ func TestSilentNodeTimesOut(t *testing.T) {
 			<-request.Context().Done()
 		})
 		client.RetryTimeout, client.StallTimeout = 0, 50*time.Millisecond
-		if _, err := client.GetStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "stopped sending") {
+		if _, err := client.GetStatus(t.Context()); !errors.Is(err, httpclient.ErrStalled) {
 			t.Errorf("hasHeaders=%t: expected a stall, actual %v", hasHeaders, err)
 		}
+	}
+}
+
+func TestTokenDoesNotFollowARedirectToAnotherOrigin(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = json.NewEncoder(writer).Encode(request.Header.Get("Authorization"))
+	}))
+	defer other.Close()
+	node := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusFound))
+	defer node.Close()
+	client, err := nodeclient.New(node.URL, "token")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	var authorization string
+	if err := client.GetJSON(t.Context(), "/v1/status", &authorization); err != nil || authorization != "" {
+		t.Fatalf("Authorization at the other origin: expected none, actual %q, %v", authorization, err)
 	}
 }

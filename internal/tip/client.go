@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"ledgersync/internal/httpclient"
 )
 
 const (
@@ -23,8 +25,6 @@ const (
 	// maxMessageCharacters bounds the endpoint's text in an error.
 	maxMessageCharacters = 300
 )
-
-var errStalled = errors.New("no data for " + stallTimeout.String())
 
 // Client calls one endpoint. It is safe for concurrent use. Its errors name the
 // endpoint by scheme and host alone, since providers put keys in the path too.
@@ -41,8 +41,10 @@ func NewClient(rawURL string) (*Client, error) {
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, errors.New("the network URL is not of the form http[s]://HOST[:PORT][/PATH]")
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	return &Client{url: rawURL, name: parsed.Scheme + "://" + parsed.Host, httpClient: &http.Client{Transport: transport}}, nil
+	transport := httpclient.NewTransport()
+	transport.DisableCompression = false // base64 shrinks; maxReplyBytes limits the inflated reply
+	httpClient := &http.Client{Transport: transport, CheckRedirect: httpclient.RequireSameOrigin}
+	return &Client{url: rawURL, name: httpclient.GetOrigin(parsed), httpClient: httpClient}, nil
 }
 
 // Close closes the idle connections.
@@ -63,9 +65,7 @@ func (e *rpcError) Error() string {
 
 // callMethod decodes the result of a JSON-RPC 2.0 call into result.
 func (c *Client) callMethod(ctx context.Context, method string, parameters, result any) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stall := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
 	defer stall.Stop()
 	err := c.exchangeMessages(ctx, stall, method, parameters, result)
 	if err == nil {
@@ -79,7 +79,7 @@ func (c *Client) callMethod(ctx context.Context, method string, parameters, resu
 	return fmt.Errorf("%s at network %s: %w", method, c.name, err)
 }
 
-func (c *Client) exchangeMessages(ctx context.Context, stall *time.Timer, method string, parameters, result any) error {
+func (c *Client) exchangeMessages(ctx context.Context, stall *httpclient.StallTimer, method string, parameters, result any) error {
 	body, err := json.Marshal(struct {
 		Version    string `json:"jsonrpc"`
 		ID         int    `json:"id"`
@@ -99,11 +99,10 @@ func (c *Client) exchangeMessages(ctx context.Context, stall *time.Timer, method
 		return err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(progressReader{response.Body, stall}, maxReplyBytes+1))
+	content, err := io.ReadAll(io.LimitReader(stall.MonitorBody(response.Body), maxReplyBytes+1))
 	if err != nil {
 		return err
 	}
-	stall.Stop()
 	if len(content) > maxReplyBytes {
 		return fmt.Errorf("the reply exceeds %d bytes", maxReplyBytes)
 	}
@@ -121,15 +120,4 @@ func (c *Client) exchangeMessages(ctx context.Context, stall *time.Timer, method
 		return fmt.Errorf("the reply is not Stellar RPC: %w", err)
 	}
 	return nil
-}
-
-// progressReader postpones stall on every read.
-type progressReader struct {
-	source io.Reader
-	stall  *time.Timer
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	r.stall.Reset(stallTimeout)
-	return r.source.Read(buffer)
 }

@@ -112,3 +112,14 @@ func TestBadRepliesGiveErrorsWithoutCredentials(t *testing.T) {
 		}
 	}
 }
+
+func TestRedirectToAnotherOriginIsRefused(t *testing.T) {
+	untrusted := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"result":{"passphrase":"untrusted"}}`)
+	}))
+	defer untrusted.Close()
+	client, _ := newTestClient(t, http.RedirectHandler(untrusted.URL, http.StatusTemporaryRedirect))
+	if passphrase, err := client.GetPassphrase(t.Context()); err == nil || !strings.Contains(err.Error(), "refused a redirect") {
+		t.Fatalf("expected a refused redirect, actual %q, %v", passphrase, err)
+	}
+}

@@ -1,0 +1,63 @@
+// Package httpclient configures net/http for servers outside the cluster:
+// mirrors, the trusted network and the query port of a node.
+package httpclient
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	connectTimeout = 30 * time.Second
+	maxRedirects   = 10
+)
+
+// NewTransport returns a transport that honors the proxy variables of the
+// environment and does not decompress. It limits only connection set-up.
+//
+// It speaks HTTP/1.1, where cancelling a request closes its connection. HTTP/2
+// would send the retry of a stalled request over the same dead connection.
+func NewTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSHandshakeTimeout:    connectTimeout,
+		Protocols:              &protocols,
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    1024,
+		IdleConnTimeout:        time.Minute,
+		MaxResponseHeaderBytes: 64 << 10,
+		ReadBufferSize:         16 << 10,
+	}
+}
+
+// ConfineCredentials is a CheckRedirect function that keeps credentials within
+// the origin of the first request. By default net/http sends Authorization to
+// subdomains, other ports and plain HTTP, and the path and query in Referer.
+func ConfineCredentials(request *http.Request, previous []*http.Request) error {
+	if len(previous) > maxRedirects {
+		return fmt.Errorf("more than %d redirects", maxRedirects)
+	}
+	request.Header.Del("Referer")
+	if GetOrigin(request.URL) != GetOrigin(previous[0].URL) {
+		request.Header.Del("Authorization")
+	}
+	return nil
+}
+
+// RequireSameOrigin is a CheckRedirect function for a trusted server. It
+// refuses a redirect to another scheme, host or port.
+func RequireSameOrigin(request *http.Request, previous []*http.Request) error {
+	if origin := GetOrigin(request.URL); origin != GetOrigin(previous[0].URL) {
+		return fmt.Errorf("refused a redirect to the other origin %.200q; configure that URL if it is trusted", origin)
+	}
+	return ConfineCredentials(request, previous)
+}
+
+// GetOrigin returns the scheme, host and port of address.
+func GetOrigin(address *url.URL) string { return address.Scheme + "://" + address.Host }
