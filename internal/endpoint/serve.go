@@ -9,18 +9,23 @@ import (
 	"time"
 )
 
-const maxHeaderBytes = 32 << 10
+const (
+	maxHeaderBytes = 32 << 10
+	// readTimeout bounds the transfer of a request, not its handler. Without it a
+	// body that never arrives blocks the reply, because net/http first drains it.
+	readTimeout = 10 * time.Second
+)
 
 // Serve serves handler until ctx ends, with TLS if certificate is not nil. It
 // then closes the listener and every connection, and returns nil. It limits
-// the request headers; handler limits the bodies.
+// the request headers and the time to read a request; handler limits the size of a body.
 func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certificate, handler http.Handler) error {
 	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		Handler:        handler,
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	var err error

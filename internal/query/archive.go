@@ -85,3 +85,12 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 	extendWriteDeadline(w.ResponseWriter)
 	return w.ResponseWriter.Write(data)
 }
+
+// WriteHeader keeps a shared cache from storing a failed precondition, to which
+// http.ServeContent leaves the cache headers of the file.
+func (w deadlineWriter) WriteHeader(statusCode int) {
+	if statusCode >= http.StatusBadRequest {
+		w.Header().Set("Cache-Control", "no-store")
+	}
+	w.ResponseWriter.WriteHeader(statusCode)
+}

@@ -105,6 +105,9 @@ func TestArchive(t *testing.T) {
 		if part := node.sendRequest(http.MethodGet, "/archive/"+path, "", "Range", "bytes=7-", "If-Range", tag); part.statusCode != 206 || !bytes.Equal(part.body, expected[7:]) {
 			t.Errorf("%s: range: status %d with %d bytes", path, part.statusCode, len(part.body))
 		}
+		if failed := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-Match", `"other"`); failed.statusCode != 412 || failed.header.Get("Cache-Control") != "no-store" {
+			t.Errorf("%s: failed precondition: expected an uncacheable 412, actual %d with %v", path, failed.statusCode, failed.header)
+		}
 		if cached := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-None-Match", tag); cached.statusCode != http.StatusNotModified {
 			t.Errorf("%s: conditional request: expected 304, actual %d", path, cached.statusCode)
 		}

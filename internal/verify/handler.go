@@ -102,10 +102,6 @@ func (h *handler) serveCheck(writer http.ResponseWriter, request *http.Request, 
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
-	// The server's deadlines suit queries. A writer without deadlines needs no extension.
-	controller, deadline := http.NewResponseController(writer), time.Now().Add(requestTimeout+time.Minute)
-	_ = controller.SetReadDeadline(deadline)
-	_ = controller.SetWriteDeadline(deadline)
 
 	reply := Reply{Copies: []Copy{}, Problems: []protocol.Problem{}}
 	check(ctx, &reply)
@@ -113,7 +109,7 @@ func (h *handler) serveCheck(writer http.ResponseWriter, request *http.Request, 
 		writeError(writer, http.StatusServiceUnavailable, "unavailable", "check was interrupted: "+ctx.Err().Error())
 		return
 	}
-	_ = controller.SetWriteDeadline(time.Now().Add(time.Minute))
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(time.Minute)) // fails only without a connection
 	writeJSON(writer, http.StatusOK, reply)
 }
 
