@@ -65,6 +65,9 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	if err := catalog.ExemptPeersFromProxy(peers); err != nil {
+		return err
+	}
 	self := peers[options.index]
 	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, endpoint.DeriveListenAddress(options.CoordinatorAddresses[options.index])), "")
 	if err != nil {
