@@ -13,6 +13,7 @@ import (
 	"text/template"
 
 	"ledgersync/internal/transport"
+	"ledgersync/internal/vfs"
 )
 
 // Names of the files that CreateFiles writes.
@@ -68,7 +69,7 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 	if err := transport.CreateSecretFile(filepath.Join(directory, SecretFileName)); err != nil {
 		return err
 	}
-	return os.WriteFile(path, content.Bytes(), 0o600) // a URL may hold credentials
+	return vfs.WritePrivateFile(path, content.Bytes()) // a URL may hold credentials
 }
 
 // CheckCoordinatorCount returns an error that names subject unless count is 1 or 3.

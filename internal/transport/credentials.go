@@ -14,11 +14,13 @@ import (
 	"crypto/x509/pkix"
 	"encoding/hex"
 	"encoding/pem"
-	"errors"
 	"fmt"
+	"io/fs"
 	"math/big"
 	"os"
 	"time"
+
+	"ledgersync/internal/vfs"
 )
 
 // ServerName is the name in the certificate of every process. Possession of the
@@ -44,18 +46,13 @@ func GenerateSecret() []byte {
 	return append(hex.AppendEncode(nil, secret), '\n')
 }
 
-// CreateSecretFile durably writes a new secret to path with mode 0600. It fails
-// with fs.ErrExist if path exists.
+// CreateSecretFile durably writes a new secret to path with mode 0600. After a
+// crash, path is complete or absent. It fails with fs.ErrExist if path exists.
 func CreateSecretFile(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return fmt.Errorf("create secret: %w", err)
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create secret", Path: path, Err: fs.ErrExist}
 	}
-	_, err = file.Write(GenerateSecret())
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write secret %s: %w", path, err), os.Remove(path))
-	}
-	return nil
+	return vfs.WritePrivateFile(path, GenerateSecret())
 }
 
 // LoadCredentials derives credentials from the secret file at path.
