@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -41,7 +43,8 @@ and one with a known name and an empty disk is refilled from the others.`,
 	options.addFlags(flags, "`directory` of the segments", "127.0.0.1:7711")
 	options.query.AddFlags(flags)
 	flags.StringVar(&options.name, "name", "", "`name` that is unique among the stores and stays the same across restarts (default HOSTNAME:PORT)")
-	flags.StringVar(&options.internalListen, "internal-listen", fmt.Sprintf(":%d", config.DefaultStorePort), "`HOST:PORT` to bind for workers and other stores")
+	flags.StringVar(&options.internalListen, "internal-listen", "", fmt.Sprintf(
+		"`HOST:PORT` to bind for workers and other stores (default: port %d on every interface, or on loopback if the coordinators are there)", config.DefaultStorePort))
 	flags.StringVar(&options.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
 	flags.Uint32Var(&options.cacheMB, "cache-mb", store.DefaultCacheBytes>>20, "memory for decompressed ledgers, in `MiB`")
 	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", store.DefaultBucketCacheBytes>>20, "disk space for snapshot buckets from the mirrors, in `MiB`")
@@ -59,7 +62,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	listener, err := openListener("--internal-listen", options.internalListen, ":0")
+	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, options.getDefaultListenAddress()), "")
 	if err != nil {
 		return err
 	}
@@ -84,6 +87,12 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			},
 		})
 	})
+}
+
+// getDefaultListenAddress returns loopback for a cluster that no other machine can join.
+func (o *storeOptions) getDefaultListenAddress() string {
+	host, _, _ := net.SplitHostPort(cmp.Or(o.advertise, o.CoordinatorAddresses[0]))
+	return endpoint.DeriveListenAddress(net.JoinHostPort(host, strconv.Itoa(config.DefaultStorePort)))
 }
 
 // resolveAddress sets the default advertised address and name.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -24,6 +25,9 @@ const (
 	defaultStallTimeout         = 3 * time.Second
 	downloadPollInterval        = 5 * time.Millisecond
 )
+
+// ownFileName matches the stem of every file that a Directory creates. No other file is deleted.
+var ownFileName = regexp.MustCompile(`^([0-9a-f]{64}(-[0-9]+)?|merge-[A-Z2-7]+)\.`)
 
 // DirectoryOptions configures a Directory. A zero field selects its default.
 type DirectoryOptions struct {
@@ -208,7 +212,7 @@ func (d *Directory) evictFiles(limitBytes int64) {
 	var totalBytes int64
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err != nil {
+		if err != nil || !ownFileName.MatchString(entry.Name()) {
 			continue
 		}
 		switch filepath.Ext(info.Name()) {

@@ -219,12 +219,23 @@ func TestDeletedDirectoryIsTolerated(t *testing.T) {
 
 func TestOnlyUnreferencedFilesAreEvicted(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{MaxUnreferencedBytes: 1})
-	requireNoError(t, os.WriteFile(filepath.Join(directory.path, "abandoned"+temporaryExtension), nil, 0o644))
+	requireNoError(t, os.WriteFile(filepath.Join(directory.path, "merge-ABANDONED"+temporaryExtension), nil, 0o644))
 	first, second := fixture.restoreList(t, directory), fixture.restoreList(t, directory)
 	first.Close()
 	requireFileCount(t, directory, 1)
 	second.Close()
 	requireFileCount(t, directory, 0)
+}
+
+func TestForeignFilesAreNotEvicted(t *testing.T) {
+	directory := openTestDirectory(t, DirectoryOptions{})
+	for _, name := range []string{"download" + temporaryExtension, "backup" + bucketExtension} {
+		path := filepath.Join(directory.path, name)
+		requireNoError(t, os.WriteFile(path, []byte("content"), 0o644))
+		directory.evictFiles(0)
+		_, err := os.Stat(path)
+		requireNoError(t, err)
+	}
 }
 
 func TestSupersededMergeOutputsAreRemoved(t *testing.T) {

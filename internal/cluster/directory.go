@@ -22,7 +22,7 @@ import (
 const (
 	layoutFileName        = "layout.json"
 	endpointsFileName     = "endpoints.json"
-	trustedHashesFileName = "trusted-hashes.json"
+	trustedHashesFileName = "coordinator-anchors.json" // overwritten by each run, so not a name that a user would choose
 	LogDirectoryName      = "logs"
 	BucketDirectoryName   = "buckets"
 )
