@@ -118,7 +118,11 @@ func (s *Scheduler) loseLease(now time.Time, l *lease) {
 	if l.Kind == protocol.LeaseWalk {
 		return
 	}
-	for index := s.size.Index(l.Uploaded + 1); l.Replayed > l.Uploaded && index <= s.size.Index(l.Replayed); index++ {
+	started := l.Replayed // ledgers are reported by the batch, so a chunk has also begun the next one
+	if l.Kind == protocol.LeaseReplay && !l.Loading {
+		started = min(started+1, l.Range.Last)
+	}
+	for index := s.size.Index(l.Uploaded + 1); started > l.Uploaded && index <= s.size.Index(started); index++ {
 		if index < len(s.segments) && !s.segments[index].full {
 			s.counters.SegmentsRedone++
 		}

@@ -12,7 +12,7 @@ import (
 // Times count only for a fault of one process that no other fault overlapped, and a failover only with three coordinators.
 func WriteSummary(output io.Writer, results []Result) (failedNames []string, err error) {
 	samples := map[string][]float64{}
-	var faultCount, redoneCount, queryCount, failedQueryCount int
+	var faultCount, lateCount, redoneCount, queryCount, failedQueryCount int
 	for _, result := range results {
 		if result.Err != nil {
 			failedNames = append(failedNames, result.Name)
@@ -26,6 +26,9 @@ func WriteSummary(output io.Writer, results []Result) (failedNames []string, err
 				continue
 			}
 			faultCount, queryCount, failedQueryCount = faultCount+1, queryCount+fault.DataQueries, failedQueryCount+fault.FailedDataQueries
+			if fault.Late {
+				lateCount++
+			}
 			times := map[string]float64{"reassignment": fault.ReassignmentSeconds, "blame": fault.BlameSeconds}
 			if result.Report.Cluster.Coordinators > 1 {
 				times["failover"] = fault.FailoverSeconds
@@ -43,7 +46,7 @@ func WriteSummary(output io.Writer, results []Result) (failedNames []string, err
 		sorted := slices.Sorted(slices.Values(samples[key]))
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\n", key, len(sorted), sorted[len(sorted)/2], sorted[len(sorted)-1])
 	}
-	fmt.Fprintf(table, "\n%d of %d scenarios passed, with %d process faults and %d segments redone. %d of %d data queries failed while one store was down.\n",
-		len(results)-len(failedNames), len(results), faultCount, redoneCount, failedQueryCount, queryCount)
+	fmt.Fprintf(table, "\n%d of %d scenarios passed, with %d process faults (%d of them late) and %d segments redone. %d of %d data queries failed while one store was down.\n",
+		len(results)-len(failedNames), len(results), faultCount, lateCount, redoneCount, failedQueryCount, queryCount)
 	return failedNames, table.Flush()
 }

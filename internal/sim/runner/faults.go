@@ -167,6 +167,7 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 		Action: fault.Action, Role: fault.Role, Count: int64(len(victims)),
 		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
 	}
+	fault.report.Late = fault.AtProgress < 1 && status.State == protocol.StateSynced
 	fault.report.Overlapped = len(i.affected) > 0
 	for _, other := range i.affected {
 		other.report.Overlapped = other.report.Overlapped || other.report.ReassignmentSeconds+other.report.FailoverSeconds == 0

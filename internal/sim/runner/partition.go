@@ -2,8 +2,10 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -26,24 +28,28 @@ type partitioner struct {
 	changedAt  time.Time
 	// stage is what is held to keep the sync in one stage, or nil.
 	stage *stageHold
-
-	// callers maps the connections that the partitioned processes had opened at scannedAt to them.
-	scanMutex sync.Mutex
-	callers   map[portPair]*cluster.Process
-	scannedAt time.Time
 }
 
 // link is one connection through a proxy.
 type link struct {
-	owner      *cluster.Process // of the proxied port
-	ports      portPair
-	acceptedAt time.Time
-	caller     *cluster.Process // nil until it is identified; guarded by scanMutex
+	owner *cluster.Process // of the proxied port
+	ports portPair
+
+	mutex     sync.Mutex
+	caller    *cluster.Process // nil until it is identified
+	scannedAt time.Time
 }
 
 func newPartitioner(ctx context.Context) (*partitioner, error) {
-	_, err := readConnections()
-	return &partitioner{ctx: ctx, changed: make(chan struct{})}, err
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	if socket, err := findSocket(portPair{local: listener.Addr().(*net.TCPAddr).Port}); !slices.Contains(listDescriptors(os.Getpid()), socket) {
+		return nil, errors.Join(errors.New("a partition needs /proc and the socket diagnostics of Linux"), err)
+	}
+	return &partitioner{ctx: ctx, changed: make(chan struct{})}, nil
 }
 
 // startProxy implements cluster.Spec.Advertise.
@@ -86,7 +92,7 @@ func (p *partitioner) announceChange() {
 
 func (p *partitioner) proxyConnection(client *net.TCPConn, owner *cluster.Process, address string) {
 	defer client.Close()
-	l := &link{owner: owner, acceptedAt: time.Now(), ports: portPair{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}}
+	l := &link{owner: owner, ports: portPair{client.RemoteAddr().(*net.TCPAddr).Port, client.LocalAddr().(*net.TCPAddr).Port}}
 	if !p.waitUntilOpen(l, true) {
 		return
 	}
@@ -146,29 +152,25 @@ func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
 }
 
 // identifyCaller returns the process that opened l if it is or was partitioned or held, and otherwise nil.
+// It takes no lock that other links share for long, so that it does not delay the traffic of healthy processes.
 func (p *partitioner) identifyCaller(l *link, changedAt time.Time) *cluster.Process {
-	p.scanMutex.Lock()
-	defer p.scanMutex.Unlock()
-	if l.caller != nil {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.caller != nil || l.scannedAt.After(changedAt) {
 		return l.caller
 	}
-	if p.scannedAt.Before(l.acceptedAt) || p.scannedAt.Before(changedAt) {
-		p.mutex.Lock()
-		processes := slices.Collect(maps.Keys(p.directions))
-		if p.stage != nil {
-			processes = append(processes, p.stage.senders...)
-		}
-		p.scannedAt = time.Now()
-		p.mutex.Unlock()
-		p.callers = map[portPair]*cluster.Process{}
-		connections, _ := readConnections() // newPartitioner has shown that it works
-		for _, process := range processes {
-			pid, _ := process.GetUsage()
-			for _, target := range listDescriptors(pid) {
-				p.callers[connections[target]] = process
-			}
+	p.mutex.Lock()
+	processes := slices.Collect(maps.Keys(p.directions))
+	if p.stage != nil {
+		processes = append(processes, p.stage.senders...)
+	}
+	l.scannedAt = time.Now()
+	p.mutex.Unlock()
+	socket, _ := findSocket(l.ports) // newPartitioner has shown that it works
+	for _, process := range processes {
+		if pid, _ := process.GetUsage(); slices.Contains(listDescriptors(pid), socket) {
+			l.caller = process
 		}
 	}
-	l.caller = p.callers[l.ports]
 	return l.caller
 }

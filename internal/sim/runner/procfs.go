@@ -39,26 +39,6 @@ func readAnonymousBytes(pid int) int64 {
 // portPair identifies a loopback connection from the side that opened it.
 type portPair struct{ local, remote int }
 
-// readConnections returns the port pair of each IPv4 TCP socket, by the target of a descriptor's link to it.
-func readConnections() (map[string]portPair, error) {
-	content, err := os.ReadFile("/proc/net/tcp")
-	if err != nil {
-		return nil, fmt.Errorf("a partition needs the /proc file system of Linux: %w", err)
-	}
-	parsePort := func(address string) int {
-		_, digits, _ := strings.Cut(address, ":")
-		port, _ := strconv.ParseUint(digits, 16, 16)
-		return int(port)
-	}
-	connections := map[string]portPair{}
-	for line := range strings.Lines(string(content)) {
-		if fields := strings.Fields(line); len(fields) > 9 {
-			connections["socket:["+fields[9]+"]"] = portPair{parsePort(fields[1]), parsePort(fields[2])}
-		}
-	}
-	return connections, nil
-}
-
 // listDescriptors returns the link target of each open descriptor of a process.
 func listDescriptors(pid int) []string {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))

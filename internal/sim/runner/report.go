@@ -71,6 +71,8 @@ type ProcessFaultResult struct {
 	PlannedProgress float64 `json:"planned_progress"`
 	Progress        float64 `json:"progress"`
 	Seconds         float64 `json:"seconds"`
+	// Late is true if the fault was planned for the sync but hit the synced node.
+	Late bool `json:"late,omitempty"`
 	// Overlapped is true if another fault was active before the recovery from this one.
 	Overlapped bool `json:"overlapped,omitempty"`
 	// ReassignmentSeconds is the time until the victims' ranges were running again, if they had any.
@@ -118,6 +120,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			continue
 		}
 		fmt.Fprintf(table, "process fault\t%s %s at %.0f%%", fault.Action, strings.Join(fault.Targets, " "), 100*fault.Progress)
+		if fault.Late {
+			fmt.Fprintf(table, " (late: planned at %.0f%%)", 100*fault.PlannedProgress)
+		}
 		if fault.ReassignmentSeconds > 0 {
 			fmt.Fprintf(table, ", reassigned in %.2fs", fault.ReassignmentSeconds)
 		}

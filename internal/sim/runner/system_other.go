@@ -7,3 +7,5 @@ import "errors"
 func mountDisk(string, int) error { return errors.ErrUnsupported }
 
 func unmountDisk(string) {}
+
+func findSocket(portPair) (string, error) { return "", errors.ErrUnsupported }
