@@ -30,6 +30,7 @@ func HandleAwaitLeadership(mux *http.ServeMux, await func(context.Context) error
 type LeaderClient struct {
 	client    *http.Client
 	addresses []string
+	// leader points into addresses, so that a failure of any caller clears it whichever caller found it.
 	leader    atomic.Pointer[string]
 }
 
@@ -51,13 +52,13 @@ func (c *LeaderClient) findLeader(ctx context.Context) (*string, error) {
 	defer cancel()
 	found := make(chan *string, len(c.addresses))
 	var lastError atomic.Pointer[error]
-	for _, address := range c.addresses {
+	for index, address := range c.addresses {
 		go func() {
 			for delay := retryInterval / 4; pollContext.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
 				attemptContext, cancelAttempt := context.WithTimeout(pollContext, awaitTimeout)
 				_, err := Call[struct{}, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &struct{}{})
 				if err == nil {
-					found <- &address
+					found <- &c.addresses[index]
 					cancelAttempt()
 					return
 				}
