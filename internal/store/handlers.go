@@ -134,7 +134,8 @@ func (s *server) handleState(response http.ResponseWriter, request *http.Request
 }
 
 // handleBucket supplies a bucket from the cache, a local segment, a peer's
-// segment by redirect, or the mirrors, in this order.
+// segment by redirect, or the mirrors, in this order. A burst of requests for a
+// cached bucket is shared with relays.
 func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
 	hash, err := chain.ParseHash(request.PathValue("hash"))
 	if err != nil {
@@ -147,7 +148,10 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		}
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
-	if !s.bucketCache.Contains(hash) {
+	origin := request.URL.Query().Get(storeclient.OriginParameter)
+	// Before the first watermark, asking every peer for every bucket of every worker finds nothing.
+	isStarting := s.mirrors.isEnabled() && s.reader.GetReportedLedger() == 0
+	if origin == "" && !isStarting && !s.bucketCache.Contains(hash) {
 		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
 		case isFound && location.Address == "":
 			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
@@ -159,6 +163,20 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 			return fmt.Errorf("bucket %s is %w", hash, storeclient.ErrNotFound)
 		}
 	}
+	switch origin {
+	case s.options.Name: // a relay is copying the bucket
+	case "":
+		if relay := s.relays.chooseRelay(time.Now(), hash, s.options.Name); relay != "" {
+			http.Redirect(response, request, "https://"+relay+storeclient.GetOriginPath(hash, s.options.Name), http.StatusTemporaryRedirect)
+			return nil
+		}
+	default:
+		s.relays.setOrigin(time.Now(), hash, origin)
+	}
+	return s.serveCachedBucket(response, request, hash)
+}
+
+func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) error {
 	keepAlive := startKeepAlive(response)
 	keepAlive.disableLimit() // the cache abandons a fetch that stalls
 	cached, err := s.bucketCache.Open(request.Context(), hash)

@@ -109,3 +109,45 @@ func retryOnce(attempt func() error) error {
 	}
 	return attempt()
 }
+
+func TestRelaysShareABurstOfRequestsForOneBucket(t *testing.T) {
+	t.Parallel()
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 64 << 10})
+	path, content := findLargestFile(source.WriteArchive(t))
+	file, _ := archive.ParsePath(path)
+	var requestCount atomic.Int64
+	mirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, path) {
+			http.NotFound(response, request)
+			return
+		}
+		requestCount.Add(1)
+		_, _ = response.Write(content)
+	}))
+	defer mirror.Close()
+	c := newCluster(t)
+	c.mutex.Lock()
+	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror.URL}}
+	c.mutex.Unlock()
+	stores := c.startStores(3)
+	requireNoError(t, c.fetchBucket(file.Bucket, stores...))
+	firstCount := requestCount.Load()
+
+	var group sync.WaitGroup
+	for range 64 {
+		group.Go(func() {
+			if err := c.fetchBucket(file.Bucket, stores...); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	for _, s := range stores {
+		if files := s.listFiles("bucket-cache"); len(files) != 1 {
+			t.Errorf("%s: expected one cached bucket, actual %v", s.Name, files)
+		}
+	}
+	if actual := requestCount.Load(); actual != firstCount {
+		t.Errorf("mirror requests: expected %d, actual %d", firstCount, actual)
+	}
+}

@@ -95,6 +95,7 @@ type server struct {
 	client       *storeclient.Client
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
+	relays       relayTable
 	problems     problemList
 	problemCount atomic.Uint64
 	copies       copyQueue
@@ -176,7 +177,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	}
 	s.bucketCache = bucketcache.New(bucketcache.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: options.BucketCacheBytes,
-		Fetch: s.mirrors.fetchBucket, ReportDamage: s.reportDiskError,
+		Fetch: s.fetchBucket, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
 		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,

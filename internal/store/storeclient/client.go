@@ -26,6 +26,8 @@ const (
 	SegmentsPath = "/store/segments"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
+	// OriginParameter, in such a GET, names the store that fetches the bucket for its relays.
+	OriginParameter = "origin"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
 	StatesPath = "/store/states"
 )

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
@@ -23,7 +24,21 @@ import (
 // ErrNotFound included, the caller falls back to the mirrors. onProgress, if not
 // nil, is called while a store is still fetching the bucket.
 func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, onProgress func(), consume func(compressed io.Reader) error) error {
-	return c.fetchFromAny(ctx, stores, binary.BigEndian.Uint64(hash[:]), BucketsPath+"/"+hash.String(), onProgress, consume)
+	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), onProgress, consume)
+}
+
+// GetBucketKey returns the key of a bucket for protocol.RankStores.
+func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// GetOriginPath returns the path and query of a bucket in the cache of the store
+// named origin. That store serves it, and any other store relays it.
+func GetOriginPath(hash chain.Hash, origin string) string {
+	return fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, OriginParameter, url.QueryEscape(origin))
+}
+
+// FetchOriginBucket calls consume with the gzip file of a bucket that origin has fetched and verified.
+func (c *Client) FetchOriginBucket(ctx context.Context, origin protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	return c.fetch(ctx, origin.Address, GetOriginPath(hash, origin.Name), nil, func(transfer *download) error { return consume(transfer) })
 }
 
 // FetchState returns the state file of checkpoint from a segment of any store,
