@@ -22,6 +22,8 @@ const (
 	// A survey reads one header file in sampleSpacing, and at most maxSamples.
 	sampleSpacing = 24
 	maxSamples    = 256
+	// From minRefinedChunks expected workers, a second round samples the boundaries of their chunks.
+	minRefinedChunks = 64
 	// surveyTimeout is when scheduling starts with the samples that have arrived.
 	surveyTimeout = 3 * time.Second
 	// stragglerShare is the share of the samples that a survey does not wait for.
@@ -101,10 +103,23 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 	}
 	fileCount := highest.LastCheckpoint().CheckpointIndex() + 1
 	sampleCount := min((fileCount+sampleSpacing-1)/sampleSpacing, maxSamples)
-	results := make(chan *headerSample, sampleCount)
+	var checkpoints []chain.Sequence
 	for i := range sampleCount {
+		checkpoints = append(checkpoints, chain.Sequence((i+1)*fileCount/sampleCount*chain.CheckpointLedgers-1))
+	}
+	samples := s.fetchSamples(ctx, checkpoints)
+	s.applySamples(samples)
+	// Where the load is high, several chunks lie between two evenly spaced samples.
+	if chunkCount := min(s.options.Workers, maxSamples); chunkCount >= minRefinedChunks && sampleCount == maxSamples {
+		s.applySamples(append(samples, s.fetchSamples(ctx, s.estimate.DivideWork(highest.LastCheckpoint(), chunkCount))...))
+	}
+}
+
+// fetchSamples returns the last header of most of checkpoints, in any order.
+func (s *surveyor) fetchSamples(ctx context.Context, checkpoints []chain.Sequence) []*headerSample {
+	results := make(chan *headerSample, len(checkpoints))
+	for _, checkpoint := range checkpoints {
 		go func() {
-			checkpoint := chain.Sequence((i+1)*fileCount/sampleCount*chain.CheckpointLedgers - 1)
 			var sample *headerSample
 			if ledgers, _, isProven, err := s.fetchHeaders(ctx, checkpoint, nil); err == nil {
 				if header, err := archive.ParseHeader(ledgers[len(ledgers)-1].Header); err == nil {
@@ -115,12 +130,12 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 		}()
 	}
 	var samples []*headerSample
-	for range sampleCount - int(stragglerShare*float64(sampleCount)) {
+	for range len(checkpoints) - int(stragglerShare*float64(len(checkpoints))) {
 		if sample := <-results; sample != nil {
 			samples = append(samples, sample)
 		}
 	}
-	s.applySamples(samples)
+	return samples
 }
 
 func (s *surveyor) applySamples(samples []*headerSample) {

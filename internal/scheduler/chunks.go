@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
 )
 
@@ -180,7 +181,7 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker) []
 				continue
 			}
 		}
-		position := max(0, s.findRetainingWorker(idle, first))
+		position := s.chooseWorker(idle, first)
 		s.startChunk(now, idle[position], run{first: first, last: last, retryCheckpoint: c.retryCheckpoint})
 		idle = slices.Delete(idle, position, position+1)
 		last = first - 1
@@ -190,6 +191,24 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker) []
 		s.shortenLease(c.lease, s.size.Range(last).Last)
 	}
 	return idle
+}
+
+// chooseWorker returns the position in idle of the worker that can start soonest
+// at the aligned range with the given index. Nearby snapshots share their deep
+// buckets, so that is the worker whose last chunk ended nearest.
+func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
+	if position := s.findRetainingWorker(idle, index); position >= 0 {
+		return position
+	}
+	start := s.size.Range(index).First
+	getDistance := func(w *worker) chain.Sequence { return max(start, w.cachedLedger) - min(start, w.cachedLedger) }
+	best := 0
+	for position, w := range idle {
+		if len(w.leases) == len(idle[0].leases) && getDistance(w) < getDistance(idle[best]) {
+			best = position
+		}
+	}
+	return best
 }
 
 func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) {

@@ -76,3 +76,15 @@ func (e Estimate) findBoundary(size chain.SegmentSize, first, last int, work flo
 		return e.GetWorkThrough(aligned.First-1)+e.GetWorkThrough(aligned.Last) >= 2*work
 	})
 }
+
+// DivideWork returns the distinct checkpoints that divide the work of ledgers 1
+// to last into at most partCount parts of about equal work.
+func (e Estimate) DivideWork(last chain.Sequence, partCount int) []chain.Sequence {
+	const size = chain.SegmentSize(chain.CheckpointLedgers)
+	var checkpoints []chain.Sequence
+	for part := 1; part < partCount; part++ {
+		index := e.findBoundary(size, 1, size.Index(last), e.GetWorkThrough(last)*float64(part)/float64(partCount))
+		checkpoints = append(checkpoints, size.Range(index-1).Last)
+	}
+	return slices.Compact(checkpoints)
+}

@@ -100,6 +100,7 @@ func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 	if l.Kind == protocol.LeaseWalk {
 		return
 	}
+	l.worker.cachedLedger = l.Replayed
 	last := s.size.Index(l.Uploaded+1) - 1
 	if l.Kind == protocol.LeaseFollow {
 		s.followedIndex = last + 1

@@ -58,8 +58,9 @@ type worker struct {
 	disconnectTime time.Time
 	leases         []*lease
 	retainedLedger chain.Sequence
-	failureCount   int       // consecutive local errors
-	retryTime      time.Time // end of the backoff after the last of them
+	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
+	failureCount   int            // consecutive local errors
+	retryTime      time.Time      // end of the backoff after the last of them
 }
 
 // hold keeps aligned ranges from being leased until a time.
