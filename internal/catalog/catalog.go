@@ -217,12 +217,3 @@ func (m *member) newHandler() http.Handler {
 
 // getMajority returns the smallest majority of the configured members.
 func (m *member) getMajority() int { return len(m.options.Peers)/2 + 1 }
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

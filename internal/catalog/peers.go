@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgersync/internal/transport"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -151,7 +152,7 @@ func (p *peerMonitor) pollPeers(ctx context.Context) {
 				p.mutex.Lock()
 				p.view[index] = observed
 				p.mutex.Unlock()
-				sleep(ctx, delay)
+				wait.Sleep(ctx, delay)
 			}
 		})
 	}

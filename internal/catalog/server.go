@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgersync/internal/transport"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -174,7 +175,7 @@ func (s *server) startElection(ctx context.Context) {
 
 // confirmQuorumPeriodically maintains quorumTime until ctx ends.
 func (s *server) confirmQuorumPeriodically(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, heartbeatInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatInterval) {
 		if !s.isRaftLeader() || s.etcd.LinearizableReadNotify(ctx) == nil {
 			s.quorumTime.Store(int64(time.Since(s.startTime)))
 		}
@@ -184,7 +185,7 @@ func (s *server) confirmQuorumPeriodically(ctx context.Context) {
 // promoteWhenCaughtUp makes a learner a voter. A linearizable read proves that
 // it has applied everything that was committed before it joined.
 func (s *server) promoteWhenCaughtUp(ctx context.Context) {
-	for !s.isVoter() && sleep(ctx, pollInterval) {
+	for !s.isVoter() && wait.Sleep(ctx, pollInterval) {
 		if s.etcd.Leader() == 0 {
 			continue
 		}

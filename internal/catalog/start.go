@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"ledgersync/internal/transport"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -42,7 +43,7 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 	var joinError error
 	readLastIndex := sync.OnceValue(m.directory.readLastIndex)
 	isRefused := func(peer observation) bool { return peer.reachability == refused }
-	for ok := true; ok; ok = sleep(ctx, pollInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
 		view, self := m.peers.getView(), m.getStatus()
 		runningVoterCount := view.countPeers(func(peer observation) bool { return peer.IsVoter })
 		switch leader := view.findLeader(); {
@@ -52,7 +53,7 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 				return s, nil
 			}
 			slog.Debug("joining the catalog failed", "leader", leader.Name, "error", joinError)
-			sleep(ctx, retryInterval)
+			wait.Sleep(ctx, retryInterval)
 		case slices.ContainsFunc(view, func(peer observation) bool { return peer.reachability == notProbed || peer.IsRaftLeader }):
 			// A leader without a quorum soon steps down. Until then its heartbeats would crash raft on an old log.
 		case mode != modeReform && runningVoterCount >= m.getMajority() && time.Since(startTime) < electionWait:

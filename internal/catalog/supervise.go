@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/wait"
+
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
@@ -41,7 +43,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 	var vacancy, exclusion, divergence, deadlock, abandonment stopwatch
 	var lastLeader, lastIndex uint64
 	hasCampaigned, hasStarted := false, false
-	for delay := pollInterval; sleep(ctx, delay); {
+	for delay := pollInterval; wait.Sleep(ctx, delay); {
 		view, self, raftLeader := m.peers.getView(), m.getStatus(), s.etcd.Lead()
 		if !hasStarted && time.Since(s.startTime) > startDuration {
 			hasStarted, delay = true, probeInterval/2

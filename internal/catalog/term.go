@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/wait"
+
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -64,7 +66,7 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 			}
 		case s.countVoters() < m.getMajority() && !s.mayLeadAlone:
 			// Any two catalogs with a majority of voters share a process, so only one can have a quorum.
-			sleep(ctx, pollInterval)
+			wait.Sleep(ctx, pollInterval)
 		default:
 			err := m.runTerm(ctx, s)
 			if errors.Is(err, errLeadReturned) || errors.Is(err, errDamaged) {
@@ -73,7 +75,7 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 			if ctx.Err() == nil {
 				slog.Warn("leadership term ended", "member", m.options.Name, "reason", err)
 			}
-			sleep(ctx, termRetryInterval)
+			wait.Sleep(ctx, termRetryInterval)
 		}
 	}
 	return nil
@@ -86,7 +88,7 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 	defer watcher.Wait()
 	defer term.end(ErrTermEnded)
 	watcher.Go(func() {
-		for s.isRaftLeader() && sleep(term.ctx, probeInterval/2) {
+		for s.isRaftLeader() && wait.Sleep(term.ctx, probeInterval/2) {
 		}
 		term.end(ErrTermEnded)
 	})

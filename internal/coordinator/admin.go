@@ -28,7 +28,7 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 	if err != nil {
 		return nil, err
 	}
-	l.wakeStep.notify()
+	l.wakeStep.Notify()
 	for !l.areSettingsSaved() {
 		select {
 		case <-ctx.Done():

@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/scheduler"
 	"ledgersync/internal/stitcher"
 	"ledgersync/internal/trust"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -34,8 +35,8 @@ type leader struct {
 	end       context.CancelCauseFunc
 	size      chain.SegmentSize
 	startTime time.Time
-	wakeStep  signal
-	wakeSave  signal
+	wakeStep  wait.Signal
+	wakeSave  wait.Signal
 	// ready is closed once the watermark may be reported.
 	ready chan struct{}
 
@@ -73,22 +74,10 @@ type leader struct {
 	timeline     timeline
 }
 
-// signal wakes one goroutine. Notifications that arrive while it is busy merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, error) {
 	size := s.options.SegmentSize
 	l := &leader{
-		server: s, term: term, size: size, wakeStep: newSignal(), wakeSave: newSignal(), ready: make(chan struct{}),
+		server: s, term: term, size: size, wakeStep: wait.NewSignal(), wakeSave: wait.NewSignal(), ready: make(chan struct{}),
 		anchors: new(trust.Anchors), table: inventory.NewTable(size, s.options.Replicas), unavailable: roaring.New(),
 		workers: map[string]*workerSession{}, stores: map[string]*member{},
 	}
@@ -161,7 +150,7 @@ func (l *leader) step(now time.Time) {
 	}
 	l.updateSettings()
 	l.unsavedAnchors = append(l.unsavedAnchors, l.scheduler.GetWalker().TakeProven()...)
-	l.wakeSave.notify()
+	l.wakeSave.Notify()
 }
 
 func (l *leader) isReady() bool { return isClosed(l.ready) }
@@ -199,7 +188,7 @@ func (l *leader) updateSettings() {
 	if settingsChanged || storesChanged {
 		l.wakeStores()
 		for _, session := range l.workers {
-			session.wake.notify()
+			session.wake.Notify()
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (l *leader) listMembers() []protocol.Member {
 func (l *leader) wakeStores() {
 	for _, store := range l.stores {
 		if store.session != nil {
-			store.session.wake.notify()
+			store.session.wake.Notify()
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (l *leader) removeMember(store *member) {
 	l.metadata.Drained = addName(l.metadata.Drained, store.Name)
 	if store.session != nil {
 		store.session.member = nil
-		store.session.wake.notify()
+		store.session.wake.Notify()
 	}
 	l.logger.Info("store is drained and has left the cluster", "store", store.Name)
 }
@@ -97,7 +97,7 @@ func (l *leader) executeRepairs(now time.Time) {
 		} else {
 			pending.Delete = append(pending.Delete, action.Range)
 		}
-		store.session.wake.notify()
+		store.session.wake.Notify()
 	}
 }
 

@@ -48,7 +48,7 @@ func (l *leader) pollNetwork() {
 			interval = syncedPollInterval
 		}
 		l.mutex.Unlock()
-		l.wakeStep.notify()
+		l.wakeStep.Notify()
 		select {
 		case <-l.ctx.Done():
 			return

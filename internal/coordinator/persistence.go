@@ -113,7 +113,7 @@ func (l *leader) saveCatalog() error {
 		l.savedReceiptCount += len(receipts)
 		l.wakeStores()
 		l.mutex.Unlock()
-		l.wakeSave.notify()
+		l.wakeSave.Notify()
 	}
 }
 

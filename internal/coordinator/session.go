@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/transport"
+	"ledgersync/internal/wait"
 )
 
 // peerSilenceTimeout ends the session of a paused or cut-off worker or store.
@@ -22,7 +23,7 @@ var (
 type session struct {
 	ctx  context.Context
 	end  context.CancelCauseFunc
-	wake signal
+	wake wait.Signal
 
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo
@@ -30,7 +31,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context) session {
-	s := session{wake: newSignal()}
+	s := session{wake: wait.NewSignal()}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
@@ -78,7 +79,7 @@ func serveSession[Report, Command any](l *leader, s *session, stream transport.S
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		handler.disconnect(time.Now(), context.Cause(s.ctx))
-		l.wakeStep.notify()
+		l.wakeStep.Notify()
 	})
 	go func() {
 		silence := time.AfterFunc(peerSilenceTimeout, func() { s.end(errPeerSilent) })

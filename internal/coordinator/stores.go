@@ -132,7 +132,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		l.resolveConflict(now, store.Name, ledgers)
 	}
 	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
-		l.wakeStep.notify()
+		l.wakeStep.Notify()
 	}
 }
 
@@ -205,7 +205,7 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 		command.DigestStart, command.Digests = start, digests[start:s.sentDigestCount]
 	}
 	if s.sentDigestCount < len(digests) {
-		s.wake.notify() // a store acknowledges a watermark only after it has the digests below it
+		s.wake.Notify() // a store acknowledges a watermark only after it has the digests below it
 	} else if !reflect.DeepEqual(s.sentRecord, l.saved.Record) {
 		s.sentRecord = l.saved.Record
 		command.Publish = new(s.sentRecord)

@@ -62,7 +62,7 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 		l.end(newRefusal("%v", err))
 	}
 	if report.Hello != nil || len(report.Results) > 0 {
-		l.wakeStep.notify()
+		l.wakeStep.Notify()
 	}
 }
 
@@ -123,7 +123,7 @@ func (l *leader) scheduleWorkers(now time.Time) {
 		} else {
 			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
 		}
-		w.wake.notify()
+		w.wake.Notify()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/wait"
 )
 
 // Request names a file to fetch.
@@ -32,7 +33,7 @@ type fetch struct {
 	verify func(io.Reader) error
 	start  time.Time
 
-	wakeup   chan struct{}
+	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
 
 	// Guarded by Pool.mutex.
@@ -54,7 +55,7 @@ func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content i
 }
 
 func (f *fetch) run(ctx context.Context) (string, error) {
-	f.start, f.wakeup, f.buffered = time.Now(), make(chan struct{}, 1), make(chan *transfer)
+	f.start, f.wakeup, f.buffered = time.Now(), wait.NewSignal(), make(chan *transfer)
 	defer f.cancelAttempts()
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
@@ -81,13 +82,6 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 		}
 	}
 	return "", context.Cause(ctx)
-}
-
-func (f *fetch) wake() {
-	select {
-	case f.wakeup <- struct{}{}:
-	default:
-	}
 }
 
 // scheduleAttempt starts a transfer if none is running or all are slow. It

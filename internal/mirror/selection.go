@@ -127,7 +127,7 @@ func (p *Pool) dispatchQueue() {
 		if m := f.reserveMirror(now); m != nil {
 			p.queue = slices.Delete(p.queue, index, index+1)
 			f.isQueued, f.granted = false, m
-			f.wake()
+			f.wakeup.Notify()
 		} else {
 			index++
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -184,7 +185,7 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		t.mutex.Lock()
 		t.progress.throttled += delay
 		t.mutex.Unlock()
-		t.sleep(delay)
+		wait.Sleep(t.ctx, delay)
 	}
 	if err == nil {
 		err = t.ctx.Err() // A local file does not observe the context.
@@ -197,7 +198,7 @@ func (t *transfer) resume(cause error) {
 	t.closeBody()
 	isResumable := t.location.base != nil && t.progress.receivedBytes > 0 && t.progress.response.sizeBytes > 0
 	var delay time.Duration
-	for isResumable && t.failedResumes < maxFailedResumes && delay <= maxResumeDelay && t.sleep(delay) {
+	for isResumable && t.failedResumes < maxFailedResumes && delay <= maxResumeDelay && wait.Sleep(t.ctx, delay) {
 		t.failedResumes++
 		err := t.connect()
 		if err == nil {
@@ -212,17 +213,6 @@ func (t *transfer) resume(cause error) {
 		}
 	}
 	t.setError(cause)
-}
-
-// sleep reports whether the transfer is still live after delay.
-func (t *transfer) sleep(delay time.Duration) bool {
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-t.ctx.Done():
-		}
-	}
-	return t.ctx.Err() == nil
 }
 
 func (t *transfer) setError(err error) {

@@ -16,6 +16,7 @@ import (
 	"ledgersync/internal/chain"
 	"ledgersync/internal/httpclient"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -96,9 +97,7 @@ func (c *Client) Get(ctx context.Context, path string, consume func(body io.Read
 		if !isTransient || !time.Now().Before(deadline) {
 			return fmt.Errorf("GET %s: %w", target.Redacted(), err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
 		}
 	}

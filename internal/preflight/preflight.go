@@ -16,6 +16,7 @@ import (
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/tip"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -125,7 +126,7 @@ func (o *Options) checkNetwork(parent context.Context) (chain.Sequence, error) {
 	ctx, cancel := context.WithTimeout(parent, startTimeout)
 	defer cancel()
 	latest, err := client.GetLatestAnchor(ctx)
-	for err != nil && !o.IsResuming && sleep(ctx, retryInterval) {
+	for err != nil && !o.IsResuming && wait.Sleep(ctx, retryInterval) {
 		var retryError error
 		if latest, retryError = client.GetLatestAnchor(ctx); retryError == nil || ctx.Err() == nil {
 			err = retryError
@@ -193,7 +194,7 @@ func probeMirror(ctx context.Context, config protocol.MirrorConfig) (result prob
 		}
 		result.problem = answer.Reason
 		result.isPermanent = slices.ContainsFunc(addressErrors, func(text string) bool { return strings.Contains(answer.Reason, text) })
-		if !result.isPermanent || time.Since(start) > startTimeout-2*retryInterval || !sleep(ctx, retryInterval) {
+		if !result.isPermanent || time.Since(start) > startTimeout-2*retryInterval || !wait.Sleep(ctx, retryInterval) {
 			return result
 		}
 	}
@@ -210,13 +211,4 @@ func readPassphrase(ctx context.Context, config protocol.MirrorConfig) (string, 
 	}
 	_, _, err = pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: 1, IsOptional: true})
 	return "", err
-}
-
-// sleep reports whether ctx is still active after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -27,6 +27,7 @@ import (
 	"ledgersync/internal/store/storeclient"
 	"ledgersync/internal/transport"
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 // Defaults of Options.
@@ -104,7 +105,7 @@ type server struct {
 	segments    atomic.Pointer[segmentstore.Store]
 	hasIdentity chan struct{}
 	// wakeSession makes the session send a report at once.
-	wakeSession chan struct{}
+	wakeSession wait.Signal
 	// background is the goroutines that commands start.
 	background sync.WaitGroup
 	// requestGate is read-locked by each request, so that none outlives Run.
@@ -161,7 +162,7 @@ func run(ctx context.Context, options Options) error {
 func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		hasIdentity: make(chan struct{}), wakeSession: make(chan struct{}, 1), copies: newCopyQueue(),
+		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
 	if err != nil {
@@ -259,9 +260,4 @@ func (s *server) close() {
 	s.mirrors.close()
 }
 
-func (s *server) requestReport() {
-	select {
-	case s.wakeSession <- struct{}{}:
-	default:
-	}
-}
+func (s *server) requestReport() { s.wakeSession.Notify() }

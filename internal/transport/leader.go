@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -31,7 +33,7 @@ type LeaderClient struct {
 	client    *http.Client
 	addresses []string
 	// leader points into addresses, so that a failure of any caller clears it whichever caller found it.
-	leader    atomic.Pointer[string]
+	leader atomic.Pointer[string]
 }
 
 // NewLeaderClient returns a client for the coordinators at addresses (host:port).
@@ -66,7 +68,7 @@ func (c *LeaderClient) findLeader(ctx context.Context) (*string, error) {
 					lastError.Store(&err)
 				}
 				cancelAttempt()
-				sleep(pollContext, delay)
+				wait.Sleep(pollContext, delay)
 			}
 		}()
 	}
@@ -97,13 +99,6 @@ func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, proced
 			return reply, err
 		}
 		c.leader.CompareAndSwap(leader, nil)
-		sleep(ctx, retryInterval)
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
+		wait.Sleep(ctx, retryInterval)
 	}
 }

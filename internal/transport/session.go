@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"ledgersync/internal/wait"
+
 	"connectrpc.com/connect"
 )
 
@@ -58,7 +60,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 			slog.Info("session with the coordinator ended", "address", *leader, "error", err)
 		}
 		c.leader.CompareAndSwap(leader, nil)
-		sleep(ctx, retryInterval)
+		wait.Sleep(ctx, retryInterval)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (f *follower) followCheckpoints() error {
 		f.poller.raiseLatest(top.Ledger)
 		checkpoint := top.Ledger.LastCheckpoint()
 		if checkpoint <= chain.Sequence(f.replayed.Load()) {
-			sleep(f.ctx, idlePollInterval)
+			wait.Sleep(f.ctx, idlePollInterval)
 			continue
 		}
 		if checkpoint != top.Ledger {
@@ -173,13 +174,13 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 		if latest, err := f.node.network.Load().GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
 			break
 		}
-		if !sleep(f.ctx, idlePollInterval) {
+		if !wait.Sleep(f.ctx, idlePollInterval) {
 			return context.Cause(f.ctx)
 		}
 	}
 	for startTime := time.Now(); ; {
 		err := f.node.source.probePublication(f.ctx, anchor)
-		if getFileFailure(err) == nil || time.Since(startTime) > publicationGrace || !sleep(f.ctx, publicationRetryInterval) {
+		if getFileFailure(err) == nil || time.Since(startTime) > publicationGrace || !wait.Sleep(f.ctx, publicationRetryInterval) {
 			return err
 		}
 	}

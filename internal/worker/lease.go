@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"ledgersync/internal/bucketlist"
 	"ledgersync/internal/chain"
@@ -123,13 +122,4 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 	case isDivergence:
 		result.Outcome, result.Ledger = protocol.OutcomeDiverged, divergence.Ledger
 	}
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

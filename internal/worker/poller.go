@@ -9,6 +9,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/tip"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			continue
 		case isOutside:
 			hasWaited = true
-			sleep(ctx, schedule.getDelay(time.Now(), startTime))
+			wait.Sleep(ctx, schedule.getDelay(time.Now(), startTime))
 			continue
 		case hasWaited:
 			schedule.recordArrival(time.Now())
@@ -135,6 +136,6 @@ func (p *poller) checkAnswer(ctx context.Context, err error) bool {
 	case time.Since(p.failingSince) > problemDelay && ctx.Err() == nil:
 		problems.raiseProblem(problemNetwork, err)
 	}
-	sleep(ctx, min(max(time.Since(p.failingSince), tightPollInterval), time.Second))
+	wait.Sleep(ctx, min(max(time.Since(p.failingSince), tightPollInterval), time.Second))
 	return false
 }

@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -69,7 +70,7 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 		w.mutex.Unlock()
 		if report.Leaving {
 			// Closing at once could discard the report before it is written.
-			sleep(ctx, leaveTimeout/5)
+			wait.Sleep(ctx, leaveTimeout/5)
 			return context.Canceled
 		}
 		select {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -88,7 +89,7 @@ func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) error 
 			return err
 		}
 		s.problems.raiseProblem(problemDiskFull, err)
-		if !sleep(s.ctx, diskRetryInterval) {
+		if !wait.Sleep(s.ctx, diskRetryInterval) {
 			return context.Cause(s.ctx)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/store/storeclient"
 	"ledgersync/internal/transport"
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 // leaveTimeout bounds the wait for the coordinator to receive the last report.
@@ -39,7 +40,7 @@ type worker struct {
 	leave        context.CancelFunc
 	leaseGroup   sync.WaitGroup
 	// reportDue asks for a report before the next heartbeat.
-	reportDue chan struct{}
+	reportDue wait.Signal
 
 	mutex         sync.Mutex
 	node          *node // nil until the first settings
@@ -76,7 +77,7 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 	w := &worker{
 		options: options, memory: memory, storeClient: storeclient.New(options.Credentials),
 		problems: problemSet{source: options.Name}, metrics: newMetrics(options.Registerer),
-		reportDue: make(chan struct{}, 1), storesChanged: make(chan struct{}), leases: map[protocol.LeaseID]*lease{},
+		reportDue: wait.NewSignal(), storesChanged: make(chan struct{}), leases: map[protocol.LeaseID]*lease{},
 	}
 	w.spooler = &spooler{fs: fs, directory: options.Directory, budget: memory.spool, problems: &w.problems}
 	var err error
@@ -99,7 +100,7 @@ func (w *worker) run(ctx context.Context) error {
 	var isConnected atomic.Bool
 	context.AfterFunc(w.leaseContext, func() {
 		if isConnected.Load() {
-			sleep(sessionContext, leaveTimeout)
+			wait.Sleep(sessionContext, leaveTimeout)
 		}
 		endSessions()
 	})

@@ -14,6 +14,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/wait"
 )
 
 // availabilityTimeout is how long the final check repeats a request that no endpoint answers.
@@ -116,7 +117,7 @@ func (f *finalCheck) requestUntilAnswered(ctx context.Context, index int, reques
 			}
 			return operation, nil
 		}
-		if !sleep(ctx, 20*time.Millisecond) {
+		if !wait.Sleep(ctx, 20*time.Millisecond) {
 			return operation, ctx.Err()
 		}
 		if time.Since(start) > availabilityTimeout {

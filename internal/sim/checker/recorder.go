@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -95,7 +96,7 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 	for index, c := range r.clients {
 		slots[index] = make(chan struct{}, maxRequestsPerEndpoint)
 		group.Go(func() {
-			for sleep(ctx, statusInterval) {
+			for wait.Sleep(ctx, statusInterval) {
 				perform(c, r.pollStatus)
 			}
 		})
@@ -104,7 +105,7 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 		return
 	}
 	start := time.Now()
-	for count := 0; sleep(ctx, time.Until(start.Add(time.Duration(float64(count)/perSecond*float64(time.Second))))); count++ {
+	for count := 0; wait.Sleep(ctx, time.Until(start.Add(time.Duration(float64(count)/perSecond*float64(time.Second))))); count++ {
 		index, request := count%len(r.clients), workload.drawRequest(r.getWatermark())
 		select {
 		case slots[index] <- struct{}{}:
@@ -115,13 +116,4 @@ func (r *Recorder) Run(ctx context.Context, workload *Workload, perSecond float6
 		default:
 		}
 	}
-}
-
-// sleep reports whether ctx is still active after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

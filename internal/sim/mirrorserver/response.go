@@ -13,6 +13,7 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -51,18 +52,6 @@ type response struct {
 func (r *response) recordFault(kind scenario.FaultKind) {
 	if r.request.Method == http.MethodGet {
 		r.server.counters.addFault(kind, r.path)
-	}
-}
-
-func (r *response) sleep(duration time.Duration) {
-	if duration <= 0 {
-		return
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-r.ctx.Done():
 	}
 }
 
@@ -144,7 +133,7 @@ func (r *response) sendBytes(source io.Reader, sizeBytes, chunkBytes int64, inte
 			if err := r.flush(); err != nil {
 				return sentBytes, err
 			}
-			r.sleep(interval)
+			wait.Sleep(r.ctx, interval)
 		}
 		byteCount := min(chunkBytes, sizeBytes-sentBytes)
 		if limiter != nil {

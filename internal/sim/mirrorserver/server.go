@@ -19,6 +19,7 @@ import (
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wait"
 )
 
 // redirectPrefix is where the redirect fault sends a client, below the archive root.
@@ -138,7 +139,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	activeCount := s.activeRequests.Add(1)
 	defer s.activeRequests.Add(-1)
-	reply.sleep(time.Duration(s.options.Mirror.LatencyMilliseconds * float64(time.Millisecond)))
+	wait.Sleep(reply.ctx, time.Duration(s.options.Mirror.LatencyMilliseconds*float64(time.Millisecond)))
 	if limit := s.options.Mirror.MaxConcurrentRequests; limit > 0 && activeCount > int64(limit) {
 		reply.recordFault(CounterConcurrencyLimit)
 		s.sendRefusal(reply, http.StatusTooManyRequests)
