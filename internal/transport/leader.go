@@ -18,6 +18,8 @@ const (
 	retryInterval = 25 * time.Millisecond
 	// leaderSilenceTimeout is how long a client waits for a leader that sends nothing.
 	leaderSilenceTimeout = 2 * time.Second
+	// successorDelay is the silence after which a session also looks for a new leader, and ends if there is one.
+	successorDelay = 600 * time.Millisecond
 )
 
 // HandleAwaitLeadership registers the procedure by which clients find the
@@ -50,11 +52,19 @@ func (c *LeaderClient) findLeader(ctx context.Context) (*string, error) {
 	if leader := c.leader.Load(); leader != nil {
 		return leader, nil
 	}
+	return c.pollCoordinators(ctx, nil)
+}
+
+// pollCoordinators waits until a coordinator other than excluded leads, and remembers it.
+func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string) (*string, error) {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	found := make(chan *string, len(c.addresses))
 	var lastError atomic.Pointer[error]
 	for index, address := range c.addresses {
+		if &c.addresses[index] == excluded {
+			continue
+		}
 		go func() {
 			for delay := retryInterval / 4; pollContext.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
 				attemptContext, cancelAttempt := context.WithTimeout(pollContext, awaitTimeout)

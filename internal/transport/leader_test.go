@@ -2,26 +2,62 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"testing"
 )
 
-// Otherwise a session that times out goes back to the same silent leader, and a failover takes two timeouts.
-func TestFailureOfOneCallerClearsTheLeaderThatAnotherFound(t *testing.T) {
+const silentProcedure = "/ledgersync.Test/RunSilentSession"
+
+// startSilentLeaders returns a client of servers that all claim to lead and send nothing in a session.
+func startSilentLeaders(t *testing.T, count int) *LeaderClient {
 	credentials, err := DeriveCredentials(GenerateSecret())
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
 	HandleAwaitLeadership(mux, func(context.Context) error { return nil })
-	go Serve(t.Context(), listener, credentials, mux) //nolint:errcheck // findLeader fails without it
-	client := NewLeaderClient(credentials, []string{listener.Addr().String()})
-	defer client.Close()
+	HandleSession(mux, silentProcedure, func(ctx context.Context, _ Stream[struct{}, struct{}]) error {
+		<-ctx.Done()
+		return nil
+	})
+	var addresses []string
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go Serve(t.Context(), listener, credentials, mux) //nolint:errcheck // findLeader fails without it
+		addresses = append(addresses, listener.Addr().String())
+	}
+	client := NewLeaderClient(credentials, addresses)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestSilentSessionMovesToAnotherLeader(t *testing.T) {
+	client := startSilentLeaders(t, 2)
+	successor, err := client.pollCoordinators(t.Context(), &client.addresses[0]) // also opens the connection
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.leader.Store(&client.addresses[0])
+	err = runSession(t.Context(), client, &client.addresses[0], silentProcedure, SessionHandler[struct{}, struct{}]{
+		SendReports: func(ctx context.Context, send func(*struct{}) error) error {
+			err := send(&struct{}{})
+			<-ctx.Done()
+			return err
+		},
+	})
+	if !errors.Is(err, errLeaderReplaced) || client.leader.Load() != successor {
+		t.Fatalf("expected %v and leader %s, actual %v and %s", errLeaderReplaced, *successor, err, *client.leader.Load())
+	}
+}
+
+// Otherwise a session that times out goes back to the same silent leader, and a failover takes two timeouts.
+func TestFailureOfOneCallerClearsTheLeaderThatAnotherFound(t *testing.T) {
+	client := startSilentLeaders(t, 1)
 	first, err := client.findLeader(t.Context())
 	if err != nil {
 		t.Fatal(err)

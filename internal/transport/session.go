@@ -38,7 +38,8 @@ type SessionHandler[Report, Command any] struct {
 }
 
 // RunSessions keeps a session with the leader open, and calls newHandler for
-// each one. A session ends when the leader is silent for two seconds.
+// each one. A session ends when the leader is silent for two seconds,
+// or sooner if it is silent and another coordinator leads.
 // RunSessions returns nil when ctx ends, and a RefusedError when the leader or
 // the handler returns one.
 func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, procedure string, newHandler func() SessionHandler[Report, Command]) error {
@@ -52,7 +53,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 			}
 			continue
 		}
-		err = runSession(ctx, c.client, "https://"+*leader+procedure, newHandler())
+		err = runSession(ctx, c, leader, procedure, newHandler())
 		if _, refused := errors.AsType[*RefusedError](err); refused {
 			return err
 		}
@@ -65,11 +66,14 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 	return nil
 }
 
-var errLeaderSilent = errors.New("no message from the coordinator within " + leaderSilenceTimeout.String())
+var (
+	errLeaderSilent   = errors.New("no message from the coordinator within " + leaderSilenceTimeout.String())
+	errLeaderReplaced = errors.New("the coordinator is silent and another one leads")
+)
 
-func runSession[Report, Command any](ctx context.Context, client *http.Client, url string, handler SessionHandler[Report, Command]) error {
+func runSession[Report, Command any](ctx context.Context, c *LeaderClient, leader *string, procedure string, handler SessionHandler[Report, Command]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stream := connect.NewClient[Report, Command](client, url, clientOptions...).CallBidiStream(ctx)
+	stream := connect.NewClient[Report, Command](c.client, "https://"+*leader+procedure, clientOptions...).CallBidiStream(ctx)
 	// HTTP/2 observes ctx only between reads of the request body, so the body is closed too.
 	context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
 	senderDone := make(chan struct{})
@@ -87,8 +91,16 @@ func runSession[Report, Command any](ctx context.Context, client *http.Client, u
 	silence := time.AfterFunc(leaderSilenceTimeout, func() { cancel(errLeaderSilent) })
 	for ctx.Err() == nil {
 		silence.Reset(leaderSilenceTimeout)
+		pollContext, stopPoll := context.WithCancel(ctx)
+		successor := time.AfterFunc(successorDelay, func() {
+			if _, err := c.pollCoordinators(pollContext, leader); err == nil {
+				cancel(errLeaderReplaced)
+			}
+		})
 		command, err := stream.Receive()
 		silence.Stop()
+		successor.Stop()
+		stopPoll()
 		if err == nil {
 			err = handler.ApplyCommand(ctx, command)
 		}
