@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/chain"
 	"ledgersync/internal/httpclient"
 )
 
@@ -33,6 +34,8 @@ type Client struct {
 	name       string
 	httpClient *http.Client
 	latest     atomic.Pointer[Latest]
+	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
+	largeReplyAnchor atomic.Pointer[chain.Anchor]
 }
 
 // NewClient returns a client for an http or https URL, which may contain credentials.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/archive"
@@ -122,4 +124,23 @@ func TestRedirectToAnotherOriginIsRefused(t *testing.T) {
 	if passphrase, err := client.GetPassphrase(t.Context()); err == nil || !strings.Contains(err.Error(), "refused a redirect") {
 		t.Fatalf("expected a refused redirect, actual %q, %v", passphrase, err)
 	}
+}
+
+func TestPollingDownloadsALargeLatestLedgerOnce(t *testing.T) {
+	var latest, downloadCount atomic.Uint32
+	client, _ := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); bytes.Contains(body, []byte("getHealth")) {
+			fmt.Fprintf(writer, `{"result":{"latestLedger":%d}}`, latest.Load())
+			return
+		}
+		downloadCount.Add(1)
+		fmt.Fprintf(writer, `{"result":{"id":"%064x","sequence":%[1]d,"metadataXdr":%q}}`, latest.Load(), strings.Repeat("A", largeMetaBytes))
+	}))
+	for _, expected := range []chain.Sequence{1, 1, 1, 2, 2} {
+		latest.Store(uint32(expected))
+		actual, err := client.GetLatestAnchor(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "anchor", chain.Anchor{Ledger: expected, Hash: chain.Hash{31: byte(expected)}}, actual)
+	}
+	requireEqual(t, "downloads", 2, downloadCount.Load())
 }

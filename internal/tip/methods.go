@@ -2,6 +2,7 @@ package tip
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,6 +15,9 @@ import (
 
 // MaxPageLedgers is the largest page that Stellar RPC serves by default.
 const MaxPageLedgers = 200
+
+// largeMetaBytes is the size from which a repeated reply costs more than an additional request.
+const largeMetaBytes = 32 << 10
 
 // Latest is the endpoint's newest ledger, and the oldest that it retains.
 type Latest struct {
@@ -43,11 +47,23 @@ func (c *Client) GetPassphrase(ctx context.Context) (string, error) {
 	return reply.Passphrase, nil
 }
 
-// GetLatestAnchor returns the newest ledger, in one request.
+// GetLatestAnchor returns the newest ledger. Stellar RPC sends that ledger's
+// whole meta with its hash, so after a large reply the small one of getHealth
+// tells whether there is a newer ledger.
 func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
+	if known := c.largeReplyAnchor.Load(); known != nil {
+		var health struct {
+			Latest chain.Sequence `json:"latestLedger"`
+		}
+		// An error is ignored: getHealth is not required of the endpoint, and fails while it lags.
+		if err := c.callMethod(ctx, rpc.GetHealthMethodName, nil, &health); err == nil && health.Latest == known.Ledger {
+			return *known, nil
+		}
+	}
 	var reply struct {
-		Hash     chain.Hash     `json:"id"`
-		Sequence chain.Sequence `json:"sequence"`
+		Hash     chain.Hash      `json:"id"`
+		Sequence chain.Sequence  `json:"sequence"`
+		Meta     json.RawMessage `json:"metadataXdr"`
 	}
 	if err := c.callMethod(ctx, rpc.GetLatestLedgerMethodName, nil, &reply); err != nil {
 		return chain.Anchor{}, err
@@ -55,7 +71,13 @@ func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 	if reply.Sequence == 0 || reply.Hash.IsZero() {
 		return chain.Anchor{}, fmt.Errorf("network %s reports no latest ledger", c.name)
 	}
-	return chain.Anchor{Ledger: reply.Sequence, Hash: reply.Hash}, nil
+	anchor := chain.Anchor{Ledger: reply.Sequence, Hash: reply.Hash}
+	if len(reply.Meta) >= largeMetaBytes {
+		c.largeReplyAnchor.Store(&anchor)
+	} else {
+		c.largeReplyAnchor.Store(nil)
+	}
+	return anchor, nil
 }
 
 // GetLatest returns the newest ledger and the window. It makes a second request
