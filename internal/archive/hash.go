@@ -48,8 +48,7 @@ func ComputeLegacySetHash(previousLedgerHash chain.Hash, envelopes ...[]byte) (h
 func ComputeResultSetHash(resultSet []byte) chain.Hash { return sha256.Sum256(resultSet) }
 
 // ComputeTransactionHash returns the hash that the signatures of envelope sign
-// and that its result names. For a fee bump it is the outer hash; see
-// [GetInnerEnvelope].
+// and that its result names. For a fee bump it is the outer hash.
 func ComputeTransactionHash(networkID chain.Hash, envelope []byte) (hash chain.Hash, err error) {
 	if len(envelope) < 4 {
 		return hash, fmt.Errorf("hash transaction: envelope has %d bytes", len(envelope))
@@ -76,19 +75,6 @@ func ComputeTransactionHash(networkID chain.Hash, envelope []byte) (hash chain.H
 	hasher.Write(body)
 	hasher.Sum(hash[:0])
 	return hash, nil
-}
-
-// GetInnerEnvelope returns the TransactionEnvelope inside a fee bump, aliasing
-// envelope, or nil for any other envelope type.
-func GetInnerEnvelope(envelope []byte) ([]byte, error) {
-	if len(envelope) < 4 || xdr.EnvelopeType(binary.BigEndian.Uint32(envelope)) != xdr.EnvelopeTypeEnvelopeTypeTxFeeBump {
-		return nil, nil
-	}
-	fields, err := xdr.FeeBumpTransactionView(envelope[4:]).Fields()
-	if err != nil {
-		return nil, fmt.Errorf("parse fee bump: %w", err)
-	}
-	return fields.InnerTx, nil
 }
 
 // HasTransactions reports whether the archive has a transactions record for

@@ -104,9 +104,8 @@ func checkTransactionHashes(t *testing.T, networkID chain.Hash, ledger *chain.Le
 		if index < 0 {
 			t.Fatalf("ledger %d: envelope %x has no result", ledger.Sequence, sha256.Sum256(envelope))
 		}
-		inner, err := archive.GetInnerEnvelope(envelope)
-		requireNoError(t, err)
 		if expected, ok := results.TxResultSet.Results[index].Result.Result.GetInnerResultPair(); ok {
+			inner := xdr.TransactionEnvelopeView(envelope).MustFeeBump().MustTx().MustInnerTx().MustRaw()
 			actual, err := archive.ComputeTransactionHash(networkID, inner)
 			requireNoError(t, err)
 			if actual != chain.Hash(expected.TransactionHash) {

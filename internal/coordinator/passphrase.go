@@ -85,7 +85,7 @@ func (s *surveyor) fetchPassphrase(ctx context.Context) (string, error) {
 }
 
 // fetchFirstCheckpoint returns the headers from genesis on. Without a trusted
-// hash among them, every mirror that answers must have the same genesis. A lie
+// hash among them, every mirror that answers must have the same genesis. A false one
 // that they share makes the sync fail; it cannot make it accept wrong ledgers.
 func (s *surveyor) fetchFirstCheckpoint(ctx context.Context) ([]chain.Ledger, error) {
 	first, mirrorURL, isProven, err := s.fetchHeaders(ctx, 1, nil)

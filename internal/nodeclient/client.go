@@ -179,7 +179,7 @@ func (c *Client) GetHeader(ctx context.Context, sequence chain.Sequence) (Header
 	}
 	ledger, err := archive.NewLedger(reply.Header)
 	if err == nil && ledger.Sequence != sequence {
-		err = fmt.Errorf("got ledger %d", ledger.Sequence)
+		err = fmt.Errorf("expected ledger %d, actual %d", sequence, ledger.Sequence)
 	}
 	if err != nil {
 		return Header{}, fmt.Errorf("header of ledger %d from the node: %w", sequence, err)

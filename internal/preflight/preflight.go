@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) error {
 		select {
 		case result := <-probes:
 			pendingCount--
-			if options.judge(&result); result.problem != "" {
+			if options.checkProbePassphrase(&result); result.problem != "" {
 				failures = append(failures, result)
 			}
 			isWaiting = result.problem != ""
@@ -110,7 +110,7 @@ func (o *Options) warnOfMirrors(results []probe, pending <-chan probe, pendingCo
 		if index == len(results) {
 			results = append(results, <-pending)
 		}
-		if o.judge(&results[index]); results[index].problem != "" {
+		if o.checkProbePassphrase(&results[index]); results[index].problem != "" {
 			o.warnf("mirror %s: %s", results[index].name, results[index].problem)
 		}
 	}
@@ -161,7 +161,7 @@ type probe struct {
 	isPermanent bool
 }
 
-func (o *Options) judge(result *probe) {
+func (o *Options) checkProbePassphrase(result *probe) {
 	if o.Passphrase != "" && result.passphrase != "" && result.passphrase != o.Passphrase {
 		result.problem = fmt.Sprintf("it serves another chain: its passphrase is %.200q, but that of %s is %q", result.passphrase, o.PassphraseSource, o.Passphrase)
 		result.isPermanent = true

@@ -62,7 +62,7 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 	}
 	checkpointStart := options.First.CheckpointRange().First
 	if expected := int(options.First - checkpointStart); len(options.Earlier) != expected {
-		return nil, fmt.Errorf("create segment at ledger %d: got %d earlier ledgers, expected %d", options.First, len(options.Earlier), expected)
+		return nil, fmt.Errorf("create segment at ledger %d: it has %d earlier ledgers, expected %d", options.First, len(options.Earlier), expected)
 	}
 	var digest chain.Hash
 	for i := range options.Earlier {

@@ -142,9 +142,9 @@ func (s *Stitcher) computeDigests(joined *chain.Receipt, path []*chain.Receipt) 
 			added = append(added, digest)
 		}
 		if digest != expected {
-			culprit := path[slices.IndexFunc(path, func(receipt *chain.Receipt) bool { return receipt.Range.Contains(ledger) })]
+			conflicting := path[slices.IndexFunc(path, func(receipt *chain.Receipt) bool { return receipt.Range.Contains(ledger) })]
 			return nil, digest, &BoundaryError{
-				Range:  culprit.Range,
+				Range:  conflicting.Range,
 				Detail: fmt.Sprintf("content digest at ledger %d is %s, expected %s", ledger, digest, expected),
 			}
 		}

@@ -51,7 +51,7 @@ type Report struct {
 
 	FaultsFired []FiredFault `json:"faults_fired"`
 	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
-	// the requests that their mirror got, to count as planned.
+	// the requests that their mirror received, to count as planned.
 	MirrorFaultsNotDrawn []string                      `json:"mirror_faults_not_drawn,omitempty"`
 	Queries              map[string]checker.QueryStats `json:"queries"`
 	Violations           []checker.Violation           `json:"violations"`
@@ -81,7 +81,7 @@ type ProcessFaultResult struct {
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
 	// BlameSeconds is the time until status blamed the local disk for a full disk or a damaged file.
 	BlameSeconds float64 `json:"blame_seconds,omitempty"`
-	// DataQueries counts the queries of stitched data that other stores got while one
+	// DataQueries counts the queries of stitched data that other stores received while one
 	// store, and no other, was down. FailedDataQueries counts those without an answer.
 	DataQueries       int `json:"data_queries,omitempty"`
 	FailedDataQueries int `json:"failed_data_queries,omitempty"`

@@ -142,13 +142,13 @@ func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
 		c.fileCount++
 		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d.xdr.gz", hash, c.fileCount))}
 		c.entries[hash] = cached
-		c.fetches.Go(func() { c.fill(cached) })
+		c.fetches.Go(func() { c.fillEntry(cached) })
 	}
 	cached.usedAt = time.Now()
 	return cached, nil
 }
 
-func (c *Cache) fill(added *entry) {
+func (c *Cache) fillEntry(added *entry) {
 	defer close(added.done)
 	c.removeLeftovers()
 	if added.content, added.err = c.fetch(added.hash, added.path); added.err != nil {

@@ -132,8 +132,8 @@ func (w *watchdog) stop() {
 	w.cancel(nil)
 }
 
-// explain replaces the error of a cancelled request with the cause.
-func (w *watchdog) explain(err error) error {
+// resolveCause replaces the error of a cancelled request with the cause.
+func (w *watchdog) resolveCause(err error) error {
 	if err != nil && !errors.Is(err, io.EOF) && w.ctx.Err() != nil {
 		return context.Cause(w.ctx)
 	}
@@ -144,7 +144,7 @@ func (w *watchdog) explain(err error) error {
 func (c *Client) send(request *http.Request, w *watchdog) (*http.Response, error) {
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, w.explain(err)
+		return nil, w.resolveCause(err)
 	}
 	if response.StatusCode/100 == 2 {
 		return response, nil

@@ -137,7 +137,7 @@ func (d *download) Read(buffer []byte) (byteCount int, _ error) {
 		byteCount, d.err = d.body.Read(buffer)
 		d.watchdog.timer.Stop()
 		d.offset += int64(byteCount)
-		d.err = d.watchdog.explain(d.err)
+		d.err = d.watchdog.resolveCause(d.err)
 		isBroken := d.err != nil && !errors.Is(d.err, io.EOF) && d.watchdog.ctx.Err() == nil
 		if isBroken && d.offset > d.startOffset && d.entityTag != "" {
 			d.err = d.open()
