@@ -135,13 +135,13 @@ func damageFile(action, path string, seed uint64) error {
 	return err
 }
 
-// damageFiles applies fault to victim. A cache file need not be read again, so it need not be blamed.
-func (f *plannedFault) damageFiles(victim *cluster.Process, status *protocol.Status) error {
-	for index, path := range selectFiles(f, victim, status) {
+// damageFiles applies fault to target. A cache file need not be read again, so it need not be blamed.
+func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Status) error {
+	for index, path := range selectFiles(f, target, status) {
 		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index)); {
 		case err == nil:
 			if f.File != scenario.FileCache {
-				f.unblamedNames = append(f.unblamedNames, victim.Name)
+				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
@@ -150,7 +150,7 @@ func (f *plannedFault) damageFiles(victim *cluster.Process, status *protocol.Sta
 	return nil
 }
 
-// observeBlame records when status first blames the disk of every victim. Workers share their cache, so any of them may report it.
+// observeBlame records when status first blames the disk of every target. Workers share their cache, so any of them may report it.
 func (f *plannedFault) observeBlame(status *protocol.Status) {
 	if len(f.unblamedNames) == 0 {
 		return

@@ -23,12 +23,12 @@ type plannedFault struct {
 	// oldDisks holds a directory for each process of the role, once the copies for restore_old_disk exist.
 	oldDisks string
 
-	victims []*cluster.Process // nil until it fires
+	targets []*cluster.Process // nil until it fires
 	firedAt time.Time
 	before  *protocol.Status // the status that made it fire
-	// returnedAt is zero until the victims are back.
+	// returnedAt is zero until the targets are back.
 	returnedAt time.Time
-	// unblamedNames lists the victims whose local disk status has yet to blame.
+	// unblamedNames lists the targets whose local disk status has yet to blame.
 	unblamedNames []string
 	report        FiredFault
 }
@@ -72,7 +72,7 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 	firedProgress := -1.0
 	for index, fault := range i.faults {
 		switch {
-		case fault.victims != nil:
+		case fault.targets != nil:
 			fault.measureRecovery(observation.Status)
 			fault.observeBlame(observation.Status)
 		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == "":
@@ -84,9 +84,9 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 				i.lastEventAt = time.Now()
 			}
 		case i.progress >= fault.AtProgress && (firedProgress < 0 || firedProgress == fault.AtProgress):
-			if victims := i.selectVictims(fault, observation.Status); victims != nil && i.awaitStage(fault, victims, observation.Status) {
+			if targets := i.selectTargets(fault, observation.Status); targets != nil && i.awaitStage(fault, targets, observation.Status) {
 				firedProgress = fault.AtProgress
-				if err := i.fire(fault, victims, observation.Status); err != nil {
+				if err := i.fire(fault, targets, observation.Status); err != nil {
 					return fmt.Errorf("inject %s into role %s: %w", fault.Action, fault.Role, err)
 				}
 			}
@@ -105,9 +105,9 @@ func (i *injector) listProcesses(role string) []*cluster.Process {
 	return i.cluster.ListProcesses(role)
 }
 
-// selectVictims returns nil while too few processes are available, or while a
+// selectTargets returns nil while too few processes are available, or while a
 // fault of workers would hit only idle ones although work remains.
-func (i *injector) selectVictims(fault *plannedFault, status *protocol.Status) []*cluster.Process {
+func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) []*cluster.Process {
 	priorities := map[string]int{status.Leader: 1}
 	var followerName string
 	for _, worker := range status.Workers {
@@ -161,10 +161,10 @@ func (i *injector) copyDisks(fault *plannedFault) error {
 	return nil
 }
 
-func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status *protocol.Status) error {
-	fault.victims, fault.before, fault.firedAt = victims, status, time.Now()
+func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status *protocol.Status) error {
+	fault.targets, fault.before, fault.firedAt = targets, status, time.Now()
 	fault.report = FiredFault{
-		Action: fault.Action, Role: fault.Role, Count: int64(len(victims)),
+		Action: fault.Action, Role: fault.Role, Count: int64(len(targets)),
 		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
 	}
 	fault.report.Late = fault.AtProgress < 1 && status.State == protocol.StateSynced
@@ -175,31 +175,31 @@ func (i *injector) fire(fault *plannedFault, victims []*cluster.Process, status 
 	if fault.File != "" && (fault.DurationMilliseconds == nil || *fault.DurationMilliseconds == 0) {
 		fault.returnedAt = fault.firedAt // the process keeps running
 	} else if !slices.Contains([]string{scenario.ActionPause, scenario.ActionPartition, scenario.ActionFillDisk}, fault.Action) {
-		cluster.StopProcesses(victims, 0)
+		cluster.StopProcesses(targets, 0)
 	}
 	if fault.Stage != "" {
 		defer i.partitioner.releaseStage()
 	}
-	for _, victim := range victims {
+	for _, target := range targets {
 		if fault.returnedAt.IsZero() {
-			i.affected[victim] = fault
+			i.affected[target] = fault
 		}
-		fault.report.Targets = append(fault.report.Targets, victim.Name)
+		fault.report.Targets = append(fault.report.Targets, target.Name)
 		var err error
 		switch fault.Action {
 		case scenario.ActionPause:
-			err = victim.SendSignal(syscall.SIGSTOP)
+			err = target.SendSignal(syscall.SIGSTOP)
 		case scenario.ActionPartition:
-			i.partitioner.setDirection(victim, cmp.Or(fault.Direction, scenario.DirectionBoth))
+			i.partitioner.setDirection(target, cmp.Or(fault.Direction, scenario.DirectionBoth))
 		case scenario.ActionFillDisk:
-			fault.unblamedNames, err = append(fault.unblamedNames, victim.Name), fillDisks(victim)
+			fault.unblamedNames, err = append(fault.unblamedNames, target.Name), fillDisks(target)
 		case scenario.ActionFlipBit, scenario.ActionDeleteFile:
-			err = fault.damageFiles(victim, status)
+			err = fault.damageFiles(target, status)
 		case scenario.ActionWipeDisk:
-			err = os.RemoveAll(victim.Directory)
+			err = os.RemoveAll(target.Directory)
 		case scenario.ActionRestoreOldDisk:
-			if err = os.RemoveAll(victim.Directory); err == nil {
-				err = os.Rename(filepath.Join(fault.oldDisks, victim.Name), victim.Directory)
+			if err = os.RemoveAll(target.Directory); err == nil {
+				err = os.Rename(filepath.Join(fault.oldDisks, target.Name), target.Directory)
 			}
 		}
 		if err != nil {
@@ -222,17 +222,17 @@ func (i *injector) endExpiredFaults() {
 		if !fault.isTemporarilyActive() || time.Since(fault.firedAt) < time.Duration(*fault.DurationMilliseconds)*time.Millisecond {
 			continue
 		}
-		for _, victim := range fault.victims {
-			delete(i.affected, victim)
+		for _, target := range fault.targets {
+			delete(i.affected, target)
 			switch fault.Action {
 			case scenario.ActionPause:
-				_ = victim.SendSignal(syscall.SIGCONT) // an unplanned exit is reported by itself
+				_ = target.SendSignal(syscall.SIGCONT) // an unplanned exit is reported by itself
 			case scenario.ActionPartition:
-				i.partitioner.setDirection(victim, "")
+				i.partitioner.setDirection(target, "")
 			case scenario.ActionFillDisk:
-				freeDisks(victim)
+				freeDisks(target)
 			default:
-				victim.Start()
+				target.Start()
 			}
 		}
 		fault.returnedAt, i.lastEventAt = time.Now(), time.Now()
@@ -241,7 +241,7 @@ func (i *injector) endExpiredFaults() {
 }
 
 func (f *plannedFault) isTemporarilyActive() bool {
-	return f.victims != nil && f.DurationMilliseconds != nil && f.returnedAt.IsZero()
+	return f.targets != nil && f.DurationMilliseconds != nil && f.returnedAt.IsZero()
 }
 
 // isQuietSince reports whether no fault has fired or ended since moment, and none will end.
@@ -250,7 +250,7 @@ func (i *injector) isQuietSince(moment time.Time) bool {
 }
 
 // measureRecovery records when status first shows a new leadership, and when
-// it first shows the victims' unfinished ranges as running or committed again.
+// it first shows the targets' unfinished ranges as running or committed again.
 func (f *plannedFault) measureRecovery(status *protocol.Status) {
 	result, seconds := f.report.ProcessFaultResult, time.Since(f.firedAt).Seconds()
 	if result.FailoverSeconds == 0 && slices.Contains(f.report.Targets, f.before.Leader) && status.Epoch > f.before.Epoch {
@@ -271,13 +271,13 @@ func (f *plannedFault) measureRecovery(status *protocol.Status) {
 }
 
 // countDataQueries fills in the query counts of the first fault of a store, if it hit only one, up to the next such fault.
-// After that an earlier victim may still lack its data.
+// After that an earlier target may still lack its data.
 func (i *injector) countDataQueries(history []*checker.Operation) {
 	faults := slices.DeleteFunc(slices.Clone(i.faults), func(fault *plannedFault) bool {
-		return !slices.ContainsFunc(fault.victims, func(victim *cluster.Process) bool { return victim.Role == cluster.RoleStore })
+		return !slices.ContainsFunc(fault.targets, func(target *cluster.Process) bool { return target.Role == cluster.RoleStore })
 	})
 	slices.SortFunc(faults, func(a, b *plannedFault) int { return a.firedAt.Compare(b.firedAt) })
-	if len(faults) == 0 || len(faults[0].victims) > 1 {
+	if len(faults) == 0 || len(faults[0].targets) > 1 {
 		return
 	}
 	fault := faults[0]
@@ -285,7 +285,7 @@ func (i *injector) countDataQueries(history []*checker.Operation) {
 	if len(faults) > 1 && faults[1].firedAt.Before(end) {
 		end = faults[1].firedAt
 	}
-	fault.report.DataQueries, fault.report.FailedDataQueries = checker.CountDataQueries(history, fault.firedAt, end, []string{"http://" + fault.victims[0].QueryAddress})
+	fault.report.DataQueries, fault.report.FailedDataQueries = checker.CountDataQueries(history, fault.firedAt, end, []string{"http://" + fault.targets[0].QueryAddress})
 }
 
 func listReplayLeases(status *protocol.Status, workerNames []string) []protocol.LeaseStatus {

@@ -75,9 +75,9 @@ type ProcessFaultResult struct {
 	Late bool `json:"late,omitempty"`
 	// Overlapped is true if another fault was active before the recovery from this one.
 	Overlapped bool `json:"overlapped,omitempty"`
-	// ReassignmentSeconds is the time until the victims' ranges were running again, if they had any.
+	// ReassignmentSeconds is the time until the targets' ranges were running again, if they had any.
 	ReassignmentSeconds float64 `json:"reassignment_seconds,omitempty"`
-	// FailoverSeconds is the time until a new leadership answered, if the leader was a victim.
+	// FailoverSeconds is the time until a new leadership answered, if the leader was a target.
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
 	// BlameSeconds is the time until status blamed the local disk for a full disk or a damaged file.
 	BlameSeconds float64 `json:"blame_seconds,omitempty"`

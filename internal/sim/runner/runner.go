@@ -222,7 +222,7 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 		report.SegmentsRedone += count
 	}
 	for _, fault := range r.injector.faults {
-		if fault.victims != nil {
+		if fault.targets != nil {
 			report.FaultsFired = append(report.FaultsFired, fault.report)
 			if fault.isBlameMissing() {
 				report.addViolation(checker.ViolationWrongBlame, "status does not blame the local disk for %s %s of %v", fault.Action, fault.File, fault.unblamedNames)

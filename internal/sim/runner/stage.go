@@ -91,14 +91,14 @@ func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte
 	return content
 }
 
-// awaitStage reports whether the sync is in the stage of fault, with the first of victims taking part.
-func (i *injector) awaitStage(fault *plannedFault, victims []*cluster.Process, status *protocol.Status) bool {
+// awaitStage reports whether the sync is in the stage of fault, with the first of targets taking part.
+func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, status *protocol.Status) bool {
 	if fault.Stage == "" {
 		return true
 	}
 	var workerNames []string
 	for _, worker := range status.Workers {
-		if fault.Role != scenario.RoleWorker || fault.Stage == scenario.StageHandOff || worker.Name == victims[0].Name {
+		if fault.Role != scenario.RoleWorker || fault.Stage == scenario.StageHandOff || worker.Name == targets[0].Name {
 			workerNames = append(workerNames, worker.Name)
 		}
 	}
@@ -115,7 +115,7 @@ func (i *injector) awaitStage(fault *plannedFault, victims []*cluster.Process, s
 	}
 	held := i.partitioner.holdStage(fault.Stage, i.cluster)
 	if fault.Stage == scenario.StageUpload {
-		return held[victims[0]] || len(held) > 0 && victims[0].Role == cluster.RoleCoordinator
+		return held[targets[0]] || len(held) > 0 && targets[0].Role == cluster.RoleCoordinator
 	}
 	return len(held) > 0 && slices.ContainsFunc(leases, func(lease protocol.LeaseStatus) bool {
 		return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
