@@ -112,12 +112,9 @@ func OpenRecordFile(fileSystem vfs.FS, directory string) (*RecordFile, error) {
 	}
 	f := &RecordFile{fileSystem: fileSystem, directory: directory, state: state}
 	if state.Generation > 0 {
-		// A process that was killed may have written this state without syncing it.
-		file, err := fileSystem.Open(f.getPath())
-		if err == nil {
-			err = errors.Join(file.Sync(), file.Close(), fileSystem.SyncDirectory(directory))
-		}
-		if err != nil {
+		// The last process may have written this state without a successful sync.
+		// A failed sync marks the pages clean, so they must be written again.
+		if err := errors.Join(f.write(state), fileSystem.SyncDirectory(directory)); err != nil {
 			return nil, fmt.Errorf("sync record: %w", err)
 		}
 	}
@@ -177,7 +174,7 @@ func (f *RecordFile) write(state State) error {
 	if err != nil {
 		return err
 	}
-	if state.Generation > 1 && f.hasFullSize() {
+	if f.state.Generation > 0 && f.hasFullSize() {
 		file, err := f.fileSystem.OpenReadWrite(f.getPath())
 		if err != nil {
 			return err

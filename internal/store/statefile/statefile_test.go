@@ -106,3 +106,56 @@ func TestDigestLogKeepsItsIntactPrefix(t *testing.T) {
 		}
 	}
 }
+
+// pageCache shows every write to its readers, but passes to disk only those
+// that a successful Sync follows. Like Linux, it forgets them after a failed one.
+type pageCache struct {
+	vfs.FS
+	disk       vfs.FS
+	dirtyPages map[int64][]byte
+	syncError  error
+}
+
+type cachedFile struct {
+	vfs.File
+	cache *pageCache
+}
+
+func (c *pageCache) OpenReadWrite(path string) (vfs.File, error) {
+	file, err := c.FS.OpenReadWrite(path)
+	return cachedFile{file, c}, err
+}
+
+func (f cachedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.cache.dirtyPages[offset] = slices.Clone(data)
+	return f.File.WriteAt(data, offset)
+}
+
+func (f cachedFile) Sync() error {
+	defer clear(f.cache.dirtyPages)
+	file, err := f.cache.disk.OpenReadWrite("/record")
+	if err = errors.Join(err, f.cache.syncError); err != nil {
+		return err
+	}
+	for offset, data := range f.cache.dirtyPages {
+		_, writeError := file.WriteAt(data, offset)
+		err = errors.Join(err, writeError)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func TestRecordIsDurableAfterAFailedSyncAndARestart(t *testing.T) {
+	cache := &pageCache{FS: memfs.New(), disk: memfs.New(), dirtyPages: map[int64][]byte{}}
+	file, err := OpenRecordFile(cache, "/")
+	requireNoError(t, errors.Join(err, file.Update(newRecord(1), 0), file.Update(newRecord(2), 0)))
+	cache.syncError = errors.New("input/output error")
+	if err := file.Update(newRecord(3), 0); !errors.Is(err, cache.syncError) {
+		t.Fatalf("expected the error of Sync, actual %v", err)
+	}
+	cache.syncError = nil
+	file, err = OpenRecordFile(cache, "/")
+	requireNoError(t, err)
+	if durable, err := ReadState(cache.disk, "/"); err != nil || !reflect.DeepEqual(durable, file.GetState()) {
+		t.Fatalf("state on disk: expected %+v, actual %+v, %v", file.GetState(), durable, err)
+	}
+}
