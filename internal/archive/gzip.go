@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,13 +8,9 @@ import (
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
-
 	"ledgersync/internal/chain"
 	"ledgersync/internal/deflate"
 )
-
-const gzipBufferBytes = 32 << 10
 
 // GzipHeader starts every file of a Compressor: no name, no time, no extra flags, an unknown system.
 const GzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
@@ -126,33 +121,22 @@ func WriteCheckpointFile(destination io.Writer, category Category, ledgers []cha
 // Decompressor inflates an untrusted gzip stream of one or more members and
 // enforces [MaxCompressionRatio]. An input of zero bytes is an error.
 type Decompressor struct {
-	inflater  gzip.Reader
-	input     *bufio.Reader
-	meter     ratioMeter
-	isStarted bool
-	err       error
+	meter    ratioMeter
+	err      error
+	inflater deflate.GzipReader
 }
 
-var decompressorPool = sync.Pool{New: func() any {
-	return &Decompressor{input: bufio.NewReaderSize(nil, gzipBufferBytes)}
-}}
+var decompressorPool = sync.Pool{New: func() any { return new(Decompressor) }}
 
 // NewDecompressor returns a pooled decompressor. The caller closes it exactly once.
 func NewDecompressor(compressed io.Reader) *Decompressor {
 	decompressor := decompressorPool.Get().(*Decompressor)
-	decompressor.meter = ratioMeter{source: compressed}
-	decompressor.input.Reset(&decompressor.meter)
-	decompressor.isStarted, decompressor.err = false, nil
+	decompressor.meter, decompressor.err = ratioMeter{source: compressed}, nil
+	decompressor.inflater.Reset(&decompressor.meter)
 	return decompressor
 }
 
 func (d *Decompressor) Read(buffer []byte) (int, error) {
-	if !d.isStarted {
-		d.isStarted = true
-		if err := d.inflater.Reset(d.input); err != nil {
-			d.err = fmt.Errorf("read gzip header: %w", rejectEOF(err))
-		}
-	}
 	if d.err != nil {
 		return 0, d.err
 	}

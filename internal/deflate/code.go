@@ -8,7 +8,12 @@ const (
 
 	literalSymbolCount  = 286
 	distanceSymbolCount = 30
+	// repeatSymbol repeats the previous code length 3 to 6 times. The next two symbols repeat zero.
+	repeatSymbol = 16
 )
+
+// headerOrder is the order in which a block header gives the lengths of its own code.
+var headerOrder = [...]int{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15}
 
 // code is bits in output order above the lowest byte, which is their count.
 type code uint32
@@ -84,7 +89,6 @@ func assignCodes(lengths []int) []code {
 
 // encodeHeader sets the header of a final block with a dynamic code, as in RFC 1951, section 3.2.7.
 func encodeHeader(lengths []int) {
-	const repeatSymbol = 16 // repeats the previous length 3 to 6 times
 	addCode := func(c code) {
 		for headerTail = headerTail.add(c); headerTail.count >= 8; headerTail = (bitBuffer{headerTail.value >> 8, headerTail.count - 8}) {
 			headerBytes = append(headerBytes, byte(headerTail.value))
@@ -92,12 +96,12 @@ func encodeHeader(lengths []int) {
 	}
 	addBits := func(value, count int) { addCode(code(0).appendExtraBits(value, count)) }
 	headerLengths := []int{0: 4, 3: 4, 4: 4, 5: 4, 6: 4, 7: 4, 8: 4, 9: 4, repeatSymbol: 1, 18: 0}
-	headerOrder := []int{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3}
+	usedOrder := headerOrder[:14]
 	addBits(0b101, 3)
 	addBits(literalSymbolCount-257, 5)
 	addBits(distanceSymbolCount-1, 5)
-	addBits(len(headerOrder)-4, 4)
-	for _, symbol := range headerOrder {
+	addBits(len(usedOrder)-4, 4)
+	for _, symbol := range usedOrder {
 		addBits(headerLengths[symbol], 3)
 	}
 	headerCodes := assignCodes(headerLengths)

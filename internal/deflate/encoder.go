@@ -1,8 +1,10 @@
-// Package deflate writes DEFLATE streams (RFC 1951) of XDR data, several times
-// faster than a general encoder. It relies on two properties for its ratio, but
-// not for its correctness: XDR fields start at multiples of four bytes, and
-// most bytes that no match covers are keys, hashes and signatures, which an
-// adaptive code cannot shorten. See journal/deflate.md.
+// Package deflate writes and reads DEFLATE streams (RFC 1951) faster than the
+// general libraries do on XDR data; see journal/deflate.md.
+//
+// The encoder relies on two properties for its ratio, but not for its
+// correctness: XDR fields start at multiples of four bytes, and most bytes that
+// no match covers are keys, hashes and signatures, which an adaptive code cannot
+// shorten. The decoder reads any stream.
 package deflate
 
 import (
