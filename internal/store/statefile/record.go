@@ -113,8 +113,9 @@ func OpenRecordFile(fileSystem vfs.FS, directory string) (*RecordFile, error) {
 	f := &RecordFile{fileSystem: fileSystem, directory: directory, state: state}
 	if state.Generation > 0 {
 		// The last process may have written this state without a successful sync.
-		// A failed sync marks the pages clean, so they must be written again.
-		if err := errors.Join(f.write(state), fileSystem.SyncDirectory(directory)); err != nil {
+		// A failed sync marks the pages clean, so they must be written again. A
+		// full copy-on-write file system refuses that, and the store must still start.
+		if err := errors.Join(f.write(state), fileSystem.SyncDirectory(directory)); err != nil && !vfs.IsDiskFull(err) {
 			return nil, fmt.Errorf("sync record: %w", err)
 		}
 	}
