@@ -102,15 +102,25 @@ func newProbe(target key, targetTag tag) probe {
 }
 
 // findRecord returns the record of a key, or nil. The caller guards against faults.
+//
+// A wrong miss would expose an older version of the entry, which may change only
+// the meta, and no header hash covers that. So a miss counts only if the tags on
+// both sides of it are intact; otherwise the records decide.
 func (b *bucket) findRecord(target *probe) record {
 	if b.getRecordCount() == 0 || !b.filter.mayContain(target.filterHash) {
 		return nil
 	}
 	prefix, count := target.tag.getPrefix(), b.getRecordCount()
-	position := b.findPrefix(prefix)
+	start := b.findPrefix(prefix)
+	if start > 0 && b.isTagDamaged(start-1) {
+		return b.searchRecords(0, count, target.key)
+	}
 	// Entries of one account share a prefix. Short runs are scanned by tag.
 	const maxScannedSlotCount = 32
-	for limit := position + maxScannedSlotCount; position < limit; position++ {
+	for position := start; position < start+maxScannedSlotCount; position++ {
+		if b.isTagDamaged(position) {
+			return b.searchRecords(0, count, target.key)
+		}
 		if position == count || b.slots[position].tag.getPrefix() != prefix {
 			return nil
 		}
@@ -120,13 +130,24 @@ func (b *bucket) findRecord(target *probe) record {
 			}
 		}
 	}
-	offset, found := sort.Find(b.bisect(position, count, prefix+1)-position, func(offset int) int {
-		return target.key.compare(b.getCheckedRecord(position + offset).getKey())
-	})
+	end := b.bisect(start+maxScannedSlotCount, count, prefix+1)
+	if b.isTagDamaged(end) {
+		end = count
+	}
+	return b.searchRecords(start+maxScannedSlotCount, end, target.key)
+}
+
+func (x *index) isTagDamaged(position int) bool {
+	return computeParity(uint64(x.slots[position].tag)) != 0
+}
+
+// searchRecords returns the record of target among those in [start, end), or nil. It uses no tag.
+func (b *bucket) searchRecords(start, end int, target key) record {
+	offset, found := sort.Find(end-start, func(offset int) int { return target.compare(b.getCheckedRecord(start + offset).getKey()) })
 	if !found {
 		return nil
 	}
-	return b.getRecord(position + offset)
+	return b.getRecord(start + offset)
 }
 
 // getCheckedRecord returns a record, and panics if its file no longer matches the slot's checksum.
@@ -158,7 +179,8 @@ func scanRecords(data []byte, emit func(slot)) error {
 }
 
 // filter is a Bloom filter with 16 bits a key, in which each key sets 4 bits
-// of one word. An empty filter admits every key.
+// of one word. The lowest bit of a word is its parity. An empty filter, and a
+// damaged word, admit every key.
 type filter []uint64
 
 type filterHash struct{ word, mask uint64 }
@@ -173,7 +195,7 @@ func getFilterWordCount(recordCount int) int {
 func computeFilterHash(keyTag tag) filterHash {
 	high, low := bits.Mul64(uint64(keyTag), 0x9e3779b97f4a7c15)
 	mixed := high ^ low
-	return filterHash{low, 1<<(mixed&63) | 1<<(mixed>>6&63) | 1<<(mixed>>12&63) | 1<<(mixed>>18&63)}
+	return filterHash{low, (1<<(mixed&63) | 1<<(mixed>>6&63) | 1<<(mixed>>12&63) | 1<<(mixed>>18&63)) &^ 1}
 }
 
 func (f filter) addSlots(slots []slot) {
@@ -183,13 +205,14 @@ func (f filter) addSlots(slots []slot) {
 	for _, current := range slots {
 		hash := computeFilterHash(current.tag)
 		position, _ := bits.Mul64(hash.word, uint64(len(f)))
-		f[position] |= hash.mask
+		word := f[position] | hash.mask
+		f[position] = word ^ computeParity(word)
 	}
 }
 
 func (f filter) mayContain(hash filterHash) bool {
 	position, _ := bits.Mul64(hash.word, uint64(len(f)))
-	return len(f) == 0 || f[position]&hash.mask == hash.mask
+	return len(f) == 0 || f[position]&hash.mask == hash.mask || computeParity(f[position]) != 0
 }
 
 // castSlice reinterprets a slice of a pointer-free type that is aligned for To.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"reflect"
 
 	"github.com/cespare/xxhash/v2"
@@ -180,7 +181,7 @@ func compareBooleans(a, b bool) int {
 
 // tag is a fixed-size summary of a key. From the most significant bit it holds
 // the entry type (4 bits), the first significant bits of the key fields (44),
-// and a hash of the key fields (16). The first two parts form the prefix: keys
+// and a hash of the key fields (15) with a parity bit. The first two parts form the prefix: keys
 // with different prefixes are ordered as their prefixes are.
 type tag uint64
 
@@ -188,6 +189,9 @@ const (
 	tagHashBits  = 16
 	tagFieldBits = 44
 )
+
+// computeParity returns 0 for an intact tag or filter word, and 1 after one of its bits has flipped.
+func computeParity(word uint64) uint64 { return uint64(bits.OnesCount64(word) & 1) }
 
 func (t tag) getPrefix() uint64 { return uint64(t) >> tagHashBits }
 
@@ -204,5 +208,6 @@ func (k key) computeTag() tag {
 		leading = binary.BigEndian.Uint64(k.fields[4:]) // after a union discriminant that is always 0
 	}
 	prefix := uint64(k.entryType)<<tagFieldBits | leading>>(64-tagFieldBits)
-	return tag(prefix<<tagHashBits | xxhash.Sum64(k.fields)>>(64-tagHashBits))
+	value := prefix<<tagHashBits | xxhash.Sum64(k.fields)>>(64-tagHashBits)
+	return tag(value ^ computeParity(value))
 }
