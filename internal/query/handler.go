@@ -56,6 +56,7 @@ type Backend interface {
 	GetTimeline(ctx context.Context) (*protocol.Timeline, error)
 	WriteAuditReport(ctx context.Context, output io.Writer) error
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
+	GetReportedLedger() chain.Sequence
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
 	ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]

@@ -6,6 +6,7 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/ledgerview"
@@ -47,14 +48,25 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 	if err != nil {
 		return nil, newArgumentError("transaction %v", err)
 	}
-	watermark, err := h.getSyncedWatermark(ctx)
-	if err != nil {
+	// The ledgers that are known to be stitched are searched while the leader confirms the watermark.
+	known := h.backend.GetReportedLedger()
+	var watermark chain.Watermark
+	var confirmation errgroup.Group
+	confirmation.Go(func() (err error) {
+		watermark, err = h.getSyncedWatermark(ctx)
+		return err
+	})
+	transaction, err := h.backend.FindTransactionUpTo(ctx, hash, known)
+	if err := confirmation.Wait(); err != nil {
 		return nil, err
+	}
+	if errors.Is(err, reader.ErrNotFound) && watermark.Ledger > known {
+		transaction, err = h.backend.FindTransactionUpTo(ctx, hash, watermark.Ledger)
 	}
 	response := &rpcTransaction{GetTransactionResponse: rpc.GetTransactionResponse{
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
 	}}
-	switch transaction, err := h.backend.FindTransactionUpTo(ctx, hash, watermark.Ledger); {
+	switch {
 	case err == nil:
 		response.TransactionDetails, response.rpcTransactionXDR = describeRPCTransaction(&transaction.Transaction, transaction.Ledger)
 		response.LedgerCloseTime = transaction.CloseTime
