@@ -55,6 +55,14 @@ func (f *osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// DisableReadahead makes reads of file fetch only the pages that they ask for,
+// where the file system supports that. It suits a file that is read at random offsets.
+func DisableReadahead(file File) {
+	if opened, isOSFile := file.(*osFile); isOSFile {
+		adviseRandomAccess(opened.file)
+	}
+}
+
 // Create implements FS.
 func (OS) Create(path string) (File, error) { return openFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
 

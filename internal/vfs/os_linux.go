@@ -12,6 +12,8 @@ func startWriteback(file *os.File, offset, sizeBytes int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, sizeBytes, unix.SYNC_FILE_RANGE_WRITE)
 }
 
+func adviseRandomAccess(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+
 // syncData skips the timestamps, which saves a write when a file is overwritten in place.
 func syncData(file *os.File) error {
 	for {

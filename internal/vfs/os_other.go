@@ -7,6 +7,9 @@ import "os"
 // startWriteback has no equivalent outside Linux.
 func startWriteback(*os.File, int64, int64) {}
 
+// adviseRandomAccess has no portable equivalent.
+func adviseRandomAccess(*os.File) {}
+
 func syncData(file *os.File) error { return file.Sync() }
 
 // writeDirectly writes nothing outside Linux.

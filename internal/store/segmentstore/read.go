@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/chain"
 	"ledgersync/internal/index"
 	"ledgersync/internal/segment"
+	"ledgersync/internal/vfs"
 )
 
 // Read calls read with the longest segment that contains sequence. If that
@@ -64,6 +65,7 @@ func (s *Store) acquireHandle(held *entry) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
+	vfs.DisableReadahead(opened.file)
 	s.handles.add(held, opened)
 	if s.findExact(held.id.Range) != held { // a removal overtook the open
 		s.handles.remove(held)
