@@ -56,23 +56,24 @@ func formatTime(unixSeconds int64, nanoseconds int64) string {
 }
 
 func TestTransactionsAreFoundByEitherHash(t *testing.T) {
-	t.Parallel()
-	node, feeBumpCount := startNode(t, nodeOptions{}), 0
-	for _, transaction := range node.listTransactions(t, 1, 130) {
-		hashes := []xdr.Hash{transaction.Hash}
-		if transaction.Envelope.IsFeeBump() {
-			hashes, feeBumpCount = append(hashes, transaction.Result.InnerHash()), feeBumpCount+1
-		}
-		for _, hash := range hashes {
-			var actual transactionReply
-			if node.getJSON("/v1/transactions/"+hash.HexString(), &actual); actual != newExpectedTransaction(t, transaction) {
-				t.Fatalf("transaction %x: expected %+v, actual %+v", hash, newExpectedTransaction(t, transaction), actual)
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		feeBumpCount := 0
+		for _, transaction := range node.listTransactions(t, 1, 130) {
+			hashes := []xdr.Hash{transaction.Hash}
+			if transaction.Envelope.IsFeeBump() {
+				hashes, feeBumpCount = append(hashes, transaction.Result.InnerHash()), feeBumpCount+1
+			}
+			for _, hash := range hashes {
+				var actual transactionReply
+				if node.getJSON("/v1/transactions/"+hash.HexString(), &actual); actual != newExpectedTransaction(t, transaction) {
+					t.Fatalf("transaction %x: expected %+v, actual %+v", hash, newExpectedTransaction(t, transaction), actual)
+				}
 			}
 		}
-	}
-	if feeBumpCount == 0 {
-		t.Error("the chain has no fee bump")
-	}
+		if feeBumpCount == 0 {
+			t.Error("the chain has no fee bump")
+		}
+	})
 }
 
 func encodeAccountKey(t testing.TB, address string) []byte {
@@ -104,72 +105,73 @@ func (n *testNode) requireAccount(state ledgerState, address string, sequence ch
 }
 
 func TestPastAccountsMatchSequentialState(t *testing.T) {
-	t.Parallel()
-	node, state := startNode(t, nodeOptions{}), ledgerState{}
-	existed, recreationCount := map[string]bool{}, 0
-	for sequence := chain.Sequence(2); sequence <= testWatermark; sequence++ {
-		addresses := state.applyChanges(t, node.listChanges(t, sequence))
-		if sequence%50 == 0 {
-			maps.Copy(addresses, existed)
-		}
-		for address := range addresses {
-			previously, isKnown := existed[address]
-			if existed[address] = node.requireAccount(state, address, sequence); existed[address] && isKnown && !previously {
-				recreationCount++
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		state := ledgerState{}
+		existed, recreationCount := map[string]bool{}, 0
+		for sequence := chain.Sequence(2); sequence <= testWatermark; sequence++ {
+			addresses := state.applyChanges(t, node.listChanges(t, sequence))
+			if sequence%50 == 0 {
+				maps.Copy(addresses, existed)
+			}
+			for address := range addresses {
+				previously, isKnown := existed[address]
+				if existed[address] = node.requireAccount(state, address, sequence); existed[address] && isKnown && !previously {
+					recreationCount++
+				}
 			}
 		}
-	}
-	if recreationCount == 0 {
-		t.Error("the chain has no account that was merged and created again")
-	}
+		if recreationCount == 0 {
+			t.Error("the chain has no account that was merged and created again")
+		}
+	})
 }
 
 func TestPastAccountsMatchBuckets(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	files := node.WriteArchive(t)
-	state, err := archive.ParseState(node.Snapshots[127].State)
-	requireNoError(t, err)
-	var levels [bucketlist.LevelCount]bucketlist.Level
-	for position, level := range state.Levels {
-		levels[position] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
-	}
-	list, err := bucketlist.Restore(t.Context(), nil, 127, levels, func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-		content := archive.NewDecompressor(bytes.NewReader(files[archive.GetBucketPath(hash)]))
-		defer content.Close()
-		return consume(content)
-	})
-	requireNoError(t, err)
-	defer list.Close()
-	for address := range node.groupByParticipant(t) {
-		expected, exists, err := list.Get(nil, encodeAccountKey(t, address))
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		files := node.WriteArchive(t)
+		state, err := archive.ParseState(node.Snapshots[127].State)
 		requireNoError(t, err)
-		var actual struct {
-			Entry []byte `json:"entry_xdr"`
+		var levels [bucketlist.LevelCount]bucketlist.Level
+		for position, level := range state.Levels {
+			levels[position] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
 		}
-		if path := "/v1/accounts/" + address + "?ledger=127"; !exists {
-			node.requireError(path, 404, "not_found")
-		} else if node.getJSON(path, &actual); !bytes.Equal(actual.Entry, expected) {
-			t.Errorf("%s: expected %x, actual %x", path, expected, actual.Entry)
+		list, err := bucketlist.Restore(t.Context(), nil, 127, levels, func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+			content := archive.NewDecompressor(bytes.NewReader(files[archive.GetBucketPath(hash)]))
+			defer content.Close()
+			return consume(content)
+		})
+		requireNoError(t, err)
+		defer list.Close()
+		for address := range node.groupByParticipant(t) {
+			expected, exists, err := list.Get(nil, encodeAccountKey(t, address))
+			requireNoError(t, err)
+			var actual struct {
+				Entry []byte `json:"entry_xdr"`
+			}
+			if path := "/v1/accounts/" + address + "?ledger=127"; !exists {
+				node.requireError(path, 404, "not_found")
+			} else if node.getJSON(path, &actual); !bytes.Equal(actual.Entry, expected) {
+				t.Errorf("%s: expected %x, actual %x", path, expected, actual.Entry)
+			}
 		}
-	}
+	})
 }
 
 func TestAccountAtTime(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	path, closeTime := "/v1/accounts/"+node.getRootAddress(), node.getCloseTime(t, 128)
-	for parameters, expected := range map[string]chain.Sequence{
-		"": testWatermark, "?at=" + formatTime(closeTime, 0): 128, "?at=" + formatTime(closeTime, -1): 127, "?at=" + formatTime(0, 0): 1,
-		"?at=" + formatTime(node.getCloseTime(t, testWatermark), 0): testWatermark,
-	} {
-		var actual accountReply
-		if node.getJSON(path+parameters, &actual); actual.Ledger != expected {
-			t.Errorf("%q: expected ledger %d, actual %d", parameters, expected, actual.Ledger)
-		} else if expected == 1 && actual.Balances[0].Balance != "100000000000.0000000" {
-			t.Errorf("genesis balance is %s", actual.Balances[0].Balance)
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		path, closeTime := "/v1/accounts/"+node.getRootAddress(), node.getCloseTime(t, 128)
+		for parameters, expected := range map[string]chain.Sequence{
+			"": testWatermark, "?at=" + formatTime(closeTime, 0): 128, "?at=" + formatTime(closeTime, -1): 127, "?at=" + formatTime(0, 0): 1,
+			"?at=" + formatTime(node.getCloseTime(t, testWatermark), 0): testWatermark,
+		} {
+			var actual accountReply
+			if node.getJSON(path+parameters, &actual); actual.Ledger != expected {
+				t.Errorf("%q: expected ledger %d, actual %d", parameters, expected, actual.Ledger)
+			} else if expected == 1 && actual.Balances[0].Balance != "100000000000.0000000" {
+				t.Errorf("genesis balance is %s", actual.Balances[0].Balance)
+			}
 		}
-	}
+	})
 }
 
 func (c *testChain) groupByParticipant(t testing.TB) map[string][]transactionReply {
@@ -197,32 +199,32 @@ func (n *testNode) readHistory(address, parameters string) (history []transactio
 }
 
 func TestAccountHistory(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	histories, busiest := node.groupByParticipant(t), ""
-	for address, expected := range histories {
-		if actual, _ := node.readHistory(address, "order=asc"); !slices.Equal(actual, expected) {
-			t.Fatalf("account %s: expected %d transactions, actual %d, or they differ", address, len(expected), len(actual))
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		histories, busiest := node.groupByParticipant(t), ""
+		for address, expected := range histories {
+			if actual, _ := node.readHistory(address, "order=asc"); !slices.Equal(actual, expected) {
+				t.Fatalf("account %s: expected %d transactions, actual %d, or they differ", address, len(expected), len(actual))
+			}
+			if len(expected) > len(histories[busiest]) {
+				busiest = address
+			}
 		}
-		if len(expected) > len(histories[busiest]) {
-			busiest = address
+		ascending := slices.DeleteFunc(histories[busiest], func(transaction transactionReply) bool { return transaction.Ledger < 120 || transaction.Ledger > 150 })
+		descending := slices.Clone(ascending)
+		slices.Reverse(descending)
+		first, last := node.getCloseTime(t, chain.Sequence(ascending[0].Ledger)), node.getCloseTime(t, chain.Sequence(descending[0].Ledger))
+		for parameters, expected := range map[string][]transactionReply{
+			"limit=3&from=120&to=150":            ascending,
+			"limit=3&from=120&to=150&order=desc": descending,
+			"limit=3&from_time=" + formatTime(first, 0) + "&to_time=" + formatTime(last, 0): ascending,
+		} {
+			if actual, pageSize := node.readHistory(busiest, parameters); !slices.Equal(actual, expected) || pageSize != 3 {
+				t.Errorf("%s: expected %d transactions, actual %d in pages of %d, or they differ", parameters, len(expected), len(actual), pageSize)
+			}
 		}
-	}
-	ascending := slices.DeleteFunc(histories[busiest], func(transaction transactionReply) bool { return transaction.Ledger < 120 || transaction.Ledger > 150 })
-	descending := slices.Clone(ascending)
-	slices.Reverse(descending)
-	first, last := node.getCloseTime(t, chain.Sequence(ascending[0].Ledger)), node.getCloseTime(t, chain.Sequence(descending[0].Ledger))
-	for parameters, expected := range map[string][]transactionReply{
-		"limit=3&from=120&to=150":            ascending,
-		"limit=3&from=120&to=150&order=desc": descending,
-		"limit=3&from_time=" + formatTime(first, 0) + "&to_time=" + formatTime(last, 0): ascending,
-	} {
-		if actual, pageSize := node.readHistory(busiest, parameters); !slices.Equal(actual, expected) || pageSize != 3 {
-			t.Errorf("%s: expected %d transactions, actual %d in pages of %d, or they differ", parameters, len(expected), len(actual), pageSize)
+		limited := startNode(t, nodeOptions{Options: query.Options{MaxPageBytes: 1}})
+		if actual, pageSize := limited.readHistory(busiest, "from=120&to=150"); !slices.Equal(actual, ascending) || pageSize != 1 {
+			t.Errorf("with a byte limit: expected %d transactions, actual %d in pages of %d", len(ascending), len(actual), pageSize)
 		}
-	}
-	limited := startNode(t, nodeOptions{Options: query.Options{MaxPageBytes: 1}})
-	if actual, pageSize := limited.readHistory(busiest, "from=120&to=150"); !slices.Equal(actual, ascending) || pageSize != 1 {
-		t.Errorf("with a byte limit: expected %d transactions, actual %d in pages of %d", len(ascending), len(actual), pageSize)
-	}
+	})
 }

@@ -19,99 +19,99 @@ import (
 func (c *testChain) getRootAddress() string { return keypair.Root(c.passphrase).Address() }
 
 func TestLedgersMatchChain(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	for _, sequence := range []chain.Sequence{1, 2, 63, 64, 150, testWatermark} {
-		var actual struct {
-			Hash         chain.Hash `json:"hash"`
-			Digest       chain.Hash `json:"content_digest"`
-			Header       []byte     `json:"header_xdr"`
-			Transactions []byte     `json:"transactions_xdr"`
-			Results      []byte     `json:"results_xdr"`
-			Meta         []byte     `json:"meta_xdr"`
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		for _, sequence := range []chain.Sequence{1, 2, 63, 64, 150, testWatermark} {
+			var actual struct {
+				Hash         chain.Hash `json:"hash"`
+				Digest       chain.Hash `json:"content_digest"`
+				Header       []byte     `json:"header_xdr"`
+				Transactions []byte     `json:"transactions_xdr"`
+				Results      []byte     `json:"results_xdr"`
+				Meta         []byte     `json:"meta_xdr"`
+			}
+			node.getJSON(fmt.Sprint("/v1/ledgers/", sequence), &actual)
+			expected := node.GetLedger(sequence)
+			if actual.Hash != expected.Hash || actual.Digest != node.ComputeContentDigest(sequence) || !bytes.Equal(actual.Header, expected.Header) ||
+				!bytes.Equal(actual.Transactions, expected.Transactions) || (actual.Transactions == nil) != (expected.Transactions == nil) ||
+				!bytes.Equal(actual.Results, expected.Results) || !bytes.Equal(actual.Meta, expected.Meta) {
+				t.Errorf("ledger %d differs from the chain", sequence)
+			}
 		}
-		node.getJSON(fmt.Sprint("/v1/ledgers/", sequence), &actual)
-		expected := node.GetLedger(sequence)
-		if actual.Hash != expected.Hash || actual.Digest != node.ComputeContentDigest(sequence) || !bytes.Equal(actual.Header, expected.Header) ||
-			!bytes.Equal(actual.Transactions, expected.Transactions) || (actual.Transactions == nil) != (expected.Transactions == nil) ||
-			!bytes.Equal(actual.Results, expected.Results) || !bytes.Equal(actual.Meta, expected.Meta) {
-			t.Errorf("ledger %d differs from the chain", sequence)
-		}
-	}
+	})
 }
 
 func TestErrors(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	account, unstitched := "/v1/accounts/"+node.getRootAddress(), node.listTransactions(t, testWatermark+1, storedLedgers)[0]
-	for _, test := range []struct {
-		path         string
-		statusCode   int
-		expectedText string
-	}{
-		{"/v1/ledgers/0", 400, "invalid_argument"},
-		{"/v1/ledgers/4294967296", 400, "4294967296"},
-		{"/v1/ledgers/201", 409, "not_synced"},
-		{"/v1/transactions/abc", 400, "64 hex digits"},
-		{"/v1/transactions/" + unstitched.Hash.HexString(), 404, "not_found"},
-		{"/v1/accounts/GABC", 400, "GABC"},
-		{"/v1/accounts/" + keypair.Root("another network").Address(), 404, "at ledger 200"},
-		{account + "?ledger=201", 409, "not_synced"},
-		{account + "?ledger=", 400, "ledger is"},
-		{account + "?leger=5", 400, "leger"},
-		{account + "?ledger=5&ledger=6", 400, "2 times"},
-		{account + "?ledger=5&at=2020-01-01T00:00:00Z", 400, "both set"},
-		{account + "?at=yesterday", 400, "RFC 3339"},
-		{account + "?at=9999-01-01T00:00:00Z", 409, "not_synced"},
-		{account + "?at=1960-01-01T00:00:00Z", 404, "before genesis"},
-		{account + "/transactions?to=201", 409, "not_synced"},
-		{account + "/transactions?from=201", 409, "not_synced"},
-		{account + "/transactions?from=9&to=8", 400, "after its end"},
-		{account + "/transactions?limit=201", 400, "1 to 200"},
-		{account + "/transactions?order=up", 400, "asc or desc"},
-		{account + "/transactions?cursor=-1", 400, "cursor"},
-		{"/v1/status?" + strings.Repeat("x", 5000), 400, "limit"},
-		{"/v2/status", 404, "not_found"},
-		{"/rpc", 405, "POST"},
-		{"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 255), 404, "not_found"},
-		{"/archive/" + archive.GetBucketPath(node.Snapshots[255].NewBuckets[0].Hash()), 404, "not_found"},
-		{"/archive/scp/00/00/00/scp-0000003f.xdr.gz", 404, "not_found"},
-	} {
-		node.requireError(test.path, test.statusCode, test.expectedText)
-	}
-	if response := node.sendRequest(http.MethodDelete, "/v1/ledgers/5", ""); response.statusCode != http.StatusMethodNotAllowed {
-		t.Errorf("DELETE: expected 405, actual %d", response.statusCode)
-	}
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		account, unstitched := "/v1/accounts/"+node.getRootAddress(), node.listTransactions(t, testWatermark+1, storedLedgers)[0]
+		for _, test := range []struct {
+			path         string
+			statusCode   int
+			expectedText string
+		}{
+			{"/v1/ledgers/0", 400, "invalid_argument"},
+			{"/v1/ledgers/4294967296", 400, "4294967296"},
+			{"/v1/ledgers/201", 409, "not_synced"},
+			{"/v1/transactions/abc", 400, "64 hex digits"},
+			{"/v1/transactions/" + unstitched.Hash.HexString(), 404, "not_found"},
+			{"/v1/accounts/GABC", 400, "GABC"},
+			{"/v1/accounts/" + keypair.Root("another network").Address(), 404, "at ledger 200"},
+			{account + "?ledger=201", 409, "not_synced"},
+			{account + "?ledger=", 400, "ledger is"},
+			{account + "?leger=5", 400, "leger"},
+			{account + "?ledger=5&ledger=6", 400, "2 times"},
+			{account + "?ledger=5&at=2020-01-01T00:00:00Z", 400, "both set"},
+			{account + "?at=yesterday", 400, "RFC 3339"},
+			{account + "?at=9999-01-01T00:00:00Z", 409, "not_synced"},
+			{account + "?at=1960-01-01T00:00:00Z", 404, "before genesis"},
+			{account + "/transactions?to=201", 409, "not_synced"},
+			{account + "/transactions?from=201", 409, "not_synced"},
+			{account + "/transactions?from=9&to=8", 400, "after its end"},
+			{account + "/transactions?limit=201", 400, "1 to 200"},
+			{account + "/transactions?order=up", 400, "asc or desc"},
+			{account + "/transactions?cursor=-1", 400, "cursor"},
+			{"/v1/status?" + strings.Repeat("x", 5000), 400, "limit"},
+			{"/v2/status", 404, "not_found"},
+			{"/rpc", 405, "POST"},
+			{"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 255), 404, "not_found"},
+			{"/archive/" + archive.GetBucketPath(node.Snapshots[255].NewBuckets[0].Hash()), 404, "not_found"},
+			{"/archive/scp/00/00/00/scp-0000003f.xdr.gz", 404, "not_found"},
+		} {
+			node.requireError(test.path, test.statusCode, test.expectedText)
+		}
+		if response := node.sendRequest(http.MethodDelete, "/v1/ledgers/5", ""); response.statusCode != http.StatusMethodNotAllowed {
+			t.Errorf("DELETE: expected 405, actual %d", response.statusCode)
+		}
+	})
 }
 
 func TestArchive(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	published := node.Chain
-	published.Ledgers = published.Ledgers[:chain.Sequence(testWatermark).LastCheckpoint()]
-	published.Snapshots = map[chain.Sequence]*chain.Snapshot{63: node.Snapshots[63], 127: node.Snapshots[127], 191: node.Snapshots[191]}
-	for path, expected := range published.WriteArchive(t) {
-		whole := node.sendRequest(http.MethodGet, "/archive/"+path, "")
-		if !bytes.Equal(whole.body, expected) || whole.header.Get("Content-Encoding") != "" {
-			t.Fatalf("%s: status %d with %d bytes, expected %d bytes", path, whole.statusCode, len(whole.body), len(expected))
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		published := node.Chain
+		published.Ledgers = published.Ledgers[:chain.Sequence(testWatermark).LastCheckpoint()]
+		published.Snapshots = map[chain.Sequence]*chain.Snapshot{63: node.Snapshots[63], 127: node.Snapshots[127], 191: node.Snapshots[191]}
+		for path, expected := range published.WriteArchive(t) {
+			whole := node.sendRequest(http.MethodGet, "/archive/"+path, "")
+			if !bytes.Equal(whole.body, expected) || whole.header.Get("Content-Encoding") != "" {
+				t.Fatalf("%s: status %d with %d bytes, expected %d bytes", path, whole.statusCode, len(whole.body), len(expected))
+			}
+			if cacheControl := whole.header.Get("Cache-Control"); strings.Contains(cacheControl, "immutable") == (path == archive.RootStatePath) {
+				t.Errorf("%s: Cache-Control is %q", path, cacheControl)
+			}
+			if head := node.sendRequest(http.MethodHead, "/archive/"+path, ""); head.header.Get("Content-Length") != fmt.Sprint(len(expected)) {
+				t.Errorf("%s: HEAD: expected length %d, actual %v", path, len(expected), head.header)
+			}
+			tag := whole.header.Get("ETag")
+			if part := node.sendRequest(http.MethodGet, "/archive/"+path, "", "Range", "bytes=7-", "If-Range", tag); part.statusCode != 206 || !bytes.Equal(part.body, expected[7:]) {
+				t.Errorf("%s: range: status %d with %d bytes", path, part.statusCode, len(part.body))
+			}
+			if failed := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-Match", `"other"`); failed.statusCode != 412 || failed.header.Get("Cache-Control") != "no-store" {
+				t.Errorf("%s: failed precondition: expected an uncacheable 412, actual %d with %v", path, failed.statusCode, failed.header)
+			}
+			if cached := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-None-Match", tag); cached.statusCode != http.StatusNotModified {
+				t.Errorf("%s: conditional request: expected 304, actual %d", path, cached.statusCode)
+			}
 		}
-		if cacheControl := whole.header.Get("Cache-Control"); strings.Contains(cacheControl, "immutable") == (path == archive.RootStatePath) {
-			t.Errorf("%s: Cache-Control is %q", path, cacheControl)
-		}
-		if head := node.sendRequest(http.MethodHead, "/archive/"+path, ""); head.header.Get("Content-Length") != fmt.Sprint(len(expected)) {
-			t.Errorf("%s: HEAD: expected length %d, actual %v", path, len(expected), head.header)
-		}
-		tag := whole.header.Get("ETag")
-		if part := node.sendRequest(http.MethodGet, "/archive/"+path, "", "Range", "bytes=7-", "If-Range", tag); part.statusCode != 206 || !bytes.Equal(part.body, expected[7:]) {
-			t.Errorf("%s: range: status %d with %d bytes", path, part.statusCode, len(part.body))
-		}
-		if failed := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-Match", `"other"`); failed.statusCode != 412 || failed.header.Get("Cache-Control") != "no-store" {
-			t.Errorf("%s: failed precondition: expected an uncacheable 412, actual %d with %v", path, failed.statusCode, failed.header)
-		}
-		if cached := node.sendRequest(http.MethodGet, "/archive/"+path, "", "If-None-Match", tag); cached.statusCode != http.StatusNotModified {
-			t.Errorf("%s: conditional request: expected 304, actual %d", path, cached.statusCode)
-		}
-	}
+	})
 }
 
 func TestReadiness(t *testing.T) {

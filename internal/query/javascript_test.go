@@ -10,14 +10,14 @@ import (
 )
 
 func TestJavaScriptSDK(t *testing.T) {
-	t.Parallel()
 	if _, err := os.Stat("testdata/javascript/node_modules"); err != nil {
 		testutil.SkipWithoutTool(t, "the JavaScript SDK is not in testdata/javascript/node_modules")
 	}
-	node := startNode(t, nodeOptions{})
-	command := exec.CommandContext(t.Context(), testutil.FindTool(t, "node"), "testdata/javascript/check.js", node.url+"/rpc", node.passphrase,
-		fmt.Sprint(testWatermark), node.getRootAddress(), fmt.Sprint(len(node.listTransactions(t, 1, testWatermark))))
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("check.js: %v\n%s", err, output)
-	}
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		command := exec.CommandContext(t.Context(), testutil.FindTool(t, "node"), "testdata/javascript/check.js", node.url+"/rpc", node.passphrase,
+			fmt.Sprint(testWatermark), node.getRootAddress(), fmt.Sprint(len(node.listTransactions(t, 1, testWatermark))))
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("check.js: %v\n%s", err, output)
+		}
+	})
 }

@@ -62,41 +62,41 @@ func newExpectedDetails(t testing.TB, transaction ingest.LedgerTransaction) rpc.
 }
 
 func TestRPCNodeInformation(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	client, meta := node.newRPCClient(), node.decodeMeta(t, testWatermark)
-	health, err := client.GetHealth(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, rpc.GetHealthResponse{
-		Status: "healthy", LatestLedger: testWatermark, LatestLedgerCloseTime: meta.LedgerCloseTime(),
-		OldestLedger: 1, OldestLedgerCloseTime: node.getCloseTime(t, 1), LedgerRetentionWindow: testWatermark,
-	}, health)
-	network, err := client.GetNetwork(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, rpc.GetNetworkResponse{Passphrase: node.passphrase, ProtocolVersion: 19}, network)
-	version, err := client.GetVersionInfo(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, uint32(19), version.ProtocolVersion)
-	latest, err := client.GetLatestLedger(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, rpc.GetLatestLedgerResponse{
-		Hash: meta.LedgerHash().HexString(), ProtocolVersion: 19, Sequence: testWatermark, LedgerCloseTime: meta.LedgerCloseTime(),
-		LedgerHeader: encodeBase64(t, meta.LedgerHeaderHistoryEntry().Header), LedgerMetadata: encodeBase64(t, meta),
-	}, latest)
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		client, meta := node.newRPCClient(), node.decodeMeta(t, testWatermark)
+		health, err := client.GetHealth(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, rpc.GetHealthResponse{
+			Status: "healthy", LatestLedger: testWatermark, LatestLedgerCloseTime: meta.LedgerCloseTime(),
+			OldestLedger: 1, OldestLedgerCloseTime: node.getCloseTime(t, 1), LedgerRetentionWindow: testWatermark,
+		}, health)
+		network, err := client.GetNetwork(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, rpc.GetNetworkResponse{Passphrase: node.passphrase, ProtocolVersion: 19}, network)
+		version, err := client.GetVersionInfo(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, uint32(19), version.ProtocolVersion)
+		latest, err := client.GetLatestLedger(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, rpc.GetLatestLedgerResponse{
+			Hash: meta.LedgerHash().HexString(), ProtocolVersion: 19, Sequence: testWatermark, LedgerCloseTime: meta.LedgerCloseTime(),
+			LedgerHeader: encodeBase64(t, meta.LedgerHeaderHistoryEntry().Header), LedgerMetadata: encodeBase64(t, meta),
+		}, latest)
+	})
 }
 
 func TestRPCLedgerBackendReadsAllHistory(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	backend := ledgerbackend.NewRPCLedgerBackend(ledgerbackend.RPCLedgerBackendOptions{RPCServerURL: node.url + "/rpc", HttpClient: node.client, BufferSize: 70})
-	defer backend.Close()
-	requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(1, testWatermark)))
-	for sequence := chain.Sequence(1); sequence <= testWatermark; sequence++ {
-		source, err := ingest.NewLedgerTransactionReader(t.Context(), backend, node.passphrase, uint32(sequence))
-		requireNoError(t, err)
-		requireEqual(t, node.GetLedger(sequence).Header, segmenttest.Encode(t, source.GetHeader()))
-		requireEqual(t, node.listTransactions(t, sequence, sequence), readAll(t, source.Read))
-	}
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		backend := ledgerbackend.NewRPCLedgerBackend(ledgerbackend.RPCLedgerBackendOptions{RPCServerURL: node.url + "/rpc", HttpClient: node.client, BufferSize: 70})
+		defer backend.Close()
+		requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(1, testWatermark)))
+		for sequence := chain.Sequence(1); sequence <= testWatermark; sequence++ {
+			source, err := ingest.NewLedgerTransactionReader(t.Context(), backend, node.passphrase, uint32(sequence))
+			requireNoError(t, err)
+			requireEqual(t, node.GetLedger(sequence).Header, segmenttest.Encode(t, source.GetHeader()))
+			requireEqual(t, node.listTransactions(t, sequence, sequence), readAll(t, source.Read))
+		}
+	})
 }
 
 func TestRPCServesAsNetworkOfAnotherNode(t *testing.T) {
@@ -160,69 +160,70 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 }
 
 func TestRPCGetTransaction(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	client := node.newRPCClient()
-	for _, transaction := range node.listTransactions(t, testWatermark-3, testWatermark+1) {
-		expected := rpc.GetTransactionResponse{
-			LatestLedger: testWatermark, LatestLedgerCloseTime: node.getCloseTime(t, testWatermark), OldestLedger: 1,
-			TransactionDetails: newExpectedDetails(t, transaction), LedgerCloseTime: transaction.Ledger.LedgerCloseTime(),
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		client := node.newRPCClient()
+		for _, transaction := range node.listTransactions(t, testWatermark-3, testWatermark+1) {
+			expected := rpc.GetTransactionResponse{
+				LatestLedger: testWatermark, LatestLedgerCloseTime: node.getCloseTime(t, testWatermark), OldestLedger: 1,
+				TransactionDetails: newExpectedDetails(t, transaction), LedgerCloseTime: transaction.Ledger.LedgerCloseTime(),
+			}
+			if expected.Ledger > testWatermark {
+				expected.TransactionDetails, expected.LedgerCloseTime = rpc.TransactionDetails{Status: rpc.TransactionStatusNotFound, TransactionHash: expected.TransactionHash}, 0
+			}
+			actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.TransactionHash})
+			requireNoError(t, err)
+			requireEqual(t, expected, actual)
 		}
-		if expected.Ledger > testWatermark {
-			expected.TransactionDetails, expected.LedgerCloseTime = rpc.TransactionDetails{Status: rpc.TransactionStatusNotFound, TransactionHash: expected.TransactionHash}, 0
-		}
-		actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.TransactionHash})
-		requireNoError(t, err)
-		requireEqual(t, expected, actual)
-	}
+	})
 }
 
 func TestRPCGetLedgerEntries(t *testing.T) {
-	t.Parallel()
-	node, state := startNode(t, nodeOptions{}), ledgerState{}
-	for sequence := chain.Sequence(2); sequence <= testWatermark; sequence++ {
-		state.applyChanges(t, node.listChanges(t, sequence))
-	}
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(state)), 200) {
-		expected := rpc.GetLedgerEntriesResponse{LatestLedger: testWatermark, Entries: []rpc.LedgerEntryResult{}}
-		for _, ledgerKey := range keys {
-			if entry := state[ledgerKey]; entry != nil {
-				expected.Entries = append(expected.Entries, rpc.LedgerEntryResult{
-					KeyXDR: ledgerKey, DataXDR: encodeBase64(t, entry.Data), ExtensionXDR: encodeBase64(t, entry.Ext), LastModifiedLedger: uint32(entry.LastModifiedLedgerSeq),
-				})
-			}
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		state := ledgerState{}
+		for sequence := chain.Sequence(2); sequence <= testWatermark; sequence++ {
+			state.applyChanges(t, node.listChanges(t, sequence))
 		}
-		actual, err := node.newRPCClient().GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: keys})
-		requireNoError(t, err)
-		requireEqual(t, expected, actual)
-	}
+		for keys := range slices.Chunk(slices.Collect(maps.Keys(state)), 200) {
+			expected := rpc.GetLedgerEntriesResponse{LatestLedger: testWatermark, Entries: []rpc.LedgerEntryResult{}}
+			for _, ledgerKey := range keys {
+				if entry := state[ledgerKey]; entry != nil {
+					expected.Entries = append(expected.Entries, rpc.LedgerEntryResult{
+						KeyXDR: ledgerKey, DataXDR: encodeBase64(t, entry.Data), ExtensionXDR: encodeBase64(t, entry.Ext), LastModifiedLedger: uint32(entry.LastModifiedLedgerSeq),
+					})
+				}
+			}
+			actual, err := node.newRPCClient().GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: keys})
+			requireNoError(t, err)
+			requireEqual(t, expected, actual)
+		}
+	})
 }
 
 func TestRPCErrors(t *testing.T) {
-	t.Parallel()
-	node := startNode(t, nodeOptions{})
-	timeToLiveKey := encodeBase64(t, xdr.LedgerKey{Type: xdr.LedgerEntryTypeTtl, Ttl: &xdr.LedgerKeyTtl{}})
-	for _, test := range []struct {
-		method, parameters string
-		code               int
-		expectedText       string
-	}{
-		{"sendTransaction", `{}`, -32601, "method not found"},
-		{"getLedgers", `[1]`, -32602, "invalid parameters"},
-		{"getLedgers", `{"startLedger":201}`, -32600, "oldest ledger: 1 and the latest ledger: 200"},
-		{"getLedgers", `{"startLedger":1,"pagination":{"limit":201}}`, -32600, "limit must not exceed 200"},
-		{"getLedgers", `{"startLedger":1,"pagination":{"cursor":"5"}}`, -32600, "cannot both be set"},
-		{"getLedgers", `{"pagination":{"cursor":"200"}}`, -32602, "latest ledger: 200"},
-		{"getLedgers", `{"startLedger":1,"xdrFormat":"json"}`, -32602, "xdrFormat"},
-		{"getTransactions", `{}`, -32600, "start ledger (0)"},
-		{"getTransactions", `{"pagination":{"cursor":"5"}}`, -32602, "cursor"},
-		{"getTransaction", `{"hash":"ab"}`, -32602, "64 hex digits"},
-		{"getLedgerEntries", `{"keys":["AAAA"]}`, -32602, "at index 0"},
-		{"getLedgerEntries", `{"keys":["` + timeToLiveKey + `"]}`, -32602, "ttl entries"},
-		{"getLedgerEntries", `{"keys":[""` + strings.Repeat(`,""`, 200) + `]}`, -32602, "key count (201)"},
-	} {
-		node.requireRPCError(test.method, test.parameters, test.code, test.expectedText)
-	}
+	runOnEveryNode(t, func(t *testing.T, node *testNode) {
+		timeToLiveKey := encodeBase64(t, xdr.LedgerKey{Type: xdr.LedgerEntryTypeTtl, Ttl: &xdr.LedgerKeyTtl{}})
+		for _, test := range []struct {
+			method, parameters string
+			code               int
+			expectedText       string
+		}{
+			{"sendTransaction", `{}`, -32601, "method not found"},
+			{"getLedgers", `[1]`, -32602, "invalid parameters"},
+			{"getLedgers", `{"startLedger":201}`, -32600, "oldest ledger: 1 and the latest ledger: 200"},
+			{"getLedgers", `{"startLedger":1,"pagination":{"limit":201}}`, -32600, "limit must not exceed 200"},
+			{"getLedgers", `{"startLedger":1,"pagination":{"cursor":"5"}}`, -32600, "cannot both be set"},
+			{"getLedgers", `{"pagination":{"cursor":"200"}}`, -32602, "latest ledger: 200"},
+			{"getLedgers", `{"startLedger":1,"xdrFormat":"json"}`, -32602, "xdrFormat"},
+			{"getTransactions", `{}`, -32600, "start ledger (0)"},
+			{"getTransactions", `{"pagination":{"cursor":"5"}}`, -32602, "cursor"},
+			{"getTransaction", `{"hash":"ab"}`, -32602, "64 hex digits"},
+			{"getLedgerEntries", `{"keys":["AAAA"]}`, -32602, "at index 0"},
+			{"getLedgerEntries", `{"keys":["` + timeToLiveKey + `"]}`, -32602, "ttl entries"},
+			{"getLedgerEntries", `{"keys":[""` + strings.Repeat(`,""`, 200) + `]}`, -32602, "key count (201)"},
+		} {
+			node.requireRPCError(test.method, test.parameters, test.code, test.expectedText)
+		}
+	})
 }
 
 func TestRPCFraming(t *testing.T) {
