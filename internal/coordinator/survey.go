@@ -151,8 +151,10 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 			s.verifiedCheckpoint = sample.Sequence
 		}
 		if s.options.Engine != engine.NameNone && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
-			s.unsupported = &engine.UnsupportedError{Ledger: sample.Sequence, Feature: fmt.Sprintf("protocol %d", sample.Version)}
-			slog.Error("the sync will stop before the target", "error", s.unsupported)
+			// The upgrade may be in any ledger since the previous sample.
+			s.unsupported = fmt.Errorf("the sync will stop at or before ledger %d: %w", sample.Sequence-1,
+				&engine.UnsupportedError{Ledger: sample.Sequence, Feature: fmt.Sprintf("protocol %d", sample.Version)})
+			slog.Error("the chain cannot be replayed", "error", s.unsupported)
 		}
 	}
 	s.estimate = scheduler.NewEstimate(load)

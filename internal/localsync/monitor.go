@@ -85,11 +85,11 @@ func (m *monitor) applyStatus(status *protocol.Status) (finished bool, err error
 	m.latest = status
 	isSynced, isHalted := status.State == protocol.StateSynced, status.Halt != nil && status.Halt.Settled
 	elapsed := time.Since(m.start).Round(10 * time.Millisecond)
+	m.printProblems(status)
 	if isHalted && m.ExitWhenSynced {
 		m.printSummary(fmt.Sprintf("Halted at ledger %d after %v.", status.Watermark, elapsed))
 		return true, &HaltError{status.Halt}
 	}
-	m.printProblems(status)
 	if isSynced && !m.wasSynced {
 		m.wasSynced = true
 		m.printSummary(fmt.Sprintf("Synced to ledger %d in %v.", status.Watermark, elapsed))
@@ -151,7 +151,7 @@ func (m *monitor) printProblems(status *protocol.Status) {
 			lines = append(lines, statustext.FormatProblem(problem))
 		}
 	}
-	if status.Halt != nil && status.Halt.Settled {
+	if status.Halt != nil && status.Halt.Settled && !m.ExitWhenSynced { // otherwise Run returns it
 		lines = append(lines, statustext.FormatHalt(status.Halt))
 	}
 	listed := map[string]bool{}
