@@ -36,6 +36,7 @@ are not given as flags are left as comments to fill in.`,
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), `Wrote %s and %s. Review the first, copy both to every machine, and run:
 
+  ledgersync check       --config %[1]s
   ledgersync coordinator --config %[1]s --data DIR
   ledgersync store       --config %[1]s --data DIR
   ledgersync worker      --config %[1]s

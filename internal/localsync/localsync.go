@@ -67,7 +67,7 @@ func Run(ctx context.Context, options Options) error {
 	defer listener.Close()
 	spec.QueryListener = listener
 
-	warnings := make(chan string, len(sources.Mirrors)+2) // one for each mirror, the network and the disk
+	warnings := make(chan string, len(sources.Mirrors)+3) // one for each mirror, the network, the trusted hash and the disk
 	checks := preflight.Options{
 		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURL: spec.Node.NetworkURL,
 		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",

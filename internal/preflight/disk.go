@@ -2,6 +2,7 @@ package preflight
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -35,9 +36,19 @@ func (o *Options) checkDiskSpace(ctx context.Context, target chain.Sequence) {
 		expansion = noneExpansion
 	}
 	neededBytes := uint64(o.Replicas) * (uint64(target-o.Watermark)*storedBytesPerLedger + expansion*o.estimateTransactionBytes(ctx, target))
-	if freeBytes, err := (vfs.OS{}).GetFreeBytes(o.Directory); err == nil && ctx.Err() == nil && freeBytes < neededBytes {
-		o.warnf("%s has %s free, but %d replicas of ledgers %d to %d need an estimated %s; the sync will wait when the disk is full",
-			o.Directory, humanize.Bytes(freeBytes), o.Replicas, o.Watermark+1, target, humanize.Bytes(neededBytes))
+	neededBytes /= uint64(max(o.DiskCount, 1))
+	estimate := fmt.Sprintf("ledgers %d to %d with --replicas %d need an estimated %s", o.Watermark+1, target, o.Replicas, humanize.Bytes(neededBytes))
+	if o.DiskCount > 1 {
+		estimate += fmt.Sprintf(" on each of %d stores", o.DiskCount)
+	}
+	switch freeBytes, err := (vfs.OS{}).GetFreeBytes(o.Directory); {
+	case ctx.Err() != nil:
+	case err != nil:
+		o.informf("%s", estimate)
+	case freeBytes < neededBytes:
+		o.warnf("%s has %s free, but %s; the sync will wait when the disk is full", o.Directory, humanize.Bytes(freeBytes), estimate)
+	default:
+		o.informf("%s has %s free, and %s", o.Directory, humanize.Bytes(freeBytes), estimate)
 	}
 }
 

@@ -4,11 +4,13 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"ledgersync/internal/archive"
@@ -36,21 +38,43 @@ type Options struct {
 	// IsResuming turns unreachable sources into warnings, since the node can serve what it has.
 	IsResuming bool
 
-	// The disk estimate covers the ledgers above Watermark, stored Replicas times in Directory.
+	// The disk estimate covers the ledgers above Watermark, stored Replicas
+	// times over DiskCount disks (0 means 1). Directory is on one of them, or empty.
 	Engine    string
 	Directory string
 	Replicas  int
+	DiskCount int
 	Watermark chain.Sequence
 
 	// Warn receives what does not prevent the sync, also after Run has returned, until ctx ends.
 	Warn func(message string)
+	// Inform, if not nil, receives the result of each check that passes.
+	Inform func(message string)
 }
 
 func (o *Options) warnf(format string, arguments ...any) { o.Warn(fmt.Sprintf(format, arguments...)) }
 
+func (o *Options) informf(format string, arguments ...any) {
+	if o.Inform != nil {
+		o.Inform(fmt.Sprintf(format, arguments...))
+	}
+}
+
 // Run returns as soon as the network and one mirror have answered, which takes
-// one round trip each. The other mirrors and the disk are checked in the background.
+// one round trip each. The other mirrors, the trusted hash and the disk are checked in the background.
 func Run(ctx context.Context, options Options) error {
+	return startChecks(ctx, options, new(sync.WaitGroup))
+}
+
+// RunAll is Run, but returns only when every check has ended.
+func RunAll(ctx context.Context, options Options) error {
+	var background sync.WaitGroup
+	err := startChecks(ctx, options, &background)
+	background.Wait()
+	return cmp.Or(err, ctx.Err())
+}
+
+func startChecks(ctx context.Context, options Options, background *sync.WaitGroup) error {
 	probes := make(chan probe, len(options.Mirrors))
 	for _, config := range options.Mirrors {
 		go func() { probes <- probeMirror(ctx, config) }()
@@ -91,8 +115,9 @@ func Run(ctx context.Context, options Options) error {
 		slices.Sort(problems)
 		return fmt.Errorf("no --mirror is usable: %s", strings.Join(problems, "; "))
 	}
-	go options.warnOfMirrors(failures, probes, pendingCount)
-	go options.checkDiskSpace(ctx, target)
+	background.Go(func() { options.warnOfMirrors(failures, probes, pendingCount) })
+	background.Go(func() { options.checkTrustedHash(ctx) })
+	background.Go(func() { options.checkDiskSpace(ctx, target) })
 	return nil
 }
 
@@ -149,6 +174,7 @@ func (o *Options) checkNetwork(parent context.Context) (chain.Sequence, error) {
 	case o.Passphrase != passphrase:
 		return 0, fmt.Errorf("--network %s is another chain: its passphrase is %.200q, but that of %s is %q", client, passphrase, o.PassphraseSource, o.Passphrase)
 	}
+	o.informf("--network %s is at ledger %d", client, latest.Ledger)
 	return latest.Ledger, nil
 }
 
@@ -165,6 +191,9 @@ func (o *Options) checkProbePassphrase(result *probe) {
 	if o.Passphrase != "" && result.passphrase != "" && result.passphrase != o.Passphrase {
 		result.problem = fmt.Sprintf("it serves another chain: its passphrase is %.200q, but that of %s is %q", result.passphrase, o.PassphraseSource, o.Passphrase)
 		result.isPermanent = true
+	}
+	if result.problem == "" {
+		o.informf("mirror %s answers", result.name)
 	}
 }
 

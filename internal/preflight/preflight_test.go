@@ -46,13 +46,15 @@ func TestRunRefusesOnlyWhatCannotWork(t *testing.T) {
 			for _, url := range test.mirrors {
 				options.Mirrors = append(options.Mirrors, protocol.MirrorConfig{URL: url})
 			}
-			if err := Run(t.Context(), options); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			if err := RunAll(t.Context(), options); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 				t.Fatalf("expected the error %q, actual %v", test.expectedError, err)
 			}
-			if test.expectedWarning != "" {
-				if actual := <-warnings; !strings.Contains(actual, test.expectedWarning) {
-					t.Fatalf("expected the warning %q, actual %q", test.expectedWarning, actual)
-				}
+			var actual string
+			for len(warnings) > 0 {
+				actual += <-warnings + "\n"
+			}
+			if !strings.Contains(actual, test.expectedWarning) || (test.expectedWarning == "") != (actual == "") {
+				t.Fatalf("expected the warning %q, actual %q", test.expectedWarning, actual)
 			}
 		})
 	}

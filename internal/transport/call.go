@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -38,6 +40,9 @@ func encodeError(err error) error {
 func decodeError(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeFailedPrecondition {
 		return &RefusedError{Reason: remote.Message()}
+	}
+	if _, isForeign := errors.AsType[*tls.CertificateVerificationError](err); isForeign {
+		return fmt.Errorf("the peer has another cluster secret; copy the same secret file to every machine: %w", err)
 	}
 	return err
 }

@@ -12,8 +12,11 @@ import (
 	"connectrpc.com/connect"
 )
 
-// leaderWarningInterval is how often a process without a leader logs why.
-const leaderWarningInterval = 10 * time.Second
+// When, and then how often, a process without a leader logs why.
+const (
+	leaderWarningDelay    = 3 * time.Second
+	leaderWarningInterval = 10 * time.Second
+)
 
 // Stream is one end of a session. One goroutine may send while another receives.
 type Stream[Outgoing, Incoming any] interface {
@@ -43,8 +46,8 @@ type SessionHandler[Report, Command any] struct {
 // RunSessions returns nil when ctx ends, and a RefusedError when the leader or
 // the handler returns one.
 func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, procedure string, newHandler func() SessionHandler[Report, Command]) error {
-	for ctx.Err() == nil {
-		findContext, cancel := context.WithTimeout(ctx, leaderWarningInterval)
+	for timeout := leaderWarningDelay; ctx.Err() == nil; timeout = leaderWarningInterval {
+		findContext, cancel := context.WithTimeout(ctx, timeout)
 		leader, err := c.findLeader(findContext)
 		cancel()
 		if err != nil {

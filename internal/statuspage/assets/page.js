@@ -3,6 +3,7 @@
 const pollIntervalMs = 1000;
 // Above this count a worker is a meter without a name.
 const maxNamedWorkers = 35;
+const nameCollator = new Intl.Collator("en", { numeric: true });
 
 /**
  * @param {string} id
@@ -94,6 +95,7 @@ function describeLease(lease) {
 
 /** @param {NodeStatus} node */
 function renderWorkers({ workers }) {
+  workers.sort((a, b) => nameCollator.compare(a.name, b.name));
   const counts = { running: 0, loading: 0, following: 0, idle: 0 };
   getElement("worker-grid").classList.toggle("dense", workers.length > maxNamedWorkers);
   setContent("worker-grid", ...workers.map(({ name, leases }) => {
