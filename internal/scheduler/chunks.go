@@ -50,7 +50,7 @@ func (c *candidate) getSeconds(addedCount int, loadSeconds float64) float64 {
 // assignChunks gives idle workers to the ranges that would finish last, and cuts
 // each of those so that its parts finish together.
 func (s *Scheduler) assignChunks(now time.Time) {
-	idle := s.listIdleWorkers(now)
+	idle := s.takeOverLoadingLeases(now, s.listIdleWorkers(now))
 	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h hold) bool { return now.After(h.until) }) {
 		return
 	}
@@ -68,6 +68,30 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.orphans = nil // every startable run has a worker
 	}
 }
+
+// takeOverLoadingLeases moves each lease that is still loading its snapshot to the
+// idle worker that has just replayed up to its start, so that a slow load never
+// makes a split a loss. It returns the workers that stay idle.
+func (s *Scheduler) takeOverLoadingLeases(now time.Time, idle []*worker) []*worker {
+	if len(idle) == 0 {
+		return idle
+	}
+	for _, l := range slices.Collect(s.iterateLeases(protocol.LeaseReplay)) {
+		if !l.Loading || !l.loadsSnapshot || l.isRetry {
+			continue
+		}
+		chunk := run{first: s.size.Index(l.Range.First), last: s.size.Index(l.Range.Last)}
+		if position := s.findRetainingWorker(idle, chunk.first); position >= 0 {
+			s.recordLoadTime(max(now.Sub(l.startTime).Seconds(), s.loadSeconds))
+			s.cancelLease(l)
+			s.startChunk(now, idle[position], chunk)
+			idle = slices.Delete(idle, position, position+1)
+		}
+	}
+	return idle
+}
+
+func (s *Scheduler) recordLoadTime(seconds float64) { s.loadSeconds += (seconds - s.loadSeconds) / 4 }
 
 // listStartableRuns returns the waiting runs, each moved to a usable snapshot.
 // The part of a run before its first usable snapshot is replayed through from

@@ -220,3 +220,29 @@ func TestRandomFaultsNeverPreventTheSync(t *testing.T) {
 		requireSynced(t, h, 2*time.Minute)
 	})
 }
+
+func TestIdleWorkerTakesOverALeaseThatIsStillLoading(t *testing.T) {
+	h := newHarness(51_199, 2)
+	h.step()
+	for _, w := range h.workers {
+		if l := w.leases[0]; l.Range.First > 1 {
+			l.readyTime = h.now.Add(time.Hour)
+		}
+	}
+	requireSynced(t, h, getIdealTime(51_199, 1))
+	if h.replayCount != 51_199 {
+		t.Fatalf("ledgers replayed: expected 51199, actual %d", h.replayCount)
+	}
+}
+
+func TestPartlyAnchoredRangeWaitsForItsWalk(t *testing.T) {
+	var trusted []chain.Sequence
+	for ledger := chain.Sequence(63); ledger <= 25_727; ledger += 64 {
+		trusted = append(trusted, ledger)
+	}
+	h := newHarness(25_855, 4, trusted...)
+	requireSynced(t, h, getIdealTime(25_855, 4)+time.Second)
+	if h.replayCount != 25_855 {
+		t.Fatalf("ledgers replayed: expected 25855, actual %d", h.replayCount)
+	}
+}

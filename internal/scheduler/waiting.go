@@ -39,6 +39,13 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Range.Last))
 		}
 	}
+	// A range that is anchored in part waits for the walk that anchors the rest.
+	// A short segment would cost a second snapshot load at the end of the sync.
+	for l := range s.iterateLeases(protocol.LeaseWalk) {
+		if !l.isStalled(now) {
+			markTaken(s.size.Index(l.Range.First-1), s.size.Index(l.Range.First-1))
+		}
+	}
 	var runs []run
 	extendable := false
 	for index := s.firstNeeded; index < end; index++ {
