@@ -15,8 +15,8 @@ const (
 	// MaxBucketBytes bounds a bucket, compressed or not.
 	MaxBucketBytes = 64 << 30
 	// MaxCompressionRatio bounds inflated over compressed bytes, and the
-	// inverse, for the part of a gzip stream beyond RatioAllowanceBytes.
-	MaxCompressionRatio = 100
+	// inverse, for the part of a gzip stream beyond RatioAllowanceBytes. Real buckets have 2 to 5.
+	MaxCompressionRatio = 32
 	// RatioAllowanceBytes is the size that is exempt from MaxCompressionRatio.
 	RatioAllowanceBytes = 64 << 20
 )
