@@ -37,7 +37,7 @@ type DirectoryOptions struct {
 	// MaxMemoryBucketBytes is the largest merge input whose output stays in
 	// memory. A list holds up to about five times this. The default is 16 MiB.
 	MaxMemoryBucketBytes int
-	// StallTimeout is how long another process's download may write nothing
+	// StallTimeout is how long another process with a download may be paused
 	// before this process fetches the bucket itself. The default is 3 s.
 	StallTimeout time.Duration
 	// ReportDamage, if set, is called for each cached file that fails
@@ -142,6 +142,7 @@ func (d *Directory) downloadBucket(ctx context.Context, writer *fileWriter, hash
 	if cached, err := d.openBucket(hash); cached != nil || err != nil {
 		return cached, err
 	}
+	defer writer.keepClaim()()
 	if err := fetch(ctx, hash, writer.receiveContent); err != nil {
 		return nil, err
 	}

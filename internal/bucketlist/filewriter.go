@@ -1,6 +1,7 @@
 package bucketlist
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"ledgersync/internal/chain"
 )
@@ -65,6 +67,24 @@ func (w *fileWriter) writeSlots(slots []slot) {
 	w.filter.addSlots(slots)
 	w.writeIndex(castSlice[byte](slots))
 	w.footer.SlotCount += int64(len(slots))
+}
+
+// keepClaim updates the modification time until stop is called. A slow mirror
+// may send nothing for longer than the stall timeout, and a second download would only slow it further.
+func (w *fileWriter) keepClaim() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	path, ticks := w.handle.Name(), time.Tick(w.directory.options.StallTimeout/8)
+	go func() {
+		for {
+			select {
+			case <-ticks:
+				_ = os.Chtimes(path, time.Time{}, time.Now()) // a failure costs a second download
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return cancel
 }
 
 // receiveContent replaces the content with that of reader.
