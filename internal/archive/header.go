@@ -81,6 +81,15 @@ func EncodeHeaderRecord(header []byte) []byte {
 	return append(append(append(record, hash[:]...), header...), emptyExtension...)
 }
 
+// AnchorMismatchError reports a self-consistent header file that contradicts its anchor. It matches [ErrHashMismatch].
+type AnchorMismatchError struct {
+	Actual chain.Hash // of the anchor's ledger in the file
+	cause  error
+}
+
+func (e *AnchorMismatchError) Error() string { return e.cause.Error() }
+func (e *AnchorMismatchError) Unwrap() error { return e.cause }
+
 // ReadHeaders reads the uncompressed header file of a checkpoint and checks
 // that it is complete and forms a hash chain.
 //
@@ -127,7 +136,7 @@ func ReadHeaders(content io.Reader, checkpoint chain.Sequence, anchor *chain.Anc
 	}
 	ledgers = ledgers[:anchor.Ledger-expected.First+1]
 	if actual := ledgers[len(ledgers)-1].Hash; actual != anchor.Hash {
-		return nil, newMismatchError("anchored header", anchor.Ledger, anchor.Hash, actual)
+		return nil, &AnchorMismatchError{Actual: actual, cause: newMismatchError("anchored header", anchor.Ledger, anchor.Hash, actual)}
 	}
 	return ledgers, nil
 }

@@ -29,8 +29,9 @@ const (
 type condition struct {
 	state protocol.NodeState
 	halt  *protocol.Halt
-	// dueBlocks holds the blocked points that count as errors.
-	dueBlocks []scheduler.Block
+	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
+	// those that are not due although a mirror serves wrong content for them.
+	dueBlocks, listedBlocks []scheduler.Block
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
 	verifiedCheckpoint chain.Sequence
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
@@ -54,7 +55,10 @@ func (l *leader) updateCondition(now time.Time) {
 	if l.options.Engine == engine.NameNone {
 		maxLag = maxArchiveLag
 	}
-	c.dueBlocks = slices.DeleteFunc(l.scheduler.ListBlocks(), func(block scheduler.Block) bool { return !l.isDue(now, &block) })
+	c.listedBlocks = slices.DeleteFunc(l.scheduler.ListBlocks(), func(block scheduler.Block) bool {
+		return !l.isDue(now, &block) && !block.File.HasAnswer(protocol.AnswerInvalid)
+	})
+	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), func(block scheduler.Block) bool { return !l.isDue(now, &block) })
 
 	state := protocol.StateSyncing
 	switch {

@@ -32,7 +32,7 @@ func (l *leader) addProblem(now time.Time, problem protocol.Problem) {
 
 func (l *leader) listProblems(now time.Time) []protocol.Problem {
 	problems := []protocol.Problem{}
-	for _, block := range l.condition.dueBlocks[:min(len(l.condition.dueBlocks), maxProblems)] {
+	for _, block := range l.condition.listedBlocks[:min(len(l.condition.listedBlocks), maxProblems)] {
 		problem := protocol.Problem{Party: protocol.PartyReplay, Message: block.Message, Time: block.Since}
 		if block.File != nil {
 			problem.Party = protocol.PartyMirror
@@ -71,6 +71,7 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 
 func (l *leader) buildStatus() *protocol.Status {
 	now, target, counters := time.Now(), l.getTarget(), l.scheduler.GetCounters()
+	l.mirrorUse.applyStats("coordinator", l.survey.pool.GetStats())
 	status := &protocol.Status{
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
 		UnavailableRanges: l.listUnavailableRanges(protocol.MaxStatusRanges),

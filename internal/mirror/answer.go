@@ -58,7 +58,6 @@ func (f *fetch) checkExhausted(now time.Time) error {
 				return nil
 			}
 			// A mirror that has answered nothing for the whole timeout need not fail for each file.
-			f.pool.progress.Add(1)
 			if timeout := f.getTransientTimeout(); now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout {
 				return nil
 			}
@@ -78,7 +77,6 @@ func (f *fetch) checkExhausted(now time.Time) error {
 func (f *fetch) finishTransfer(t *transfer, err error) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
-	f.pool.progress.Add(1)
 	defer f.removeTransfer(t) // Last, so that the slot is granted in the light of this outcome.
 	if err == nil {
 		f.recordSuccess(t)
@@ -90,7 +88,10 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 	now, m := time.Now(), t.mirror
 	answer := f.answers[m]
 	kind, reason := classifyFailure(t, err, answer), t.location.describeError(err)
-	m.recordFailure(f.File.Category)
+	isBlamed := kind != protocol.AnswerInvalid || !f.IsUnproven
+	if isBlamed {
+		m.recordFailure(f.File.Category)
+	}
 	if t.progress.response != nil || t.ctx.Err() != nil { // Quick refusals say nothing about speed.
 		t.recordTiming()
 	}
@@ -102,7 +103,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 		}
 	case protocol.AnswerInvalid:
 		m.consecutiveFailures = 0
-		if f.path != archive.RootStatePath {
+		if isBlamed && f.path != archive.RootStatePath {
 			m.recordRejection(protocol.RejectedFile{Path: f.path, Reason: reason})
 		}
 	case protocol.AnswerTransient:

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -16,6 +15,8 @@ const maxReasonRunes = 300
 // transient timeout passed, without a good copy of a file.
 type NoGoodCopyError struct {
 	Failure protocol.FileFailure
+	// hint, if not empty, ends the message.
+	hint string
 }
 
 func (e *NoGoodCopyError) Error() string {
@@ -29,15 +30,11 @@ func (e *NoGoodCopyError) Error() string {
 		fmt.Fprintf(&message, "%s %s: %s", separator, answer.URL, answer.Reason)
 		separator = ";"
 	}
-	return message.String()
+	return message.String() + e.hint
 }
 
 // IsMissing reports whether no mirror served any content, as for a file that is not published yet.
-func (e *NoGoodCopyError) IsMissing() bool {
-	return !slices.ContainsFunc(e.Failure.Answers, func(answer protocol.MirrorAnswer) bool {
-		return answer.Kind == protocol.AnswerInvalid
-	})
-}
+func (e *NoGoodCopyError) IsMissing() bool { return !e.Failure.HasAnswer(protocol.AnswerInvalid) }
 
 // consumerError marks an error of a verify callback that is not the mirror's fault.
 type consumerError struct{ error }

@@ -198,3 +198,12 @@ func TestMirrorFaults(t *testing.T) {
 		}
 	})
 }
+
+func TestUnprovenAnchorIsNotHeldAgainstAMirror(t *testing.T) {
+	pool := newPool(t, newConfig(generatortest.Generate(t, 63, 0).ArchiveDirectory))
+	_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: 63, Anchor: &chain.Anchor{Ledger: 63}, IsUnproven: true})
+	requireNoGoodCopy(t, err, protocol.AnswerInvalid)
+	if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
+		t.Errorf("expected no rejection, actual %+v", stats)
+	}
+}

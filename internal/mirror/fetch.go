@@ -19,6 +19,9 @@ type Request struct {
 	// IsOptional asks each mirror once instead of retrying transient errors,
 	// for a file that may not be published yet.
 	IsOptional bool
+	// IsUnproven means that verify compares with a hash that may itself be
+	// wrong, so a failed verification is not held against the mirror.
+	IsUnproven bool
 	// StartCopy, if not nil, is called before each call of verify. Its result,
 	// which must not fail, receives the content as a gzip file while verify reads it.
 	StartCopy func() io.Writer

@@ -21,9 +21,10 @@ type HeaderRequest struct {
 	Checkpoint chain.Sequence
 	// Anchor, if set, is at a ledger of the checkpoint.
 	Anchor *chain.Anchor
-	// AvoidMirrors and IsOptional are as in [Request].
+	// AvoidMirrors, IsOptional and IsUnproven are as in [Request].
 	AvoidMirrors []string
 	IsOptional   bool
+	IsUnproven   bool
 }
 
 // GetHeaders returns the ledgers of a checkpoint, with only the header fields
@@ -34,13 +35,22 @@ func (p *Pool) GetHeaders(ctx context.Context, request HeaderRequest) (ledgers [
 	if request.Anchor != nil && request.Anchor.Ledger.Checkpoint() != checkpoint {
 		return nil, "", fmt.Errorf("get headers of checkpoint %d: the anchor is at ledger %d", checkpoint, request.Anchor.Ledger)
 	}
+	// The anchor's ledger has these hashes in self-consistent files that contradict it.
+	otherHashes := map[chain.Hash]bool{}
 	mirrorURL, err = p.Fetch(ctx, Request{
 		File:         archive.File{Category: archive.CategoryLedger, Checkpoint: checkpoint},
-		AvoidMirrors: request.AvoidMirrors, IsOptional: request.IsOptional,
+		AvoidMirrors: request.AvoidMirrors, IsOptional: request.IsOptional, IsUnproven: request.IsUnproven,
 	}, func(content io.Reader) (err error) {
 		ledgers, err = archive.ReadHeaders(content, checkpoint, request.Anchor)
+		if mismatch, ok := errors.AsType[*archive.AnchorMismatchError](err); ok {
+			otherHashes[mismatch.Actual] = true
+		}
 		return err
 	})
+	if failure, ok := errors.AsType[*NoGoodCopyError](err); ok && len(otherHashes) == 1 {
+		failure.hint = fmt.Sprintf(". Every self-consistent copy has the same other hash at ledger %d, "+
+			"so either the trusted hash is wrong or these mirrors hold another chain", request.Anchor.Ledger)
+	}
 	return ledgers, mirrorURL, err
 }
 

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/archive"
@@ -40,8 +39,7 @@ type Config struct {
 // implements engine.Source. Callers provide the concurrency; requests beyond
 // the mirrors' caps wait in arrival order.
 type Pool struct {
-	client   *http.Client
-	progress atomic.Uint64
+	client *http.Client
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -124,7 +122,3 @@ func (p *Pool) GetStats() []protocol.MirrorStats {
 	}
 	return stats
 }
-
-// GetProgress returns a counter that grows with every byte received and every
-// finished attempt, so it also advances while fetches retry through an outage.
-func (p *Pool) GetProgress() uint64 { return p.progress.Load() }

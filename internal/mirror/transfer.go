@@ -179,7 +179,6 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 	}
 	t.failedResumes = 0
 	t.mirror.bytesFetched.Add(uint64(count))
-	t.pool.progress.Add(uint64(count))
 	if isCapped {
 		delay := t.mirror.limiter.ReserveN(time.Now(), count).Delay()
 		t.mutex.Lock()

@@ -187,7 +187,7 @@ func TestAddedMirrorServesWaitingFetch(t *testing.T) {
 	waitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
 	requireNoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
 	requireNoError(t, <-result)
-	if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 || pool.GetProgress() == 0 {
+	if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 {
 		t.Errorf("expected retained statistics and one verified file, actual %+v", stats)
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "ledgersync/internal/chain"
+import (
+	"slices"
+
+	"ledgersync/internal/chain"
+)
 
 // MirrorConfig is one archive mirror. A zero cap means the default.
 type MirrorConfig struct {
@@ -57,4 +61,9 @@ type FileFailure struct {
 	// Range is the file's checkpoint. It is zero for a bucket.
 	Range   chain.Range    `json:"range"`
 	Answers []MirrorAnswer `json:"mirrors"`
+}
+
+// HasAnswer reports whether some mirror gave an answer of kind.
+func (f *FileFailure) HasAnswer(kind AnswerKind) bool {
+	return slices.ContainsFunc(f.Answers, func(answer MirrorAnswer) bool { return answer.Kind == kind })
 }

@@ -131,7 +131,8 @@ func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error 
 	err := w.linkResults()
 	if result.Outcome == protocol.OutcomeNoGoodCopy && result.File != nil {
 		w.retryTime[failedLast] = now.Add(RetryInterval)
-		if _, anchored := w.anchors.GetHash(failedLast); anchored {
+		// A walk along a fork may fail at a file of which the true chain has a good copy.
+		if hash, anchored := w.anchors.GetHash(failedLast); anchored && (failedLast == result.Range.Last || result.Walk.PreviousHash == hash) {
 			failure := &FailedWalk{File: result.File, Message: result.Message, Since: now}
 			if previous := w.failed[failedLast]; previous != nil {
 				failure.Since = previous.Since

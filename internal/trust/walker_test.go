@@ -79,3 +79,15 @@ func TestLedgerAboveTheLimitIsRefused(t *testing.T) {
 		t.Fatal("expected an error")
 	}
 }
+
+func TestFailureOnAForkIsNotListed(t *testing.T) {
+	anchors := new(Anchors)
+	if err := anchors.Add(newAnchor(6399, false), newAnchor(20_000, false)); err != nil {
+		t.Fatal(err)
+	}
+	walker, result := NewWalker(anchors), runWalk(Walk{Range: chain.Range{First: 6400, Last: 7039}})
+	result.Outcome, result.File = protocol.OutcomeNoGoodCopy, &protocol.FileFailure{}
+	if err := walker.ApplyResult(time.Time{}, result); err != nil || len(walker.ListFailures()) > 0 {
+		t.Fatalf("expected no failure, actual %v, error %v", walker.ListFailures(), err)
+	}
+}

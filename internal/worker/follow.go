@@ -14,7 +14,7 @@ import (
 
 const (
 	// publicationGrace is how long the follower waits for the files of the newest
-	// checkpoint that it needs. Then it reports them, and the coordinator decides whether they are due.
+	// checkpoint that it needs. Then it fetches them and reports a failure, and the coordinator decides whether they are due.
 	publicationGrace         = 20 * time.Second
 	publicationRetryInterval = 250 * time.Millisecond
 )
@@ -168,7 +168,8 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 	return nil
 }
 
-// waitForPublication waits until a mirror has the checkpoint of anchor.
+// waitForPublication waits until a mirror has the checkpoint of anchor, or for publicationGrace.
+// A failed probe is never reported: it does not retry, so it proves no lack of a good copy.
 func (f *follower) waitForPublication(anchor chain.Anchor) error {
 	for f.poller.getLatest() < anchor.Ledger.Checkpoint() {
 		if latest, err := f.node.network.Load().GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
@@ -178,10 +179,10 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 			return context.Cause(f.ctx)
 		}
 	}
-	for startTime := time.Now(); ; {
-		err := f.node.source.probePublication(f.ctx, anchor)
-		if getFileFailure(err) == nil || time.Since(startTime) > publicationGrace || !wait.Sleep(f.ctx, publicationRetryInterval) {
-			return err
+	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {
+		if f.node.source.probePublication(f.ctx, anchor) == nil || !wait.Sleep(f.ctx, publicationRetryInterval) {
+			break
 		}
 	}
+	return context.Cause(f.ctx)
 }

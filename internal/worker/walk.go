@@ -48,7 +48,7 @@ func (l *lease) walkHeaders(ledgers chain.Range, top *chain.Anchor) (*protocol.W
 		first := link.Ledger.CheckpointRange().First
 		if isAnchored && file.err == nil && file.ledgers[link.Ledger-first].Hash != link.Hash {
 			fetcher.avoidMirror(file.mirror)
-			file = l.node.source.getHeaderFile(l.ctx, mirror.HeaderRequest{Checkpoint: link.Ledger, Anchor: &link})
+			file = l.node.source.getHeaderFile(l.ctx, mirror.HeaderRequest{Checkpoint: link.Ledger, Anchor: &link, IsUnproven: top == nil})
 		}
 		if file.err != nil {
 			return result, fmt.Errorf("walk the headers of %s: %w", ledgers, file.err)
