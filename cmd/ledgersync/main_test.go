@@ -144,6 +144,7 @@ func TestBadInputGetsOneMessageWithCauseAndValue(t *testing.T) {
 		sync + " --trusted-hash 63:xyz":      "xyz",
 		sync + " --trusted-hashes /absent":   "/absent",
 		sync + " --network ftp://u:key@host": `--network "host"`,
+		sync + " --network host/path:key":    `--network "host"`,
 		trusted + " --mirror ftp://u:key@h":  `"ftp://***@h"`,
 		trusted + " --mirror /absent":        "--mirror /absent",
 		trusted + " --engine fast":           `--engine is "fast"`,

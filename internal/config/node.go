@@ -82,8 +82,7 @@ func (n *Node) Resolve() (sources Sources, err error) {
 	if n.NetworkURL != "" {
 		client, err := tip.NewClient(n.NetworkURL)
 		if err != nil {
-			// Only the part after any credentials is shown.
-			return sources, fmt.Errorf("--network %.100q: %w", n.NetworkURL[strings.LastIndex(n.NetworkURL, "@")+1:], err)
+			return sources, fmt.Errorf("--network %.100q: %w", extractHost(n.NetworkURL), err)
 		}
 		client.Close()
 	}
@@ -94,6 +93,18 @@ func (n *Node) Resolve() (sources Sources, err error) {
 		return sources, fmt.Errorf("no source of trust: --trusted-hashes %s has no hashes", n.TrustedHashesFile)
 	}
 	return sources, nil
+}
+
+// extractHost returns the host of a URL that may be invalid, or "". Its other parts may hold credentials.
+func extractHost(text string) string {
+	if !strings.Contains(text, "://") {
+		text = "//" + text
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || strings.Contains(text, "@") && parsed.User == nil {
+		return ""
+	}
+	return parsed.Host
 }
 
 // ResolveCounts validates the engine, counts and timeouts, and sets the default counts of stores and replicas.
