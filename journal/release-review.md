@@ -80,7 +80,7 @@ the protocol 8 sample), and stellar-core cannot start at such a checkpoint. Serv
 - `TestImportsPointOneWay` states the import rules. The code met them already.
 - Seven cancellable sleeps and four wake-up channels became `internal/wait`. Three HTTP client setups and two stall timers
   became `internal/httpclient`. The store client keeps its timer, which also follows uploads and 102 replies.
-- `deadcode` found one function outside test support, which is removed. The first 40 pairs of the duplicate search were
+- `deadcode` found one function outside test support, which is removed, as are two options that nothing set. The first 40 pairs of the duplicate search were
   nearly all import lists and struct declarations.
 - `export` keeps its own rename, because it syncs the file system once instead of each file.
 

@@ -28,9 +28,10 @@ import (
 )
 
 const (
-	defaultRequestTimeout     = 10 * time.Second
-	defaultMaxPageBytes       = 16 << 20
-	defaultMaxReadyLagLedgers = 12
+	defaultRequestTimeout = 10 * time.Second
+	defaultMaxPageBytes   = 16 << 20
+	// maxReadyLagLedgers is how far a following node may be behind the tip for /readyz to succeed.
+	maxReadyLagLedgers = 12
 
 	// writeTimeout bounds the transfer of a JSON reply, or of one block of an archive file.
 	writeTimeout        = 30 * time.Second
@@ -77,9 +78,6 @@ type Options struct {
 	RequestTimeout time.Duration
 	// MaxPageBytes ends a page once its XDR reaches this size. The default is 16 MiB.
 	MaxPageBytes int
-	// MaxReadyLagLedgers is how far the watermark of a following node may be
-	// behind the tip for /readyz to succeed. The default is 12.
-	MaxReadyLagLedgers chain.Sequence
 }
 
 // Handler is the public API. It is safe for concurrent use. The server that
@@ -100,7 +98,6 @@ type Handler struct {
 func NewHandler(backend Backend, options Options) *Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
-	options.MaxReadyLagLedgers = cmp.Or(options.MaxReadyLagLedgers, defaultMaxReadyLagLedgers)
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),
 		querySlots:    make(semaphore, maxConcurrentQueries),

@@ -41,8 +41,8 @@ func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
 	case reply.State != protocol.StateSynced:
 		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
-	case reply.Following && reply.Target > watermark && reply.Target-watermark > h.options.MaxReadyLagLedgers:
-		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, h.options.MaxReadyLagLedgers)
+	case reply.Following && reply.Target > watermark && reply.Target-watermark > maxReadyLagLedgers:
+		return nil, newUnavailableError("watermark %d is %d ledgers behind the tip, the limit is %d", watermark, reply.Target-watermark, maxReadyLagLedgers)
 	}
 	return probeReply{"ready"}, nil
 }

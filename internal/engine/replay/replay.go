@@ -38,10 +38,6 @@ type Options struct {
 	// bytes an entry. An Engine uses a quarter as much again for public keys.
 	// The default is 64 MiB.
 	CacheBytes int64
-	// SignatureConcurrency bounds the goroutines that verify signatures beside
-	// the apply loops of an Engine. From 8 on, batches are smaller and overlap
-	// more, at up to a fifth more CPU for signatures. The default is GOMAXPROCS.
-	SignatureConcurrency int
 	// TrustSignatures makes a Producer accept every 64-byte signature whose
 	// hint matches. It saves most of the cost of a ledger, and is correct only
 	// if the caller made the signatures. An Engine ignores it. See journal/signatures.md.
@@ -72,8 +68,7 @@ type Engine struct {
 
 // NewEngine returns an engine that loads snapshots from source.
 func NewEngine(options Options, source engine.Source) *Engine {
-	concurrency := cmp.Or(options.SignatureConcurrency, runtime.GOMAXPROCS(0))
-	return &Engine{options: options, source: source, signatures: signature.NewPool(concurrency, min(options.getCacheBytes()/keyCacheDivisor, maxKeyCacheBytes))}
+	return &Engine{options: options, source: source, signatures: signature.NewPool(runtime.GOMAXPROCS(0), min(options.getCacheBytes()/keyCacheDivisor, maxKeyCacheBytes))}
 }
 
 // Open implements engine.Engine.
