@@ -1,81 +1,55 @@
 package archive
 
 import (
-	"encoding/binary"
+	"bufio"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"sync"
 
+	"github.com/klauspost/compress/gzip"
+
 	"ledgersync/internal/chain"
-	"ledgersync/internal/deflate"
 )
 
-// GzipHeader starts every file of a Compressor: no name, no time, no extra flags, an unknown system.
-const GzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
+const (
+	// compressionLevel is part of the output format of generated and exported
+	// archives; see journal/archive-format.md.
+	compressionLevel = 1
+	gzipBufferBytes  = 32 << 10
+)
 
 // Compressor is the one gzip writer of archive files. Its output depends only
 // on the content, not on how it is divided among writes.
 type Compressor struct {
-	destination io.Writer
-	err         error // the first error of destination
-	checksum    uint32
-	sizeBytes   uint32 // modulo 2^32, as the trailer has it
-	piece       []byte // the content that is not encoded yet
-	mark        [RecordMarkBytes]byte
-	encoder     deflate.Encoder
-	output      *[deflate.MaxOutputBytes]byte
+	deflater *gzip.Writer
+	output   *bufio.Writer // The deflater writes a few hundred bytes at a time.
+	mark     [RecordMarkBytes]byte
 }
 
 var compressorPool = sync.Pool{New: func() any {
-	return &Compressor{piece: make([]byte, 0, deflate.PieceBytes), output: new([deflate.MaxOutputBytes]byte)}
+	output := bufio.NewWriterSize(nil, gzipBufferBytes)
+	deflater, _ := gzip.NewWriterLevel(output, compressionLevel) // The level is valid.
+	return &Compressor{deflater: deflater, output: output}
 }}
 
 // NewCompressor returns a pooled compressor. The caller closes it exactly once.
 func NewCompressor(destination io.Writer) *Compressor {
-	c := compressorPool.Get().(*Compressor)
-	c.destination, c.err, c.checksum, c.sizeBytes = destination, nil, 0, 0
-	c.writeOutput(append(c.output[:0], GzipHeader...))
-	return c
+	compressor := compressorPool.Get().(*Compressor)
+	compressor.output.Reset(destination)
+	compressor.deflater.Reset(compressor.output)
+	return compressor
 }
 
-// Write implements io.Writer. After an error, every call and Close return it.
-func (c *Compressor) Write(content []byte) (int, error) {
-	rest := content
-	for len(rest) > 0 && c.err == nil {
-		count := min(len(rest), deflate.PieceBytes-len(c.piece))
-		if count == deflate.PieceBytes {
-			c.encodePiece(rest[:count])
-		} else if c.piece = append(c.piece, rest[:count]...); len(c.piece) == deflate.PieceBytes {
-			c.encodePiece(c.piece)
-		}
-		rest = rest[count:]
-	}
-	return len(content) - len(rest), c.err
-}
-
-func (c *Compressor) encodePiece(piece []byte) {
-	c.checksum, c.sizeBytes = crc32.Update(c.checksum, crc32.IEEETable, piece), c.sizeBytes+uint32(len(piece))
-	c.writeOutput(c.encoder.EncodePiece(c.output, piece))
-	c.piece = c.piece[:0]
-}
-
-func (c *Compressor) writeOutput(output []byte) {
-	if c.err == nil {
-		_, c.err = c.destination.Write(output)
-	}
-}
+func (c *Compressor) Write(content []byte) (int, error) { return c.deflater.Write(content) }
 
 // Close completes the gzip stream and releases c. It does not close the destination.
 func (c *Compressor) Close() error {
-	if len(c.piece) > 0 {
-		c.encodePiece(c.piece)
+	err := c.deflater.Close()
+	if err == nil {
+		err = c.output.Flush()
 	}
-	trailer := binary.LittleEndian.AppendUint32(c.encoder.AppendEnd(c.output[:0]), c.checksum)
-	c.writeOutput(binary.LittleEndian.AppendUint32(trailer, c.sizeBytes))
-	err := c.err
-	c.destination = nil
+	c.output.Reset(nil)
 	compressorPool.Put(c)
 	return err
 }
@@ -121,22 +95,33 @@ func WriteCheckpointFile(destination io.Writer, category Category, ledgers []cha
 // Decompressor inflates an untrusted gzip stream of one or more members and
 // enforces [MaxCompressionRatio]. An input of zero bytes is an error.
 type Decompressor struct {
-	meter    ratioMeter
-	err      error
-	inflater deflate.GzipReader
+	inflater  gzip.Reader
+	input     *bufio.Reader
+	meter     ratioMeter
+	isStarted bool
+	err       error
 }
 
-var decompressorPool = sync.Pool{New: func() any { return new(Decompressor) }}
+var decompressorPool = sync.Pool{New: func() any {
+	return &Decompressor{input: bufio.NewReaderSize(nil, gzipBufferBytes)}
+}}
 
 // NewDecompressor returns a pooled decompressor. The caller closes it exactly once.
 func NewDecompressor(compressed io.Reader) *Decompressor {
 	decompressor := decompressorPool.Get().(*Decompressor)
-	decompressor.meter, decompressor.err = ratioMeter{source: compressed}, nil
-	decompressor.inflater.Reset(&decompressor.meter)
+	decompressor.meter = ratioMeter{source: compressed}
+	decompressor.input.Reset(&decompressor.meter)
+	decompressor.isStarted, decompressor.err = false, nil
 	return decompressor
 }
 
 func (d *Decompressor) Read(buffer []byte) (int, error) {
+	if !d.isStarted {
+		d.isStarted = true
+		if err := d.inflater.Reset(d.input); err != nil {
+			d.err = fmt.Errorf("read gzip header: %w", rejectEOF(err))
+		}
+	}
 	if d.err != nil {
 		return 0, d.err
 	}

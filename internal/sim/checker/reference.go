@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -20,7 +19,6 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
@@ -74,24 +72,14 @@ func (r *Reference) openFile(ctx context.Context, path string) (io.ReadCloser, e
 	return nil, fmt.Errorf("reference file %s: the network replied %s", path, response.Status)
 }
 
-// computeFileDigest returns the SHA-256 of a file as the node must serve it. That is
-// the reference's file, unless another gzip writer made it; then it is compressed again.
+// computeFileDigest returns the SHA-256 of a file as it is served.
 func (r *Reference) computeFileDigest(ctx context.Context, path string) (chain.Hash, error) {
 	file, err := r.openFile(ctx, path)
 	if err != nil {
 		return chain.Hash{}, err
 	}
 	defer file.Close()
-	content := bufio.NewReader(file)
-	if header, _ := content.Peek(len(archive.GzipHeader)); !strings.HasSuffix(path, ".gz") || string(header) == archive.GzipHeader {
-		return computeStreamDigest(content)
-	}
-	hasher, plain := sha256.New(), archive.NewDecompressor(content)
-	defer plain.Close()
-	compressor := archive.NewCompressor(hasher)
-	_, err = io.Copy(compressor, plain)
-	err = errors.Join(err, compressor.Close())
-	return chain.Hash(hasher.Sum(nil)), err
+	return computeStreamDigest(file)
 }
 
 func computeStreamDigest(content io.Reader) (chain.Hash, error) {
