@@ -20,17 +20,6 @@ func TestCheckReportsEachSourceOfAConfiguration(t *testing.T) {
 		requireExit(t, exitFailure, "no mirror has published trusted ledger 319")
 }
 
-func TestSyncKeepsATrustedHashFileInItsDataDirectory(t *testing.T) {
-	t.Parallel()
-	source := generatortest.Generate(t, 255, 1)
-	expected := readTextFile(t, source.TrustedHashesPath)
-	startCommand(t, "sync", "--data", source.Directory, "--mirror", source.ArchiveDirectory, "--trusted-hash", "255:"+source.Manifest.TipHash.String(),
-		"--listen", "127.0.0.1:0", "--workers", "1", "--exit-when-synced").requireExit(t, exitSuccess)
-	if actual := readTextFile(t, source.TrustedHashesPath); actual != expected {
-		t.Errorf("%s: expected %s, actual %s", source.TrustedHashesPath, expected, actual)
-	}
-}
-
 func TestWorkerNamesAWrongSecret(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 63, 0)

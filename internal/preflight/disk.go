@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// One checkpoint in checkpointsPerSample is read, up to maxSamples, so the samples add under 0.4% to the mirror bytes.
-	checkpointsPerSample = 256
-	maxSamples           = 16
+	// Beside a sync, one checkpoint in syncCheckpointsPerSample is read, so the samples add under 0.4% to the mirror bytes.
+	syncCheckpointsPerSample = 256
+	maxSamples               = 16
 	// The bytes of one replica, for each ledger and for each uncompressed byte of the transactions files.
 	storedBytesPerLedger = 500
 	replayExpansion      = 6
@@ -56,7 +56,7 @@ func (o *Options) checkDiskSpace(ctx context.Context, target chain.Sequence) {
 func (o *Options) estimateTransactionBytes(ctx context.Context, target chain.Sequence) uint64 {
 	firstIndex := o.Watermark.CheckpointIndex()
 	checkpointCount := target.CheckpointIndex() - firstIndex
-	sampleCount := min(checkpointCount/checkpointsPerSample, maxSamples)
+	sampleCount := min(checkpointCount/o.checkpointsPerSample, maxSamples)
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: o.Mirrors})
 	if err != nil {
 		return 0

@@ -50,6 +50,8 @@ type Options struct {
 	Warn func(message string)
 	// Inform, if not nil, receives the result of each check that passes.
 	Inform func(message string)
+
+	checkpointsPerSample int // of the disk estimate
 }
 
 func (o *Options) warnf(format string, arguments ...any) { o.Warn(fmt.Sprintf(format, arguments...)) }
@@ -63,11 +65,13 @@ func (o *Options) informf(format string, arguments ...any) {
 // Run returns as soon as the network and one mirror have answered, which takes
 // one round trip each. The other mirrors, the trusted hash and the disk are checked in the background.
 func Run(ctx context.Context, options Options) error {
+	options.checkpointsPerSample = syncCheckpointsPerSample
 	return startChecks(ctx, options, new(sync.WaitGroup))
 }
 
 // RunAll is Run, but returns only when every check has ended.
 func RunAll(ctx context.Context, options Options) error {
+	options.checkpointsPerSample = 1
 	var background sync.WaitGroup
 	err := startChecks(ctx, options, &background)
 	background.Wait()

@@ -29,7 +29,7 @@ function renderFigures(node) {
       hasEstimate ? `until about ${formatClockTime(Date.now() + 1000 * progress.seconds_left).slice(0, 5)}` : node.state],
     [node.following ? "Behind the tip" : "Behind the target", formatCount(node.target - node.watermark),
       node.following && isSynced ? `ledgers; tip age ${formatDuration(node.tip_age_seconds)}` : "ledgers"],
-    ["Leases lost", formatCount(progress.leases_lost), `${formatCount(progress.segments_redone)} segments redone`],
+    ["Leases lost", formatCount(progress.leases_lost), `segments redone: ${formatCount(progress.segments_redone)}`],
   ];
   setContent("figures", ...figures.map(([name, value, detail]) =>
     createElement("div", "card", createElement("p", "muted", name), createElement("strong", "", value), createElement("p", "muted", detail))));
