@@ -87,6 +87,7 @@ func (l *leader) removeMember(store *member) {
 
 // executeRepairs sends the copies and deletions that the table plans.
 func (l *leader) executeRepairs(now time.Time) {
+	l.table.SetUploading(l.scheduler.ListUploads(now))
 	for _, action := range l.table.Plan(now, l.metadata.Record.Watermark.Ledger) {
 		store := l.stores[action.Store.Name]
 		if store == nil || store.session == nil || store.Condition != inventory.Connected {

@@ -85,7 +85,8 @@ func (p *planner) planRange(index int) bool {
 			p.deleteSurplus(index, segment)
 		case counts.replicated < p.replicas:
 			settled = false
-			if counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && p.now.Sub(segment.addedTime) >= uploadGrace {
+			isArriving := p.now.Sub(segment.addedTime) < uploadGrace || p.uploading.ContainsInt(index)
+			if counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && !isArriving {
 				p.planCopies(index, segment, p.replicas-counts.retained)
 			}
 		}

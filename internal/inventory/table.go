@@ -59,13 +59,23 @@ type Table struct {
 
 	changed    *roaring.Bitmap // indexes for TakeChanged
 	unsettled  *roaring.Bitmap // indexes that Plan must examine
+	uploading  *roaring.Bitmap // see SetUploading
 	planCursor uint32
 	deletions  []Action
 }
 
 // NewTable returns an empty table in which each segment needs replicas copies.
 func NewTable(size chain.SegmentSize, replicas int) *Table {
-	return &Table{size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New()}
+	return &Table{size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New()}
+}
+
+// SetUploading replaces the set of ranges that workers are still uploading. Plan
+// copies none of them: a copy would only compete with the slow upload.
+func (t *Table) SetUploading(uploads []chain.Range) {
+	t.uploading.Clear()
+	for _, ledgers := range uploads {
+		t.uploading.AddRange(uint64(t.size.Index(ledgers.First)), uint64(t.size.Index(ledgers.Last))+1)
+	}
 }
 
 // AddStore adds a member in the Unknown condition.

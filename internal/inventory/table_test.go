@@ -59,6 +59,15 @@ func TestMissingReplicaIsCopiedAfterTheUploadGrace(t *testing.T) {
 	requireActions(t, table.Plan(laterTime.Add(2*copyTimeout), 0), "copy 256..511 store-1")
 }
 
+func TestReplicaIsNotCopiedWhileItsWorkerUploadsIt(t *testing.T) {
+	table, stores := newTestTable(2)
+	addCopies(table, fullRange, stores[0])
+	table.SetUploading([]chain.Range{{First: 256, Last: 600}})
+	requireActions(t, table.Plan(laterTime, 0))
+	table.SetUploading([]chain.Range{{First: 512, Last: 600}})
+	requireActions(t, table.Plan(laterTime, 0), "copy 256..511 store-1")
+}
+
 func TestShortSegmentsAreDeletedOnlyAfterTheirReplacementIsReplicated(t *testing.T) {
 	table, stores := newTestTable(2)
 	addCopies(table, chain.Range{First: 256, Last: 300}, stores...)

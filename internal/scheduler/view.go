@@ -145,3 +145,14 @@ func (s *Scheduler) ListRanges(watermark, target chain.Sequence) []protocol.Rang
 	}
 	return list
 }
+
+// ListUploads returns the ledgers that active chunks have replayed and are still uploading.
+func (s *Scheduler) ListUploads(now time.Time) []chain.Range {
+	var uploads []chain.Range
+	for l := range s.iterateLeases(protocol.LeaseReplay) {
+		if l.Replayed > l.Uploaded && l.worker.connected && !l.isStalled(now) {
+			uploads = append(uploads, chain.Range{First: l.Uploaded + 1, Last: l.Replayed})
+		}
+	}
+	return uploads
+}

@@ -29,12 +29,13 @@ var errNoWritableStore = errors.New("no store is writable")
 type uploadQueue struct {
 	lease  *lease
 	budget *byteBudget
+	window uploadWindow
 	// previousDone is closed once every segment started so far has succeeded or failed.
 	previousDone chan struct{}
 }
 
 func newUploadQueue(l *lease) *uploadQueue {
-	q := &uploadQueue{lease: l, budget: newByteBudget(maxUploadBytes), previousDone: make(chan struct{})}
+	q := &uploadQueue{lease: l, budget: newByteBudget(maxUploadBytes), window: uploadWindow{size: initialUploadWindow}, previousDone: make(chan struct{})}
 	close(q.previousDone)
 	return q
 }
@@ -46,12 +47,16 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	reservedBytes := q.budget.reserveBytes(l.ctx, min(max(content.sizeBytes, maxUploadBytes/32), maxUploadBytes/2))
 	previousDone, done := q.previousDone, make(chan struct{})
 	q.previousDone = done
+	admitted := q.window.enqueue()
 	go func() {
 		defer close(done)
 		defer q.budget.releaseBytes(reservedBytes)
+		<-admitted
+		startTime := time.Now()
 		if err := l.uploadSegment(ledgers, content); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}
+		q.window.finish(time.Since(startTime))
 		content.release()
 		<-previousDone
 		if l.ctx.Err() == nil {
