@@ -61,6 +61,7 @@ then checks the history and the final data against the chain. Start it before th
 	flags.DurationVar(&options.MinDuration, "duration", 0, "query for at least this long")
 	flags.DurationVar(&options.Timeout, "timeout", 0, "fail if the node has neither synced nor halted after this long (default: no limit)")
 	flags.BoolVar(&options.SkipDataCheck, "no-data-check", false, "check only the watermark and the form of the replies")
+	flags.BoolVar(&options.RecordedOnly, "recorded-only", false, "read back only the checkpoints that the recorded replies refer to")
 	flags.StringVar(&options.HistoryPath, "history", "", "`file` to write the history to, one operation per line")
 	flags.StringVar(&reportPath, "report", "", "`file` to write the JSON report to")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("chain"), command.MarkFlagRequired("node")))

@@ -20,6 +20,9 @@ import (
 // availabilityTimeout is how long the final check repeats a request that no endpoint answers.
 const availabilityTimeout = 60 * time.Second
 
+// checkpointsPerEndpoint is how many checkpoints are read from each endpoint at once, to hide the round trip.
+const checkpointsPerEndpoint = 8
+
 // errUnavailable ends the final check after its violation was recorded.
 var errUnavailable = errors.New("final data is unavailable")
 
@@ -30,13 +33,15 @@ type Options struct {
 	Endpoints []string
 	// History must be complete: no client may still be running.
 	History []*Operation
+	// RecordedOnly limits the data that is read back to the checkpoints that History refers to.
+	RecordedOnly bool
 	// ReportProgress, if set, receives the count of checked ledgers and their total. It is called concurrently.
 	ReportProgress func(checked, total uint64)
 }
 
 // Result is the verdict of Check.
 type Result struct {
-	// Status is the node's final status. Every ledger up to its watermark was checked.
+	// Status is the node's final status. Without RecordedOnly, every ledger up to its watermark was checked.
 	Status     *protocol.Status
 	Violations []Violation
 }
@@ -71,7 +76,7 @@ func Check(ctx context.Context, options Options) (*Result, error) {
 		f.watermark = result.Status.Watermark
 		err = f.checkData(ctx, history)
 	}
-	if expected, actual := f.transactionCount.Load(), result.Status.Progress.Transactions; err == nil && actual != expected {
+	if expected, actual := f.transactionCount.Load(), result.Status.Progress.Transactions; err == nil && !f.RecordedOnly && actual != expected {
 		kind := ViolationGap
 		if actual > expected {
 			kind = ViolationDuplicate
@@ -139,7 +144,7 @@ func (f *finalCheck) readLedger(ctx context.Context, index int, sequence chain.S
 // checkData checks each checkpoint that is stitched or that a reply referred to, in parallel.
 func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error {
 	byCheckpoint := map[chain.Sequence][]observation{}
-	for sequence := chain.Sequence(1); sequence <= f.watermark; sequence = sequence.Checkpoint() + 1 {
+	for sequence := chain.Sequence(1); sequence <= f.watermark && !f.RecordedOnly; sequence = sequence.Checkpoint() + 1 {
 		byCheckpoint[sequence.Checkpoint()] = nil
 	}
 	for _, operation := range history {
@@ -151,7 +156,7 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	group.SetLimit(max(2*runtime.GOMAXPROCS(0), checkpointsPerEndpoint*len(f.clients)))
 	var checkedCount atomic.Uint64
 	for _, checkpoint := range slices.Sorted(maps.Keys(byCheckpoint)) {
 		if ctx.Err() != nil {

@@ -22,6 +22,7 @@ type ObserveOptions struct {
 	// The clients run for at least MinDuration, and at most Timeout unless that is 0.
 	MinDuration, Timeout time.Duration
 	SkipDataCheck        bool
+	RecordedOnly         bool   // see checker.Options
 	HistoryPath          string // if set, receives the history
 	Diagnostics          io.Writer
 }
@@ -71,7 +72,7 @@ func Observe(ctx context.Context, options ObserveOptions) (*ObserveReport, error
 	if report.Outcome == OutcomeStalled {
 		report.Violations = append(report.Violations, checker.NewViolation(checker.ViolationWrongOutcome, "neither synced nor halted after %v; %s", options.Timeout, describeStatus(status)))
 	}
-	violations, err := checkNode(ctx, checker.Options{Reference: reference, Endpoints: options.Endpoints, History: history},
+	violations, err := checkNode(ctx, checker.Options{Reference: reference, Endpoints: options.Endpoints, History: history, RecordedOnly: options.RecordedOnly},
 		options.SkipDataCheck || report.Outcome == OutcomeStalled, options.Diagnostics)
 	report.Violations = append(report.Violations, violations...)
 	if err == nil && options.HistoryPath != "" {
