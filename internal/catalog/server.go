@@ -40,6 +40,8 @@ type server struct {
 	peerHandler http.Handler
 	crash       *crashHook
 	startTime   time.Time
+	// isResumed is true if etcd replays a stored log.
+	isResumed bool
 	// mayLeadAlone is true if the operator re-formed the catalog.
 	mayLeadAlone bool
 	// isCatchingUp is true from a join until the log is applied. Meanwhile etcd lists every member as a voter.
@@ -103,7 +105,7 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 // newServer loads the directory and starts etcd. It returns etcd's panics and
 // fatal errors during the load as errors.
 func (m *member) newServer(how bootstrap) (*server, error) {
-	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now()}
+	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now(), isResumed: len(how.peers) == 0}
 	s.isCatchingUp.Store(how.isJoining)
 	loaded := make(chan struct{})
 	go func() {
@@ -124,7 +126,7 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 		return nil, s.crash.err
 	case <-loaded:
 	}
-	if len(m.options.Peers) > 1 && len(how.peers) == 0 {
+	if len(m.options.Peers) > 1 && s.isResumed && !how.isReforming {
 		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.
 		s.etcd.ForceSnapshot()
 	}

@@ -19,6 +19,9 @@ const (
 	exclusionDelay = probeTimeout + 4*probeInterval
 	// deadlockTimeout is how long all members may answer and elect nobody before one re-forms the catalog.
 	deadlockTimeout = 10 * electionTimeout
+	// replayDelay separates the replay of a stored log from a campaign. etcd may compact the
+	// replayed entries before raft knows that they are applied, and a campaign then panics.
+	replayDelay = 6 * pollInterval
 	// startDuration is how long a server runs before its start counts as finished.
 	startDuration = time.Second
 )
@@ -40,7 +43,7 @@ func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
 // superviseServer shortens elections, and returns errMustRejoin or
 // errMustReform when raft alone cannot make s part of a working catalog.
 func (m *member) superviseServer(ctx context.Context, s *server) error {
-	var vacancy, exclusion, divergence, deadlock, abandonment stopwatch
+	var vacancy, exclusion, divergence, replay, deadlock, abandonment stopwatch
 	var lastLeader, lastIndex uint64
 	hasCampaigned, hasStarted := false, false
 	for delay := pollInterval; wait.Sleep(ctx, delay); {
@@ -69,8 +72,11 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 
 		isLeaderless := leader == nil && !s.isRaftLeader()
 		rank := view.getRank(self)
+		isReplayed := replay.hasHeldFor(s.etcd.AppliedIndex() > 0 && s.etcd.AppliedIndex() >= s.etcd.CommittedIndex(), replayDelay) || !s.isResumed
 		if isLeaderless && self.IsVoter && self.VoterCount == 1 {
-			s.startElection(ctx)
+			if isReplayed {
+				s.startElection(ctx)
+			}
 			continue
 		}
 		// A silent leader may only be slow, so raft's own timeout decides about it.
