@@ -11,11 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/cluster"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/store/segmentstore"
 )
 
 const (
@@ -100,12 +98,7 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 	}
 	paths, _ := filepath.Glob(filepath.Join(process.Directory, "index", "*.run"))
 	if fault.File == scenario.FileSegment {
-		paths, _ = filepath.Glob(filepath.Join(process.Directory, "segments", "*"+segmentstore.FileSuffix))
-		paths = slices.DeleteFunc(paths, func(path string) bool {
-			var ledgers chain.Range
-			_, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &ledgers.First, &ledgers.Last)
-			return err != nil || ledgers.Last > status.Watermark || !status.Identity.SegmentSize.IsFull(ledgers)
-		})
+		paths = listFullSegments(process, status, protocol.RangeStitched)
 	}
 	if len(paths) == 0 {
 		return nil

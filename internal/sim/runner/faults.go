@@ -116,6 +116,9 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 			if lease.Kind == protocol.LeaseFollow {
 				followerName = worker.Name
 			}
+			if lease.Kind == protocol.LeaseReplay && fault.Stage == scenario.StageCommit && isBeforeCommit(status, lease) {
+				priorities[worker.Name] += int(status.Target)
+			}
 			if lease.Kind == protocol.LeaseReplay {
 				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
 			}

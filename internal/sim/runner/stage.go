@@ -1,18 +1,25 @@
 package runner
 
 import (
+	"fmt"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/cluster"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/store/segmentstore"
 )
 
 // minUploadReadBytes tells the body of an upload from a handshake or a request without one.
 const minUploadReadBytes = 4096
+
+// maxReportDelay is how long one report is withheld, so that the stores keep their sessions.
+const maxReportDelay = time.Second
 
 // stageHold keeps a sync in a stage that otherwise lasts milliseconds. For
 // scenario.StageUpload the proxies withhold the end of each upload, and for
@@ -76,7 +83,9 @@ func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte
 	if !slices.Contains(hold.senders, caller) {
 		return content
 	}
+	timeout := time.After(maxReportDelay)
 	if hold.stage == scenario.StageUpload {
+		timeout = nil
 		sentCount, _ := destination.Write(content[:len(content)-1]) // the next write fails too
 		content = content[sentCount:]
 	}
@@ -86,6 +95,7 @@ func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte
 	select {
 	case <-hold.released:
 		p.waitUntilOpen(l, true)
+	case <-timeout:
 	case <-p.ctx.Done():
 	}
 	return content
@@ -96,16 +106,13 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 	if fault.Stage == "" {
 		return true
 	}
-	var workerNames []string
-	for _, worker := range status.Workers {
-		if fault.Role != scenario.RoleWorker || fault.Stage == scenario.StageHandOff || worker.Name == targets[0].Name {
+	if fault.Stage == scenario.StageHandOff {
+		var workerNames []string
+		for _, worker := range status.Workers {
 			workerNames = append(workerNames, worker.Name)
 		}
-	}
-	leases := listReplayLeases(status, workerNames)
-	if fault.Stage == scenario.StageHandOff {
 		return !hasRange(status, protocol.RangeWaiting, chain.Range{First: 1, Last: status.Target}) &&
-			!slices.ContainsFunc(leases, func(lease protocol.LeaseStatus) bool {
+			!slices.ContainsFunc(listReplayLeases(status, workerNames), func(lease protocol.LeaseStatus) bool {
 				return lease.Replayed+chain.Sequence(status.Identity.SegmentSize) < lease.Range.Last
 			})
 	}
@@ -117,8 +124,29 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 	if fault.Stage == scenario.StageUpload {
 		return held[targets[0]] || len(held) > 0 && targets[0].Role == cluster.RoleCoordinator
 	}
-	return len(held) > 0 && slices.ContainsFunc(leases, func(lease protocol.LeaseStatus) bool {
-		return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
+	stores := i.cluster.ListProcesses(cluster.RoleStore)
+	if fault.Role == scenario.RoleStore {
+		stores = targets[:1]
+	}
+	return len(held) > 0 && slices.ContainsFunc(stores, func(store *cluster.Process) bool {
+		return len(listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting)) > 0
+	})
+}
+
+// isBeforeCommit reports whether lease has uploaded a segment that the coordinator does not know of.
+func isBeforeCommit(status *protocol.Status, lease protocol.LeaseStatus) bool {
+	return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
+}
+
+// listFullSegments returns the paths of the full segments of store whose last ledger is in one of states.
+func listFullSegments(store *cluster.Process, status *protocol.Status, states ...protocol.RangeState) []string {
+	paths, _ := filepath.Glob(filepath.Join(store.Directory, "segments", "*"+segmentstore.FileSuffix))
+	return slices.DeleteFunc(paths, func(path string) bool {
+		var ledgers chain.Range
+		_, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &ledgers.First, &ledgers.Last)
+		return err != nil || !status.Identity.SegmentSize.IsFull(ledgers) || !slices.ContainsFunc(states, func(state protocol.RangeState) bool {
+			return hasRange(status, state, chain.Range{First: ledgers.Last, Last: ledgers.Last})
+		})
 	})
 }
 
