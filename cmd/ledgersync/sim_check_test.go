@@ -110,3 +110,16 @@ func TestSimCheckCatchesPlantedDefects(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordedOnlyReadsBackTheCheckpointsOfRecordedReplies(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 319, 4)
+	node := startSync(t, t.TempDir(), source)
+	node.waitForOutput(t, "Synced to ledger 319")
+	nodeURL := node.waitForOutput(t, endpointMarker)
+	// The recorded status replies refer to ledger 319 alone.
+	for prefix, expected := range map[string]int{"/v1/ledgers/100": exitSuccess, "/v1/ledgers/300": exitFailure} {
+		endpoint := startProxy(t, nodeURL, prefix, replaceField("header_xdr", flipEncodedBit))
+		startCommand(t, "sim", "check", "--chain", source.Directory, "--node", endpoint, "--per-second", "0", "--recorded-only").requireExit(t, expected)
+	}
+}
