@@ -59,11 +59,14 @@ func ListenOrChoosePort(address string) (net.Listener, error) {
 	return Listen(net.JoinHostPort(host, "0"))
 }
 
+// IsLoopback reports whether host, a name or an IP address, is this machine.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 // DeriveListenAddress returns the address to bind so that advertised is
 // reachable: advertised itself on loopback, and otherwise its port on every interface.
 func DeriveListenAddress(advertised string) string {
 	host, port, _ := net.SplitHostPort(advertised)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if IsLoopback(host) {
 		return advertised
 	}
 	return net.JoinHostPort("", port)

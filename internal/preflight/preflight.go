@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
+	"ledgersync/internal/endpoint"
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/tip"
@@ -152,6 +154,9 @@ func (o *Options) checkNetwork(parent context.Context) (chain.Sequence, error) {
 		return 0, err
 	}
 	defer client.Close()
+	if parsed, err := url.Parse(o.NetworkURL); err == nil && parsed.Scheme == "http" && !endpoint.IsLoopback(parsed.Hostname()) {
+		o.warnf("--network %s is a source of trust but is not authenticated; use https unless the path to it is trusted", client)
+	}
 	ctx, cancel := context.WithTimeout(parent, startTimeout)
 	defer cancel()
 	latest, err := client.GetLatestAnchor(ctx)
