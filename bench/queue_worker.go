@@ -28,10 +28,11 @@ const queueWorkerVariable = "BENCH_QUEUE_WORKER"
 
 // These match a worker of ledgersync with a budget of 2 GiB.
 const (
-	queueGarbagePercent  = 400
+	queueGarbagePercent  = 100
 	queueEntryCacheBytes = 256 << 20
 	queuePrefetchCount   = 64
 	queueBatchCount      = 16
+	queueGroupBytes      = 4 << 20
 )
 
 // queueChunk is one job of the usual method.
@@ -110,21 +111,37 @@ func (c *queueChunk) replayLedgers(ctx context.Context, pool *mirror.Pool) error
 		}
 		defer session.Close()
 		group.Go(func() error { return c.writeSegments(start, batches) })
-		return c.closeLedgers(ctx, session, inputs, batches)
+		return c.closeLedgers(ctx, session.(engine.GroupAdvancer), inputs, batches)
 	})
 	return group.Wait()
 }
 
-func (c *queueChunk) closeLedgers(ctx context.Context, session engine.Session, inputs <-chan chan []chain.Ledger, batches chan<- chain.Batch) error {
+// closeLedgers closes the checkpoints of a segment together, up to queueGroupBytes.
+func (c *queueChunk) closeLedgers(ctx context.Context, session engine.GroupAdvancer, inputs <-chan chan []chain.Ledger, batches chan<- chain.Batch) error {
+	var group [][]chain.Ledger
+	var groupBytes int
 	for input := range inputs {
 		ledgers, isFetched := <-input
 		if !isFetched {
 			break // the fetch reports its error
 		}
-		batch, err := session.Advance(ctx, ledgers, c.getLastLedger())
-		if err != nil || !sendUnlessDone(ctx, batches, batch) {
+		for position := range ledgers {
+			groupBytes += len(ledgers[position].Transactions)
+		}
+		group = append(group, ledgers)
+		if last := ledgers[len(ledgers)-1].Sequence; groupBytes < queueGroupBytes && last < c.getSegmentEnd(last) {
+			continue
+		}
+		closed, err := session.AdvanceGroup(ctx, group, c.getLastLedger())
+		if err != nil {
 			return err
 		}
+		for _, batch := range closed {
+			if !sendUnlessDone(ctx, batches, batch) {
+				return nil
+			}
+		}
+		group, groupBytes = nil, 0
 	}
 	return nil
 }
