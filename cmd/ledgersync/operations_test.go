@@ -181,7 +181,7 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	worker.terminate(t) // so that segments can only be copied
 	stopReads := startContinuousReads(t, cluster, before.Watermark)
 
-	cluster.startStore("added")
+	added := cluster.startStore("added")
 	cluster.waitForStatus("the added store", func(status *protocol.Status) bool { return len(status.Stores) == 4 })
 	cluster.administer("store", "drain", "drained")
 	cluster.waitForStatus("the end of the drain", func(status *protocol.Status) bool {
@@ -200,10 +200,16 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 		store, _ := findStore(status, "replaced")
 		return store.Connected && store.Segments > 0 && status.Progress.SegmentsUnderReplicated == 0
 	})
-	stopReads()
-	if added, _ := findStore(after, "added"); added.Segments == 0 || after.State != protocol.StateSynced || after.ContentDigest != before.ContentDigest {
+	if store, _ := findStore(after, "added"); store.Segments == 0 || after.State != protocol.StateSynced || after.ContentDigest != before.ContentDigest {
 		t.Errorf("expected segments on the added store and an unchanged node, actual %+v", after)
 	}
+
+	requireNoError(t, added.Process.Kill())
+	cluster.administer("store", "drain", "added")
+	cluster.waitForStatus("the drain of a dead store", func(status *protocol.Status) bool {
+		return len(status.Stores) == 2 && status.Progress.SegmentsUnderReplicated == 0
+	})
+	stopReads()
 	startCommand(t, "verify", "--node", cluster.url).requireExit(t, exitSuccess)
 }
 

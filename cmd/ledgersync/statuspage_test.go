@@ -44,6 +44,12 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 		t.Errorf("expected every value to be defined and no halt, actual:\n%s", text)
 	}
 
+	// The replacement shows the download instead of saving it.
+	browser.Evaluate[bool](page, `!!(URL.createObjectURL = (blob) => { blob.text().then((text) => document.body.append(text)); return "#"; }) &&
+		!!(HTMLAnchorElement.prototype.click = () => {})`)
+	page.Click("#audit-button")
+	page.WaitForText("body", `"boundaries_through": 1023`)
+
 	page.Submit("#lookup-input", "1,023")
 	page.WaitForText("#lookup", source.Manifest.TipHash.String())
 	page.Submit("#lookup-input", "1024")

@@ -82,6 +82,7 @@ func (l *leader) buildStatus() *protocol.Status {
 		Halt: l.condition.halt,
 	}
 	progress := &status.Progress
+	progress.LedgersCommitted = l.countCommitted()
 	progress.LedgersAnchored, progress.Transactions = l.anchors.CountLedgers(), l.stitcher.CountTransactions()
 	progress.Leases, progress.Splits, progress.LeasesLost, progress.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost, counters.SegmentsRedone
 	progress.SegmentsUnderReplicated = l.table.CountUnderReplicated()
@@ -93,6 +94,14 @@ func (l *leader) buildStatus() *protocol.Status {
 		})
 	}
 	return status
+}
+
+// countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.
+func (l *leader) countCommitted() uint64 {
+	if !l.unavailable.IsEmpty() {
+		return l.condition.progress.LedgersCommitted
+	}
+	return max(l.condition.progress.LedgersCommitted, uint64(l.reported.Ledger))
 }
 
 // getTipAge returns the time since the watermark ledger closed, or since the

@@ -41,9 +41,8 @@ func (t *timeline) addSample(sample protocol.TimelineSample) {
 }
 
 func (l *leader) sampleProgress(now time.Time) protocol.TimelineSample {
-	progress := &l.condition.progress
 	return protocol.TimelineSample{
-		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: progress.LedgersCommitted, LedgersPerSecond: progress.LedgersPerSecond,
+		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: l.countCommitted(), LedgersPerSecond: l.condition.progress.LedgersPerSecond,
 	}
 }
 
