@@ -9,18 +9,17 @@ const (
 	// inlineBytes holds the key and value of a trust line or of an account without signers.
 	inlineBytes = 208
 	// entryBytes is the size of an entry and its share of the hash table.
-	entryBytes      = inlineBytes + 96 + 16
+	entryBytes      = inlineBytes + 72 + 32
 	entriesPerChunk = 256
 )
 
 // entry is the current value of one key, in XDR. An empty value means that the
 // ledger entry does not exist.
 type entry struct {
-	next       *entry // in the hash chain or the free list
-	key, value []byte // key is nil in the free list
-	hash       uint64
+	key, value []byte // key is nil in a free entry
 	stepID     uint64 // of the last step that saved the value in the undo log
-	heapBytes  int32  // capacity of value outside inline, as last accounted
+	hash       uint32
+	heapBytes  int32 // capacity of value outside inline, as last accounted
 
 	isReferenced        bool // since the clock hand last passed
 	isDirty             bool // changed by a committed step of the open ledger
@@ -29,63 +28,80 @@ type entry struct {
 	inline [inlineBytes]byte
 }
 
-// cache is a chained hash table with clock eviction. Entries are allocated in
-// chunks and recycled, so that a miss allocates nothing in the steady state.
+// slot locates one entry. It holds the hash too, so that a search reads only
+// the entry that it finds: each entry read is likely to miss the CPU's caches.
+type slot struct {
+	hash   uint32
+	number uint32 // the entry's index plus 1, or 0 in an empty slot
+}
+
+// cache is a hash table with linear probing and clock eviction. Entries are allocated
+// in chunks and recycled, so that a miss allocates nothing in the steady state.
 type cache struct {
-	seed       maphash.Seed
-	table      []*entry // the length is a power of two
-	chunks     []*[entriesPerChunk]entry
-	free       *entry
-	entryCount int
-	heapBytes  int64
-	clockIndex int
+	seed        maphash.Seed
+	table       []slot // the length is a power of two, and at most half are in use
+	chunks      []*[entriesPerChunk]entry
+	freeNumbers []uint32
+	entryCount  int
+	heapBytes   int64
+	clockIndex  int
 }
 
 func newCache() cache {
-	return cache{seed: maphash.MakeSeed(), table: make([]*entry, entriesPerChunk)}
+	return cache{seed: maphash.MakeSeed(), table: make([]slot, 2*entriesPerChunk)}
 }
 
-func (c *cache) getChain(hash uint64) **entry { return &c.table[hash&uint64(len(c.table)-1)] }
+func (c *cache) getEntry(number uint32) *entry {
+	return &c.chunks[(number-1)/entriesPerChunk][(number-1)%entriesPerChunk]
+}
+
+func (c *cache) getMask() uint32 { return uint32(len(c.table) - 1) }
 
 // findOrInsert returns the entry of key. A new entry has an empty value.
 func (c *cache) findOrInsert(key []byte) (e *entry, isNew bool) {
-	hash := maphash.Bytes(c.seed, key)
-	for e = *c.getChain(hash); e != nil; e = e.next {
-		if e.hash == hash && bytes.Equal(e.key, key) {
-			e.isReferenced = true
-			return e, false
+	hash, mask := uint32(maphash.Bytes(c.seed, key)), c.getMask()
+	for index := hash & mask; c.table[index].number != 0; index = (index + 1) & mask {
+		if c.table[index].hash == hash {
+			if e = c.getEntry(c.table[index].number); bytes.Equal(e.key, key) {
+				e.isReferenced = true
+				return e, false
+			}
 		}
 	}
-	if c.free == nil {
+	if len(c.freeNumbers) == 0 {
 		c.addChunk()
 	}
-	e, c.free = c.free, c.free.next
+	number := c.freeNumbers[len(c.freeNumbers)-1]
+	c.freeNumbers = c.freeNumbers[:len(c.freeNumbers)-1]
+	e = c.getEntry(number)
 	length := copy(e.inline[:], key)
 	e.key, e.value, e.hash, e.isReferenced = e.inline[:length], e.inline[length:length], hash, false
-	c.link(e)
+	c.insertSlot(slot{hash, number})
 	c.entryCount++
 	return e, true
 }
 
-func (c *cache) link(e *entry) {
-	head := c.getChain(e.hash)
-	e.next, *head = *head, e
+func (c *cache) insertSlot(added slot) {
+	index := added.hash & c.getMask()
+	for c.table[index].number != 0 {
+		index = (index + 1) & c.getMask()
+	}
+	c.table[index] = added
 }
 
-// addChunk requires an empty free list.
 func (c *cache) addChunk() {
-	if c.entryCount >= len(c.table) {
-		c.table = make([]*entry, 4*len(c.table))
-		for _, chunk := range c.chunks {
-			for index := range chunk {
-				c.link(&chunk[index])
+	c.chunks = append(c.chunks, new([entriesPerChunk]entry))
+	capacity := len(c.chunks) * entriesPerChunk
+	for index := range entriesPerChunk {
+		c.freeNumbers = append(c.freeNumbers, uint32(capacity-index))
+	}
+	if previous := c.table; 2*capacity > len(previous) {
+		c.table = make([]slot, 2*len(previous))
+		for _, moved := range previous {
+			if moved.number != 0 {
+				c.insertSlot(moved)
 			}
 		}
-	}
-	chunk := new([entriesPerChunk]entry)
-	c.chunks = append(c.chunks, chunk)
-	for index := len(chunk) - 1; index >= 0; index-- {
-		chunk[index].next, c.free = c.free, &chunk[index]
 	}
 }
 
@@ -105,22 +121,30 @@ func (c *cache) getSizeBytes() int64 { return int64(c.entryCount)*entryBytes + c
 func (c *cache) evict(budgetBytes int64) {
 	for c.entryCount > 0 && c.getSizeBytes() > budgetBytes {
 		c.clockIndex = (c.clockIndex + 1) % (len(c.chunks) * entriesPerChunk)
-		e := &c.chunks[c.clockIndex/entriesPerChunk][c.clockIndex%entriesPerChunk]
+		number := uint32(c.clockIndex + 1)
+		e := c.getEntry(number)
 		if e.key != nil && !e.isReferenced {
-			c.remove(e)
+			c.remove(number)
 		}
 		e.isReferenced = false
 	}
 }
 
-func (c *cache) remove(e *entry) {
-	link := c.getChain(e.hash)
-	for *link != e {
-		link = &(*link).next
+func (c *cache) remove(number uint32) {
+	e, mask := c.getEntry(number), c.getMask()
+	hole := e.hash & mask
+	for c.table[hole].number != number {
+		hole = (hole + 1) & mask
 	}
-	*link = e.next
+	// A later slot moves into the hole if its search passes there.
+	for index := (hole + 1) & mask; c.table[index].number != 0; index = (index + 1) & mask {
+		if (index-c.table[index].hash)&mask >= (index-hole)&mask {
+			c.table[hole], hole = c.table[index], index
+		}
+	}
+	c.table[hole] = slot{}
 	c.entryCount--
 	c.heapBytes -= int64(e.heapBytes)
 	e.key, e.value, e.heapBytes = nil, nil, 0
-	e.next, c.free = c.free, e
+	c.freeNumbers = append(c.freeNumbers, number)
 }
