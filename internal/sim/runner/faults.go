@@ -27,7 +27,8 @@ type plannedFault struct {
 	firedAt time.Time
 	before  *protocol.Status // the status that made it fire
 	// returnedAt is zero until the targets are back.
-	returnedAt time.Time
+	returnedAt       time.Time
+	hasLeaderResumed bool
 	// unblamedNames lists the targets whose local disk status has yet to blame.
 	unblamedNames []string
 	report        FiredFault
@@ -253,24 +254,42 @@ func (i *injector) isQuietSince(moment time.Time) bool {
 }
 
 // measureRecovery records when status first shows a new leadership, and when
-// it first shows the targets' unfinished ranges as running or committed again.
+// it first shows the targets' unfinished ranges as committed or leased to a connected worker.
 func (f *plannedFault) measureRecovery(status *protocol.Status) {
 	result, seconds := f.report.ProcessFaultResult, time.Since(f.firedAt).Seconds()
-	if result.FailoverSeconds == 0 && slices.Contains(f.report.Targets, f.before.Leader) && status.Epoch > f.before.Epoch {
+	// A leader that returns and goes on is not replaced because of this fault.
+	isResumed := !f.returnedAt.IsZero() && status.Epoch == f.before.Epoch && time.Since(f.returnedAt) > time.Second
+	if f.hasLeaderResumed = f.hasLeaderResumed || isResumed; !f.hasLeaderResumed && result.FailoverSeconds == 0 && slices.Contains(f.report.Targets, f.before.Leader) && status.Epoch > f.before.Epoch {
 		result.FailoverSeconds = seconds
 	}
 	lost := listReplayLeases(f.before, f.report.Targets)
-	if result.ReassignmentSeconds > 0 || len(lost) == 0 {
+	if result.ReassignmentSeconds > 0 || len(lost) == 0 || f.File != "" || f.Action == scenario.ActionFillDisk {
 		return
 	}
 	isRevoked := status.Progress.LeasesLost > f.before.Progress.LeasesLost || status.Epoch > f.before.Epoch
 	for _, lease := range lost {
 		isHeld := slices.ContainsFunc(listReplayLeases(status, f.report.Targets), func(held protocol.LeaseStatus) bool { return held.Range.First == lease.Range.First })
-		if hasRange(status, protocol.RangeWaiting, chain.Range{First: lease.Uploaded + 1, Last: lease.Range.Last}) || isHeld && !isRevoked {
+		if isHeld && !isRevoked {
 			return
+		}
+		for ledger := lease.Uploaded + 1; ledger <= lease.Range.Last; ledger += chain.Sequence(status.Identity.SegmentSize) {
+			if !isCommittedOrLeased(status, ledger) {
+				return
+			}
 		}
 	}
 	result.ReassignmentSeconds = seconds
+}
+
+// isCommittedOrLeased does not rely on the state running, which a range keeps for a moment after its worker has disconnected.
+func isCommittedOrLeased(status *protocol.Status, ledger chain.Sequence) bool {
+	ledgers := chain.Range{First: ledger, Last: ledger}
+	return hasRange(status, protocol.RangeStitched, ledgers) || hasRange(status, protocol.RangeCommitted, ledgers) ||
+		slices.ContainsFunc(status.Workers, func(worker protocol.WorkerStatus) bool {
+			return slices.ContainsFunc(worker.Leases, func(lease protocol.LeaseStatus) bool {
+				return lease.Kind == protocol.LeaseReplay && lease.Range.Contains(ledger)
+			})
+		})
 }
 
 // countDataQueries fills in the query counts of the first fault of a store, if it hit only one, up to the next such fault.
