@@ -22,22 +22,30 @@ const (
 	// replayDelay separates the replay of a stored log from a campaign. etcd may compact the
 	// replayed entries before raft knows that they are applied, and a campaign then panics.
 	replayDelay = 6 * pollInterval
+	// maxSampleGap is the most that the time between two samples adds to a stopwatch.
+	maxSampleGap = 5 * probeInterval
 	// startDuration is how long a server runs before its start counts as finished.
 	startDuration = time.Second
 )
 
-// stopwatch measures how long a condition has held.
-type stopwatch struct{ since time.Time }
+// stopwatch measures how long a condition has been seen to hold. A pause of the
+// process counts as one sample, since what it saw before the pause is stale.
+type stopwatch struct {
+	sampleTime time.Time // zero unless the condition held at the last sample
+	elapsed    time.Duration
+}
 
 // hasHeldFor records the present value of the condition and reports whether it has held for duration.
 func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
 	switch {
 	case !condition:
-		w.since = time.Time{}
-	case w.since.IsZero():
-		w.since = time.Now()
+		*w = stopwatch{}
+		return false
+	case !w.sampleTime.IsZero():
+		w.elapsed += min(time.Since(w.sampleTime), maxSampleGap)
 	}
-	return condition && time.Since(w.since) >= duration
+	w.sampleTime = time.Now()
+	return w.elapsed >= duration
 }
 
 // superviseServer shortens elections, and returns errMustRejoin or
