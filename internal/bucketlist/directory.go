@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	defaultMaxMemoryBucketBytes = 16 << 20
 	defaultStallTimeout         = 3 * time.Second
 	downloadPollInterval        = 5 * time.Millisecond
+	// A process may exceed MaxUnreferencedBytes by one step before it evicts.
+	evictionStepCount = 128
 )
 
 // ownFileName matches the stem of every file that a Directory creates. No other file is deleted.
@@ -51,6 +54,8 @@ type DirectoryOptions struct {
 type Directory struct {
 	path    string
 	options DirectoryOptions
+	// closedBytes is the size of the files that this process has closed since its last eviction.
+	closedBytes atomic.Int64
 }
 
 // OpenDirectory opens the directory at path, and creates it if necessary.
@@ -203,6 +208,15 @@ func (d *Directory) retryIfFull(operation func() error) error {
 		return operation()
 	}
 	return err
+}
+
+// noteUnreferenced evicts files once enough have been closed. Eviction opens
+// every file of the host, and most buckets of a snapshot are small.
+func (d *Directory) noteUnreferenced(sizeBytes int64) {
+	if d.closedBytes.Add(sizeBytes) >= d.options.MaxUnreferencedBytes/evictionStepCount {
+		d.closedBytes.Store(0)
+		d.evictFiles(d.options.MaxUnreferencedBytes)
+	}
 }
 
 // evictFiles removes abandoned temporary files, and the least recently opened

@@ -149,10 +149,10 @@ func (f *bucketFile) close() {
 	if f.isMergeOutput && f.superseded.Load() && tryLock(f.handle, syscall.LOCK_EX) == nil {
 		removeIfSameFile(f.getPath(), f.handle)
 		f.handle.Close()
-		return // The unreferenced bytes did not grow, and eviction opens every file of the host.
+		return
 	}
 	f.handle.Close()
-	f.directory.evictFiles(f.directory.options.MaxUnreferencedBytes)
+	f.directory.noteUnreferenced(f.footer.getFooterOffset())
 }
 
 func mapFile(handle *os.File, size int64) ([]byte, error) {
