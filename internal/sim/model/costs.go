@@ -96,7 +96,8 @@ func newCosts(p *Parameters) *costs {
 			storeNetwork: storedGB * replicas * 1e9, storeDisk: storedGB * replicas * 1e9, storeCPU: storeSeconds, hostCPU: cpuSeconds + storeSeconds,
 		}
 	}
-	perLedger, perTransaction := newUsage(p.LedgerMicroseconds*1e-6*ledgers, p.HeaderGB, p.HeaderGB), usage{}
+	perLedger := newUsage(p.LedgerMicroseconds*1e-6*ledgers, p.HeaderGB, p.HeaderGB)
+	var perTransaction usage
 	if restGB := p.ArchiveGB - p.HeaderGB; p.Engine == engine.NameNone {
 		perTransaction = newUsage(restGB*p.VerifySecondsPerGB, restGB, restGB)
 	} else {
