@@ -13,17 +13,21 @@ import (
 // leaderTimeout is as long as a failover may take.
 const leaderTimeout = 3 * time.Second
 
+// maxLeaderCalls is how many calls of one kind may be in flight. With one, a
+// caller first waits for the end of the call before its own.
+const maxLeaderCalls = 4
+
 // batchedCall shares calls to the leader among concurrent callers. A caller
-// joins the next call, never the one in flight: that one may have been answered
+// joins the next call, never one in flight: that one may have been answered
 // before the caller arrived, which would not be linearizable.
 type batchedCall[Reply any] struct {
 	ctx       context.Context
 	leader    *transport.LeaderClient
 	procedure string
 
-	mutex     sync.Mutex
-	next      *callBatch[Reply]
-	isRunning bool
+	mutex        sync.Mutex
+	next         *callBatch[Reply]
+	runningCount int
 }
 
 type callBatch[Reply any] struct {
@@ -36,12 +40,12 @@ func (c *batchedCall[Reply]) call(ctx context.Context) (*Reply, error) {
 	c.mutex.Lock()
 	if c.next == nil {
 		c.next = &callBatch[Reply]{done: make(chan struct{})}
+		if c.runningCount < maxLeaderCalls {
+			c.runningCount++
+			go c.runBatches()
+		}
 	}
 	batch := c.next
-	if !c.isRunning {
-		c.isRunning = true
-		go c.runBatches()
-	}
 	c.mutex.Unlock()
 
 	var err error
@@ -62,7 +66,9 @@ func (c *batchedCall[Reply]) runBatches() {
 	for {
 		c.mutex.Lock()
 		batch := c.next
-		c.next, c.isRunning = nil, batch != nil
+		if c.next = nil; batch == nil {
+			c.runningCount--
+		}
 		c.mutex.Unlock()
 		if batch == nil {
 			return
