@@ -126,17 +126,22 @@ func (r *Reader) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summ
 	if err != nil {
 		return err
 	}
+	return visitRows(ledgers.First, rows, r.readBlock, visit)
+}
+
+// visitRows calls loadBlock for the decompressed content of each distinct block of rows, in order.
+func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte, error), visit func(chain.Ledger, Summary) bool) (err error) {
 	var loaded extent
 	var block []byte
-	for i := range ledgers.Count() {
+	for i := range len(rows) / ledgerRowBytes {
 		row := parseLedgerRow(rows[i*ledgerRowBytes:])
 		if row.block != loaded {
-			if block, err = r.readBlock(row.block); err != nil {
+			if block, err = loadBlock(row.block); err != nil {
 				return err
 			}
 			loaded = row.block
 		}
-		ledger, err := parseRecord(block, row.recordOffset, ledgers.First+chain.Sequence(i))
+		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i))
 		if err != nil || !visit(ledger, row.Summary) {
 			return err
 		}
@@ -154,6 +159,10 @@ func (r *Reader) readBlock(part extent) ([]byte, error) {
 	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
 		return nil, err
 	}
+	return decodeBlock(compressed, part)
+}
+
+func decodeBlock(compressed []byte, part extent) ([]byte, error) {
 	block, err := decompressBlock(compressed)
 	if err != nil {
 		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)

@@ -61,10 +61,46 @@ type readLedgersRequest struct {
 	TargetBytes int
 }
 
-var readLedgersOperation = operation[readLedgersRequest, []*Ledger]{"ReadLedgers", execution.readLedgers}
+// Ledgers travel between stores compressed, and only the store that serves them decompresses and caches them.
+var readLedgersOperation = operation[readLedgersRequest, segment.EncodedLedgers]{"ReadEncodedLedgers", execution.readEncodedLedgers}
+
+func (e execution) readEncodedLedgers(request *readLedgersRequest) (encoded *segment.EncodedLedgers, err error) {
+	err = e.segments.Read(request.Range.First, func(source *segment.Reader) (err error) {
+		ledgers := chain.Range{First: request.Range.First, Last: min(request.Range.Last, source.Info().Receipt.Range.Last)}
+		encoded, err = source.ReadEncodedLedgers(ledgers, request.TargetBytes)
+		return err
+	})
+	return encoded, err
+}
+
+// readBatch returns a prefix of the range that is not empty, from this store or another.
+func (r *Reader) readBatch(ctx context.Context, request *readLedgersRequest) (ledgers []*Ledger, err error) {
+	local, err := r.getLocal()
+	if err != nil {
+		return nil, err
+	}
+	if ledgers, err = (execution{ctx: ctx, reader: r, localStore: local}).readLedgers(request); err == nil {
+		return ledgers, nil
+	}
+	encoded, err := readLedgersOperation.route(ctx, r, request.Range.First, request)
+	if err != nil {
+		return nil, err
+	}
+	err = encoded.VisitLedgers(func(stored chain.Ledger, summary segment.Summary) bool {
+		ledger := &Ledger{Ledger: stored, Summary: summary}
+		ledger.detachFromBlock()
+		ledgers = append(ledgers, ledger)
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: decode ledgers %s: %w", ErrUnavailable, request.Range, err)
+	}
+	r.cacheLedgers(ledgers)
+	return ledgers, nil
+}
 
 // readLedgers returns a prefix of the range, from the cache or from one segment.
-func (e execution) readLedgers(request *readLedgersRequest) (*[]*Ledger, error) {
+func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	var ledgers []*Ledger
 	var sizeBytes int
 	needsMore := func() bool {
@@ -78,7 +114,7 @@ func (e execution) readLedgers(request *readLedgersRequest) (*[]*Ledger, error) 
 		ledgers, sizeBytes = append(ledgers, cached), sizeBytes+cached.getSizeBytes()
 	}
 	if len(ledgers) > 0 {
-		return &ledgers, nil
+		return ledgers, nil
 	}
 	err := e.segments.Read(request.Range.First, func(source *segment.Reader) error {
 		ledgers, sizeBytes = nil, 0
@@ -101,7 +137,7 @@ func (e execution) readLedgers(request *readLedgersRequest) (*[]*Ledger, error) 
 		return nil, err
 	}
 	e.reader.cacheLedgers(ledgers)
-	return &ledgers, nil
+	return ledgers, nil
 }
 
 func (r *Reader) cacheLedgers(ledgers []*Ledger) {
@@ -134,18 +170,17 @@ func (r *Reader) ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2
 		}
 		remaining := ledgers
 		for targetBytes := minBatchBytes; remaining.Count() > 0; targetBytes = min(2*targetBytes, maxBatchBytes) {
-			batch, err := readLedgersOperation.route(ctx, r, remaining.First, &readLedgersRequest{Range: remaining, TargetBytes: targetBytes})
+			batch, err := r.readBatch(ctx, &readLedgersRequest{Range: remaining, TargetBytes: targetBytes})
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			r.cacheLedgers(*batch)
-			for _, ledger := range *batch {
+			for _, ledger := range batch {
 				if !yield(ledger, nil) {
 					return
 				}
 			}
-			remaining.First += chain.Sequence(len(*batch))
+			remaining.First += chain.Sequence(len(batch))
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 		if err != nil {
 			return nil, err
 		}
-		ledger := (*ledgers)[0]
+		ledger := ledgers[0]
 		found, isFound, err := ledger.findTransaction(e.networkID, request.Hash)
 		if err != nil || isFound {
 			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime}, err
