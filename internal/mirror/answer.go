@@ -24,11 +24,19 @@ type answerState struct {
 	wasAbandoned      bool
 }
 
-func (f *fetch) includesMirror(m *mirror) bool { return f.only == nil || f.only == m }
+func (f *fetch) includesMirror(m *mirror) bool {
+	if f.piece != nil {
+		return m.servesPieces() && f.piece.stripe.excluded[m] == ""
+	}
+	return f.only == nil || f.only == m
+}
 
 func (f *fetch) getTransientTimeout() time.Duration {
 	if f.IsOptional {
 		return 0
+	}
+	if f.piece != nil {
+		return min(f.pool.transientTimeout, pieceTimeout)
 	}
 	return f.pool.transientTimeout
 }
@@ -41,7 +49,7 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	case f.IsOptional: // A mirror that was only slow gets a second attempt.
 		return !answer.wasAbandoned || answer.failureCount > 1
 	default:
-		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.pool.transientTimeout
+		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.getTransientTimeout()
 	}
 }
 
@@ -88,7 +96,10 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 	now, m := time.Now(), t.mirror
 	answer := f.answers[m]
 	kind, reason := classifyFailure(t, err, answer), t.location.describeError(err)
-	isBlamed := kind != protocol.AnswerInvalid || !f.IsUnproven
+	if f.piece != nil && kind != protocol.AnswerTransient {
+		f.piece.stripe.excluded[m] = kind
+	}
+	isBlamed := kind != protocol.AnswerInvalid || !f.IsUnproven && f.piece == nil
 	if isBlamed {
 		m.recordFailure(f.File.Category)
 	}
@@ -115,7 +126,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 			m.applyBackoff(err, t.start, now)
 		}
 		answer.failureCount++
-		answer.retryAt = now.Add(computeBackoff(answer.failureCount))
+		answer.retryAt = now.Add(m.limitBackoff(err, computeBackoff(answer.failureCount), now))
 		if f.failingSince.IsZero() {
 			f.failingSince = now
 		}
@@ -137,7 +148,7 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 		return protocol.AnswerMissing
 	}
 	switch {
-	case errors.Is(err, archive.ErrLimitExceeded):
+	case errors.Is(err, archive.ErrLimitExceeded), errors.Is(err, errOtherCopy):
 		return protocol.AnswerInvalid
 	case t.hasFailed():
 		return protocol.AnswerTransient
@@ -153,7 +164,12 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 func (f *fetch) recordSuccess(winner *transfer) {
 	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
 	winner.recordTiming()
-	winner.mirror.recordSuccess(category)
+	winner.mirror.recordSuccess(category, time.Now())
+	if f.piece == nil {
+		winner.mirror.stats.FilesVerified++
+	} else if winner.mirror != f.piece.stripe.head {
+		f.piece.stripe.isMixed = true
+	}
 	winner.mirror.publication.recordServed(f.File.Checkpoint)
 	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)
 	pool.typicalBytes[category] = updateAverage(pool.typicalBytes[category], float64(size))
@@ -176,7 +192,12 @@ func (f *fetch) recordSuccess(winner *transfer) {
 	}
 }
 
+// recordTiming adds the sample of t, once.
 func (t *transfer) recordTiming() {
+	if t.isSampled {
+		return
+	}
+	t.isSampled = true
 	current := t.getProgress()
 	t.mirror.recordTiming(current.latency, current.waited-current.latency+current.throttled, current.receivedBytes)
 }

@@ -58,6 +58,7 @@ func BenchmarkPools(b *testing.B) {
 		{"mirror-bound/depth=16", listBenchmarkMirrors(20), 30, 16},
 		{"standard", listBenchmarkMirrors(0), 30, 4},
 		{"stalls", []scenario.Mirror{stalling, stalling}, 4, 8},
+		{"retry-after", []scenario.Mirror{{LatencyMilliseconds: 5, MaxConcurrentRequests: 4}}, 3, 8},
 		{"429", []scenario.Mirror{{LatencyMilliseconds: 5, MaxConcurrentRequests: 4, OmitRetryAfter: true}}, 8, 8},
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {

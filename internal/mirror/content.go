@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"bufio"
-	"bytes"
 	"io"
 
 	"ledgersync/internal/archive"
@@ -10,25 +9,24 @@ import (
 
 const gzipMagic = "\x1f\x8b"
 
-// readContent calls verify with the uncompressed content of t.
+// readContent calls f.verify with the uncompressed form of content, the body of reply.
 //
 // Content-Encoding: gzip on an .xdr.gz file may label the file's own
 // compression or add a second layer. No record stream starts with the gzip
 // magic number, so the inflated bytes tell which.
-func readContent(t *transfer, request *Request, verify func(io.Reader) error) error {
-	content := io.MultiReader(bytes.NewReader(t.prefix), t)
-	isCompressed := request.File.Category != archive.CategoryHistory
-	if t.progress.response.isGzipEncoded {
+func (f *fetch) readContent(content io.Reader, reply *response) error {
+	isCompressed := f.File.Category != archive.CategoryHistory
+	if reply.isGzipEncoded {
 		decoder := archive.NewDecompressor(content)
 		defer decoder.Close()
 		decoded := bufio.NewReader(decoder)
 		magic, _ := decoded.Peek(len(gzipMagic)) // The decoder's errors are sticky, so verify sees them.
 		content, isCompressed = decoded, isCompressed && string(magic) == gzipMagic
 	}
-	if request.StartCopy != nil && isCompressed {
-		content = io.TeeReader(content, request.StartCopy())
-	} else if request.StartCopy != nil { // Content-Encoding was the file's own compression.
-		compressor := archive.NewCompressor(request.StartCopy())
+	if f.StartCopy != nil && isCompressed {
+		content = io.TeeReader(content, f.StartCopy())
+	} else if f.StartCopy != nil { // Content-Encoding was the file's own compression.
+		compressor := archive.NewCompressor(f.StartCopy())
 		defer compressor.Close()
 		content = io.TeeReader(content, compressor)
 	}
@@ -37,5 +35,5 @@ func readContent(t *transfer, request *Request, verify func(io.Reader) error) er
 		defer decompressor.Close()
 		content = decompressor
 	}
-	return verify(content)
+	return f.verify(content)
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -25,6 +26,8 @@ type Request struct {
 	// StartCopy, if not nil, is called before each call of verify. Its result,
 	// which must not fail, receives the content as a gzip file while verify reads it.
 	StartCopy func() io.Writer
+	// NoteProgress, if not nil, is called from any goroutine when bytes arrive, which may be long before verify sees them.
+	NoteProgress func()
 }
 
 // fetch is the state of one call that reads one file.
@@ -35,17 +38,24 @@ type fetch struct {
 	only   *mirror // if set, the other mirrors are not asked
 	verify func(io.Reader) error
 	start  time.Time
+	// piece, if set, is the part of the file to fetch. It replaces verify.
+	piece *piece
+	// failedStripe, if set, is an attempt from several mirrors that failed verification.
+	failedStripe *stripe
 
 	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
 
 	// Guarded by Pool.mutex.
-	answers      map[*mirror]answerState
-	running      []*transfer
-	attemptCount int
-	failingSince time.Time
-	isQueued     bool
-	granted      *mirror // reserved for f while it was queued
+	answers            map[*mirror]answerState
+	running            []*transfer
+	attemptCount       int
+	raceStart          time.Time // of the latest attempt
+	needlessHedgeCount int       // each doubles the tolerance of slowness
+	failingSince       time.Time
+	isQueued           bool
+	needsWholeFile     bool    // an attempt in pieces has failed
+	granted            *mirror // reserved for f while it was queued
 }
 
 // Fetch calls verify with the uncompressed content of the file from one mirror
@@ -68,6 +78,10 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 		}
 		select {
 		case t := <-f.buffered:
+			if !f.isRunning(t) { // It has lost a race.
+				t.closeBody()
+				continue
+			}
 			f.releaseReservation()
 			err := f.verifyTransfer(t)
 			if consumer, ok := errors.AsType[consumerError](err); ok {
@@ -76,6 +90,8 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 			}
 			if err != nil && ctx.Err() != nil {
 				f.discardTransfer(t)
+			} else if f.piece == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
+				f.restartWhole(t)
 			} else if f.finishTransfer(t, err); err == nil {
 				return t.mirror.name, nil
 			}
@@ -93,6 +109,10 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	now := time.Now()
+	if f.piece != nil && f.piece.stripe.isOutpaced(now.Sub(f.start), now) {
+		return errTooSlow
+	}
+	f.resolveRace(now)
 	needsAttempt := true
 	for _, t := range f.running {
 		if t.holdsSlot {
@@ -124,9 +144,15 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 
 func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	t := &transfer{
-		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true,
+		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: f.NoteProgress,
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].needsRevalidation},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category),
+	}
+	if f.piece != nil {
+		t.request.piece = byteRange{f.piece.first, pieceBytes}
+		t.request.fileBytes = f.piece.stripe.fileBytes
+	} else if f.canStripe(m) {
+		t.request.piece = byteRange{0, pieceBytes}
 	}
 	var attemptContext context.Context
 	attemptContext, t.detach = context.WithCancel(ctx)
@@ -136,6 +162,7 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		f.pool.duplicateBytes += t.chargedBytes
 	}
 	f.attemptCount++
+	f.startRace(now)
 	f.running = append(f.running, t)
 	go func() {
 		if t.readPrefix(); errors.Is(t.err, io.EOF) { // Verification needs no connection.
@@ -161,13 +188,35 @@ func (t *transfer) releaseSlot() {
 
 func (f *fetch) verifyTransfer(t *transfer) error {
 	defer t.closeBody()
-	if t.hasFailed() {
+	switch {
+	case t.hasFailed():
 		return t.err
-	}
-	if t.err == nil {
+	case f.piece != nil:
+		f.piece.content, f.piece.source = t.prefix, t.mirror
+		return nil
+	case t.progress.response.sizeBytes < t.progress.response.fileBytes:
+		return f.verifyStripe(t)
+	case t.err == nil:
 		go f.superviseStream(t)
 	}
-	return readContent(t, &f.Request, f.verify)
+	content := io.MultiReader(bytes.NewReader(t.prefix), t)
+	if f.failedStripe == nil {
+		return f.readContent(content, t.progress.response)
+	}
+	var checksums pieceChecksums
+	err := f.readContent(io.TeeReader(content, &checksums), t.progress.response)
+	if err == nil {
+		f.failedStripe.blameWrongPiece(&checksums)
+	}
+	return err
+}
+
+// restartWhole discards t and makes the following attempts request the whole file.
+func (f *fetch) restartWhole(t *transfer) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	f.needsWholeFile = true
+	f.removeTransfer(t)
 }
 
 // discardTransfer ends t without holding its result against the mirror.
@@ -203,4 +252,11 @@ func (f *fetch) cancelAttempts() {
 	for len(f.running) > 0 {
 		f.removeTransfer(f.running[0])
 	}
+}
+
+// isRunning reports whether t still belongs to f.
+func (f *fetch) isRunning(t *transfer) bool {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	return slices.Contains(f.running, t)
 }

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -27,6 +28,10 @@ const (
 	priorBytes           = 4 << 10
 	maxUnmeasuredLatency = 500 * time.Millisecond
 
+	// After a 429 the window grows by at most one request in growthFactor times Retry-After.
+	growthFactor      = 8
+	minGrowthInterval = 100 * time.Millisecond
+
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = 2 * time.Second
 	// limiterBurstBytes is the largest read from a mirror with a bandwidth cap.
@@ -43,13 +48,18 @@ type mirror struct {
 	location    *location
 	stats       protocol.MirrorStats
 	publication publication
+	// servedWrongPiece restricts the mirror to whole files, whose failures cost less.
+	servedWrongPiece bool
 
 	// The concurrency window doubles each round trip until the first 429, and
-	// then follows additive increase and multiplicative decrease.
+	// then follows additive increase and decrease. Each increase
+	// risks another Retry-After, so it takes at least growthInterval, which then halves.
 	inFlight       int
 	window         float64
 	maxConcurrency int
 	wasThrottled   bool
+	growthInterval time.Duration
+	lastGrowth     time.Time
 
 	// Moving averages. Failures are counted by category, because a mirror on a
 	// fork still has good empty files.
@@ -123,17 +133,21 @@ func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) 
 		latency, transfer = min(latency, limit), min(transfer, limit)
 	}
 	m.recordLatency(latency)
+	m.recordRate(transfer, sizeBytes)
+}
+
+func (m *mirror) recordRate(transfer time.Duration, sizeBytes int64) {
 	m.transferSeconds = updateAverage(m.transferSeconds, transfer.Seconds())
 	m.transferBytes = updateAverage(m.transferBytes, float64(sizeBytes))
 }
 
-func (m *mirror) recordSuccess(category archive.Category) {
-	m.stats.FilesVerified++
+func (m *mirror) recordSuccess(category archive.Category, now time.Time) {
 	m.failureRates[category] = updateAverage(m.failureRates[category], 0)
 	m.consecutiveFailures = 0
 	increase := 1.0
 	if m.wasThrottled {
-		increase /= m.window
+		increase = min(1/m.window, max(0, now.Sub(m.lastGrowth).Seconds())/m.growthInterval.Seconds())
+		m.lastGrowth, m.growthInterval = now, max(minGrowthInterval, toDuration(m.growthInterval.Seconds()*math.Exp2(-increase)))
 	}
 	m.window = min(m.window+increase, float64(m.maxConcurrency))
 }
@@ -154,21 +168,38 @@ func (m *mirror) applyBackoff(err error, start, now time.Time) {
 	if hasStatus {
 		delay = status.retryAfter
 	}
+	if isThrottling(err) {
+		// The mirror accepts at most the other requests in flight.
+		m.wasThrottled, m.window = true, max(1, min(m.window-1, float64(m.inFlight-1)))
+		m.growthInterval, m.lastGrowth = max(minGrowthInterval, growthFactor*delay), now.Add(delay)
+	}
 	// Requests that were in flight together count as one failure.
 	if start.After(m.lastFailure) || m.consecutiveFailures == 0 {
 		m.lastFailure = now
 		if m.consecutiveFailures++; m.consecutiveFailures == 1 {
 			m.failingSince = now
 		}
-		delay = max(delay, computeBackoff(m.consecutiveFailures))
-		if hasStatus && status.code == http.StatusTooManyRequests {
-			m.wasThrottled = true
-			m.window = max(1, min(m.window, float64(m.inFlight+1))*0.7)
-		}
+		delay = max(delay, m.limitBackoff(err, computeBackoff(m.consecutiveFailures), now))
 	}
 	if until := now.Add(delay); until.After(m.blockedUntil) {
 		m.blockedUntil = until
 	}
+}
+
+func isThrottling(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.code == http.StatusTooManyRequests
+}
+
+// limitBackoff keeps the delay after a 429 a fraction of the time without a
+// success. With exponential backoff, the process that has waited longest for a
+// shared mirror would be the least likely to get its next free slot.
+func (m *mirror) limitBackoff(err error, delay time.Duration, now time.Time) time.Duration {
+	if !isThrottling(err) {
+		return delay
+	}
+	limit := max(minBackoff, m.getOutageDuration(now)/16)
+	return min(delay, limit/2+rand.N(limit/2))
 }
 
 // getOutageDuration returns how long every request has failed transiently.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -14,6 +15,10 @@ const (
 	windowBytes   = 64 << 10
 	// slowFactor is how many times faster a new request must be expected to finish.
 	slowFactor = 3
+	// Whatever the estimates and the budget, a transfer is slow once it is idle
+	// for minIdleLimit and for slowFactor times the latency of its mirror.
+	minIdleLimit      = 2 * time.Second
+	minSampleDuration = 500 * time.Millisecond
 
 	// Duplicate transfers may cost hedgeBudgetRate of the verified bytes plus
 	// hedgeAllowanceBytes. Beyond that, a transfer must be overBudgetTolerance times slower.
@@ -38,6 +43,8 @@ var errTooSlow = errors.New("stalled or much slower than another mirror")
 type monitor struct {
 	slowStart      progress
 	stallStart     progress
+	sampleStart    progress
+	raceStartBytes int64
 	lastSlowWaited time.Duration
 	slowCount      int // consecutive slow windows
 }
@@ -46,12 +53,8 @@ type monitor struct {
 // ended in which t was slow relative to the alternatives. It requires Pool.mutex.
 func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 	current := t.getProgress()
-	size := f.pool.typicalBytes[f.File.Category]
-	if current.response != nil {
-		if size = float64(current.response.sizeBytes); size < 0 {
-			size = max(2*float64(current.receivedBytes), windowBytes)
-		}
-	}
+	size := f.estimateSize(current)
+	t.sampleRate(current)
 	var ownSeconds float64
 	if t.mirror.isMeasured {
 		ownSeconds = t.mirror.estimateSeconds(min(size, windowBytes), now)
@@ -77,7 +80,9 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 	if isOverBudget || alternative.isDemoted(f.File.Category) && !t.mirror.isDemoted(f.File.Category) {
 		tolerance = overBudgetTolerance
 	}
-	isSlow := min(current.idle, current.waited-t.monitor.lastSlowWaited).Seconds() >= tolerance*window.Seconds()
+	growth := math.Ldexp(1, f.needlessHedgeCount)
+	idleLimit := min(tolerance*window.Seconds(), max(minIdleLimit.Seconds(), slowFactor*t.mirror.latencySeconds))
+	isSlow := min(current.idle, current.waited-t.monitor.lastSlowWaited).Seconds() >= growth*idleLimit
 	waited, received := current.waited-t.monitor.slowStart.waited, current.receivedBytes-t.monitor.slowStart.receivedBytes
 	// A shared mirror sends in bursts, so a window without bytes gives no rate.
 	if !isSlow && waited >= window && received > 0 {
@@ -85,7 +90,7 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 		if received < int64(trickleBytesPerSecond*waited.Seconds()) {
 			tolerance = 1
 		}
-		isSlow = remainingSeconds > tolerance*(window.Seconds()+slowFactor*alternative.estimateSeconds(size, now))
+		isSlow = remainingSeconds > growth*tolerance*(window.Seconds()+slowFactor*alternative.estimateSeconds(size, now))
 		if !isSlow {
 			t.monitor.slowStart, t.monitor.slowCount = current, 0
 		}
@@ -95,6 +100,34 @@ func (f *fetch) observeTransfer(t *transfer, now time.Time) bool {
 		t.monitor.slowCount++
 	}
 	return isSlow
+}
+
+func (f *fetch) estimateSize(current progress) float64 {
+	switch {
+	case current.response == nil:
+		return f.pool.typicalBytes[f.File.Category]
+	case current.response.sizeBytes < 0:
+		return max(2*float64(current.receivedBytes), windowBytes)
+	default:
+		return float64(current.response.sizeBytes)
+	}
+}
+
+// sampleRate updates the estimate of the mirror while t runs. On a saturated
+// mirror no transfer may finish for a long time, and its last estimate would
+// make every transfer look slow.
+func (t *transfer) sampleRate(current progress) {
+	waited, received := current.waited-t.monitor.sampleStart.waited, current.receivedBytes-t.monitor.sampleStart.receivedBytes
+	if waited < minSampleDuration || received == 0 {
+		return
+	}
+	if float64(received) >= trickleBytesPerSecond*waited.Seconds() {
+		if t.monitor.sampleStart.receivedBytes == 0 {
+			t.mirror.recordLatency(current.latency)
+		}
+		t.mirror.recordRate(waited, received)
+	}
+	t.monitor.sampleStart = current
 }
 
 func (f *fetch) findFastestCandidate(sizeBytes float64, now time.Time) (fastest *mirror) {

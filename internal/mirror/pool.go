@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
@@ -39,7 +41,8 @@ type Config struct {
 // implements engine.Source. Callers provide the concurrency; requests beyond
 // the mirrors' caps wait in arrival order.
 type Pool struct {
-	client *http.Client
+	client         *http.Client
+	readAheadSlots *semaphore.Weighted
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -58,7 +61,7 @@ type Pool struct {
 
 // NewPool returns a pool. It sends no request.
 func NewPool(config Config) (*Pool, error) {
-	pool := &Pool{client: newHTTPClient(), typicalBytes: make(map[archive.Category]float64)}
+	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(maxReadAheadPieces), typicalBytes: make(map[archive.Category]float64)}
 	if err := pool.Configure(config); err != nil {
 		return nil, err
 	}

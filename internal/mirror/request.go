@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +26,11 @@ const (
 	maxErrorBodyBytes = 16 << 10
 )
 
-// response is an open file, or the part of it from a requested offset.
+// response is an open file or piece, or the part of it from a requested offset.
 type response struct {
-	body      io.ReadCloser
-	sizeBytes int64 // of the whole file; -1 if unknown
+	body io.ReadCloser
+	// sizeBytes is that of the piece, or else fileBytes, which is -1 if unknown.
+	sizeBytes, fileBytes int64
 	// validator is the strong ETag or else Last-Modified, for If-Range.
 	validator     string
 	acceptsRanges bool
@@ -37,10 +39,16 @@ type response struct {
 	isCloseDelimited bool
 }
 
+type byteRange struct{ first, sizeBytes int64 }
+
 // fileRequest is one request for a file.
 type fileRequest struct {
 	path        string
 	bypassCache bool
+	// piece, unless it is empty, limits the request. A mirror may answer with the whole file for the first piece.
+	piece byteRange
+	// fileBytes, if positive, is the size that the file must have.
+	fileBytes int64
 	// offset, if positive, continues the response in previous.
 	offset   int64
 	previous *response
@@ -79,7 +87,12 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 	if validator == "" || strings.HasPrefix(validator, "W/") {
 		validator = reply.Header.Get("Last-Modified")
 	}
+	fileBytes := reply.ContentLength
+	if reply.StatusCode == http.StatusPartialContent {
+		fileBytes = parseFileBytes(reply)
+	}
 	return &response{
+		fileBytes:        fileBytes,
 		body:             reply.Body,
 		sizeBytes:        reply.ContentLength,
 		validator:        validator,
@@ -111,10 +124,12 @@ func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*ht
 		httpRequest.URL.RawQuery = strings.TrimPrefix(l.base.RawQuery+"&nocache="+strconv.FormatInt(time.Now().UnixNano(), 36), "&")
 	}
 	if request.offset > 0 {
-		header.Set("Range", fmt.Sprintf("bytes=%d-", request.offset))
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", request.piece.first+request.offset, request.piece.first+request.previous.sizeBytes-1))
 		if request.previous.validator != "" {
 			header.Set("If-Range", request.previous.validator)
 		}
+	} else if piece := request.piece; piece.sizeBytes > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", piece.first, piece.first+piece.sizeBytes-1))
 	}
 	return httpRequest, nil
 }
@@ -125,10 +140,18 @@ var errNotResumable = errors.New("the mirror did not serve the requested range")
 func checkReply(reply *http.Response, request fileRequest) error {
 	switch code := reply.StatusCode; {
 	case request.offset > 0 && code < http.StatusTooManyRequests:
-		size := request.previous.sizeBytes
-		if code != http.StatusPartialContent || isGzipEncoded(reply) != request.previous.isGzipEncoded ||
-			reply.Header.Get("Content-Range") != fmt.Sprintf("bytes %d-%d/%d", request.offset, size-1, size) {
+		previous := request.previous
+		rest := byteRange{request.piece.first + request.offset, previous.sizeBytes - request.offset}
+		if !hasRange(reply, rest, previous.fileBytes) || isGzipEncoded(reply) != previous.isGzipEncoded {
 			return errNotResumable
+		}
+		return nil
+	case request.piece.first > 0 && code == http.StatusOK,
+		request.piece.sizeBytes > 0 && (code == http.StatusPartialContent || code == http.StatusRequestedRangeNotSatisfiable):
+		fileBytes := cmp.Or(request.fileBytes, parseFileBytes(reply))
+		expected := byteRange{request.piece.first, min(request.piece.sizeBytes, fileBytes-request.piece.first)}
+		if expected.sizeBytes <= 0 || !hasRange(reply, expected, fileBytes) || reply.ContentLength != expected.sizeBytes {
+			return errOtherCopy
 		}
 		return nil
 	case code == http.StatusOK:
@@ -138,6 +161,18 @@ func checkReply(reply *http.Response, request fileRequest) error {
 	default:
 		return &statusError{code: code, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"), time.Now())}
 	}
+}
+
+func hasRange(reply *http.Response, expected byteRange, fileBytes int64) bool {
+	return reply.StatusCode == http.StatusPartialContent &&
+		reply.Header.Get("Content-Range") == fmt.Sprintf("bytes %d-%d/%d", expected.first, expected.first+expected.sizeBytes-1, fileBytes)
+}
+
+// parseFileBytes returns the file size in Content-Range, or 0.
+func parseFileBytes(reply *http.Response) int64 {
+	_, text, _ := strings.Cut(reply.Header.Get("Content-Range"), "/")
+	fileBytes, _ := strconv.ParseUint(text, 10, 62)
+	return int64(fileBytes)
 }
 
 func isGzipEncoded(reply *http.Response) bool {
@@ -172,5 +207,5 @@ func openLocalFile(path string) (*response, error) {
 		file.Close()
 		return nil, err
 	}
-	return &response{body: file, sizeBytes: info.Size()}, nil
+	return &response{body: file, sizeBytes: info.Size(), fileBytes: info.Size()}, nil
 }

@@ -96,8 +96,8 @@ func (f *fetch) reserveMirror(now time.Time) *mirror {
 }
 
 func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
-	// A queued fetch draws repeatedly, and a bucket is too large to risk.
-	if f.attemptCount > 0 || f.isQueued || f.File.Category == archive.CategoryBucket ||
+	// A queued fetch draws repeatedly, and a whole bucket is too large to risk.
+	if f.attemptCount > 0 || f.isQueued || f.File.Category == archive.CategoryBucket && f.piece == nil ||
 		len(f.pool.mirrors) < 2 || rand.Float64() >= explorationRate {
 		return nil
 	}

@@ -31,15 +31,16 @@ const (
 // interrupted response with Range requests. One goroutine at a time reads it,
 // while another observes its progress and may interrupt it.
 type transfer struct {
-	pool     *Pool
-	mirror   *mirror
-	location *location
-	request  fileRequest
-	maxBytes int64
-	start    time.Time
-	ctx      context.Context
-	abort    context.CancelCauseFunc // fails the transfer; the fetch still receives it
-	detach   context.CancelFunc      // also tells it that the fetch no longer waits
+	pool         *Pool
+	mirror       *mirror
+	location     *location
+	request      fileRequest
+	maxBytes     int64
+	noteProgress func() // may be nil
+	start        time.Time
+	ctx          context.Context
+	abort        context.CancelCauseFunc // fails the transfer; the fetch still receives it
+	detach       context.CancelFunc      // also tells it that the fetch no longer waits
 
 	// Owned by the reader.
 	body          io.ReadCloser
@@ -50,6 +51,7 @@ type transfer struct {
 
 	// Guarded by Pool.mutex.
 	holdsSlot    bool
+	isSampled    bool
 	chargedBytes int64 // to the hedge budget, while it runs
 	monitor      monitor
 
@@ -133,8 +135,8 @@ func (t *transfer) readPrefix() {
 		return
 	}
 	capacity := t.progress.response.sizeBytes
-	if capacity > t.maxBytes {
-		t.setError(fmt.Errorf("%w: file has %d bytes, the limit is %d", archive.ErrLimitExceeded, capacity, t.maxBytes))
+	if fileBytes := t.progress.response.fileBytes; fileBytes > t.maxBytes {
+		t.setError(fmt.Errorf("%w: file has %d bytes, the limit is %d", archive.ErrLimitExceeded, fileBytes, t.maxBytes))
 		return
 	}
 	if capacity < 0 {
@@ -178,6 +180,9 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		return 0, err
 	}
 	t.failedResumes = 0
+	if t.noteProgress != nil {
+		t.noteProgress()
+	}
 	t.mirror.bytesFetched.Add(uint64(count))
 	if isCapped {
 		delay := t.mirror.limiter.ReserveN(time.Now(), count).Delay()

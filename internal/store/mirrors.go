@@ -49,8 +49,8 @@ func (m *mirrorSource) close() {
 
 // fetchBucket has the contract of bucketcache.Options.Fetch. It is called only
 // after isEnabled has reported true. It keeps the mirror's compression.
-func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
-	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, StartCopy: restart}
+func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
+	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, StartCopy: restart, NoteProgress: noteProgress}
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
 		_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
 		return err

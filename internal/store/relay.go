@@ -98,7 +98,7 @@ func (t *relayTable) findOrigin(hash chain.Hash) (protocol.Member, bool) {
 
 // fetchBucket implements bucketcache.Options.Fetch. A relay copies the file
 // that the origin has verified, and asks the mirrors only if that fails.
-func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
 	if origin, isRelay := s.relays.findOrigin(hash); isRelay {
 		err := s.client.FetchOriginBucket(ctx, origin, hash, func(compressed io.Reader) error {
 			_, err := io.Copy(restart(), compressed)
@@ -112,5 +112,5 @@ func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func(
 	if !s.mirrors.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}
-	return s.mirrors.fetchBucket(ctx, hash, restart)
+	return s.mirrors.fetchBucket(ctx, hash, restart, noteProgress)
 }

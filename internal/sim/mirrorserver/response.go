@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -96,7 +97,7 @@ func (r *response) ReadFrom(source io.Reader) (int64, error) {
 		return r.sendAndInterrupt(source, sizeBytes/2)
 	case scenario.FaultResetLargeBucket:
 		// A request that resumes the download succeeds.
-		isResumed := r.request.Header.Get("Range") != "" && r.request.Header.Get("Range") != "bytes=0-"
+		isResumed := r.request.Header.Get("Range") != "" && !strings.HasPrefix(r.request.Header.Get("Range"), "bytes=0-")
 		if r.file.Category == archive.CategoryBucket && sizeBytes >= largeBucketBytes && !isResumed {
 			return r.sendAndInterrupt(source, sizeBytes*9/10)
 		}

@@ -35,12 +35,13 @@ type Options struct {
 	// Directory holds only the files of the cache.
 	Directory     string
 	CapacityBytes int64
-	// StallTimeout ends a fetch that writes nothing for that long. Zero means 20 s.
+	// StallTimeout ends a fetch that makes no progress for that long. Zero means 20 s.
 	StallTimeout time.Duration
 	// Fetch writes the gzip file of a bucket and returns nil only if it has
 	// verified the hash. It calls restart for the output of each attempt. A
-	// write never fails: an error of the disk ends ctx instead.
-	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer) error
+	// write never fails: an error of the disk ends ctx instead. It calls
+	// noteProgress, from any goroutine, for data that it does not write yet.
+	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }

@@ -90,7 +90,7 @@ func (c *Cache) fetch(hash chain.Hash, path string) (content, error) {
 	stall := time.AfterFunc(c.options.StallTimeout, func() { abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout)) })
 	defer stall.Stop()
 	output := &fileWriter{cache: c, path: path, stall: stall, abort: abort}
-	output.close(c.options.Fetch(ctx, hash, output.restart))
+	output.close(c.options.Fetch(ctx, hash, output.restart, func() { stall.Reset(c.options.StallTimeout) }))
 	return output.content, context.Cause(ctx)
 }
 
