@@ -15,7 +15,7 @@ ledgers. On a dense chain a page of ledgers is several megabytes, so the cost is
 
 ## Measurements
 
-Measured with `go test -run xx -bench RequestMix ./internal/query`: one real store, a stub leader and the client in one
+[query-latency.md](query-latency.md) continues this entry. Measured with a benchmark that `sim bench` has replaced: one real store, a stub leader and the client in one
 process, 2,047 ledgers, Zipf keys, a fixed schedule, latency from the scheduled time. The 32-core host ran other jobs,
 with a load average of 11 to 31.
 

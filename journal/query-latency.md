@@ -1,0 +1,71 @@
+# Query latency
+
+Figures are measured on a 32-core AMD EPYC virtual machine that ran only the node and the client, unless a line says
+otherwise. Latencies are in ms, for `getTransaction` / 200 transactions / 10 ledgers. The goal is a p99 of 10 / 30 / 75.
+
+## Problem
+
+The first benchmark ran the store and the client in one process on a busy host, and gave a p99 from 19 / 21 / 41 to
+several seconds at 260 transactions a ledger. It could not tell the node from the noise. Its 2,047 ledgers mostly fitted
+the cache, and it checked one substring of a reply.
+
+## The benchmark
+
+`sim bench` draws Zipf ranks over all transactions of the chain and scatters them by hash, so popular keys do not share
+ledgers. At the target rate the replies are 1.9 GB a second, and decoding and checking them takes the client about 20 times
+the node's CPU time. It therefore only hashes replies while it measures, and afterwards checks one decoded reply for each
+distinct request and the hash of every other.
+
+On an idle machine the unchanged node was close to the goal. The seconds had been the host's noise.
+
+## Changes for one store
+
+Dense chain, warm, two alternating runs of 5 s:
+
+| Version | Store cores | p99 |
+|---|---|---|
+| Before | 8.1; 7.6 | 11.4 / 13.0 / 39.3; 9.6 / 10.9 / 31.3 |
+| Vectorized base64, and located transactions kept with a cached ledger | 5.9; 5.4 | 9.4 / 11.8 / 24.4; 9.3 / 10.4 / 20.3 |
+
+These two were timed only together. In profiles on a busy host at 1,000 requests a second, base64 fell from 1.49 to 0.31
+core-seconds in 4 s, and the whole store from 8.0 to 6.0, which leaves about 0.8 for the second.
+
+That hardly moved `getTransaction`. Its median was 1.1 ms above that of a past balance, which reads more but does not ask
+the leader for the watermark. 16,383 ledgers of 260 transactions, three alternating runs of 4 s, each row adding to the last:
+
+| Version | `getTransaction` median | p99 |
+|---|---|---|
+| Watermark, then lookup | 3.9; 3.0; 3.0 | 11.0; 8.4; 9.4 |
+| Lookup while the leader answers | 3.1; 2.4; 2.7 | 9.3; 8.1; 9.0 |
+| Four leader calls in flight, not one | 2.7; 2.3; 2.3 | 8.8; 7.3; 7.3 |
+
+## What did not help
+
+- **Collecting garbage less often.** Misses allocate 3 GB a second, so the collector runs 7 times a second, and it was the
+  first suspect. `GOGC=400` cut the collections from 42 to 10, and gave a `getTransaction` p99 of 8.4, 28.9 and 30.5, with 2.5
+  times the heap and 2 to 3 times the page faults.
+- **Decompressing into a pooled buffer, and caching a ledger only at its second lookup.** On a busy host this cut
+  collections from 17 to 15 and left the CPU time unchanged, because pages cause most allocation. It was not kept.
+
+## Cold start
+
+The p99 of a 4 s run that starts with an empty page cache was about 200 ms, and the guess was the disk. Disabling the kernel's
+readahead (8 MiB on this disk) for segments cut the bytes read from 2.2 to 1.0 GB, but the `getTransaction` p99 only from 234,
+200 and 205 to 181, 189 and 168. The slowest request of each half second showed why:
+
+| Page cache | 0 to 0.5 s | To 1 s | Each later half second |
+|---|---|---|---|
+| Cold | 442; 472; 379 | 29; 34; 20 | 14 to 22 |
+| Warm | 340; 445; 483 | 16; 33; 40 | 13 to 24 |
+
+The stall belongs to the new process, not to the disk. In that half second every request misses the ledger cache, and the
+heap grows to 1 GB through 280,000 page faults. `GOGC=400` repeated such stalls for as long as its heap grew, which points to the
+faults, but this was not isolated. Touching the heap at start would hide the stall from a benchmark and not from a
+user, because the runtime returns idle memory. It is not fixed. Readahead stays off for the halved reads.
+
+## Several stores
+
+With three stores and two replicas, a store lacks a third of the ledgers. It fetched them decompressed, over the one HTTP/2
+connection that also carries lookups. At 260 transactions a ledger that did not keep up: the p99 was 27 / 204 / 1,384,
+184 / 748 / 3,785 and 18 / 100 / 637 in three runs with every store healthy, and past balances, which wait for all stores, had 109 to 646.
+Stores now send the segment's compressed blocks. The holder also no longer decompresses and caches what another store serves.
