@@ -91,6 +91,9 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 	return w, err
 }
 
+// SetConcurrency replaces WriterOptions.Concurrency for the following calls.
+func (w *Writer) SetConcurrency(concurrency int) { w.concurrency = concurrency }
+
 // Append writes the next ledgers. It has read the buckets of batch when it
 // returns, and does not release them. How ledgers are divided into batches does
 // not affect the bytes.

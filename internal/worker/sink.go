@@ -13,6 +13,9 @@ import (
 // maxQueuedBatches bounds the queue of small batches; a byteBudget bounds that of large ones.
 const maxQueuedBatches = 16
 
+// minConcurrentBatchBytes is the size from which a batch always has several goroutines.
+const minConcurrentBatchBytes = 4 << 20
+
 // queuedBatch is a batch on its way to the segment writer.
 type queuedBatch struct {
 	chain.Batch
@@ -137,7 +140,7 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, isLas
 		content := l.worker.spooler.newSpool(l.ctx)
 		writer, err := segment.NewWriter(activityWriter{content, l}, segment.WriterOptions{
 			Engine: l.node.identity.Engine, NetworkID: l.node.networkID, First: batch.Ledgers[0].Sequence,
-			Start: s.boundary, Earlier: slices.Clip(s.earlier), Concurrency: runtime.GOMAXPROCS(0),
+			Start: s.boundary, Earlier: slices.Clip(s.earlier),
 		})
 		if err != nil {
 			content.release()
@@ -145,10 +148,20 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, isLas
 		}
 		*target = &openSegment{writer: writer, spool: content}
 	}
+	(*target).writer.SetConcurrency(s.chooseConcurrency(batch))
 	if err := (*target).writer.Append(batch); err != nil || !isLast {
 		return err
 	}
 	return s.finishSegment(target)
+}
+
+// chooseConcurrency writes small batches on one goroutine while that keeps up with the engine. On a
+// busy machine more would only add wake-ups and cache misses; see journal/time-to-synced.md.
+func (s *segmentSink) chooseConcurrency(batch chain.Batch) int {
+	if len(s.batches) < maxQueuedBatches*3/4 && countBytes(batch.Ledgers) < minConcurrentBatchBytes {
+		return 1
+	}
+	return runtime.GOMAXPROCS(0)
 }
 
 // finishSegment starts the upload of *target, if it is open, and sets it to nil.
