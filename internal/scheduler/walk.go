@@ -20,7 +20,7 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 		}
 	}
 	idle := s.listIdleWorkers(now)
-	if len(idle) > 0 && s.firstNeeded < len(s.segments) {
+	if len(idle) > 0 && s.lacksLedgers() {
 		// Ranges before a bad snapshot are anchored too, so that it can be replayed through.
 		lowest := s.firstNeeded
 		for lowest > 0 && s.starts[lowest] != nil {
@@ -34,4 +34,13 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 	}
 	anchors := s.config.Anchors
 	return len(running) > 0 && len(s.walker.ListFailures()) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
+
+// lacksLedgers reports whether the stores lack a full segment, or a ledger up to the highest anchor.
+func (s *Scheduler) lacksLedgers() bool {
+	if s.firstNeeded == len(s.segments) {
+		return false
+	}
+	highest := s.config.Anchors.GetHighest()
+	return s.segments[s.firstNeeded].covered < highest || s.size.Range(s.firstNeeded).Last <= highest
 }
