@@ -1,0 +1,55 @@
+# Time to synced on one machine
+
+## Problem
+
+The first working system took about 800 core-seconds for the standard chain. The floor of `bench/` is about 320.
+A system-wide `perf` profile of one run, in core-seconds, under other load:
+
+| Workers | | Other processes | |
+|---|---|---|---|
+| Signatures | 162 | Store, of which 50 in `write` | 94 |
+| Deflate | 148 | Mirrors | 23 |
+| Page faults | 96 | Coordinator | 9 |
+| Bucket merges; snapshot loads | 58; 38 | | |
+| Apply; index; meta compression | 49; 23; 23 | | |
+| Scans of the bucket directory | 16 | | |
+
+Nearly all of the page faults and of the store's `write` was the kernel clearing fresh pages. On a virtual machine that
+returns free memory to its host, a fresh page costs about 19 µs.
+
+## Each change
+
+All figures are measured, in core-seconds, on a machine whose load average was 30 to 400, so wall times say nothing.
+"Mid" is the standard load curve over 400,000 ledgers with 6 workers, about 135 core-seconds in the workers at the start. Its versions ran
+alternately or side by side, two or three times each. "Standard" compares single profiles.
+
+| Change | Mid | Standard |
+|---|---|---|
+| No eviction scan after a removed merge output | Within the noise; 6 workers share few files | 16 to 6 |
+| The remaining scans in steps of 1/128 of the limit | Not measured | Not measured; at most 6 |
+| Garbage of once the live heap instead of four times, and a key cache of 16 instead of 64 MiB | Peak of a worker 1,080 to 500 MB | Page faults 96 to 11 |
+| Large segment writes with `O_DIRECT` | None: 3 GB fit in pages that were in use before | The store's writes 50 to 7 |
+| One signature batch for the checkpoints of a segment | Point multiplications 14.0 to 11.4 | Multiscalar multiplication 78 to 65 |
+| Hashes in the entry cache's table, with linear probing | 120, 128, 133 to 116, 125, 130 | |
+| One goroutine for small batches in the segment writer | 113, 110 to 110, 105 | |
+
+The two memory changes depend on the host: with pages that the machine had touched recently, the first saved only 2.7 of
+105 core-seconds and the second nothing. `O_DIRECT` has a price: the first query of a segment reads the disk.
+
+A signature batch now spans the checkpoints of a segment that have already arrived. Waiting for all four was not tried; it
+would stall the engine exactly when the mirrors are the limit. A failed batch replays all of them by the exact rule.
+
+## Tried and not kept
+
+| Option | Mid | Verdict |
+|---|---|---|
+| An own DEFLATE codec | 135 to 114 | Removed; see `deflate.md` |
+| `GOGC=50` | 111 to 120; 350 MB | Wrong guess that a heap of byte slices is cheap to mark: the entry cache has pointers |
+| `GOGC=200` | 117, 110 to 117, 108; 650 MB | No gain for the memory |
+| Transparent huge pages for the heap, by `madvise` on a freed 400 MB allocation | 116, 125, 130 to 116, 121, 129 | 1%, and resident memory would escape the runtime's limit |
+| 2 threads for each worker instead of 4 | 110, 105 to 103, 104 | The last chunks would no longer use idle cores; that cost was not measured |
+
+## What is left
+
+Half of a signature's cost is the square root that decompresses `R`, which no batch shares, and the library accepts points only
+in compressed form. The floor leaves out applying transactions, indexes, copies, TLS and the kernel; `docs/performance.md` lists their shares.
