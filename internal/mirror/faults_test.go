@@ -77,6 +77,20 @@ func TestMirrorFaults(t *testing.T) {
 		return startMirror(t, mirrorserver.Options{Directories: []string{generated.ArchiveDirectory}, Mirror: description})
 	}
 
+	for _, kind := range slices.DeleteFunc(slices.Clone(scenario.PermanentFaults), scenario.FaultKind.IsHarmless) {
+		t.Run(string(kind)+" beside a responsive mirror", func(t *testing.T) {
+			t.Parallel()
+			_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
+			_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 5})
+			pool := newPool(t, newConfig(faultyURL, goodURL))
+			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+			if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
+				waitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
+			} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
+				t.Errorf("expected only transient errors, actual %+v", stats)
+			}
+		})
+	}
 	for _, kind := range scenario.PermanentFaults {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()

@@ -90,6 +90,9 @@ func New(options Options) (*Server, error) {
 		random:     rand.New(rand.NewPCG(uint64(options.Seed), uint64(options.Index))),
 		cached404s: map[string]time.Time{},
 	}
+	if options.Mirror.Faults[scenario.FaultGzipBomb] > 0 {
+		getBombMember() // Otherwise the first requests get silence while it is compressed.
+	}
 	server.control = server.newControlHandler()
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	server.initialCheckpoint = server.getPublishedCheckpoint(server.lifetime)
