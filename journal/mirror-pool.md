@@ -37,8 +37,19 @@ several changes, whose separate gains were not measured.
   cure the test that prompted it: under the race detector the simulated mirror appears to build its bomb so slowly that
   hedges win every file first. The test now holds the good mirror back until the fault is recorded.
 
-## Still weak
+## Saturation and 429
 
-With 480 requests queued at saturated mirrors, false hedges use up the budget, and a real stall then costs 15 to 27 s.
-That tail is what the depth 16 column shows on this short run. Callers should keep about a second of work in flight.
-Eight pools that share a mirror limited to four requests starve one another for up to 7 s.
+Two weaknesses remained after version 3. With 480 requests queued at saturated mirrors, false hedges used up the budget, and
+a real stall then cost 15 to 32 s. Eight pools that shared a mirror limited to four requests starved one another for 8 s.
+[mirror-bound.md](mirror-bound.md) has the fixes.
+
+## Review of the permanent-fault test
+
+The gated form of `TestMirrorFaults` was compared with the original, independently of its author.
+
+**Verdict: not as strict.** The assertions were the same, but the original also showed that a faulty mirror is named while
+a responsive one competes with it. Holding the good mirror back removed that.
+
+The original's failure was in the simulated mirror, which compressed its 16 MiB bomb during the first requests, so the
+fault that fired was silence. Under the race detector the original `gzip_bomb` case failed 2 of 3 runs, and 0 of 12 once
+the bomb was built at start-up (measured). The original is restored unchanged beside the gated form.
