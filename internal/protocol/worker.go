@@ -92,8 +92,6 @@ type LeaseProgress struct {
 	// Activity grows whenever the lease fetches, closes, merges or uploads
 	// anything. The coordinator detects stalls by it, never by elapsed time.
 	Activity uint64
-	// IsWaitingForMirror is true if a request to a mirror blocks the engine at this moment.
-	IsWaitingForMirror bool
 }
 
 // Outcome is how a lease ended.

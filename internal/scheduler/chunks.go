@@ -131,9 +131,6 @@ func (s *Scheduler) listCandidates(now time.Time, runs []run) []*candidate {
 			run: waiting, work: estimate.GetWork(s.getLedgers(waiting.first, waiting.last)), rate: s.workRate, maxAdded: waiting.last - waiting.first + 1,
 		})
 	}
-	if s.areMirrorsSaturated(now) {
-		return candidates
-	}
 	for _, w := range s.workers {
 		var c candidate
 		var longest float64

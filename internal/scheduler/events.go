@@ -87,7 +87,6 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	if now.Sub(l.settlingTime) >= reportGrace {
 		l.settled, l.settling, l.settlingTime = l.settling, progress.Uploaded, now
 	}
-	l.recordMirrorWait(now, progress.IsWaitingForMirror)
 	progress.Range = l.Range
 	l.LeaseProgress = progress
 	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {

@@ -28,10 +28,6 @@ type lease struct {
 	rate       float64 // operations a second, smoothed; 0 until measured
 	rateLedger chain.Sequence
 	rateTime   time.Time
-
-	// mirrorWaitShare is the smoothed share of the time, up to reportTime, in which it waited for a mirror.
-	mirrorWaitShare float64
-	reportTime      time.Time
 }
 
 func (l *lease) isStalled(now time.Time) bool {
@@ -60,7 +56,7 @@ func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease
 	l := &lease{
 		LeaseProgress: progress, worker: w, startTime: now, activityTime: now,
 		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
-		rateLedger: progress.Replayed, rateTime: now, reportTime: now,
+		rateLedger: progress.Replayed, rateTime: now,
 	}
 	w.leases = append(w.leases, l)
 	return l

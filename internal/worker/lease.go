@@ -28,8 +28,6 @@ type lease struct {
 	// isInEngine and fetchCount tell computation from a wait for a mirror.
 	isInEngine atomic.Bool
 	fetchCount atomic.Int32
-	// mirrorWaitCount is the number of waits of the engine for its input, or for a bucket from a mirror.
-	mirrorWaitCount atomic.Int32
 }
 
 type leaseKey struct{}
@@ -58,7 +56,7 @@ func (l *lease) sampleProgress(process processActivity) protocol.LeaseProgress {
 	}
 	return protocol.LeaseProgress{
 		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
-		Loading: l.isLoading.Load(), Activity: l.activity.Load(), IsWaitingForMirror: l.mirrorWaitCount.Load() > 0,
+		Loading: l.isLoading.Load(), Activity: l.activity.Load(),
 		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: chain.Sequence(l.uploaded.Load()),
 	}
 }

@@ -74,9 +74,7 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 	p.fillWindow(1)
 	next := p.window[0]
 	next.admit()
-	p.lease.mirrorWaitCount.Add(1)
 	<-next.done
-	p.lease.mirrorWaitCount.Add(-1)
 	p.window[0], p.window = nil, p.window[1:]
 	next.cancel()
 	p.budget.releaseBytes(next.reservedBytes)

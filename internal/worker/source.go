@@ -114,8 +114,6 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 			slog.Debug("the stores did not supply a bucket", "hash", hash, "error", err)
 		}
 	}
-	l.mirrorWaitCount.Add(1)
-	defer l.mirrorWaitCount.Add(-1)
 	return s.pool.GetBucket(ctx, hash, consume)
 }
 
