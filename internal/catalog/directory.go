@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -16,7 +15,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
 
 	"ledgersync/internal/transport"
 )
@@ -111,29 +109,6 @@ func (d directory) readAppliedIndex() (index uint64, err error) {
 		})
 	})
 	return max(index, 1), err
-}
-
-// readLastIndex returns the index of the last entry of the raft log, or the highest possible one if the log is unreadable.
-func (d directory) readLastIndex() uint64 {
-	path := datadir.ToWALDir(d.getDataPath())
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), path)
-	if err != nil || len(snapshots) == 0 {
-		return math.MaxUint64
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), path, snapshot)
-	if err != nil {
-		return math.MaxUint64
-	}
-	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	switch {
-	case err != nil:
-		return math.MaxUint64
-	case len(entries) == 0:
-		return snapshot.GetIndex()
-	}
-	return entries[len(entries)-1].GetIndex()
 }
 
 // inspectDirectory sets storedIndex, and discards a damaged directory.

@@ -2,13 +2,18 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"ledgersync/internal/transport"
 )
 
 // startCluster returns a running cluster that has saved the value "first".
@@ -150,6 +155,42 @@ func TestReformLeadsAloneAndAdmitsTheOthers(t *testing.T) {
 	c.waitForAllVoters()
 	c.stopMember(leader.index)
 	c.requireValue("second")
+}
+
+// A learner is what remains if the only voter is lost while the others join it.
+func TestLearnerCanReform(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	index := (leader.index + 1) % 3
+	c.stopMember(index)
+	options := c.options[index]
+	joiner := &member{
+		options: options, address: options.ListenAddress, directory: directory(options.Directory),
+		peers: newPeerMonitor(options.Credentials, nil),
+	}
+	requireNoError(t, joiner.directory.prepare(options.Credentials))
+	listener, err := net.Listen("tcp", options.ListenAddress)
+	requireNoError(t, err)
+	ctx, stopServing := context.WithCancel(t.Context())
+	defer stopServing()
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = transport.Serve(ctx, listener, options.Credentials, joiner.newHandler()) })
+	var learner *server
+	for start := time.Now(); learner == nil || learner.etcd.AppliedIndex() < leader.server.etcd.AppliedIndex(); time.Sleep(retryInterval) {
+		if learner == nil {
+			learner, _ = joiner.joinLeader(t.Context(), c.options[leader.index].ListenAddress)
+			joiner.server.Store(learner)
+		}
+		if time.Since(start) > testTimeout {
+			t.Fatal("the learner did not catch up")
+		}
+	}
+	requireNoError(t, learner.stop())
+	stopServing()
+	serving.Wait()
+	c.stopAll()
+	c.options[index].Reform = true
+	c.startMember(index)
+	c.saveValue(c.requireValue(""), "second")
 }
 
 func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {

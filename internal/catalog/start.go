@@ -97,8 +97,15 @@ func (m *member) createCatalog(mode startMode) (*server, error) {
 	return s, nil
 }
 
-// resumeServer starts from the directory. If that is damaged, it discards it and returns nil, nil.
+// resumeServer starts from the directory. If that is unusable, it discards it and returns nil, nil.
 func (m *member) resumeServer(mode startMode) (*server, error) {
+	if mode != modeResume {
+		// etcd re-forms by removing the other members, and panics if that leaves no voter.
+		if summary, err := m.directory.readLogSummary(); err == nil && !summary.isVoter {
+			slog.Warn("discarding the catalog directory of a learner, which cannot re-form the catalog", "directory", m.directory)
+			return nil, m.discardDirectory()
+		}
+	}
 	m.directory.incrementStartCount()
 	s, err := m.newServer(bootstrap{isReforming: mode != modeResume})
 	switch {
