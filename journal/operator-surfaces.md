@@ -41,4 +41,5 @@ survivors of a failover twice unless each process's last report were persisted t
 | A wrong secret | Nothing in the log for 10 s | It is named after 3 s |
 | Several machines | No checks before the sync | `ledgersync check`. It estimates 16 GB for the standard chain, whose node has 15 GB |
 | 91 respelled configuration, scenario and trusted hash files | None was misread; 22 were refused with the cause | None |
+| A network endpoint that fails after its first answer | The last segment waited for the follower, although trusted hashes covered it | Chunks take it over after 5 s |
 | `go test -race ./...` on 32 cores that other jobs also loaded | Clusters in the catalog and store tests hit their own timeouts | CI runs 4 packages and 8 tests at a time |

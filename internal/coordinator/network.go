@@ -15,6 +15,8 @@ const (
 	syncingPollInterval = 250 * time.Millisecond
 	syncedPollInterval  = time.Second
 	pollTimeout         = 5 * time.Second
+	// networkDownDelay is how long polls fail before chunks take over from the follower, which costs a snapshot.
+	networkDownDelay = 5 * time.Second
 )
 
 // networkState is what the leader knows of the trusted network.
@@ -27,9 +29,13 @@ type networkState struct {
 // pollNetwork tracks the tip and anchors its newest checkpoint, until the leadership ends.
 func (l *leader) pollNetwork() {
 	var anchored chain.Sequence
-	for {
+	for answerTime := time.Now(); ; {
 		latest, anchor, err := fetchTip(l.ctx, l.survey.network, anchored)
+		if err == nil {
+			answerTime = time.Now()
+		}
 		l.mutex.Lock()
+		l.scheduler.SetNetworkDown(time.Since(answerTime) > networkDownDelay)
 		if err != nil && l.network.err == nil && l.ctx.Err() == nil {
 			l.logger.Warn("the network endpoint failed", "error", err)
 		}

@@ -89,6 +89,7 @@ type Scheduler struct {
 
 	followStart   int // first index that the follower owns; beyond all segments without one
 	followedIndex int // where the last follower stopped, or -1
+	isNetworkDown bool
 
 	startTime   time.Time // of the first Schedule
 	workRate    float64   // operations a second of one worker, smoothed
@@ -138,6 +139,10 @@ func (s *Scheduler) SetEstimate(estimate Estimate) { s.estimate = estimate }
 // SetTip sets the network's latest ledger, and so makes the Scheduler keep a follower.
 func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 
+// SetNetworkDown records whether the network endpoint has stopped answering. The follower
+// then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
+func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
+
 // HoldThrough keeps the aligned ranges that end at or below ledger from being
 // replayed, because a store that has not reported may hold them.
 func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger }
@@ -155,6 +160,9 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	s.expireState(now)
 	s.reviseLeases(now)
 	s.assignFollower(now)
+	if s.isNetworkDown {
+		s.followStart = len(s.segments)
+	}
 	if !s.assignWalks(now) {
 		s.assignChunks(now)
 	}
