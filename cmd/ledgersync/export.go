@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/export"
+	"ledgersync/internal/machine"
 	"ledgersync/internal/progress"
 )
 
@@ -49,6 +50,7 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options) 
 	options.Progress = func(summary export.Summary) {
 		reporter.Update(progress.State{Done: summary.LedgersDone, Total: uint64(summary.Checkpoint), Detail: humanize.Bytes(summary.BytesWritten)})
 	}
+	defer machine.AddHeapHeadroom()()
 	summary, err := export.Run(command.Context(), client, options)
 	reporter.Finish()
 	if err != nil {

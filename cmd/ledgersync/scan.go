@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/machine"
 	"ledgersync/internal/progress"
 	"ledgersync/internal/scan"
 )
@@ -75,6 +76,7 @@ func runScan(command *cobra.Command, options *scanOptions) error {
 	options.Progress = func(doneCount, totalCount uint64) {
 		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
 	}
+	defer machine.AddHeapHeadroom()()
 	report, err := scan.Run(command.Context(), options.Options)
 	reporter.Finish()
 	switch {
