@@ -36,11 +36,11 @@ The first round chose the count for the other two. Fewer than 60 chunks were not
 The gain is 3.95 against 1,500 chunks and 1.55 against 60, so **the goal is missed for the tuned queue**. Its replay alone
 is 13% faster than a whole sync, and all of the remaining gain is the absent merge.
 
-The wrong guess was that few equal chunks must finish unevenly. The heaviest of 60 holds several workers' share of the
+The wrong guess was that few equal chunks must finish unevenly. The heaviest of 60 holds about two workers' shares of the
 transactions, but each worker has four threads, and signatures and compression spread over the cores that finished
 workers leave idle. A snapshot of this chain is also only some tens of megabytes. Neither holds for one-core workers on
 separate machines with 12 GB snapshots, and that case was not measured.
 
-The sync uses about 60 core-seconds more than the tuned queue with its merge. It also encrypts every segment, receives it
+The sync uses about 75 core-seconds more than the tuned queue with its merge. It also encrypts every segment, receives it
 in another process, syncs it, and runs a catalog; their shares were not measured separately. Twice the tuned queue's speed
 would be 18 s, or at most 580 core-seconds with no idle core.

@@ -27,8 +27,8 @@ and 4.9M.
 | Ramp, 1.5 Gbit/s in all (emulated) | Recompute | 8.8 (8.8-9.7) | 169 | 1.16 |
 | | Download | 19.5 (19.2-19.8) | 244 | 3.54 |
 
-That commit had a faster DEFLATE encoder and decoder, since removed (ab4342d). With the library's, the CPU columns may be
-closer; the bytes would not change much.
+That commit had a faster DEFLATE encoder, since removed (ab4342d), which favours recomputing. With the library's, the
+times on unlimited mirrors are probably closer, and were not measured; the bytes would not change much.
 
 ## Choice
 

@@ -24,7 +24,7 @@ DEFLATE than today's, on both sides.
 | Burst | 9.8 (9.5-11.1) | 252 | 11.9 (11.3-12.2) | 300 |
 
 The machine became faster from round to round, so the ranges overlap on the ramp, but splitting won all nine pairs. On the
-burst, copies also fetched 13% more from the mirrors.
+burst, copies also fetched 14% more from the mirrors.
 
 ## Choice
 
