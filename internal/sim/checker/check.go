@@ -158,6 +158,7 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(2*runtime.GOMAXPROCS(0), checkpointsPerEndpoint*len(f.clients)))
 	var checkedCount atomic.Uint64
+	totalCount := min(uint64(len(byCheckpoint))*chain.CheckpointLedgers, uint64(f.watermark))
 	for _, checkpoint := range slices.Sorted(maps.Keys(byCheckpoint)) {
 		if ctx.Err() != nil {
 			group.Go(ctx.Err)
@@ -167,7 +168,7 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 			check := checkpointCheck{finalCheck: f, checkpoint: checkpoint, observations: byCheckpoint[checkpoint], expected: map[Fact]chain.Hash{}}
 			err := check.run(ctx)
 			if f.ReportProgress != nil {
-				f.ReportProgress(min(checkedCount.Add(chain.CheckpointLedgers), uint64(f.watermark)), uint64(f.watermark))
+				f.ReportProgress(min(checkedCount.Add(chain.CheckpointLedgers), totalCount), totalCount)
 			}
 			return err
 		})
