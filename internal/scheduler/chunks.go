@@ -19,6 +19,8 @@ const (
 	minGainSeconds   = 0.05
 	minGainLoadShare = 0.5
 	minGainAgeShare  = 0.002
+	// minLoadShare is the expected time of a load in an idle cluster, as a share of the measured time.
+	minLoadShare = 0.15
 	// orphanDelay is how long the range of a lost lease waits for an idle worker
 	// before a busy one runs it beside its own.
 	orphanDelay = 900 * time.Millisecond
@@ -60,9 +62,12 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		return
 	}
 	candidates := s.listCandidates(now, runs)
-	s.distributeWorkers(now, candidates, len(idle)+s.countJoiningWorkers(now))
+	// Loads were measured while every worker loaded or uploaded. They are several
+	// times faster once most workers are idle, and a slow one is taken over.
+	loadSeconds := s.loadSeconds * min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
+	s.distributeWorkers(now, candidates, len(idle)+s.countJoiningWorkers(now), loadSeconds)
 	for _, c := range candidates {
-		idle = s.cutCandidate(now, c, idle)
+		idle = s.cutCandidate(now, c, idle, loadSeconds)
 	}
 	if len(idle) > 0 {
 		s.orphans = nil // every startable run has a worker
@@ -161,14 +166,14 @@ func (s *Scheduler) listCandidates(now time.Time, runs []run) []*candidate {
 }
 
 // distributeWorkers adds workers, one at a time, to the candidate that finishes last.
-func (s *Scheduler) distributeWorkers(now time.Time, candidates []*candidate, workerCount int) {
-	minGain := max(minGainSeconds, minGainLoadShare*s.loadSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds())
+func (s *Scheduler) distributeWorkers(now time.Time, candidates []*candidate, workerCount int, loadSeconds float64) {
+	minGain := max(minGainSeconds, minGainLoadShare*loadSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds())
 	for ; workerCount > 0; workerCount-- {
 		var best *candidate
 		var bestSeconds float64
 		for _, c := range candidates {
-			seconds := c.getSeconds(c.added, s.loadSeconds)
-			if c.added >= c.maxAdded || seconds-c.getSeconds(c.added+1, s.loadSeconds) < minGain {
+			seconds := c.getSeconds(c.added, loadSeconds)
+			if c.added >= c.maxAdded || seconds-c.getSeconds(c.added+1, loadSeconds) < minGain {
 				continue
 			}
 			if best == nil || seconds > bestSeconds || (seconds == bestSeconds && c.work > best.work) {
@@ -184,12 +189,12 @@ func (s *Scheduler) distributeWorkers(now time.Time, candidates []*candidate, wo
 
 // cutCandidate leases the parts of c to idle workers and returns those that stay
 // idle. Parts without a worker stay waiting for the workers that are joining.
-func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker) []*worker {
+func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, loadSeconds float64) []*worker {
 	if c.added == 0 {
 		return idle
 	}
 	estimate := s.estimate
-	partWork := (c.getSeconds(c.added, s.loadSeconds) - s.loadSeconds) * c.rate
+	partWork := (c.getSeconds(c.added, loadSeconds) - loadSeconds) * c.rate
 	endWork := estimate.GetWorkThrough(s.getAnchored(c.last))
 	// Parts are cut from the end. The lease, or the last part of a run, keeps the rest.
 	last := c.last
