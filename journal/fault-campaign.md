@@ -1,0 +1,90 @@
+# The fault campaign
+
+## Problem
+
+The five promises must hold under overlapping faults, and a handful of written scenarios passed from the first day.
+Three things were added: 41 named scenarios (`scenarios/faults/`), random ones (`sim campaign --seeds`), and a reading of
+the coordinator against the invariants, with tests that drive a real coordinator from fake stores and workers.
+
+## Design of the campaign
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a fault hit a sync that takes two seconds? | A long chain costs cores. An emulated replay time costs none | Emulated: 5 to 10 s of replay on 2,500 to 6,000 ledgers. It leaves out faults during large merges and long snapshot loads |
+| How does it hit a stage that lasts milliseconds? | Failure points in the product; polling for temporary files; holding bytes in the partition proxies | The proxies. The product has no test hooks, and the stage lasts until the fault has fired |
+| Which faults may overlap? | Any, with a model of the expected outcome; or only those within the documented limits | Within the limits: disks are lost on the coordinators or on the stores. The mixed cases are named scenarios and coordinator tests |
+| Does a fault that hits the synced node count as fired? | Fail the run; or mark it | Marked `late` and counted. Failing would make a scenario's result depend on the speed of the machine |
+| Are the recovery targets pass conditions? | | No. They are reported, because the runs shared a machine with load averages of 50 to 370 |
+
+## Defects of the system
+
+| Found by | Defect | Fix | Regression test |
+|---|---|---|---|
+| Reading | **Backward watermark.** An old catalog took new members from a store's record only if that had a higher epoch. Stores that joined within the catalog's epoch were ignored, and the one known store reported its old watermark | Members are also taken at an equal epoch | `TestOldCatalogLearnsTheStoresThatJoinedInItsEpoch` |
+| Reading | **Backward watermark.** After 5 s, an old catalog counted a wiped store toward its majority | After a cold start, the stores with records must intersect every majority, up to the store timeout | `TestOldCatalogAndAWipedStoreWaitForTheLateStore` |
+| Reading | **Wrong meta was possible.** A flipped bit in the index of an open bucket file hid an entry and exposed an older version. If the transaction overwrites what differs, no header hash changes. The hidden entry was reproduced, wrong meta was not | A parity bit in each tag and filter word. A lookup beside a damaged one searches the records. Rereading the index for each segment was rejected: it is 16 bytes an entry | `TestFlippedIndexBitOfAnOpenFileNeverHidesAnEntry` |
+| Reading | After a failover with one store down, short segments below the watermark lacked a replica but were not copied, so the tip stalled until the store timeout | Segments up to the watermark need only be readable | `TestFailoverWithAStoreDownContinuesAfterShortSegments` |
+| `old-disk-two-coordinators` | Two old directories outvoted the current member. Their leader panicked ("need non-empty snapshot") when that member answered with a higher index | A starting member discards a log that ends below a peer's applied index. A resumed member takes a snapshot | `TestTwoOldDirectoriesDoNotOutvoteTheCurrentOne`, `TestDivergedMemberRejoins` |
+| Seed 27 | **Permanent outage**, after two old directories and then the loss of the leader. From the logs: a raft leader could not commit with its only follower, and the third member waited for it to step down. The deadlock rule excluded both of them | A leader that cannot commit counts as none, only running members have a rank, and a diverged voter rejoins | `TestDivergedMemberRejoins` covers the last; seed 27 the rest |
+| Seed 115 | Caused by the snapshot above: etcd compacted entries before raft counted them as applied, and the campaign of a lone voter ended the process | No forced snapshot when re-forming, and 30 ms between a replay and that campaign. This narrows a race inside etcd and does not close it | None but the seed |
+| Seed 177 | **Permanent crash loop.** The only voter was wiped while the others were joining it. A learner then re-formed the catalog, and raft panicked with "removed all voters" at each restart. `--reform` on a learner did the same | A learner re-forms from an empty directory, and the catalog is rebuilt from the stores | `TestLearnerCanReform` |
+| Reading | The new divergence timeout counted a pause of the process | A gap between two samples counts as at most 250 ms | `TestPauseDoesNotExpireAStopwatch` |
+| Seeds 21, 37, 119, 148 | An unanchored header walk that began on a fork held the fork's links against correct mirrors | Only an anchored walk blames a mirror | `TestMirrorScenarios` |
+| A one-way partition of the leader | Failover took 3.9 s in three of six runs. A session that timed out went back to the same leader, because another caller had stored an equal address under a different pointer | One pointer for each address: 2.4 to 2.9 s in six runs. Then a silent session also looks for a successor after 0.6 s | `TestFailureOfOneCallerClearsTheLeaderThatAnotherFound`, `TestSilentSessionMovesToAnotherLeader` |
+| `deleted-segment` | A segment deleted while its store was stopped was repaired without an error | The leader compares a new inventory with the last one, and with the catalog | `TestWipedOnlyStoreIsRepairedBelowAnUnchangedWatermark`, `TestSegmentDeletedWhileEverythingIsStoppedIsBlamedOnTheDisk` |
+| Reading | The scrubs of the index and the bucket cache had no rate limit | All three share one | None |
+| Reports | `segments_redone` missed a segment whose first checkpoint was unfinished | It counts | None |
+
+The five coordinator tests, the bucket test, `TestDivergedMemberRejoins` and `TestLearnerCanReform` were run without their fixes, and failed.
+The cost of the parity bits is below the noise of the machine: `BenchmarkGet`, alternated three times, gave 757 to 1,734 ns
+before and 799 to 1,345 ns after (measured).
+
+## Defects of the harness
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Seeds 5, 35, 36, 44, 52, 59 | A fault of the follower was drawn for engine `none`, which has no follow lease | Not drawn. This changed the scenarios of the live seeds with that engine |
+| `flipped-segment`, `deleted-index` | The run ended after the first of two stores was blamed, or without waiting for the scrub, and the final `verify` found the rest | It waits for every target |
+| Seed 117 | The hold of the `commit` stage outlasted the stores' sessions | A report is held for at most 1 s |
+| A failover of 5.7 s | Each new connection made the proxies scan `/proc/net/tcp` under one lock, which could delay healthy processes. This was the first guess for the slow failovers; runs of 3.9 s remained after it | One socket is looked up by netlink |
+| Reassignment in 0.06 s | Too good: the scheduler waits 300 ms for a reconnection. The figure was the time to the disconnection | It ends when other leases cover the range |
+
+## Results
+
+All runs had emulated replay time (but for `small.json`), their data on a tmpfs, and 6 runs at once under `nice`, on a 32-core
+machine that other work kept at load averages of 50 to 370. The first one had 20 at once and no `nice`.
+
+| Commit | Scenarios | Result |
+|---|---|---|
+| The first with `sim campaign` | 41 named, seeds 1 to 60 | 88 of 101 passed |
+| After the first fixes | Seeds from 60, stopped after 123 runs | Seeds 115, 117, 119 and 148 failed |
+| `f724f75` | 41 named, `small.json`, seeds 27, 115, 117, 119, 148, 175, 176, 178 | All passed |
+| `a1085aa` | Seeds from 175, stopped after 33 runs | Seed 177 failed |
+| `ef19740` | Seeds from 1, stopped after 124 runs for the fix of seed 177 | No failure |
+| **`aef800e`** | **Seeds 1 to 200** | **200 passed**: 809 process faults, of which 93 were late; 142 segments redone; 0 of 1,231 data queries failed while one store was down |
+
+The named scenarios were not run again after `f724f75`. Seeds 115 and 177 depend on timing, so one pass of each proves little;
+177 has a deterministic test.
+
+Recovery times of the 200 runs, in seconds, for faults of one process that the report does not mark as overlapped:
+
+| | Target | Count | Median | Maximum |
+|---|---|---|---|---|
+| Reassignment after a kill | 2 | 15 | 0.37 | 1.40 |
+| After an empty or old disk | 2 | 20 | 0.75 and 0.85 | 3.97 |
+| After a pause | 10 | 7 | 5.23 | 10.66 |
+| After a partition | 10 | 13 | 3.72 | 21.76 |
+| Failover after a kill | 3 | 29 | 0.93 | 5.36 |
+| After an empty or old disk | 3 | 25 | 0.51 and 0.83 | 12.16 |
+| After a pause | 3 | 11 | 2.07 | 2.14 |
+| After a partition | 3 | 12 | 1.44 | 3.89 |
+
+Ten of these 132 missed their target: seeds 27, 140, 176 and 185 a reassignment, and seeds 45, 55, 60, 126, 156 and 186 a
+failover. In each, a fault of a coordinator fired within 1.5 s before, or during the recovery; the mark misses a fault that
+has just ended, and a short one's successor. They were not diagnosed further. The likely cause of the slow failovers is a
+member that had not yet been promoted again, with the 8 s deadlock timeout in seed 45.
+
+In the named scenarios at `f724f75`, the 13 failovers of the leader scenarios took 0.98 to 2.50 s. `kill-worker`, with the
+corrected measurement, gave reassignments of 0.48, 1.27 and 1.41 s, and 5 segments redone for 3 kills.
+
+Not measured: the replay rate during a failover. Seed 27 went from 17% to 100% across 8 s without a coordinator quorum.
