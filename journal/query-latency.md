@@ -69,3 +69,7 @@ With three stores and two replicas, a store lacks a third of the ledgers. It fet
 connection that also carries lookups. At 260 transactions a ledger that did not keep up: the p99 was 27 / 204 / 1,384,
 184 / 748 / 3,785 and 18 / 100 / 637 in three runs with every store healthy, and past balances, which wait for all stores, had 109 to 646.
 Stores now send the segment's compressed blocks. The holder also no longer decompresses and caches what another store serves.
+
+One run afterwards, on the whole dense chain and with a store killed in the middle, gave 8.0 / 14.0 / 49.8, and 14.0 for past
+balances. The three earlier runs with a kill, on the shorter chain, had given 24 to 46 / 190 to 389 / 1,173 to 2,469. The two versions were
+not run alternately.
