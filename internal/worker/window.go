@@ -9,6 +9,8 @@ import (
 // session, past their timeouts, and every retry adds load. Each lease therefore
 // adapts its concurrency to the time that an upload takes. See journal/multi-machine.md.
 const (
+	// minUploadWindow lets the other segments pass one that is large or on a slow connection.
+	minUploadWindow     = 2
 	initialUploadWindow = 4
 	maxUploadWindow     = 32
 	// slowUploadDuration is the duration of an upload above which the window is halved.
@@ -37,7 +39,7 @@ func (w *uploadWindow) finish(duration time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.runningCount--; duration > slowUploadDuration {
-		w.size = max(w.size/2, 1)
+		w.size = max(w.size/2, minUploadWindow)
 	} else if len(w.waiting) > 0 {
 		w.size = min(w.size+1, maxUploadWindow)
 	}

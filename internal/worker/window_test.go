@@ -15,7 +15,7 @@ func TestUploadWindowFollowsTheDurationOfUploads(t *testing.T) {
 	for _, step := range []struct {
 		duration        time.Duration
 		count, expected int
-	}{{0, 0, initialUploadWindow}, {time.Millisecond, 50, maxUploadWindow}, {2 * slowUploadDuration, 50, 1}, {time.Millisecond, 2, 3}} {
+	}{{0, 0, initialUploadWindow}, {time.Millisecond, 50, maxUploadWindow}, {2 * slowUploadDuration, 50, minUploadWindow}, {time.Millisecond, 2, minUploadWindow + 2}} {
 		for range step.count {
 			window.finish(step.duration)
 		}
