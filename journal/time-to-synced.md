@@ -53,3 +53,7 @@ would stall the engine exactly when the mirrors are the limit. A failed batch re
 
 Half of a signature's cost is the square root that decompresses `R`, which no batch shares, and the library accepts points only
 in compressed form. The floor leaves out applying transactions, indexes, copies, TLS and the kernel; `docs/performance.md` lists their shares.
+
+The end-to-end comparison does not confirm these gains. In three rounds on a host whose speed varied by a quarter, the
+sync took 761 (734 to 770) core-seconds against the baseline's 805 (654 to 861), and the wall times overlap. One earlier
+round on tmpfs gave 614 against 748. A machine that runs nothing else has to settle it.
