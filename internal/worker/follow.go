@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ledgersync/internal/chain"
-	"ledgersync/internal/engine"
 	"ledgersync/internal/wait"
 )
 
@@ -40,9 +39,6 @@ func (l *lease) followTip() error {
 			f.replayer.close()
 		}
 	}()
-	if l.node.identity.Engine == engine.NameNone {
-		return f.followCheckpoints()
-	}
 	return f.followLedgers()
 }
 
@@ -87,34 +83,6 @@ func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
 	return err
 }
 
-// followCheckpoints closes whole checkpoints from the mirrors, for an engine
-// that needs their results and state files. The network only anchors them.
-func (f *follower) followCheckpoints() error {
-	for f.ctx.Err() == nil {
-		network := f.node.network.Load()
-		top, err := network.GetLatestAnchor(f.ctx)
-		if !f.poller.checkAnswer(f.ctx, err) {
-			continue
-		}
-		f.poller.raiseLatest(top.Ledger)
-		checkpoint := top.Ledger.LastCheckpoint()
-		if checkpoint <= chain.Sequence(f.replayed.Load()) {
-			wait.Sleep(f.ctx, idlePollInterval)
-			continue
-		}
-		if checkpoint != top.Ledger {
-			// Otherwise the newest ledger is the anchor, which works once its checkpoint is published.
-			if anchor, err := network.GetAnchor(f.ctx, checkpoint); err == nil {
-				top = anchor
-			}
-		}
-		if err := f.catchUp(top, checkpoint); err != nil {
-			return err
-		}
-	}
-	return context.Cause(f.ctx)
-}
-
 func (f *follower) start(r *replayer, err error) error {
 	if err == nil {
 		f.replayer, f.sink = r, startSink(f.lease, f.worker.memory.followerBatches, r.boundary)
@@ -150,18 +118,14 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 			return err
 		}
 	}
-	tip := last
 	for f.replayer.ledger < last {
 		ledgers, err := input.takeCheckpoint(last)
 		if err != nil {
 			return err
 		}
-		if f.node.identity.Engine != engine.NameNone {
-			tip = f.poller.getLatest()
-		}
 		ledgers = ledgers[f.replayer.ledger+1-ledgers[0].Sequence:]
 		f.replayer.announceInput(ledgers, input)
-		if err := f.closeLedgers(ledgers, tip); err != nil {
+		if err := f.closeLedgers(ledgers, f.poller.getLatest()); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
-	"ledgersync/internal/engine"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/network"
 )
@@ -86,20 +85,6 @@ func TestFollowerReportsMissingInputBehindTheWindow(t *testing.T) {
 	result := f.waitForResult(f.assignFollow(128), protocol.OutcomeNoGoodCopy)
 	requireEqual(t, "path", path, result.File.Path)
 	requireEqual(t, "segments", makeRanges(128, 191), f.stores[0].listRanges())
-}
-
-func TestFollowerWithoutReplayMovesByCheckpoints(t *testing.T) {
-	f := newFixture(t, 250)
-	f.settings.Identity.Engine = engine.NameNone
-	live := f.startNetwork(0)
-	f.startWorker()
-	id := f.assignFollow(128)
-	f.waitForUploaded(id, 191)
-	for range 10 {
-		requireNoError(t, live.CloseLedger(t.Context()))
-	}
-	waitUntil(t, "the full segment is uploaded", func() bool { return len(f.stores[0].listRanges()) == 3 })
-	requireEqual(t, "segments", makeRanges(128, 191, 128, 255, 192, 255), f.stores[0].listRanges())
 }
 
 func TestPollScheduleIsTightOnlyAroundTheExpectedClose(t *testing.T) {
