@@ -18,7 +18,7 @@ const (
 	firstChunkBytes = 256 << 10
 	chunkBytes      = 1 << 20
 	// locateTimeout bounds the wait for peers when a miss only costs a mirror request.
-	locateTimeout = 250 * time.Millisecond
+	locateTimeout = time.Second
 )
 
 type readFileRequest struct {
