@@ -64,8 +64,8 @@ type Parameters struct {
 // newMeasuredParameters returns the unit costs that docs/sizing.md reports, and default hardware.
 func newMeasuredParameters() Parameters {
 	return Parameters{
-		Engine: engine.NameReplay, TransactionMicroseconds: 60, LedgerMicroseconds: 35,
-		VerifySecondsPerGB: 25, SnapshotSecondsPerGB: 15, StoreSecondsPerGB: 5, StartupSeconds: 0.4,
+		Engine: engine.NameReplay, TransactionMicroseconds: 48, LedgerMicroseconds: 37,
+		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 22, StoreSecondsPerGB: 3, StartupSeconds: 0.4,
 		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
