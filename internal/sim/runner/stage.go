@@ -124,6 +124,11 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 	if fault.Stage == scenario.StageUpload {
 		return held[targets[0]] || len(held) > 0 && targets[0].Role == cluster.RoleCoordinator
 	}
+	if fault.Role == scenario.RoleWorker && !slices.ContainsFunc(listReplayLeases(status, []string{targets[0].Name}), func(lease protocol.LeaseStatus) bool {
+		return isBeforeCommit(status, lease)
+	}) {
+		return false
+	}
 	stores := i.cluster.ListProcesses(cluster.RoleStore)
 	if fault.Role == scenario.RoleStore {
 		stores = targets[:1]
