@@ -1,0 +1,102 @@
+# Syncing on 200 machines
+
+The system had only run on one machine. This entry records what separate machines showed, in the order found. All
+figures are measured unless labelled emulated. The current tables are in `docs/performance.md`. The raw reports are
+`multi-machine/runs.jsonl` (one line a run, failed ones included), `soak.json` and `rates.json`.
+
+## Set-up
+
+Virtual AMD EPYC machines: 175 workers with 1 core, 16 stores with 4, 3 coordinators with 2, 6 mirrors with 8, and one
+client with 8 that also ran `sim network`. Every mirror generated the chains itself (85 to 102 s for the standard one).
+All processes of a run started at one wall-clock time, on empty directories, and were killed at a fixed later time.
+`sim check` sent 500 queries a second throughout.
+
+Traffic ran through tunnels that use each machine's own cores, and that decides most results:
+
+| Plain TCP, no TLS | Rate |
+|---|---|
+| One store receiving from 175 workers, with or without synced writes | 230 MB/s (187 to 266) |
+| One worker sending to 16 stores, its core saturated | 217 MB/s (163 to 284) |
+
+The first guess was 1 GB/s a store and a run of 5 s. At 230 MB/s the 16 stores need 7.1 s for the least possible bytes,
+and from 66 workers on they are the limit. About 15% of a busy worker's core was stolen by the host.
+
+Equal runs differ by up to 2.4 s, so two runs of each version show only larger gains. Where the time does not separate
+two versions, the table gives the resource that the change saves. The commit moved between series, so compare only
+within one. Series 3 and 4 include a DEFLATE encoder that was removed later; it explains their lower worker CPU time.
+
+## Bottlenecks
+
+The first runs took 25.4 s (4 s of it a late start) and 20.2 s at 175 workers, no better than the 21.1 s at 100.
+
+| Change | Evidence before | Own effect |
+|---|---|---|
+| Relays for hot buckets, and no search of peers before the first watermark (series 2) | One store sent 500 MB/s while the mean was 50. Some snapshots took 17 s. 3,850 bucket requests each asked 16 stores | 90% of the snapshots were loaded after 9.0 and 7.6 s instead of 9.5 and 9.3; history was stitched after 18.7 and 17.9 s instead of 20.5 and 19.0 |
+| Second sampling round, and the idle worker with the nearest cached snapshot (series 2, measured together) | 256 even samples leave 100 for the loaded range. The last chunk held the edge of the burst | No gain: history was stitched after 19.1 and 20.4 s. Kept because the last row relies on nearby snapshots |
+| A partly anchored range waits for its header walk | Once the tip was two checkpoints past the trusted file, the last range was committed short, held for 2 s, and loaded again after everything else | Three runs of series 2 were unfinished after 21 s for this reason; it did not recur. Not timed alone |
+| Take-over of a lease that is still loading (series 4) | Splits at 10 s were still loading at 15 s, after their neighbour had finished | 17.0 and 18.8 s, against 17.3 s in series 3: no visible gain. It makes the last row safe |
+| Upload window (series 4) | See the next section | 16.9 and 19.3 s: neutral without a cap |
+| No copy of a segment that is still uploading (series 4) | A second replica that took over 1 s was also copied, to the slowest store | Stores received 31,530 MiB instead of 32,700, and query p99 was 0.87 and 0.97 s instead of 0.94 and 1.38 s. 17.3 and 19.3 s |
+| Expect faster loads once most workers are idle (series 7, alternating) | From 98% to the end took 4 s with 165 workers idle, because the load time had been measured during the start | 16.3, 16.7 and 16.5 s against 16.8 and 17.1 s, for 70 more leases and 1% more mirror bytes. `sim model` shows no change at 48M ledgers |
+
+Tried and rejected: workers fetching snapshots from the mirrors, to relieve the stores. It took 21.6 s against 17.3 s,
+and 25 GB from the mirrors against 4.2. The queries cost 1 s (16.3 s without them) and a fifth of the stores' CPU time,
+because a lookup by hash or account goes to all 16.
+
+Start-up was expected to dominate and does not: the first lease is out after 0.7 to 1.7 s, the election included. Of
+16.5 s, 1.5 are start-up, 4.5 are snapshots (80 MB for each of 175 workers, which then has 3 s of replay), 7 are
+uploads at the stores' full rate, and 3 are the tail. The stores receive little until the snapshots are loaded.
+
+## Congestion collapse
+
+With each store's link capped at 320 Mbit/s and 50 workers, `sim model` had predicted 50.0 s. The run was not synced
+after 72 s. Each lease had 32 segments in flight, so each store had 200 connections. Packets were dropped, uploads
+reached their 3 s stall timeout and were sent again, store sessions timed out 41 times, and the coordinator added copies.
+
+| Version | Sent by workers, MiB (28,000 needed; includes TCP retransmissions) | Result |
+|---|---|---|
+| 32 uploads a lease | 40,883 | 98% after 72 s |
+| Window from 1 to 32, halved by an upload over 1 s | 33,453 | Not synced after 66 s |
+| And no copies during uploads | 35,524 | 96% after 60 s; 4 session timeouts |
+| The same, given more time | 35,042 | 99% after 65 s, synced after 75.1 s: 31 segments waited behind one upload |
+| Window from 2 to 32, the present code | | Not measured under this cap |
+
+The prediction is a third too low. The model has no packet loss, and the snapshots took the first 10 s.
+With 4 uncapped stores the time fell from 54.1 to 43.0 s between series 1 and 7, all changes together.
+
+## Faults
+
+No fault needed a fix; `docs/performance.md` has the table. From the coordinators' logs, a new leader was ready 0.7 s
+after a kill, 1.7 s after a pause and at most 2.7 s after a partition. After the power loss on all stores and
+coordinators, the first status showed ledger 228,095 against 226,047 in the last one before.
+
+## Following
+
+The dense node followed for 26 minutes with two workers, not the intended 30. Series 8 ran at the same time on other
+stores and coordinators, and shared the mirrors. A store's memory looked like a leak for 20 minutes. A heap profile
+showed 509 MB live, nearly all of it the ledger cache at its limit; the rest is the collector's headroom.
+
+## Mistakes in the measurements
+
+- The first kill and pause of the leader did not fire, because the script compared a host name with the leader's name.
+  The unchanged epoch showed it. Both were run again, and the first two count as runs without a process fault.
+- Several runs had too little time, and appear as unfinished. The first run with a replaced store gave the right digest,
+  but its check was cut off.
+- One worker machine was lost before series 7, whose runs therefore had 174 or 99 workers until it was replaced.
+- In series 8 the cap came 34 s late. It missed its run, which became a plain one with 50 workers, and hit the next.
+- The full check of the standard chain was cut off at 79%, so it gave no verdict. That run synced in 22.4 s, with faulty
+  mirrors and 9 killed workers, on the store machines of series 8. Its worker usage covers only 7 machines.
+- The three runs at 174 workers in series 8 were 4 s slower than in series 7. The stores were other machines, the code
+  was newer, and one mirror's cores were taken by a check. Which of these mattered was not separated.
+- The full check read 2,400 ledgers a second over the network, 13 minutes a run. It now reads 8 checkpoints from each
+  store at once (10,000 to 13,000 a second), and `--recorded-only` checks a run's recorded replies in 8 s.
+
+## Not solved
+
+- The goal of 1.5 times the floor plus 3 s is missed at most sizes. Up to 50 workers, their cores are saturated: besides
+  the floor they pay for applying transactions, TLS, receiving, and stolen time. Above that, snapshots and uploads do
+  not overlap.
+- The first division of work ignores that later snapshots are larger. On the dense chain, early chunks end after 10 s
+  and late ones load for up to 25 s, with three or four segments each that cannot be split further.
+- A new follower starts cold. A standby that holds the tip's snapshot would remove that lag.
+- One store serves snapshots too slowly for 175 workers, which then ask the mirrors: 8.2 GB instead of 4.2.
