@@ -1,7 +1,7 @@
 # The independent check
 
-Made by a model that wrote none of the code, at `8323f3d` and `ce14725`. All figures are measured, on a shared 32-core
-machine with the data on a tmpfs. The campaign's replay time is emulated. No promise was violated.
+Made by a model that wrote none of the code, at `8323f3d`, `ce14725` and `5ececdc`. No promise was violated. All figures are
+measured, with emulated replay time in the campaign. Runs on one machine shared its 32 cores and kept their data on a tmpfs.
 
 ## Method
 
@@ -24,6 +24,19 @@ The others were `unavailable`, timed out, or lost their connection.
 ledgersync sim campaign --parallel 4 --seeds 1001-1040 scenarios/small.json scenarios/faults/*.json
 ```
 
+**Separate machines**, one run at `5ececdc` with the same chain and client, without the bad file: three virtual machines
+with a coordinator and a store each, two with a worker, and one with the mirrors and the client.
+
+| Phase | Faults |
+|---|---|
+| Header walk | Power loss, which drops unsynced writes, on one server; SIGKILL of the leader |
+| Replay | Each server cut off in turn for 6 to 7 s, one with a worker; power loss on all three servers, and on a worker |
+| Around the hand-off and at the tip | Power loss on all three servers; SIGKILL of the leader |
+
+Of 66,147 requests, 55,671 were answered, without a violation. All 120,511 ledgers were read back, and the `content_digest` at
+ledger 119,999 equalled that of a node without faults. After its power loss the worker found a damaged file in its bucket
+cache, which is not synced to disk. The sync went on, but status blamed `local_disk` although the disk was sound.
+
 ## Promises
 
 | Promise | Check | Result |
@@ -38,6 +51,7 @@ ledgersync sim campaign --parallel 4 --seeds 1001-1040 scenarios/small.json scen
 | 5. Corrupt data is never stitched; the sync halts, names the file and resumes | Eight halts, each at the checkpoint before the bad file, with each mirror's reason | Held |
 | `not_found` and `not_synced` are linearizable; lost data is `unavailable` | As promise 4, also with all three stores wiped | Held |
 | Recovery from empty and old disks is automatic | Every run ended `synced` | Held |
+| Power loss and partitions lose nothing that was reported | The run on separate machines | Held |
 | Partitions, full disks, damaged segments, indexes and caches | The named scenarios | Held |
 | Data queries succeed while one store is down | The campaign: 0 of 455 failed | Held |
 | Recovery targets | The campaign: 3 of 59 missed, see below | Mostly met |
@@ -63,9 +77,9 @@ The last two had no other fault of a coordinator, unlike the misses in [fault-ca
 
 ## Not checked
 
-- Separate machines, and with them real power loss and real partitions.
+- On separate machines: lost disks, a halt, and more than one run.
 - Meta against an independent source. It was compared only with a node without faults.
 - The completeness of account histories, RPC methods other than `getLatestLedger`, and the buckets under `/archive/`.
 - `--reform`, drains, TLS and tokens on the query port, credentials in URLs, and the mirror cases that only Go tests cover.
 - Real Stellar archives, large chains, and the performance figures.
-- Product changes after `ce14725`.
+- Product changes after `5ececdc`.
