@@ -153,7 +153,7 @@ func (l *leader) updateReported(now time.Time) {
 // blameLostSegments reports stitched ledgers that no store has although all are connected. Their
 // files were lost while no leader ran, so that no store's inventory could be compared with an earlier one.
 func (l *leader) blameLostSegments(now time.Time) {
-	if l.hasCheckedInventories || slices.ContainsFunc(l.storeList, func(store protocol.StoreInfo) bool { return !store.Connected }) {
+	if l.hasCheckedInventories || slices.ContainsFunc(l.table.ListStores(), func(store protocol.StoreInfo) bool { return !store.Connected }) {
 		return
 	}
 	l.hasCheckedInventories = true
