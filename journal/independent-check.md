@@ -75,6 +75,9 @@ The last two had no other fault of a coordinator, unlike the misses in [fault-ca
 | Reassignment ends when other leases cover the range (`afa3971`) | Stricter. It also omits the failover time of a leader that resumed. Neither is a pass condition |
 | A fault that hits the synced node counts as fired (`043d300`) | As strict as at `baseline`, which did the same without a mark. It remains a weakness: such a run passes without testing a sync. None of the 99 faults of the named scenarios was late, and 9 of the 170 of the seeds were |
 
+The change to the commit stage (3f700f0) was read by someone who did not write it. It only adds a condition that must hold
+before the fault fires, so it is stricter.
+
 ## Not checked
 
 - On separate machines: lost disks, a halt, and more than one run.

@@ -1,0 +1,33 @@
+# The sizing model
+
+## Design
+
+The scheduler is a pure state machine, so the model feeds it the same reports as the coordinator does. Time advances in
+steps of a thousandth of the floor rather than from event to event: every lease's rate changes whenever another one starts
+or ends on a shared resource, so a step recomputes all of them once. 48M ledgers on 256 workers take 1.4 s to simulate.
+
+Shared resources are divided max-min fairly. Snapshot bytes follow the bucket list's levels, and each bucket leaves the
+mirrors once. The first guess of 160 bytes for each account gave 2.62 GB of mirror bytes for the standard chain, where 3.15
+were measured; a fit to the snapshot sizes of three chains, 77 bytes an account and 9.4 a transaction, gave 2.97. That
+moved the `mirror-bound` prediction from 185 to 207 s, before any such run was looked at.
+
+## Predictions and runs
+
+| Run | Command after `sim model` | Model | Predicted | Measured |
+|---|---|---|---|---|
+| Mirror-bound | `--scenario scenarios/mirror-bound.json` | 311eac1 | 207.0 s | 227.6, 229.2, 232.5 s at d5e7cb9 |
+| Slow engine | `--scenario scenarios/slow-engine.json` | 311eac1 | 781.7 s | 816.2 s at ce14725 |
+| Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 50 --stores 16 --worker-cores 1 --store-cores 4 --store-mbit-s 320 --store-disk-mb-s 230 --worker-mbit-s 1000` | 1934d93 | 50.0 s | 75.1 s |
+
+The system of the time of the predictions did not meet two of them at all. Its mirror-bound run was unfinished after 500 s,
+and its store-bound run collapsed under retransmissions. Both gaps were defects of the system, which `mirror-bound.md` and
+`multi-machine.md` describe; the measured column is from after their fixes.
+
+The store-bound error remains. A quarter more bytes than needed crossed the capped links, snapshots took 10 s through them,
+and one slow upload held the last 31 segments for 10 s. The model has none of these, and was not fitted to the run afterwards.
+
+## Unit costs
+
+The predictions used 60 µs a transaction, 35 µs a ledger, 15 s a GB of snapshot and 5 s a GB stored, from the baseline run.
+The defaults were then set from later runs: 48 µs, 37 µs, 22 s and 3 s. None of the three runs is limited by these costs.
+The cost of `--engine none` was guessed at 25 s a GB and measured at 82.
