@@ -3,7 +3,7 @@
 // the fastest library's rate for each kind of work with all cores busy, runs the
 // variants alternately through "sim run", and checks every result.
 //
-//	go run ./bench --scenario standard.json --chain chain
+//	go run ./bench --scenario scenarios/standard.json --chain chain
 //
 // docs/performance.md gives the formula of the floor.
 package main

@@ -35,8 +35,8 @@ injects the process faults while clients query every store, and checks the clien
 history and the final data against the reference archive.
 
 It exits 0 only if the promises held, every planned fault fired, and the outcome was the expected one.`,
-		Example: `  ledgersync sim run --scenario small.json --report report.json
-  ledgersync sim run --scenario standard.json --chain chain --no-process-faults --no-mirror-faults --workers 16`,
+		Example: `  ledgersync sim run --scenario scenarios/small.json --report report.json
+  ledgersync sim run --scenario scenarios/standard.json --chain chain --no-process-faults --no-mirror-faults --workers 16`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runSimRun(command, &options) },
 	}
