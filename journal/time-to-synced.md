@@ -54,6 +54,26 @@ would stall the engine exactly when the mirrors are the limit. A failed batch re
 Half of a signature's cost is the square root that decompresses `R`, which no batch shares, and the library accepts points only
 in compressed form. The floor leaves out applying transactions, indexes, copies, TLS and the kernel; `docs/performance.md` lists their shares.
 
-The end-to-end comparison does not confirm these gains. In three rounds on a host whose speed varied by a quarter, the
+## End to end
+
+On the shared machine, the comparison of commit 8b5b230 did not confirm these gains. In three rounds on a host whose speed varied by a quarter, the
 sync took 761 (734 to 770) core-seconds against the baseline's 805 (654 to 861), and the wall times overlap. One earlier
-round on tmpfs gave 614 against 748. A machine that runs nothing else has to settle it.
+round on tmpfs gave 614 against 748.
+
+Commit ce14725 was then measured on a 32-core AMD EPYC virtual machine that ran nothing else. Each round ran `baseline`
+first and then the three variants, in rotating order. Cells are seconds / core-seconds; the position in the round is in parentheses.
+
+| Round | `baseline`, no faults | No faults | Crashes | Crashes and faulty mirrors |
+|---|---|---|---|---|
+| 1 | 29.4 / 775 | 23.8 / 631 (1) | 22.2 / 603 (2) | 21.7 / 594 (3) |
+| 2 | 25.6 / 668 | 21.8 / 599 (3) | 28.1 / 626 (1) | 22.1 / 605 (2) |
+| 3 | 24.1 / 642 | 29.6 / 630 (2) | 26.4 / 619 (3) | 31.3 / 653 (1) |
+
+- All runs gave the digest `d704a4c7`. A warm-up run of ce14725 before round 1 took 39.8 s and 743 core-seconds.
+- The median CPU time fell by 6%, far less than the profiles above suggested. The ranges are disjoint, but the difference of
+  38 core-seconds is smaller than the baseline's own range, and the baseline became faster in every round. A gain in wall
+  time is not established. The peak memory of a worker fell from 1,020-1,057 MB to 601-610 MB.
+- Wrong guess: that an otherwise idle virtual machine gives steady wall times. The first variant of a round was always
+  the slowest. The virtual CPUs waited 116 s for the host during the variants of round 3 and a model validation that followed
+  them, against 26 and 27 s in the other rounds.
+- The floor, measured after round 2, was 11.47 s: signatures 158, deflate 126, SHA-256 38, inflate 30 and meta 14 core-seconds.
