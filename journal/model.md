@@ -19,6 +19,10 @@ moved the `mirror-bound` prediction from 185 to 207 s, before any such run was l
 | Slow engine | `--scenario scenarios/slow-engine.json` | 311eac1 | 781.7 s | 816.2 s at ce14725 |
 | Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 50 --stores 16 --worker-cores 1 --store-cores 4 --store-mbit-s 320 --store-disk-mb-s 230 --worker-mbit-s 1000` | 1934d93 | 50.0 s | 75.1 s |
 
+For four times the data, the unit costs were fitted on a 32-core machine to a 256,000-ledger chain of the standard load curve
+(seed 11, no faults, three runs) and to as many empty ledgers: 47.3 µs a transaction, 32.2 µs a ledger, 3.21 s a GB stored
+and 0.63 s of start-up. The model then predicted 10.33 s for 1,024,000 ledgers. The runs took 11.12, 10.77 and 10.67 s.
+
 The system of the time of the predictions did not meet two of them at all. Its mirror-bound run was unfinished after 500 s,
 and its store-bound run collapsed under retransmissions. Both gaps were defects of the system, which `mirror-bound.md` and
 `multi-machine.md` describe; the measured column is from after their fixes.
@@ -28,6 +32,6 @@ and one slow upload held the last 31 segments for 10 s. The model has none of th
 
 ## Unit costs
 
-The predictions used 60 µs a transaction, 35 µs a ledger, 15 s a GB of snapshot and 5 s a GB stored, from the baseline run.
+The three predictions of the table used 60 µs a transaction, 35 µs a ledger, 15 s a GB of snapshot and 5 s a GB stored, from the baseline run.
 The defaults were then set from later runs: 48 µs, 37 µs, 22 s and 3 s. None of the three runs is limited by these costs.
 The cost of `--engine none` was guessed at 25 s a GB and measured at 82.
