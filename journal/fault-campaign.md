@@ -88,3 +88,12 @@ In the named scenarios at `f724f75`, the 13 failovers of the leader scenarios to
 corrected measurement, gave reassignments of 0.48, 1.27 and 1.41 s, and 5 segments redone for 3 kills.
 
 Not measured: the replay rate during a failover. Seed 27 went from 17% to 100% across 8 s without a coordinator quorum.
+
+## A blame that named another file
+
+`flipped-segment` failed once in CI at 6a1e573: the final `verify` found a damaged segment. The scenario flips a bit in two
+segments of one store. The store reported the second, and the harness took that report as the blame for both, so it began
+its final check before the scrub, which runs every 20 s, had reached the first. The system had served no wrong byte, and
+`verify` discarded the segment. The harness now requires the blame to name the flipped file. The scenario, its seed and its
+timeouts are unchanged.
+A second reader judged the correction at least as strict. Two flips of one file on one store still share one report.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -136,6 +137,12 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 			if f.File != scenario.FileCache {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
+			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {
+				if f.flippedPaths == nil {
+					f.flippedPaths = map[string]string{}
+				}
+				f.flippedPaths[target.Name] = path
+			}
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
@@ -150,7 +157,8 @@ func (f *plannedFault) observeBlame(status *protocol.Status) {
 	}
 	f.unblamedNames = slices.DeleteFunc(f.unblamedNames, func(name string) bool {
 		return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
-			return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || problem.Source == name)
+			return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || problem.Source == name) &&
+				strings.Contains(problem.Message, f.flippedPaths[name])
 		})
 	})
 	if len(f.unblamedNames) == 0 {

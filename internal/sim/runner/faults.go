@@ -31,7 +31,9 @@ type plannedFault struct {
 	hasLeaderResumed bool
 	// unblamedNames lists the targets whose local disk status has yet to blame.
 	unblamedNames []string
-	report        FiredFault
+	// flippedPaths holds, by target, the segment that the blame must name.
+	flippedPaths map[string]string
+	report       FiredFault
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
