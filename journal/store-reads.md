@@ -55,3 +55,10 @@ ledgers gets both without new code. The chunks are sequential, so a file from a 
 
 Sharing a leader call that is already in flight is the obvious optimization and is wrong: its reply may predate a
 watermark that the caller has seen on another store. Callers join the next call instead, which costs at most one more round trip.
+
+## The wait for a peer's snapshot file
+
+A store waited 250 ms for peers that might hold a snapshot file, and then answered "not found", which sends the worker to
+the mirrors. `TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments` failed once on a loaded machine, probably for this
+reason; the cause was not confirmed. The store now waits 1 s, and the test is unchanged. The cost is a longer wait for an
+absent file while a peer is paused. The effect on mirror bytes was not measured.
