@@ -28,6 +28,7 @@ func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certific
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	listener = lingeringListener{listener, ctx}
 	var err error
 	if certificate == nil {
 		err = server.Serve(listener)
