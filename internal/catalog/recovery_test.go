@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"ledgersync/internal/transport"
+	"ledgersync/internal/wait"
 )
 
 // startCluster returns a running cluster that has saved the value "first".
@@ -191,6 +193,39 @@ func TestLearnerCanReform(t *testing.T) {
 	c.options[index].Reform = true
 	c.startMember(index)
 	c.saveValue(c.requireValue(""), "second")
+}
+
+// etcd compacts a replayed log of more than 100 entries before raft counts them as applied.
+func TestCampaignDuringTheReplayDoesNotCrash(t *testing.T) {
+	c, leader := startCluster(t, 1)
+	for range 110 {
+		leader = c.saveValue(leader, "second")
+	}
+	c.stopAll()
+	options := c.options[0]
+	resumed := &member{options: options, address: options.ListenAddress, directory: directory(options.Directory)}
+	requireNoError(t, resumed.directory.prepare(options.Credentials))
+	for range 30 {
+		s, err := resumed.newServer(bootstrap{})
+		requireNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		for range 16 {
+			go func() {
+				for !s.isRaftLeader() && ctx.Err() == nil {
+					s.startElection(ctx)
+				}
+			}()
+		}
+		for !s.isRaftLeader() && wait.Sleep(ctx, pollInterval) {
+			select {
+			case <-s.crash.done:
+				t.Fatal(s.crash.err)
+			default:
+			}
+		}
+		requireNoError(t, errors.Join(ctx.Err(), s.stop()))
+		cancel()
+	}
 }
 
 func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {

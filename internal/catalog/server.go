@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgersync/internal/transport"
@@ -28,8 +30,9 @@ const (
 	heartbeatInterval = 50 * time.Millisecond
 	// electionTimeout is the lower bound of raft's randomized timeout; the upper bound is twice as long.
 	electionTimeout = 800 * time.Millisecond
-	// quotaBytes is some 40 times the receipts of 48 million ledgers.
-	quotaBytes = 4 << 30
+	// noQuota leaves the disk as the only limit. An exceeded quota would raise a
+	// persistent alarm that refuses every write, the start of a term included.
+	noQuota = -1
 	// retainedRevisions survive each periodic compaction. Nothing reads an old revision.
 	retainedRevisions = 1000
 )
@@ -40,8 +43,6 @@ type server struct {
 	peerHandler http.Handler
 	crash       *crashHook
 	startTime   time.Time
-	// isResumed is true if etcd replays a stored log.
-	isResumed bool
 	// mayLeadAlone is true if the operator re-formed the catalog.
 	mayLeadAlone bool
 	// isCatchingUp is true from a join until the log is applied. Meanwhile etcd lists every member as a voter.
@@ -91,7 +92,7 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 		MaxWALFiles:                 2,
 		AutoCompactionMode:          v3compactor.ModeRevision,
 		AutoCompactionRetention:     retainedRevisions,
-		QuotaBackendBytes:           quotaBytes,
+		QuotaBackendBytes:           noQuota,
 		BackendFreelistType:         bolt.FreelistMapType,
 		MaxRequestBytes:             MaxSaveBytes + 1<<20,
 		WarningApplyDuration:        time.Second,
@@ -105,7 +106,7 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 // newServer loads the directory and starts etcd. It returns etcd's panics and
 // fatal errors during the load as errors.
 func (m *member) newServer(how bootstrap) (*server, error) {
-	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now(), isResumed: len(how.peers) == 0}
+	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now()}
 	s.isCatchingUp.Store(how.isJoining)
 	loaded := make(chan struct{})
 	go func() {
@@ -126,7 +127,7 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 		return nil, s.crash.err
 	case <-loaded:
 	}
-	if len(m.options.Peers) > 1 && s.isResumed && !how.isReforming {
+	if len(m.options.Peers) > 1 && len(how.peers) == 0 && !how.isReforming {
 		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.
 		s.etcd.ForceSnapshot()
 	}
@@ -169,10 +170,30 @@ func (s *server) countVoters() int {
 	return count
 }
 
-// startElection campaigns without waiting for the election timeout.
-func (s *server) startElection(ctx context.Context) {
+// isLogApplied reports whether raft counts every committed entry as applied. etcd's
+// own applied index runs ahead of raft's, and no exported method reaches the raft node.
+func (s *server) isLogApplied(ctx context.Context) bool {
+	field := reflect.ValueOf(s.etcd).Elem().FieldByName("r").FieldByName("Node")
+	node, result := *(*raft.Node)(field.Addr().UnsafePointer()), make(chan raft.Status, 1)
+	go func() { result <- node.Status() }() // blocks forever after a crash of raft
+	select {
+	case status := <-result:
+		return status.Applied >= status.GetCommit()
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// startElection campaigns without waiting for the election timeout, and reports whether it did.
+// It does not while raft counts committed entries as unapplied: etcd may have applied and
+// compacted them already, and raft would panic when it scans them for membership changes.
+func (s *server) startElection(ctx context.Context) bool {
+	if !s.isLogApplied(ctx) {
+		return false
+	}
 	id := uint64(s.etcd.MemberID())
 	_ = s.etcd.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // the timeout is the fallback
+	return true
 }
 
 // confirmQuorumPeriodically maintains quorumTime until ctx ends.

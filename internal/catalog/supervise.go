@@ -19,9 +19,6 @@ const (
 	exclusionDelay = probeTimeout + 4*probeInterval
 	// deadlockTimeout is how long all members may answer and elect nobody before one re-forms the catalog.
 	deadlockTimeout = 10 * electionTimeout
-	// replayDelay separates the replay of a stored log from a campaign. etcd may compact the
-	// replayed entries before raft knows that they are applied, and a campaign then panics.
-	replayDelay = 6 * pollInterval
 	// maxSampleGap is the most that the time between two samples adds to a stopwatch.
 	maxSampleGap = 5 * probeInterval
 	// startDuration is how long a server runs before its start counts as finished.
@@ -51,7 +48,7 @@ func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
 // superviseServer shortens elections, and returns errMustRejoin or
 // errMustReform when raft alone cannot make s part of a working catalog.
 func (m *member) superviseServer(ctx context.Context, s *server) error {
-	var vacancy, exclusion, divergence, replay, deadlock, abandonment stopwatch
+	var vacancy, exclusion, divergence, deadlock, abandonment stopwatch
 	var lastLeader, lastIndex uint64
 	hasCampaigned, hasStarted := false, false
 	for delay := pollInterval; wait.Sleep(ctx, delay); {
@@ -80,11 +77,8 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 
 		isLeaderless := leader == nil && !s.isRaftLeader()
 		rank := view.getRank(self)
-		isReplayed := replay.hasHeldFor(s.etcd.AppliedIndex() > 0 && s.etcd.AppliedIndex() >= s.etcd.CommittedIndex(), replayDelay) || !s.isResumed
 		if isLeaderless && self.IsVoter && self.VoterCount == 1 {
-			if isReplayed {
-				s.startElection(ctx)
-			}
+			s.startElection(ctx)
 			continue
 		}
 		// A silent leader may only be slow, so raft's own timeout decides about it.
@@ -92,8 +86,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 			1+view.countPeers(func(peer observation) bool { return peer.IsVoter }) > self.VoterCount/2
 		hasCampaigned = hasCampaigned && isVacant
 		if vacancy.hasHeldFor(isVacant, vacancyDelay+time.Duration(rank)*rankDelay) && !hasCampaigned {
-			hasCampaigned = true
-			s.startElection(ctx)
+			hasCampaigned = s.startElection(ctx)
 		}
 
 		// Every member answers, so no quorum can be at work unobserved.
