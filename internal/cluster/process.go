@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -162,7 +163,8 @@ func (p *Process) scheduleRestart(err error, failedEarly bool) Exit {
 	if !failedEarly {
 		p.failureCount = 0
 	}
-	if p.failureCount >= maxStartFailures && !p.wasStable {
+	isDiskFull := strings.Contains(err.Error(), syscall.ENOSPC.Error()) // a restart succeeds once space is freed
+	if p.failureCount >= maxStartFailures && !p.wasStable && !isDiskFull {
 		p.enabled = false
 		return Exit{Name: p.Name, Err: err, Permanent: true}
 	}

@@ -34,6 +34,15 @@ func TestProcessIsRestartedUntilItsFailureIsPermanent(t *testing.T) {
 	}
 }
 
+func TestProcessWithAFullDiskIsAlwaysRestarted(t *testing.T) {
+	_, exits := startScript(t, "echo 'ledgersync coordinator: write peer.crt: no space left on device' >&2; exit 1")
+	for range maxStartFailures + 1 {
+		if exit := <-exits; exit.Permanent {
+			t.Fatalf("expected a restart, actual %+v", exit)
+		}
+	}
+}
+
 func TestKilledProcessIsAlwaysRestartedUntilStop(t *testing.T) {
 	process, exits := startScript(t, "exec /bin/sleep 1000")
 	for range maxStartFailures + 1 {

@@ -25,7 +25,7 @@ const (
 	fillerFileName = "filler"
 )
 
-// listDiskDirectories returns the directories that a store or a worker writes to.
+// listDiskDirectories returns the directories that a process writes to.
 func listDiskDirectories(process *cluster.Process) []string {
 	if process.Role == cluster.RoleWorker {
 		return []string{process.Directory, getBucketDirectory(process)}
@@ -164,6 +164,21 @@ func (f *plannedFault) observeBlame(status *protocol.Status) {
 	if len(f.unblamedNames) == 0 {
 		f.report.BlameSeconds = time.Since(f.firedAt).Seconds()
 	}
+}
+
+// acceptExit reports whether exit is that of a coordinator which names its filled disk. That is the
+// blame for all targets: the process serves no status, and without a quorum the others write nothing.
+func (i *injector) acceptExit(exit cluster.Exit) bool {
+	if exit.Permanent || !strings.Contains(exit.Err.Error(), syscall.ENOSPC.Error()) {
+		return false
+	}
+	isAccepted := false
+	for _, fault := range i.faults {
+		if fault.Action == scenario.ActionFillDisk && fault.Role == scenario.RoleCoordinator && slices.Contains(fault.report.Targets, exit.Name) {
+			isAccepted, fault.unblamedNames = true, nil
+		}
+	}
+	return isAccepted
 }
 
 // isBlameMissing excepts a deleted index file, which stays readable and may be merged before the scrub misses it.

@@ -77,6 +77,9 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			}
 		case exit := <-r.cluster.Exits:
 			reporter.Printf("%s ended: %v", exit.Name, exit.Err)
+			if r.injector.acceptExit(exit) {
+				continue
+			}
 			if r.report.addViolation(checker.ViolationCrash, "%s ended by itself: %v", exit.Name, exit.Err); exit.Permanent {
 				return OutcomeStalled, w.latest, w.stopNetwork()
 			}

@@ -123,8 +123,10 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff)
 	}
 	isFileAction := f.Action == ActionFlipBit || f.Action == ActionDeleteFile
-	if isFileAction || f.Action == ActionFillDisk {
+	if isFileAction {
 		checkChoice(v, prefix+"role", f.Role, RoleStore, RoleWorker)
+	} else if f.Action == ActionFillDisk {
+		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker)
 	}
 	switch {
 	case isFileAction && f.Role == RoleStore:
