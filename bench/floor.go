@@ -19,7 +19,9 @@ type floor struct {
 	// Limits are the CPU, the mirrors, the network and the disk, in seconds.
 	Limits  []term
 	Seconds float64
-	// SecondsWithOwnVerifier replaces the library's signature rate with ledgersync's.
+	// SecondsWithoutDeflate stores the archive as MinLZ and leaves gzip to the time of a request, as ledgersync does.
+	SecondsWithoutDeflate float64
+	// SecondsWithOwnVerifier also replaces the library's signature rate with ledgersync's.
 	SecondsWithOwnVerifier float64
 }
 
@@ -43,7 +45,7 @@ func computeFloor(description *scenario.Scenario, work *minimumWork, rates *mach
 		newTerm("SHA-256", "B", work.HashedBytes, rates.SHA256),
 		newTerm("inflate", "B", work.InflatedBytes, rates.Inflate),
 		newTerm("deflate", "B", work.DeflatedBytes, rates.Deflate),
-		newTerm("meta, S2 or zstd", "B", work.MetaBytes, max(rates.S2, rates.Zstd)),
+		newTerm("meta, MinLZ or zstd", "B", work.MetaBytes, max(rates.MinLZ, rates.Zstd)),
 	}}
 	var coreSeconds float64
 	for _, current := range f.Terms {
@@ -58,6 +60,8 @@ func computeFloor(description *scenario.Scenario, work *minimumWork, rates *mach
 	}
 	otherSeconds := max(f.Limits[1].Seconds, f.Limits[2].Seconds, f.Limits[3].Seconds)
 	f.Seconds = max(f.Limits[0].Seconds, otherSeconds)
+	coreSeconds += work.DeflatedBytes/rates.ArchiveMinLZ - work.DeflatedBytes/rates.Deflate
+	f.SecondsWithoutDeflate = max(coreSeconds/float64(rates.CoreCount), otherSeconds)
 	f.SecondsWithOwnVerifier = max((coreSeconds-f.Terms[0].Seconds+work.Signatures/rates.OwnSignatures)/float64(rates.CoreCount), otherSeconds)
 	return f
 }
@@ -87,7 +91,7 @@ func (f *floor) writeText(output io.Writer) error {
 	}
 	writeTerms("work\tminimum\trate of one core\tcore-seconds", f.Terms)
 	writeTerms("limit\tminimum\trate of the machine\tseconds", f.Limits)
-	fmt.Fprintf(table, "floor %.2f s; %.2f s with ledgersync's own verifier (%.0f signatures/s). S2 %.0f MB/s, zstd %.0f MB/s.\n",
-		f.Seconds, f.SecondsWithOwnVerifier, f.Rates.OwnSignatures, f.Rates.S2/1e6, f.Rates.Zstd/1e6)
+	fmt.Fprintf(table, "floor %.2f s; %.2f s with MinLZ (%.0f MB/s) instead of deflate; %.2f s with ledgersync's own verifier (%.0f signatures/s) too\n",
+		f.Seconds, f.SecondsWithoutDeflate, f.Rates.ArchiveMinLZ/1e6, f.SecondsWithOwnVerifier, f.Rates.OwnSignatures)
 	return table.Flush()
 }

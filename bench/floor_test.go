@@ -20,7 +20,7 @@ func TestFloorIsTheLargestLimit(t *testing.T) {
 		"disk, with two replicas":            {[]scenario.Mirror{{}}, 3, 50, 40},
 	} {
 		rates := &machineRates{
-			CoreCount: 12, Signatures: 10, OwnSignatures: 20, SHA256: 10, Inflate: 10, Deflate: 10, Zstd: 10, S2: 50,
+			CoreCount: 12, Signatures: 10, OwnSignatures: 20, SHA256: 10, Inflate: 10, Deflate: 10, Zstd: 10, MinLZ: 50, ArchiveMinLZ: 40,
 			DiskBytesPerSecond: test.diskRate, LoopbackBytesPerSecond: 1e9, MetaCompressionRatio: 5,
 		}
 		description := &scenario.Scenario{Mirrors: test.mirrors, Cluster: scenario.Cluster{Stores: test.storeCount}}

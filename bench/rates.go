@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 
 	"ledgersync/internal/sim/scenario"
 )
@@ -28,7 +28,8 @@ const (
 type machineRates struct {
 	CoreCount                            int
 	Signatures, SHA256, Inflate, Deflate float64
-	Zstd, S2                             float64
+	Zstd, MinLZ                          float64 // on meta
+	ArchiveMinLZ                         float64 // on the samples of Deflate
 	DiskBytesPerSecond                   float64
 	LoopbackBytesPerSecond               float64
 	// OwnSignatures is the rate of ledgersync's verifier. It is not part of the floor.
@@ -70,10 +71,7 @@ func measureRates(ctx context.Context, directory string, description *scenario.S
 	cases = append(cases, rateCase{&rates.Zstd, func() step {
 		output := make([]byte, 0, 2*maxSampleBytes)
 		return cycleSamples(inputs.meta, func(index int) error { encoder.EncodeAll(inputs.meta[index], output); return nil })
-	}}, rateCase{&rates.S2, func() step {
-		output := make([]byte, s2.MaxEncodedLen(maxSampleBytes))
-		return cycleSamples(inputs.meta, func(index int) error { s2.Encode(output, inputs.meta[index]); return nil })
-	}})
+	}}, rateCase{&rates.MinLZ, newMinLZCase(inputs.meta)}, rateCase{&rates.ArchiveMinLZ, newMinLZCase(inputs.deflate)})
 	for range rateRoundCount {
 		for _, current := range cases {
 			amount, _, cpuTime, err := runOnAllCores(current.newStep)
@@ -90,6 +88,16 @@ func measureRates(ctx context.Context, directory string, description *scenario.S
 		rates.DiskBytesPerSecond, rates.LoopbackBytesPerSecond = max(rates.DiskBytesPerSecond, diskRate), max(rates.LoopbackBytesPerSecond, loopbackRate)
 	}
 	return rates, nil
+}
+
+func newMinLZCase(samples [][]byte) func() step {
+	return func() step {
+		output := make([]byte, minlz.MaxEncodedLen(maxSampleBytes))
+		return cycleSamples(samples, func(index int) error {
+			_, err := minlz.Encode(output, samples[index], minlz.LevelSuperFast)
+			return err
+		})
+	}
 }
 
 // runOnAllCores repeats a step on each core for rateRoundDuration. Creating the steps is not timed.

@@ -43,6 +43,14 @@ func NewCompressor(destination io.Writer) *Compressor {
 
 func (c *Compressor) Write(content []byte) (int, error) { return c.deflater.Write(content) }
 
+// WriteRecord writes record with its mark, unless it is nil. Close returns any error.
+func (c *Compressor) WriteRecord(record []byte) {
+	if record != nil {
+		_, _ = c.Write(AppendRecordMark(c.mark[:0], len(record)))
+		_, _ = c.Write(record)
+	}
+}
+
 // Close completes the gzip stream and releases c. It does not close the destination.
 func (c *Compressor) Close() error {
 	err := c.deflater.Close()
@@ -83,11 +91,7 @@ func GetRecord(ledger *chain.Ledger, category Category) []byte {
 func WriteCheckpointFile(destination io.Writer, category Category, ledgers []chain.Ledger) error {
 	compressor := NewCompressor(destination)
 	for index := range ledgers {
-		if record := GetRecord(&ledgers[index], category); record != nil {
-			// Write errors are sticky, and Close returns them.
-			_, _ = compressor.Write(AppendRecordMark(compressor.mark[:0], len(record)))
-			_, _ = compressor.Write(record)
-		}
+		compressor.WriteRecord(GetRecord(&ledgers[index], category))
 	}
 	return compressor.Close()
 }

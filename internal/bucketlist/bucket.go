@@ -27,6 +27,8 @@ func (b *bucket) Hash() chain.Hash {
 	return b.hash
 }
 
+func (b *bucket) SizeBytes() int64 { return int64(b.getSizeBytes()) }
+
 func (b *bucket) WriteTo(writer io.Writer) (int64, error) {
 	if b.file != nil {
 		return b.file.writeContent(writer)

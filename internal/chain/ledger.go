@@ -19,6 +19,8 @@ type Ledger struct {
 // Bucket is the immutable content of one bucket. It is safe for concurrent use.
 type Bucket interface {
 	Hash() Hash
+	// SizeBytes returns the size of the uncompressed content.
+	SizeBytes() int64
 	// WriteTo writes the uncompressed content, record marks included.
 	io.WriterTo
 	// Release drops this reference. The holder calls it exactly once.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/store/reader"
 )
 
 func (h *Handler) serveArchive(writer http.ResponseWriter, request *http.Request) {
@@ -34,10 +35,18 @@ func (h *Handler) serveArchiveFile(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	defer h.downloadSlots.release()
+	if err := h.openSlots.acquire(ctx); err != nil {
+		return err
+	}
 	// A download may outlast the request timeout. Each read and each write is bounded.
 	content, err := h.backend.OpenArchiveFile(request.Context(), file)
+	h.openSlots.release()
 	if err != nil {
 		return err
+	}
+	defer h.downloadBytes.Add(-content.MemoryBytes)
+	if h.downloadBytes.Add(content.MemoryBytes) > maxDownloadBytes {
+		return fmt.Errorf("%w: downloads in progress hold over %d bytes of memory", reader.ErrUnavailable, maxDownloadBytes)
 	}
 
 	header := writer.Header()

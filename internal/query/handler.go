@@ -42,7 +42,8 @@ const (
 
 	maxConcurrentQueries   = 4096
 	maxConcurrentDownloads = 512
-	maxParallelReads       = 16 // within one request
+	maxDownloadBytes       = 512 << 20 // in memory, of all downloads
+	maxParallelReads       = 16        // within one request
 )
 
 //go:embed openapi.json
@@ -92,6 +93,10 @@ type Handler struct {
 	querySlots, downloadSlots semaphore
 	// pageSlots bounds the memory of replies that may have MaxPageBytes.
 	pageSlots semaphore
+	// openSlots bounds the archive files that are being compressed in memory, and
+	// downloadBytes is the size of those that are being sent.
+	openSlots     semaphore
+	downloadBytes atomic.Int64
 }
 
 // NewHandler returns the API over backend.
@@ -103,6 +108,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 		querySlots:    make(semaphore, maxConcurrentQueries),
 		downloadSlots: make(semaphore, maxConcurrentDownloads),
 		pageSlots:     make(semaphore, max(16, 4*runtime.GOMAXPROCS(0))),
+		openSlots:     make(semaphore, max(32, 4*runtime.GOMAXPROCS(0))),
 	}
 	h.handleJSON("GET /v1/status", h.querySlots, h.getStatus)
 	h.handleJSON("GET /v1/ledgers/{sequence}", h.querySlots, h.getLedger)

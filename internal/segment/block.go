@@ -5,16 +5,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
-// A ledger block is one S2 block of consecutive ledger records:
+// A ledger block is one compressed block of consecutive ledger records:
 //
 //	record = flags u32, sizes of header, transactions, results and meta 4×u32,
 //	         [header, transactions], results, meta
@@ -47,20 +47,30 @@ func writeBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) erro
 	if len(encoder.plain) > maxBlockBytes {
 		return fmt.Errorf("block of ledger %d has %d bytes, the limit is %d", ledgers[len(ledgers)-1].Sequence, len(encoder.plain), maxBlockBytes)
 	}
-	encoder.compressed = slices.Grow(encoder.compressed[:0], s2.MaxEncodedLen(len(encoder.plain)))
-	_, err := output.Write(s2.Encode(encoder.compressed[:cap(encoder.compressed)], encoder.plain))
+	var err error
+	if encoder.compressed, err = compressBlock(encoder.compressed, encoder.plain); err == nil {
+		_, err = output.Write(encoder.compressed)
+	}
 	return err
 }
 
+// compressBlock uses S2 for a block above the limit of MinLZ, whose decoder reads both.
+func compressBlock(buffer, plain []byte) ([]byte, error) {
+	if len(plain) > minlz.MaxBlockSize {
+		return s2.Encode(buffer[:cap(buffer)], plain), nil
+	}
+	return minlz.Encode(buffer, plain, minlz.LevelSuperFast)
+}
+
 func decompressBlock(compressed []byte) ([]byte, error) {
-	sizeBytes, err := s2.DecodedLen(compressed)
+	sizeBytes, err := minlz.DecodedLen(compressed)
 	if err != nil {
 		return nil, err
 	}
 	if sizeBytes > maxBlockBytes {
 		return nil, fmt.Errorf("block claims %d bytes, the limit is %d", sizeBytes, maxBlockBytes)
 	}
-	return s2.Decode(nil, compressed)
+	return minlz.Decode(nil, compressed)
 }
 
 // isInMeta reports whether parseRecord can restore the header and the

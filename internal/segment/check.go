@@ -126,7 +126,10 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 	var ledgers []chain.Ledger
 	var buckets []chain.Hash
 	for i := int(kindHeaders); i < len(files); i++ {
-		err := c.inflateFile(&files[i], func(content io.Reader) (err error) {
+		if files[i].isDerived() {
+			continue
+		}
+		err := c.decodeFile(&files[i], func(content io.Reader) (err error) {
 			switch files[i].kind {
 			case kindHeaders:
 				ledgers, err = archive.ReadHeaders(content, last.Sequence, &chain.Anchor{Ledger: last.Sequence, Hash: last.Hash})
@@ -171,12 +174,10 @@ func (c *contentChecker) checkState(file *fileRow, last *chain.Ledger, buckets [
 	return nil
 }
 
-// inflateFile passes the uncompressed content of a gzip file to check.
-func (c *contentChecker) inflateFile(file *fileRow, check func(io.Reader) error) error {
+// decodeFile passes the uncompressed content of a stored file to check.
+func (c *contentChecker) decodeFile(file *fileRow, check func(io.Reader) error) error {
 	source := &contextReader{ctx: c.ctx, source: c.reader.openExtent(file.extent)}
-	content := archive.NewDecompressor(source)
-	defer content.Close()
-	err := check(content)
+	err := DecodeFile(source, check)
 	if source.err != nil {
 		return source.err
 	}

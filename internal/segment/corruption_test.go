@@ -38,8 +38,11 @@ func requireCorrupt(t *testing.T, name string, file []byte) {
 
 func TestFlippedBitIsDetectedAndNeverServed(t *testing.T) {
 	source, ledgers := newSmallChain(t), chain.Range{First: 50, Last: 65}
-	file, files := source.WriteSegment(t, ledgers), source.WriteArchive(t)
-	headerFile := archive.File{Category: archive.CategoryLedger, Checkpoint: 63}
+	file, headerFile := source.WriteSegment(t, ledgers), archive.File{Category: archive.CategoryLedger, Checkpoint: 63}
+	intact, err := source.OpenSegment(t, ledgers).OpenFile(headerFile)
+	requireNoError(t, err)
+	expected, err := io.ReadAll(intact)
+	requireNoError(t, err)
 	for offset := range file {
 		if offset%97 != 0 && offset > 16 && offset < len(file)-300 {
 			continue
@@ -55,7 +58,7 @@ func TestFlippedBitIsDetectedAndNeverServed(t *testing.T) {
 			t.Fatalf("offset %d: served a wrong ledger; error %v", offset, err)
 		}
 		if content, err := reader.OpenFile(headerFile); err == nil {
-			if served, _ := io.ReadAll(content); !bytes.HasPrefix(files[headerFile.Path()], served) {
+			if served, _ := io.ReadAll(content); !bytes.HasPrefix(expected, served) {
 				t.Fatalf("offset %d: served wrong bytes of a file", offset)
 			}
 		}

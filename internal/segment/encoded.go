@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"ledgersync/internal/chain"
 )
@@ -39,7 +39,7 @@ func (r *Reader) ReadEncodedLedgers(ledgers chain.Range, targetBytes int) (*Enco
 		if err != nil {
 			return nil, err
 		}
-		blockBytes, err := s2.DecodedLen(block)
+		blockBytes, err := minlz.DecodedLen(block)
 		if err != nil {
 			return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
 		}

@@ -1,5 +1,7 @@
 package segment
 
+import "testing"
+
 // Sizes that the corruption tests need.
 const (
 	PageBytes     = pageBytes
@@ -19,5 +21,16 @@ func RewriteChecksums(file []byte) {
 	}
 }
 
-// IsInMeta exposes isInMeta.
-var IsInMeta = isInMeta
+// Functions under test.
+var (
+	IsInMeta        = isInMeta
+	CompressBlock   = compressBlock
+	DecompressBlock = decompressBlock
+)
+
+// SetMaxDeferredBytes changes the limit until the end of a test that is not parallel.
+func SetMaxDeferredBytes(t *testing.T, limitBytes int64) {
+	previous := maxDeferredBytes
+	maxDeferredBytes = limitBytes
+	t.Cleanup(func() { maxDeferredBytes = previous })
+}

@@ -203,6 +203,11 @@ type fileRow struct {
 	extent
 }
 
+// isDerived reports whether the file is not stored, but written from the ledger blocks.
+func (r *fileRow) isDerived() bool {
+	return r.sizeBytes == 0 && (r.kind == kindTransactions || r.kind == kindResults)
+}
+
 func (r *fileRow) appendTo(buffer []byte) []byte {
 	buffer = byteOrder.AppendUint32(buffer, uint32(r.kind))
 	buffer = byteOrder.AppendUint32(buffer, uint32(r.checkpoint))

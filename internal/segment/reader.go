@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 )
 
@@ -168,50 +167,6 @@ func decodeBlock(compressed []byte, part extent) ([]byte, error) {
 		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
 	}
 	return block, nil
-}
-
-func (r *Reader) readFileRows() ([]fileRow, error) {
-	table, err := r.readExtent(extent{offset: r.footer.getFileTableOffset(), sizeBytes: int64(r.footer.FileCount) * fileRowBytes})
-	if err != nil {
-		return nil, err
-	}
-	rows := make([]fileRow, r.footer.FileCount)
-	for i := range rows {
-		rows[i] = parseFileRow(table[i*fileRowBytes:])
-		if rows[i].kind > kindBucket {
-			return nil, newCorruptionError("file %d has unknown kind %d", i, rows[i].kind)
-		}
-		if err := r.checkExtent(rows[i].extent); err != nil {
-			return nil, err
-		}
-	}
-	return rows, nil
-}
-
-func (r *fileRow) getFile() archive.File {
-	if r.kind == kindBucket {
-		return archive.File{Category: archive.CategoryBucket, Bucket: r.hash}
-	}
-	return archive.File{Category: checkpointCategories[r.kind], Checkpoint: r.checkpoint}
-}
-
-func (r *Reader) openExtent(part extent) *io.SectionReader {
-	return io.NewSectionReader(&r.pages, part.offset, part.sizeBytes)
-}
-
-// OpenFile returns the bytes that an archive serves for file, or ErrNotFound.
-// They are verified as they are read, so any read may report ErrCorrupt.
-func (r *Reader) OpenFile(file archive.File) (*io.SectionReader, error) {
-	rows, err := r.readFileRows()
-	if err != nil {
-		return nil, err
-	}
-	for i := range rows {
-		if rows[i].getFile() == file {
-			return r.openExtent(rows[i].extent), nil
-		}
-	}
-	return nil, fmt.Errorf("%s is %w %s", file.Path(), ErrNotFound, r.info.Receipt.Range)
 }
 
 // ReadIndexRun returns the segment's run, for index.Index.Add.

@@ -74,14 +74,70 @@ func checkFiles(t *testing.T, reader *segment.Reader, files map[string][]byte, c
 		expectedFiles = append(expectedFiles, archive.File{Category: archive.CategoryBucket, Bucket: bucket.Hash()})
 	}
 	for _, file := range expectedFiles {
-		content, err := reader.OpenFile(file)
-		requireNoError(t, err)
+		content := openArchiveFile(t, reader, file)
 		expected := files[file.Path()]
 		for _, offset := range []int64{0, int64(len(expected) / 3)} {
 			actual := make([]byte, content.Size()-offset)
 			if _, err := content.ReadAt(actual, offset); err != nil || !bytes.Equal(actual, expected[offset:]) {
 				t.Fatalf("%s from offset %d differs from the archive's file; error %v", file.Path(), offset, err)
 			}
+		}
+	}
+}
+
+// openArchiveFile returns the bytes that an archive serves for file.
+func openArchiveFile(t *testing.T, reader *segment.Reader, file archive.File) *io.SectionReader {
+	t.Helper()
+	stored, err := reader.OpenFile(file)
+	requireNoError(t, err)
+	prefix := make([]byte, 1)
+	_, err = stored.ReadAt(prefix, 0)
+	if requireNoError(t, err); segment.IsArchiveFile(prefix) {
+		return stored.SectionReader
+	}
+	var converted bytes.Buffer
+	requireNoError(t, segment.ConvertFile(&converted, stored))
+	return io.NewSectionReader(bytes.NewReader(converted.Bytes()), 0, int64(converted.Len()))
+}
+
+func TestOnlyLargeFilesAreStoredAsGzip(t *testing.T) {
+	source, ledgers := newTestChain(t), chain.Range{First: 64, Last: 127}
+	for limitBytes, expected := range map[int64]bool{0: true, 1 << 20: false} {
+		segment.SetMaxDeferredBytes(t, limitBytes)
+		checkRoundTrip(t, source, source.WriteArchive(t), ledgers)
+		for _, file := range []archive.File{
+			{Category: archive.CategoryTransactions, Checkpoint: 127}, {Category: archive.CategoryResults, Checkpoint: 127},
+			{Category: archive.CategoryBucket, Bucket: source.Snapshots[127].NewBuckets[0].Hash()},
+		} {
+			stored, err := source.OpenSegment(t, ledgers).OpenFile(file)
+			requireNoError(t, err)
+			content, err := io.ReadAll(stored)
+			if actual := stored.Derived == nil && segment.IsArchiveFile(content); err != nil || actual != expected {
+				t.Errorf("limit %d, %s: stored as gzip: expected %t, actual %t, error %v", limitBytes, file.Path(), expected, actual, err)
+			}
+		}
+	}
+}
+
+// dividedBucket writes its content in pieces of pieceBytes.
+type dividedBucket struct {
+	segmenttest.Bucket
+	pieceBytes int
+}
+
+func (b dividedBucket) WriteTo(output io.Writer) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{output}, io.LimitReader(bytes.NewReader(b.Bucket), b.SizeBytes()), make([]byte, b.pieceBytes))
+}
+
+func TestBytesDoNotDependOnBucketWrites(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 2 << 20})
+	expected, buckets := source.WriteSegment(t, source.GetRange()), slices.Clone(source.Snapshots[63].NewBuckets)
+	for _, pieceBytes := range []int{1000, 256 << 10, 300_000} {
+		for i, bucket := range buckets {
+			source.Snapshots[63].NewBuckets[i] = dividedBucket{bucket.(segmenttest.Bucket), pieceBytes}
+		}
+		if !bytes.Equal(source.WriteSegment(t, source.GetRange()), expected) {
+			t.Errorf("writes of %d bytes give another segment than one write", pieceBytes)
 		}
 	}
 }
@@ -94,6 +150,15 @@ func TestRoundTrip(t *testing.T) {
 		{First: 319, Last: 319}, {First: 320, Last: 320}, {First: 100, Last: 200},
 	} {
 		t.Run(ledgers.String(), func(t *testing.T) { checkRoundTrip(t, source, files, ledgers) })
+	}
+}
+
+func TestLedgerAboveTheBlockLimitOfMinLZ(t *testing.T) {
+	plain := bytes.Repeat([]byte("ledger"), 2<<20)
+	compressed, err := segment.CompressBlock(nil, plain)
+	requireNoError(t, err)
+	if actual, err := segment.DecompressBlock(compressed); err != nil || !bytes.Equal(actual, plain) {
+		t.Fatalf("expected the %d bytes back, actual %d, error %v", len(plain), len(actual), err)
 	}
 }
 

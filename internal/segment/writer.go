@@ -212,8 +212,13 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task 
 		_, err := output.Write(snapshot.State)
 		return err
 	})
-	for kind := kindHeaders; kind <= kindResults; kind++ {
+	// The blocks have the headers too, but a header walk should not read the meta.
+	addFile(kindHeaders, chain.Hash{}, func(output io.Writer) error { return writeHeaders(output, w.checkpoint) })
+	for kind := kindTransactions; kind <= kindResults; kind++ {
 		addFile(kind, chain.Hash{}, func(output io.Writer) error {
+			if w.isDerivable(kind) {
+				return nil
+			}
 			return archive.WriteCheckpointFile(output, checkpointCategories[kind], w.checkpoint)
 		})
 	}
@@ -224,13 +229,26 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task 
 			continue
 		}
 		addFile(kindBucket, hash, func(output io.Writer) error {
-			if err := archive.WriteBucketFile(output, bucket); err != nil {
+			if err := writeBucket(output, bucket); err != nil {
 				return fmt.Errorf("bucket %s: %w", hash, err)
 			}
 			return nil
 		})
 	}
 	return tasks
+}
+
+// isDerivable reports whether a file of the open checkpoint is left to Reader.OpenFile,
+// which writes it from the ledger blocks.
+func (w *Writer) isDerivable(kind fileKind) bool {
+	if w.checkpoint[0].Sequence < w.footer.Identity.First {
+		return false
+	}
+	var sizeBytes int64
+	for i := range w.checkpoint {
+		sizeBytes += int64(len(archive.GetRecord(&w.checkpoint[i], checkpointCategories[kind])))
+	}
+	return sizeBytes <= maxDeferredBytes
 }
 
 // Finish ends the segment at the last appended ledger and returns its receipt.

@@ -199,7 +199,7 @@ func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.
 }
 
 func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {
-	response.Header().Set("Content-Type", "application/gzip")
+	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set("ETag", strconv.Quote(entityTag))
 	http.ServeContent(newDownloadResponse(response), request, "", time.Time{}, content)
 }

@@ -315,7 +315,7 @@ func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 
 func TestArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
 	t.Parallel()
-	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 6 << 20})
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}) // a smaller one is read whole when it is opened
 	for faultyIndex := range 2 {
 		_, stores := startReplicatedCluster(t, source)
 		path, expected := findLargestFile(source.WriteArchive(t))

@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment"
 	"ledgersync/internal/segment/segmenttest"
 	"ledgersync/internal/store/storeclient"
 )
@@ -21,10 +22,10 @@ import (
 // fetchBucket returns nil only if the stores supplied content with the hash.
 func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
 	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, nil, func(compressed io.Reader) error {
-		content := archive.NewDecompressor(compressed)
-		defer content.Close()
-		_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
-		return err
+		return segment.DecodeFile(compressed, func(content io.Reader) error {
+			_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
+			return err
+		})
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/chain"
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment"
 	"ledgersync/internal/store/storeclient"
 )
 
@@ -103,9 +104,9 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 	if l.isLoading.Load() {
 		stores, _, _ := s.worker.getStores()
 		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, l.noteActivity, func(compressed io.Reader) error {
-			content := archive.NewDecompressor(activityReader{compressed, l})
-			defer content.Close()
-			return consume(archive.NewBucketReader(content, hash))
+			return segment.DecodeFile(activityReader{compressed, l}, func(content io.Reader) error {
+				return consume(archive.NewBucketReader(content, hash))
+			})
 		})
 		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); err == nil || isDiskError {
 			return err

@@ -89,6 +89,8 @@ func (b *spooledBucket) appendBlock(block []byte) error {
 
 func (b *spooledBucket) Hash() chain.Hash { return b.hash }
 
+func (b *spooledBucket) SizeBytes() int64 { return b.memoryBytes + b.fileBytes }
+
 // WriteTo hashes content that was on disk again, and fails if it changed.
 func (b *spooledBucket) WriteTo(destination io.Writer) (int64, error) {
 	content := io.Reader(&blockReader{blocks: b.blocks})

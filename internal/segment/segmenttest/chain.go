@@ -32,6 +32,9 @@ func (b Bucket) WriteTo(output io.Writer) (int64, error) { return bytes.NewReade
 // Release implements chain.Bucket.
 func (Bucket) Release() {}
 
+// SizeBytes implements chain.Bucket.
+func (b Bucket) SizeBytes() int64 { return int64(len(b)) }
+
 // Chain is consecutive ledgers from the start of a checkpoint.
 type Chain struct {
 	Engine    string // of its segments; "test" if empty

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ type readFileRequest struct {
 	File       archive.File
 	Checkpoint chain.Sequence // selects the segment
 	Offset     int64
-	MaxBytes   int64
+	MaxBytes   int64 // ignored for a derived file, which is computed as a whole
 }
 
 type readFileReply struct {
@@ -48,7 +49,9 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 			return err
 		}
 		reply.IsFound, reply.SizeBytes = true, content.Size()
-		if sizeBytes := min(request.MaxBytes, chunkBytes, reply.SizeBytes-request.Offset); sizeBytes > 0 {
+		if content.Derived != nil {
+			reply.Data = content.Derived[min(request.Offset, reply.SizeBytes):]
+		} else if sizeBytes := min(request.MaxBytes, chunkBytes, reply.SizeBytes-request.Offset); sizeBytes > 0 {
 			reply.Data = make([]byte, sizeBytes)
 			_, err = io.ReadFull(io.NewSectionReader(content, request.Offset, sizeBytes), reply.Data)
 		}
@@ -62,6 +65,10 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 type File struct {
 	io.ReadSeeker
 	SizeBytes int64
+	// MemoryBytes is the part of the file that is held in memory at first.
+	MemoryBytes int64
+	// isArchiveFile is false for a file that needs segment.ConvertFile.
+	isArchiveFile bool
 }
 
 // chunkedFile is an io.ReaderAt that keeps the latest chunk.
@@ -103,7 +110,7 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (byteCount int, _ erro
 }
 
 // OpenSegmentFile opens file in the segment that contains checkpoint, whether or
-// not that is stitched. It is for workers, which verify what they read.
+// not that is stitched. It is for workers, which verify what they read with segment.DecodeFile.
 func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
 	content := &chunkedFile{ctx: ctx, reader: r, request: readFileRequest{File: file, Checkpoint: checkpoint}}
 	reply, err := content.load(0, firstChunkBytes)
@@ -114,11 +121,14 @@ func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpo
 		return nil, fmt.Errorf("%s is %w", file.Path(), ErrNotFound)
 	}
 	content.sizeBytes = reply.SizeBytes
-	return &File{ReadSeeker: io.NewSectionReader(content, 0, reply.SizeBytes), SizeBytes: reply.SizeBytes}, nil
+	return &File{
+		ReadSeeker: io.NewSectionReader(content, 0, reply.SizeBytes), SizeBytes: reply.SizeBytes,
+		MemoryBytes: int64(len(reply.Data)), isArchiveFile: segment.IsArchiveFile(reply.Data),
+	}, nil
 }
 
 // OpenArchiveFile opens a file of a stitched checkpoint, or a bucket that one
-// references. Reads of the file use ctx.
+// references. It may compress the file first. Reads of the file use ctx.
 func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File, error) {
 	if file.Category != archive.CategoryBucket {
 		if !file.Checkpoint.IsCheckpoint() {
@@ -127,7 +137,7 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File,
 		if err := r.CheckSynced(ctx, file.Checkpoint); err != nil {
 			return nil, err
 		}
-		return r.OpenSegmentFile(ctx, file, file.Checkpoint)
+		return r.openServedFile(ctx, file, file.Checkpoint)
 	}
 	checkpoint, err := findStitched(ctx, r, func(within chain.Range) (chain.Sequence, error) {
 		var location BucketLocation
@@ -140,7 +150,20 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File,
 	if err != nil {
 		return nil, err
 	}
-	return r.OpenSegmentFile(ctx, file, checkpoint)
+	return r.openServedFile(ctx, file, checkpoint)
+}
+
+// openServedFile is OpenSegmentFile for the bytes that an archive serves.
+func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
+	stored, err := r.OpenSegmentFile(ctx, file, checkpoint)
+	if err != nil || stored.isArchiveFile {
+		return stored, err
+	}
+	content := bytes.NewBuffer(make([]byte, 0, stored.SizeBytes))
+	if err := segment.ConvertFile(content, stored); err != nil {
+		return nil, fmt.Errorf("compress %s: %w", file.Path(), err)
+	}
+	return &File{ReadSeeker: bytes.NewReader(content.Bytes()), SizeBytes: int64(content.Len()), MemoryBytes: int64(content.Cap())}, nil
 }
 
 // ReadSegmentState returns the state file of checkpoint from any segment,
