@@ -29,6 +29,8 @@ type plannedFault struct {
 	// returnedAt is zero until the targets are back.
 	returnedAt       time.Time
 	hasLeaderResumed bool
+	// haveWorkersResumed is true once returned targets have gone on with their leases.
+	haveWorkersResumed bool
 	// unblamedNames lists the targets whose local disk status has yet to blame.
 	unblamedNames []string
 	// flippedPaths holds, by target, the segment that the blame must name.
@@ -175,8 +177,10 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 	}
 	fault.report.Late = fault.AtProgress < 1 && status.State == protocol.StateSynced
 	fault.report.Overlapped = len(i.affected) > 0
-	for _, other := range i.affected {
-		other.report.Overlapped = other.report.Overlapped || other.report.ReassignmentSeconds+other.report.FailoverSeconds == 0
+	for _, other := range i.faults {
+		if other != fault && other.isRecovering() {
+			other.report.Overlapped = true
+		}
 	}
 	if fault.File != "" && (fault.DurationMilliseconds == nil || *fault.DurationMilliseconds == 0) {
 		fault.returnedAt = fault.firedAt // the process keeps running
@@ -250,6 +254,15 @@ func (f *plannedFault) isTemporarilyActive() bool {
 	return f.targets != nil && f.DurationMilliseconds != nil && f.returnedAt.IsZero()
 }
 
+// isRecovering reports whether f is in effect, or has ended with its failover or reassignment still to come.
+func (f *plannedFault) isRecovering() bool {
+	if f.targets == nil || f.report.ReassignmentSeconds+f.report.FailoverSeconds > 0 {
+		return false
+	}
+	return f.returnedAt.IsZero() || !f.hasLeaderResumed && slices.Contains(f.report.Targets, f.before.Leader) ||
+		!f.haveWorkersResumed && f.File == "" && len(listReplayLeases(f.before, f.report.Targets)) > 0
+}
+
 // isQuietSince reports whether no fault has fired or ended since moment, and none will end.
 func (i *injector) isQuietSince(moment time.Time) bool {
 	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, (*plannedFault).isTemporarilyActive)
@@ -265,13 +278,15 @@ func (f *plannedFault) measureRecovery(status *protocol.Status) {
 		result.FailoverSeconds = seconds
 	}
 	lost := listReplayLeases(f.before, f.report.Targets)
-	if result.ReassignmentSeconds > 0 || len(lost) == 0 || f.File != "" || f.Action == scenario.ActionFillDisk {
+	if result.ReassignmentSeconds > 0 || f.haveWorkersResumed || len(lost) == 0 || f.File != "" || f.Action == scenario.ActionFillDisk {
 		return
 	}
 	isRevoked := status.Progress.LeasesLost > f.before.Progress.LeasesLost || status.Epoch > f.before.Epoch
 	for _, lease := range lost {
 		isHeld := slices.ContainsFunc(listReplayLeases(status, f.report.Targets), func(held protocol.LeaseStatus) bool { return held.Range.First == lease.Range.First })
 		if isHeld && !isRevoked {
+			// The end of a lease that its worker has kept is no reassignment.
+			f.haveWorkersResumed = isResumed
 			return
 		}
 		for ledger := lease.Uploaded + 1; ledger <= lease.Range.Last; ledger += chain.Sequence(status.Identity.SegmentSize) {

@@ -1,0 +1,30 @@
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+func TestOnlyALostLeaseCountsAsReassigned(t *testing.T) {
+	ledgers := chain.Range{First: 1, Last: 63}
+	newStatus := func(workerName string) *protocol.Status {
+		return &protocol.Status{
+			Identity: protocol.Identity{SegmentSize: 64},
+			Workers:  []protocol.WorkerStatus{{Name: workerName, Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseReplay, Range: ledgers}}}},
+		}
+	}
+	for nextHolder, expected := range map[string]bool{"target": false, "other": true} {
+		fault := &plannedFault{
+			before: newStatus("target"), firedAt: time.Now().Add(-time.Minute), returnedAt: time.Now().Add(-time.Minute),
+			report: FiredFault{Targets: []string{"target"}, ProcessFaultResult: &ProcessFaultResult{}},
+		}
+		fault.measureRecovery(newStatus(nextHolder))
+		fault.measureRecovery(newStatus("other"))
+		if actual := fault.report.ReassignmentSeconds > 0; actual != expected {
+			t.Errorf("lease held by %s counts as reassigned: expected %t, actual %t", nextHolder, expected, actual)
+		}
+	}
+}
