@@ -20,14 +20,15 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := l.buildStatus()
+	counters := l.sumCounters()
 	audit := &protocol.Audit{
 		GeneratedAt: time.Now(), Build: buildinfo.GetInfo(), Identity: status.Identity, Replicas: status.Replicas,
 		State: status.State, Watermark: status.Watermark, Target: status.Target,
 		HeaderHash: status.HeaderHash, StateHash: status.StateHash, ContentDigest: status.ContentDigest,
 		Trust:  protocol.TrustSummary{TrustedHashCount: len(l.options.TrustedHashes), LedgersAnchored: status.Progress.LedgersAnchored},
 		Ranges: status.Ranges, UnavailableRanges: status.UnavailableRanges,
-		BoundariesThrough: status.Watermark, CountersSince: l.startTime,
-		Retries: protocol.Retries{LeasesLost: status.Progress.LeasesLost, SegmentsRedone: status.Progress.SegmentsRedone},
+		BoundariesThrough: status.Watermark, CountersSince: counters.Since,
+		Retries: protocol.Retries{LeasesLost: counters.LeasesLost, SegmentsRedone: counters.SegmentsRedone},
 		Errors:  status.Errors, Halt: status.Halt,
 	}
 	if firstIncomplete := l.size.Range(len(l.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {

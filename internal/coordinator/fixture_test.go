@@ -338,8 +338,9 @@ type fakeWorker struct {
 	stop func() error
 	done <-chan struct{}
 
-	mutex  sync.Mutex
-	leases []protocol.LeaseProgress
+	mutex   sync.Mutex
+	leases  []protocol.LeaseProgress
+	mirrors []protocol.MirrorStats
 }
 
 func (n *testNode) startWorker(name string, identity *protocol.Identity) *fakeWorker {
@@ -353,7 +354,10 @@ func (n *testNode) startWorker(name string, identity *protocol.Identity) *fakeWo
 					activity++
 					leases[index].Activity = activity
 				}
-				err, hello = send(&protocol.WorkerReport{Hello: hello, Leases: leases}), nil
+				w.mutex.Lock()
+				report := &protocol.WorkerReport{Hello: hello, Leases: leases, Mirrors: w.mirrors}
+				w.mutex.Unlock()
+				err, hello = send(report), nil
 			}
 			return err
 		},

@@ -70,6 +70,7 @@ type leader struct {
 	isScheduling bool
 	condition    condition
 	mirrorUse    mirrorUse
+	counters     counterState
 	problems     problemLog
 	timeline     timeline
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"ledgersync/internal/mirror"
@@ -64,9 +65,12 @@ func (l *leader) removeMirror(url string) error {
 
 // mirrorUse sums the statistics that processes report. The zero value is empty.
 type mirrorUse struct {
-	totals map[string]*mirrorTotal            // by URL
-	last   map[[2]string]protocol.MirrorStats // by process and URL
+	totals map[string]*mirrorTotal // by URL
+	last   map[statsKey]protocol.MirrorStats
 }
+
+// statsKey holds the name of a process and the URL of a mirror.
+type statsKey [2]string
 
 type mirrorTotal struct {
 	protocol.MirrorStatus
@@ -75,10 +79,10 @@ type mirrorTotal struct {
 
 func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 	if u.totals == nil {
-		u.totals, u.last = map[string]*mirrorTotal{}, map[[2]string]protocol.MirrorStats{}
+		u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
 	}
 	for _, stats := range list {
-		key := [2]string{process, stats.URL}
+		key := statsKey{process, stats.URL}
 		last := u.last[key]
 		if stats.Requests < last.Requests || stats.BytesFetched < last.BytesFetched || stats.FilesVerified < last.FilesVerified ||
 			stats.TransientErrors < last.TransientErrors || stats.RejectedCount < last.RejectedCount {
@@ -105,6 +109,38 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 		}
 		stats.RejectedFiles = nil
 		u.last[key] = stats
+	}
+}
+
+// applyReport is applyStats for a report. A process without statistics in the first report of a session has just started.
+func (u *mirrorUse) applyReport(process string, isFirst bool, list []protocol.MirrorStats) {
+	if isFirst && len(list) == 0 {
+		u.forgetProcess(process)
+	}
+	u.applyStats(process, list)
+}
+
+func (u *mirrorUse) forgetProcess(process string) {
+	maps.DeleteFunc(u.last, func(key statsKey, _ protocol.MirrorStats) bool { return key[0] == process })
+}
+
+// copyStats returns the totals by ascending URL, and the last statistics of each process.
+func (u *mirrorUse) copyStats() (totals []protocol.MirrorStats, last map[statsKey]protocol.MirrorStats) {
+	for _, url := range slices.Sorted(maps.Keys(u.totals)) {
+		stats := u.totals[url].MirrorStats
+		stats.URL, stats.RejectedFiles = url, slices.Clone(stats.RejectedFiles)
+		totals = append(totals, stats)
+	}
+	return totals, maps.Clone(u.last)
+}
+
+// restoreStats is the inverse of copyStats.
+func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKey]protocol.MirrorStats) {
+	u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
+	maps.Copy(u.last, last)
+	for _, stats := range totals {
+		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
+		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"ledgersync/internal/catalog"
 	"ledgersync/internal/chain"
@@ -16,6 +17,7 @@ import (
 // Keys of the catalog. A page key ends with the first ledger of the page.
 const (
 	metadataKey   = "metadata"
+	countersKey   = "counters"
 	receiptPrefix = "receipts/"
 	anchorPrefix  = "anchors/"
 
@@ -71,6 +73,9 @@ func (l *leader) loadCatalog(ctx context.Context) error {
 		}
 	}
 	l.metadata.Identity = identity
+	if err := loadValues(ctx, l.term, countersKey, l.restoreCounters); err != nil {
+		return err
+	}
 	if err := loadValues(ctx, l.term, anchorPrefix, func(page []chain.Anchor) error { return l.anchors.Add(page...) }); err != nil {
 		return err
 	}
@@ -97,7 +102,8 @@ func (l *leader) saveCatalog() error {
 		}
 		l.mutex.Lock()
 		current, receipts, anchors := l.metadata, l.stitcher.GetReceipts()[l.savedReceiptCount:], l.unsavedAnchors
-		isDue := l.hasEpoch && (len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, l.saved))
+		counters := l.takeUnsavedCounters(time.Now())
+		isDue := l.hasEpoch && (counters != nil || len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, l.saved))
 		if isDue {
 			l.unsavedAnchors = nil
 		}
@@ -105,7 +111,7 @@ func (l *leader) saveCatalog() error {
 		if !isDue {
 			continue
 		}
-		if err := l.writeEntries(current, receipts, anchors); err != nil {
+		if err := l.writeEntries(current, counters, receipts, anchors); err != nil {
 			return fmt.Errorf("save the catalog: %w", err)
 		}
 		l.mutex.Lock()
@@ -117,8 +123,8 @@ func (l *leader) saveCatalog() error {
 	}
 }
 
-// writeEntries saves pages in order, and the metadata in the last transaction.
-func (l *leader) writeEntries(current metadata, receipts []*chain.Receipt, anchors [][]chain.Anchor) error {
+// writeEntries saves pages in order, and the metadata in the last transaction. counters may be nil.
+func (l *leader) writeEntries(current metadata, counters *auditCounters, receipts []*chain.Receipt, anchors [][]chain.Anchor) error {
 	var entries []catalog.Entry
 	var sizeBytes int
 	add := func(key string, value any) error {
@@ -147,6 +153,11 @@ func (l *leader) writeEntries(current metadata, receipts []*chain.Receipt, ancho
 	receiptBytes := 300 + 34*int(l.size)/chain.CheckpointLedgers
 	for page := range slices.Chunk(receipts, max(1, pageBytes/receiptBytes)) {
 		if err := add(fmt.Sprintf("%s%010d", receiptPrefix, page[0].Range.First), page); err != nil {
+			return err
+		}
+	}
+	if counters != nil {
+		if err := add(countersKey, counters); err != nil {
 			return err
 		}
 	}

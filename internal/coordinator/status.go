@@ -71,7 +71,7 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 
 func (l *leader) buildStatus() *protocol.Status {
 	now, target, counters := time.Now(), l.getTarget(), l.scheduler.GetCounters()
-	l.mirrorUse.applyStats("coordinator", l.survey.pool.GetStats())
+	l.mirrorUse.applyStats(l.getProcessName(), l.survey.pool.GetStats())
 	status := &protocol.Status{
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
 		UnavailableRanges: l.listUnavailableRanges(protocol.MaxStatusRanges),

@@ -104,7 +104,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	s.problems, store.freeBytes, store.storedBytes = report.Problems, report.FreeBytes, report.StoredBytes
 	l.table.SetUsage(store.Store, store.Draining, report.DiskFull)
-	l.mirrorUse.applyStats("store "+store.Name, report.Mirrors)
+	l.mirrorUse.applyReport("store "+store.Name, report.Hello != nil, report.Mirrors)
 	if report.DigestCount < s.digestCount {
 		s.sentDigestCount = report.DigestCount
 	}

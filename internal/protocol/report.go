@@ -38,8 +38,7 @@ type Audit struct {
 	// below Watermark only while a lost catalog is rebuilt from the stores.
 	BoundariesThrough chain.Sequence `json:"boundaries_through"`
 
-	// CountersSince is the start of the present leadership. The mirror counters
-	// also include the earlier work of the processes that were running then.
+	// CountersSince is when the catalog that holds the counters was created.
 	CountersSince      time.Time     `json:"counters_since"`
 	Retries            Retries       `json:"retries"`
 	MirrorBytesFetched uint64        `json:"mirror_bytes_fetched"`

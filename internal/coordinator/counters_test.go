@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"testing"
+
+	"ledgersync/internal/protocol"
+	"ledgersync/internal/transport"
+)
+
+func (n *testNode) getAudit() *protocol.Audit {
+	audit, err := transport.CallLeader[protocol.Empty, protocol.Audit](n.Context(), n.client, protocol.GetAuditProcedure, &protocol.Empty{})
+	requireNoError(n.T, err)
+	return audit
+}
+
+// startFetchingWorker starts a worker that then fetches sizeBytes, and waits until the total is expectedBytes.
+func (n *testNode) startFetchingWorker(name string, sizeBytes, expectedBytes uint64) *fakeWorker {
+	w := n.startWorker(name, nil)
+	n.waitForStatus("the worker has connected", func(status *protocol.Status) bool {
+		return len(status.Workers) > 0 && status.Workers[len(status.Workers)-1].Name == name
+	})
+	w.mutex.Lock()
+	w.mirrors = []protocol.MirrorStats{{URL: "https://mirror.example", BytesFetched: sizeBytes}}
+	w.mutex.Unlock()
+	waitUntil(n.T, "the audit has the fetched bytes", func() bool { return n.getAudit().MirrorBytesFetched == expectedBytes })
+	return w
+}
+
+func TestAuditCountersSurviveARestart(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	ended := n.startFetchingWorker("worker-a", 100, 100)
+	waitUntil(t, "the worker has a lease", func() bool { return len(ended.listLeases()) > 0 })
+	_ = ended.stop()
+	waitUntil(t, "the lease is lost", func() bool { return n.getAudit().Retries.LeasesLost > 0 })
+	running := n.startFetchingWorker("worker-b", 20, 120)
+	// The state synced saves the counters. A change of the mirrors returns after a later save.
+	upload(listReceipts(0, testSegmentCount-1), stores[0])
+	n.waitForStatus("the state is synced", func(status *protocol.Status) bool { return status.State == protocol.StateSynced })
+	_, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](t.Context(), n.client, protocol.AdministerProcedure,
+		&protocol.AdminRequest{SetMirror: &n.options.Mirrors[0]})
+	requireNoError(t, err)
+	expected := n.getAudit()
+
+	n.restart("")
+	n.waitForStatus("the running worker has reconnected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
+	if actual := n.getAudit(); actual.MirrorBytesFetched != 120 || actual.Retries.LeasesLost != expected.Retries.LeasesLost || !actual.CountersSince.Equal(expected.CountersSince) {
+		t.Fatalf("expected the counters of %+v, actual %+v", expected, actual)
+	}
+	_ = running.stop()
+	n.waitForStatus("the worker has disconnected", func(status *protocol.Status) bool { return len(status.Workers) == 0 })
+	n.startFetchingWorker("worker-a", 300, 420)
+}
