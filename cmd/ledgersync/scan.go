@@ -53,7 +53,7 @@ Exit codes: 0 clean, 1 bad or missing files, 2 usage.`,
 	flags.Uint32Var((*uint32)(&options.To), "to", 0, "last `ledger` to scan (default: the archive's newest checkpoint)")
 	flags.StringArrayVar(&options.trustedHashes, "trusted-hash", nil, "`LEDGER:HASH` that proves the ledgers up to it; repeatable")
 	flags.StringVar(&options.trustedHashesPath, "trusted-hashes", "", "`file` written by stellar-core verify-checkpoints")
-	flags.IntVar(&options.Concurrency, "concurrency", scan.DefaultConcurrency, "`number` of requests in flight")
+	flags.IntVar(&options.Concurrency, "concurrency", scan.DefaultConcurrency, "largest `number` of requests in flight; a server that answers 429 gets fewer")
 	flags.DurationVar(&options.Timeout, "timeout", scan.DefaultTimeout, "how long to retry a file that fails transiently")
 	flags.BoolVar(&options.isJSON, "json", false, "print the report as JSON")
 	return command

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
@@ -26,9 +27,17 @@ func (s *scanner) checkCheckpoint(ctx context.Context, checkpoint chain.Sequence
 			return read(content, ledgers)
 		})
 	}
-	checkRecords(archive.CategoryTransactions, archive.ReadTransactions)
-	checkRecords(archive.CategoryResults, archive.ReadResults)
+	// Each reader sets only its own field of ledgers.
+	var records sync.WaitGroup
+	records.Go(func() { checkRecords(archive.CategoryTransactions, archive.ReadTransactions) })
+	records.Go(func() { checkRecords(archive.CategoryResults, archive.ReadResults) })
+	s.checkState(ctx, checkpoint, ledgers)
+	records.Wait()
+}
 
+// checkState checks the state file of a checkpoint and queues its buckets.
+// ledgers is nil if the header file is bad.
+func (s *scanner) checkState(ctx context.Context, checkpoint chain.Sequence, ledgers []chain.Ledger) {
 	var state *archive.State
 	s.checkFile(ctx, archive.CategoryHistory, checkpoint, func(content io.Reader) error {
 		data, err := archive.ReadStateFile(content)

@@ -23,8 +23,15 @@ import (
 
 // Defaults for zero values in Options.
 const (
-	DefaultConcurrency = 128
+	DefaultConcurrency = 512
 	DefaultTimeout     = 15 * time.Second
+)
+
+// A checkpoint in progress holds its records in memory. Beyond checkpointConcurrency
+// of them, there is one for each requestsPerCheckpoint of Options.Concurrency.
+const (
+	checkpointConcurrency = 128
+	requestsPerCheckpoint = 4
 )
 
 // A scan stops early beyond these limits.
@@ -46,7 +53,8 @@ type Options struct {
 	// Anchors are trusted hashes in ascending order. To reach the nearest one
 	// above To, the scan also reads the header files up to it.
 	Anchors []chain.Anchor
-	// Concurrency is the number of requests in flight.
+	// Concurrency is the most requests in flight. The scan starts with a few,
+	// and reduces their number when the server answers 429.
 	Concurrency int
 	// Timeout is how long a file may fail transiently.
 	Timeout time.Duration
@@ -166,7 +174,7 @@ func (s *scanner) findAnchor(ledger chain.Sequence) int {
 func (s *scanner) checkCheckpoints(ctx context.Context, lastHeaderFile chain.Sequence) {
 	firstIndex, lastIndex := s.ledgers.First.CheckpointIndex(), lastHeaderFile.CheckpointIndex()
 	var checkpoints errgroup.Group
-	checkpoints.SetLimit(s.options.Concurrency)
+	checkpoints.SetLimit(max(min(s.options.Concurrency, checkpointConcurrency), s.options.Concurrency/requestsPerCheckpoint))
 	s.buckets.SetLimit(s.options.Concurrency)
 	for index := lastIndex; index >= firstIndex && ctx.Err() == nil; index-- {
 		checkpoints.Go(func() error {

@@ -3,15 +3,19 @@ package scan_test
 import (
 	"errors"
 	"maps"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/scan"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/testutil"
 )
 
@@ -111,5 +115,23 @@ func TestDamagedArchives(t *testing.T) {
 		if _, err := scan.Run(t.Context(), options); !errors.Is(err, scan.ErrInvalidOptions) {
 			t.Errorf("%+v: expected invalid options, actual %v", options, err)
 		}
+	}
+}
+
+func TestScanSlowsDownAfter429(t *testing.T) {
+	t.Parallel()
+	server, err := mirrorserver.New(mirrorserver.Options{
+		Directories: []string{generatortest.Generate(t, 4095, 1).ArchiveDirectory},
+		Mirror:      scenario.Mirror{LatencyMilliseconds: 5, MaxConcurrentRequests: 6},
+	})
+	requireNoError(t, err)
+	defer server.Close()
+	listener := httptest.NewServer(server)
+	defer listener.Close()
+	report, err := scan.Run(t.Context(), scan.Options{URL: listener.URL, Timeout: time.Minute})
+	requireNoError(t, err)
+	refusalCount := uint64(server.GetCounters().Faults[mirrorserver.CounterConcurrencyLimit])
+	if !report.IsClean || refusalCount > report.FilesChecked/10 {
+		t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
 	}
 }
