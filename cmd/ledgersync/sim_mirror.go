@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/progress"
@@ -24,15 +26,18 @@ import (
 
 func init() { simCommands = append(simCommands, newSimMirrorCommand) }
 
-// simMirrorThreadCount is the default GOMAXPROCS of a mirror, which shares the
-// CPU with the measured system. Waking idle threads triples the cost of a request
-// on 32 cores (journal/mirror-simulation.md).
-const simMirrorThreadCount = 2
+// The default GOMAXPROCS is low, because mirrors share the CPU with the measured
+// system. Waking idle threads triples the cost of a request on 32 cores
+// (journal/mirror-simulation.md).
+const (
+	threadsPerSimMirror = 2
+	maxSimMirrorThreads = 4
+)
 
 type simMirrorOptions struct {
 	dataDirectory, scenarioPath, listenAddress   string
 	overlayDirectory, upstreamURL, forkDirectory string
-	index                                        int
+	indexes                                      []int
 }
 
 func newSimMirrorCommand() *cobra.Command {
@@ -41,7 +46,9 @@ func newSimMirrorCommand() *cobra.Command {
 		Use:   "mirror --data DIR [--scenario FILE --index N]",
 		Short: "Serve an archive over HTTP with the faults of one scenario mirror",
 		Long: `Mirror serves an archive until it is interrupted, and prints its URL when it is ready.
-Without --scenario it has no faults.
+Without --scenario it has no faults. With several indexes it serves each mirror on
+a free port, and prints their URLs on one line. That takes less CPU time than a
+process for each.
 
   GET  /_mirror/counters               requests, body bytes and the faults that fired
   POST /_mirror/repair                 make every file present and correct
@@ -54,7 +61,7 @@ Without --scenario it has no faults.
 	flags := command.Flags()
 	flags.StringVar(&options.dataDirectory, "data", "", "output `directory` of sim generate, or the root of any archive")
 	flags.StringVar(&options.scenarioPath, "scenario", "", "scenario `file` that describes the mirror")
-	flags.IntVar(&options.index, "index", 0, "zero-based `index` into the scenario's mirrors")
+	flags.IntSliceVar(&options.indexes, "index", []int{0}, "zero-based `index` into the scenario's mirrors; repeatable")
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.overlayDirectory, "overlay", "", "--publish `directory` of sim network, to serve as well")
 	flags.StringVar(&options.upstreamURL, "upstream", "", "archive `URL` that supplies newer checkpoints, such as /archive of sim network")
@@ -71,19 +78,35 @@ func runSimMirror(command *cobra.Command, options simMirrorOptions) error {
 			return newUsageError("%w", err)
 		}
 	}
-	if options.index < 0 || options.index >= len(description.Mirrors) {
-		return newUsageError("--index=%d is out of range, expected 0 to %d for the mirrors of --scenario=%q", options.index, len(description.Mirrors)-1, options.scenarioPath)
+	var handlers []http.Handler
+	for _, index := range options.indexes {
+		server, err := newSimMirrorServer(command, options, description, index)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+		handlers = append(handlers, server)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadsPerSimMirror*len(handlers), maxSimMirrorThreads)))
+	}
+	return serveSimulation(command.Context(), command.OutOrStdout(), options.listenAddress, handlers...)
+}
+
+func newSimMirrorServer(command *cobra.Command, options simMirrorOptions, description *scenario.Scenario, index int) (*mirrorserver.Server, error) {
+	if index < 0 || index >= len(description.Mirrors) {
+		return nil, newUsageError("--index=%d is out of range, expected 0 to %d for the mirrors of --scenario=%q", index, len(description.Mirrors)-1, options.scenarioPath)
 	}
 	archiveDirectory := generator.GetArchiveDirectory(options.dataDirectory)
 	if hasRootState(options.dataDirectory) {
 		archiveDirectory = options.dataDirectory
 	}
-	serverOptions := mirrorserver.NewOptions(description, options.index, archiveDirectory)
+	serverOptions := mirrorserver.NewOptions(description, index, archiveDirectory)
 	overlayDirectory := options.overlayDirectory
 	if fraction := serverOptions.Mirror.ForkFrom; fraction != nil {
 		var err error
 		if overlayDirectory, err = prepareSimMirrorFork(command, options, *fraction); err != nil {
-			return err
+			return nil, err
 		}
 	} else {
 		serverOptions.UpstreamURL = options.upstreamURL // a fork does not follow the network
@@ -93,13 +116,9 @@ func runSimMirror(command *cobra.Command, options simMirrorOptions) error {
 	}
 	server, err := mirrorserver.New(serverOptions)
 	if err != nil {
-		return newUsageError("%w", err)
+		return nil, newUsageError("%w", err)
 	}
-	defer server.Close()
-	if os.Getenv("GOMAXPROCS") == "" {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(simMirrorThreadCount))
-	}
-	return serveSimulation(command.Context(), command.OutOrStdout(), options.listenAddress, server)
+	return server, nil
 }
 
 func hasRootState(directory string) bool {
@@ -125,20 +144,33 @@ func prepareSimMirrorFork(command *cobra.Command, options simMirrorOptions, frac
 	return directory, generator.GenerateFork(command.Context(), options.dataDirectory, fraction, directory, generator.ForwardProgress(reporter))
 }
 
-// serveSimulation prints the URL of handler and serves it by plain HTTP until ctx ends.
-func serveSimulation(ctx context.Context, output io.Writer, address string, handler http.Handler) error {
-	if _, _, err := net.SplitHostPort(address); err != nil {
+// serveSimulation prints the URLs of handlers on one line and serves them by plain HTTP until ctx ends.
+func serveSimulation(ctx context.Context, output io.Writer, address string, handlers ...http.Handler) error {
+	if _, port, err := net.SplitHostPort(address); err != nil {
 		return newUsageError("--listen=%q is invalid, expected HOST:PORT", address)
+	} else if len(handlers) > 1 && port != "0" {
+		return newUsageError("--listen=%q names one port for %d mirrors, expected port 0", address, len(handlers))
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return fmt.Errorf("--listen=%s: %w", address, err)
+	listeners, urls := make([]net.Listener, len(handlers)), make([]string, len(handlers))
+	for index := range handlers {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("--listen=%s: %w", address, err)
+		}
+		defer listener.Close()
+		listeners[index], urls[index] = listener, "http://"+listener.Addr().String()
 	}
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	fmt.Fprintf(output, "http://%s\n", listener.Addr())
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	fmt.Fprintln(output, strings.Join(urls, " "))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, handler := range handlers {
+		server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+		context.AfterFunc(ctx, func() { server.Close() })
+		group.Go(func() error {
+			if err := server.Serve(listeners[index]); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"ledgersync/internal/archive"
@@ -104,7 +105,8 @@ func (f *fileSource) readFile(ctx context.Context, path string) ([]byte, error) 
 
 func (f *fileSource) openLocal(path string) (*content, error) {
 	for _, directory := range f.directories {
-		file, err := os.Open(filepath.Join(directory, path))
+		// O_NONBLOCK has no effect on a regular file, but saves the four system calls that set and clear it.
+		file, err := os.OpenFile(filepath.Join(directory, path), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
