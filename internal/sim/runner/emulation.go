@@ -8,13 +8,14 @@ import (
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/wait"
 )
 
-// activityInterval is how often an emulated delay shows that its lease is not stalled.
-const activityInterval = 100 * time.Millisecond
+// timeSlice is how long an emulated delay runs before another has its turn.
+const timeSlice = 50 * time.Millisecond
 
 // Emulation stands in for a slower engine in one worker process. Its delays
-// run one after another, like replay on one core.
+// take turns, like threads on one core.
 type Emulation struct {
 	PerTransaction time.Duration
 	// PerLedger applies to a chain without transactions.
@@ -38,6 +39,19 @@ func (e *Emulation) reserve(start time.Time, delay time.Duration) time.Time {
 	}
 	e.busyUntil = e.busyUntil.Add(delay)
 	return e.busyUntil
+}
+
+// spendTime waits until delay, counted from start, has passed on the emulated core.
+func (e *Emulation) spendTime(ctx context.Context, start time.Time, delay time.Duration, noteActivity func()) error {
+	for ; delay > 0; delay -= timeSlice {
+		// A slice is ready when the previous one ended, so that late wake-ups do not add up.
+		start = e.reserve(start, min(delay, timeSlice))
+		if !wait.Sleep(ctx, time.Until(start)) {
+			return ctx.Err()
+		}
+		noteActivity()
+	}
+	return nil
 }
 
 type emulatedEngine struct {
@@ -67,13 +81,8 @@ func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, hor
 	for _, ledger := range batch.Ledgers {
 		delay += emulation.PerLedger + time.Duration(archive.CountResults(ledger.Results))*emulation.PerTransaction
 	}
-	for end := emulation.reserve(start, delay); err == nil && time.Now().Before(end); s.owner.noteActivity() {
-		select {
-		case <-time.After(min(time.Until(end), activityInterval)):
-		case <-ctx.Done():
-			emulation.reserve(start, -min(time.Until(end), delay))
-			err = ctx.Err()
-		}
+	if err == nil {
+		err = emulation.spendTime(ctx, start, delay, s.owner.noteActivity)
 	}
 	return batch, err
 }
