@@ -109,10 +109,17 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 	}
 	samples := s.fetchSamples(ctx, checkpoints)
 	s.applySamples(samples)
+	var snapshots []scheduler.SnapshotSample
+	var sizing sync.WaitGroup
+	firstEstimate := s.estimate
+	sizing.Go(func() { snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
 	// Where the load is high, several chunks lie between two evenly spaced samples.
 	if chunkCount := min(s.options.Workers, maxSamples); chunkCount >= minRefinedChunks && sampleCount == maxSamples {
 		s.applySamples(append(samples, s.fetchSamples(ctx, s.estimate.DivideWork(highest.LastCheckpoint(), chunkCount))...))
 	}
+	sizing.Wait()
+	s.estimate = s.estimate.WithSnapshots(snapshots)
+	slog.Debug("chain surveyed", "header_count", len(samples), "snapshots", snapshots)
 }
 
 // fetchSamples returns the last header of most of checkpoints, in any order.

@@ -164,6 +164,9 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 func (f *fetch) recordSuccess(winner *transfer) {
 	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
 	winner.recordTiming()
+	if f.statedBytes != nil {
+		return // nothing was verified
+	}
 	winner.mirror.recordSuccess(category, time.Now())
 	if f.piece == nil {
 		winner.mirror.stats.FilesVerified++

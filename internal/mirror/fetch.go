@@ -40,6 +40,8 @@ type fetch struct {
 	start  time.Time
 	// piece, if set, is the part of the file to fetch. It replaces verify.
 	piece *piece
+	// statedBytes, if set, receives the size of the file. It replaces verify.
+	statedBytes *int64
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
 	failedStripe *stripe
 
@@ -148,10 +150,13 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].needsRevalidation},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category),
 	}
-	if f.piece != nil {
+	switch {
+	case f.piece != nil:
 		t.request.piece = byteRange{f.piece.first, pieceBytes}
 		t.request.fileBytes = f.piece.stripe.fileBytes
-	} else if f.canStripe(m) {
+	case f.statedBytes != nil:
+		t.request.piece = byteRange{0, 1}
+	case f.canStripe(m):
 		t.request.piece = byteRange{0, pieceBytes}
 	}
 	var attemptContext context.Context
@@ -191,6 +196,9 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	switch {
 	case t.hasFailed():
 		return t.err
+	case f.statedBytes != nil:
+		*f.statedBytes = t.progress.response.fileBytes
+		return nil
 	case f.piece != nil:
 		f.piece.content, f.piece.source = t.prefix, t.mirror
 		return nil

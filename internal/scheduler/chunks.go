@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,44 +11,14 @@ import (
 )
 
 const (
-	// initialWorkRate and initialLoadSeconds apply until leases have been measured.
-	initialWorkRate    = 25000
-	initialLoadSeconds = 0.05
-	// A further worker on a range must save at least this much: an absolute time,
-	// a share of a snapshot load, and a share of the time since the start. Each
-	// extra snapshot costs mirror bytes.
-	minGainSeconds   = 0.05
-	minGainLoadShare = 0.5
-	minGainAgeShare  = 0.002
+	// initialWorkRate, in operations a second, applies until leases have been measured.
+	initialWorkRate = 25000
 	// minLoadShare is the expected time of a load in an idle cluster, as a share of the measured time.
 	minLoadShare = 0.15
 	// orphanDelay is how long the range of a lost lease waits for an idle worker
 	// before a busy one runs it beside its own.
 	orphanDelay = 900 * time.Millisecond
 )
-
-// candidate is a waiting run or a running lease that idle workers could share.
-type candidate struct {
-	run
-	lease *lease // nil for a waiting run
-	// work is what the candidate's workers must replay, a second lease's included.
-	work, rate float64
-	// delaySeconds is how long the lease's own worker will still be loading.
-	delaySeconds float64
-	// maxAdded is the number of boundaries at which a chunk can start.
-	added, maxAdded int
-}
-
-// getSeconds returns the time to finish with addedCount further workers.
-func (c *candidate) getSeconds(addedCount int, loadSeconds float64) float64 {
-	if c.lease != nil {
-		return (c.work/c.rate + c.delaySeconds + float64(addedCount)*loadSeconds) / float64(addedCount+1)
-	}
-	if addedCount == 0 {
-		return math.Inf(1)
-	}
-	return c.work/c.rate/float64(addedCount) + loadSeconds
-}
 
 // assignChunks gives idle workers to the ranges that would finish last, and cuts
 // each of those so that its parts finish together.
@@ -61,13 +32,24 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.assignOrphans(now, runs)
 		return
 	}
-	candidates := s.listCandidates(now, runs)
-	// Loads were measured while every worker loaded or uploaded. They are several
-	// times faster once most workers are idle, and a slow one is taken over.
-	loadSeconds := s.loadSeconds * min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
-	s.distributeWorkers(now, candidates, len(idle)+s.countJoiningWorkers(now), loadSeconds)
+	joiningCount := s.countJoiningWorkers(now)
+	candidates := s.listRunCandidates(runs)
+	var floorSeconds float64
+	if joiningCount == 0 || len(runs) == 0 {
+		// Loads were measured while every worker loaded or uploaded. They are several
+		// times faster once most workers are idle, and a slow one is taken over.
+		loadShare := min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
+		for _, c := range s.listLeaseCandidates(now, loadShare) {
+			floorSeconds = max(floorSeconds, criticalShare*s.getKeptSeconds(c, c.first))
+			candidates = append(candidates, c)
+		}
+	}
 	for _, c := range candidates {
-		idle = s.cutCandidate(now, c, idle, loadSeconds)
+		c.minGainSeconds = max(minGainSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds())
+	}
+	s.distributeWorkers(candidates, len(idle)+joiningCount, floorSeconds)
+	for _, c := range candidates {
+		idle = s.cutCandidate(now, c, idle, floorSeconds)
 	}
 	if len(idle) > 0 {
 		s.orphans = nil // every startable run has a worker
@@ -87,7 +69,7 @@ func (s *Scheduler) takeOverLoadingLeases(now time.Time, idle []*worker) []*work
 		}
 		chunk := run{first: s.size.Index(l.Range.First), last: s.size.Index(l.Range.Last)}
 		if position := s.findRetainingWorker(idle, chunk.first); position >= 0 {
-			s.recordLoadTime(max(now.Sub(l.startTime).Seconds(), s.loadSeconds))
+			s.recordLoadTime(chunk.first, max(now.Sub(l.startTime).Seconds(), s.getLoadSeconds(chunk.first)))
 			s.cancelLease(l)
 			s.startChunk(now, idle[position], chunk)
 			idle = slices.Delete(idle, position, position+1)
@@ -95,8 +77,6 @@ func (s *Scheduler) takeOverLoadingLeases(now time.Time, idle []*worker) []*work
 	}
 	return idle
 }
-
-func (s *Scheduler) recordLoadTime(seconds float64) { s.loadSeconds += (seconds - s.loadSeconds) / 4 }
 
 // listStartableRuns returns the waiting runs, each moved to a usable snapshot.
 // The part of a run before its first usable snapshot is replayed through from
@@ -128,88 +108,92 @@ func (s *Scheduler) findUsableStart(first, last int) int {
 	return first
 }
 
-func (s *Scheduler) listCandidates(now time.Time, runs []run) []*candidate {
-	estimate := s.estimate
+func (s *Scheduler) listRunCandidates(runs []run) []*candidate {
 	var candidates []*candidate
 	for _, waiting := range runs {
-		candidates = append(candidates, &candidate{
-			run: waiting, work: estimate.GetWork(s.getLedgers(waiting.first, waiting.last)), rate: s.workRate, maxAdded: waiting.last - waiting.first + 1,
-		})
+		ledgers := s.getLedgers(waiting.first, waiting.last)
+		c := &candidate{run: waiting, work: s.estimate.GetWork(ledgers), rate: s.workRate, loadShare: 1}
+		c.meanLoadSeconds = s.getLoadSeconds(s.estimate.findBoundary(s.size, c.first, c.last, s.estimate.GetWorkThrough(ledgers.Last)-c.work/2))
+		candidates = append(candidates, c)
 	}
+	return candidates
+}
+
+// listLeaseCandidates returns the longest running chunk of each worker.
+func (s *Scheduler) listLeaseCandidates(now time.Time, loadShare float64) []*candidate {
+	var candidates []*candidate
 	for _, w := range s.workers {
-		var c candidate
+		c := candidate{loadShare: loadShare}
 		var longest float64
 		for _, l := range w.leases {
 			if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry {
 				continue
 			}
-			work := estimate.GetWork(l.getRemaining())
+			// The lease has advanced since its last report.
+			work := max(0, s.estimate.GetWork(l.getRemaining())-l.rate*min(now.Sub(l.activityTime), protocol.HeartbeatInterval).Seconds())
 			c.work, c.rate = c.work+work, c.rate+l.rate
 			if work > longest {
 				c.lease, longest = l, work
 			}
 		}
-		if c.lease == nil || !w.connected {
+		l := c.lease
+		if l == nil || !w.connected {
 			continue
 		}
-		if c.lease.rate == 0 {
+		if l.rate == 0 {
 			c.rate = max(c.rate, s.workRate)
 		}
-		if c.lease.Loading {
-			c.delaySeconds = max(0, s.loadSeconds-now.Sub(c.lease.startTime).Seconds())
+		if l.Loading && l.loadsSnapshot {
+			c.delaySeconds = max(0, s.getLoadSeconds(s.size.Index(l.Range.First))-now.Sub(l.startTime).Seconds())
 		}
-		c.first, c.last = s.size.Index(c.lease.Replayed+1)+1, s.size.Index(c.lease.Range.Last)
-		c.maxAdded = c.last - c.first + 1
+		c.first, c.last = s.size.Index(l.Replayed+1)+1, s.size.Index(l.Range.Last)
+		for c.first <= c.last && s.estimate.GetWork(s.getLedgers(c.first, c.last)) >= longest {
+			c.first++
+		}
+		c.meanLoadSeconds = loadShare * s.getLoadSeconds(c.last)
 		candidates = append(candidates, &c)
 	}
 	return candidates
 }
 
 // distributeWorkers adds workers, one at a time, to the candidate that finishes last.
-func (s *Scheduler) distributeWorkers(now time.Time, candidates []*candidate, workerCount int, loadSeconds float64) {
-	minGain := max(minGainSeconds, minGainLoadShare*loadSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds())
-	for ; workerCount > 0; workerCount-- {
-		var best *candidate
-		var bestSeconds float64
-		for _, c := range candidates {
-			seconds := c.getSeconds(c.added, loadSeconds)
-			if c.added >= c.maxAdded || seconds-c.getSeconds(c.added+1, loadSeconds) < minGain {
-				continue
-			}
-			if best == nil || seconds > bestSeconds || (seconds == bestSeconds && c.work > best.work) {
-				best, bestSeconds = c, seconds
-			}
+func (s *Scheduler) distributeWorkers(candidates []*candidate, workerCount int, floorSeconds float64) {
+	open := slices.Clone(candidates)
+	for workerCount > 0 && len(open) > 0 {
+		best := slices.MaxFunc(open, func(a, b *candidate) int {
+			return cmp.Or(cmp.Compare(a.getSeconds(a.addedCount), b.getSeconds(b.addedCount)), cmp.Compare(a.work, b.work))
+		})
+		if s.canAddWorker(best, floorSeconds) {
+			best.addedCount++
+			workerCount--
+		} else {
+			open = slices.DeleteFunc(open, func(c *candidate) bool { return c == best })
 		}
-		if best == nil {
-			return
-		}
-		best.added++
 	}
+}
+
+func (s *Scheduler) canAddWorker(c *candidate, floorSeconds float64) bool {
+	if c.lease == nil && c.addedCount == 0 {
+		return true
+	}
+	hasGain := c.getSeconds(c.addedCount) > floorSeconds && c.getSeconds(c.addedCount+1)-c.meanLoadSeconds >= c.getMinGain(c.meanLoadSeconds)
+	return hasGain && c.addedCount <= c.last-c.first && (c.addedCount > 0 || len(s.findBestPlan(c, floorSeconds, 1).cuts) > 0)
 }
 
 // cutCandidate leases the parts of c to idle workers and returns those that stay
 // idle. Parts without a worker stay waiting for the workers that are joining.
-func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, loadSeconds float64) []*worker {
-	if c.added == 0 {
+func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, floorSeconds float64) []*worker {
+	if c.addedCount == 0 || len(idle) == 0 {
 		return idle
 	}
-	estimate := s.estimate
-	partWork := (c.getSeconds(c.added, loadSeconds) - loadSeconds) * c.rate
-	endWork := estimate.GetWorkThrough(s.getAnchored(c.last))
-	// Parts are cut from the end. The lease, or the last part of a run, keeps the rest.
+	var starts []int
+	if c.lease == nil {
+		starts = slices.Concat(s.findBestPlan(c, floorSeconds, c.addedCount-1).cuts, []int{c.first})
+	} else {
+		starts = s.findBestPlan(c, floorSeconds, c.addedCount).cuts
+	}
 	last := c.last
-	for part := 1; part <= c.added && len(idle) > 0 && last >= c.first; part++ {
-		first := c.first
-		if c.lease != nil || part < c.added {
-			lowest := c.first
-			if c.lease == nil {
-				lowest++
-			}
-			first = min(estimate.findBoundary(s.size, lowest, last, endWork-float64(part)*partWork), last)
-			if first = s.findUsableStart(first, last); first > last || !s.isNeeded(first) {
-				continue
-			}
-		}
+	for _, first := range starts[:min(len(starts), len(idle))] {
 		position := s.chooseWorker(idle, first)
 		s.startChunk(now, idle[position], run{first: first, last: last, retryCheckpoint: c.retryCheckpoint})
 		idle = slices.Delete(idle, position, position+1)

@@ -23,6 +23,7 @@ type LoadSample struct {
 type Estimate struct {
 	ledgers    []chain.Sequence
 	cumulative []float64 // operations through each element of ledgers
+	snapshots  []snapshotSize
 }
 
 // NewEstimate interpolates between samples. An interval in which the fee pool

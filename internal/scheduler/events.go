@@ -80,7 +80,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot {
-			s.recordLoadTime(now.Sub(l.startTime).Seconds())
+			s.recordLoadTime(s.size.Index(l.Range.First), now.Sub(l.startTime).Seconds())
 		}
 		l.rateLedger, l.rateTime = progress.Replayed, now
 	}

@@ -91,11 +91,11 @@ type Scheduler struct {
 	followedIndex int // where the last follower stopped, or -1
 	isNetworkDown bool
 
-	startTime   time.Time // of the first Schedule
-	workRate    float64   // operations a second of one worker, smoothed
-	loadSeconds float64   // time to load a snapshot, smoothed
-	counters    Counters
-	actions     []Action
+	startTime time.Time // of the first Schedule
+	workRate  float64   // operations a second of one worker, smoothed
+	loads     loadAverage
+	counters  Counters
+	actions   []Action
 }
 
 // Counters counts events since the Scheduler was created.
@@ -113,7 +113,7 @@ func New(config Config) *Scheduler {
 		starts:        map[int]*badStart{},
 		followedIndex: -1,
 		workRate:      initialWorkRate,
-		loadSeconds:   initialLoadSeconds,
+		loads:         loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
 	}
 }
 

@@ -120,16 +120,22 @@ func (c *costs) getReplayUsage(from, to chain.Sequence) (total usage) {
 	return total
 }
 
-// takeSnapshotUsage returns the cost of loading the snapshot at ledger. State
-// grows with the transactions, and a level holds the share of it that the
-// transactions of its span touch. Each bucket leaves the mirrors once.
+// getSnapshotBytes returns the size of the snapshot at ledger. State grows with the transactions.
+func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
+	if c.parameters.Engine == engine.NameNone || c.transactionCount == 0 {
+		return 0
+	}
+	return c.parameters.SnapshotGB * 1e9 * c.curve.countThrough(ledger) / c.transactionCount
+}
+
+// takeSnapshotUsage returns the cost of loading the snapshot at ledger. A level holds the
+// share of the state that the transactions of its span touch. Each bucket leaves the mirrors once.
 func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
-	p, transactions := c.parameters, c.curve.countThrough(ledger)
-	if p.Engine == engine.NameNone || transactions == 0 {
+	const changedBytesPerTransaction = 100
+	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
+	if sizeBytes == 0 {
 		return usage{}
 	}
-	const changedBytesPerTransaction = 100
-	sizeBytes := p.SnapshotGB * 1e9 * transactions / c.transactionCount
 	var totalWeight, newWeight float64
 	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
 		older := min(chain.Sequence(4)<<(2*level), ledger)
@@ -159,5 +165,9 @@ func (c *costs) newEstimate(sampleCount int) scheduler.Estimate {
 		ledger := chain.Sequence(uint64(c.parameters.Ledgers) * uint64(i+1) / uint64(sampleCount))
 		samples[i] = scheduler.LoadSample{Ledger: ledger, Operations: c.curve.countThrough(ledger)}
 	}
-	return scheduler.NewEstimate(samples)
+	snapshots := make([]scheduler.SnapshotSample, sampleCount)
+	for i, sample := range samples {
+		snapshots[i] = scheduler.SnapshotSample{Ledger: sample.Ledger, SizeBytes: c.getSnapshotBytes(sample.Ledger)}
+	}
+	return scheduler.NewEstimate(samples).WithSnapshots(snapshots)
 }
