@@ -26,7 +26,10 @@ const (
 // memoryPlan divides the budget. What the parts leave is for compressors and garbage.
 type memoryPlan struct {
 	entryCacheBytes   int64
+	keyCacheBytes     int64
 	memoryBucketBytes int
+	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
+	fetchedBucketBytes int64
 	// advanceBytes bounds the input of one call to the engine, whose output is some six times as large.
 	advanceBytes int64
 	input        *byteBudget // fetched transactions that wait for the engine
@@ -41,15 +44,18 @@ type memoryPlan struct {
 
 func newMemoryPlan(budgetBytes int64) *memoryPlan {
 	return &memoryPlan{
-		entryCacheBytes:   budgetBytes / 8,
-		memoryBucketBytes: int(min(budgetBytes/64, 16<<20)),
-		advanceBytes:      min(budgetBytes/256, 4<<20),
-		input:             newByteBudget(budgetBytes / 16),
-		batches:           newByteBudget(min(budgetBytes/16, 128<<20)),
-		spool:             newByteBudget(budgetBytes / 16),
-		workingSets:       newByteBudget(budgetBytes / 3),
-		followerInput:     newByteBudget(budgetBytes / 32),
-		followerBatches:   newByteBudget(budgetBytes / 32),
+		// More of these three saves no CPU time, and costs page faults; see journal/time-to-synced.md.
+		entryCacheBytes:    min(budgetBytes/8, 16<<20),
+		keyCacheBytes:      min(budgetBytes/32, 16<<20),
+		memoryBucketBytes:  int(min(budgetBytes/64, 4<<20)),
+		fetchedBucketBytes: budgetBytes / 8,
+		advanceBytes:       min(budgetBytes/256, 4<<20),
+		input:              newByteBudget(budgetBytes / 16),
+		batches:            newByteBudget(min(budgetBytes/16, 128<<20)),
+		spool:              newByteBudget(budgetBytes / 16),
+		workingSets:        newByteBudget(budgetBytes / 3),
+		followerInput:      newByteBudget(budgetBytes / 32),
+		followerBatches:    newByteBudget(budgetBytes / 32),
 	}
 }
 

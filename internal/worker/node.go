@@ -41,9 +41,11 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	n := &node{identity: identity, networkID: archive.ComputeNetworkID(identity.Passphrase), source: &source{worker: w, pool: pool}}
 	switch identity.Engine {
 	case engine.NameReplay:
-		n.engine = replay.NewEngine(replay.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes}, n.source)
+		n.engine = replay.NewEngine(replay.Options{
+			Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes, KeyCacheBytes: w.memory.keyCacheBytes,
+		}, n.source)
 	case engine.NameNone:
-		n.engine = none.New(none.Options{Source: n.source, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.entryCacheBytes})
+		n.engine = none.New(none.Options{Source: n.source, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.fetchedBucketBytes})
 	default:
 		pool.Close()
 		return nil, fmt.Errorf("engine %q is unknown", identity.Engine)

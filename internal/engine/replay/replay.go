@@ -22,11 +22,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 64 << 20
-	// keyCacheDivisor sizes the cache of decompressed public keys relative to the entry cache.
-	keyCacheDivisor = 4
-	// maxKeyCacheBytes holds 85,000 keys. A larger cache costs more in page faults than it saves.
-	maxKeyCacheBytes = 16 << 20
+	defaultCacheBytes    = 64 << 20
+	defaultKeyCacheBytes = 16 << 20
 )
 
 // Options configures an Engine or a Producer.
@@ -35,9 +32,11 @@ type Options struct {
 	// Buckets holds the large buckets. If it is nil, all buckets stay in memory.
 	Buckets *bucketlist.Directory
 	// CacheBytes bounds the ledger entry cache of each session, at about 320
-	// bytes an entry. An Engine uses a quarter as much again for public keys.
-	// The default is 64 MiB.
+	// bytes an entry. The default is 64 MiB.
 	CacheBytes int64
+	// KeyCacheBytes bounds an Engine's cache of decompressed public keys, at about
+	// 200 bytes a key. The default is 16 MiB.
+	KeyCacheBytes int64
 	// TrustSignatures makes a Producer accept every 64-byte signature whose
 	// hint matches. It saves most of the cost of a ledger, and is correct only
 	// if the caller made the signatures. An Engine ignores it. See journal/signatures.md.
@@ -68,7 +67,7 @@ type Engine struct {
 
 // NewEngine returns an engine that loads snapshots from source.
 func NewEngine(options Options, source engine.Source) *Engine {
-	return &Engine{options: options, source: source, signatures: signature.NewPool(runtime.GOMAXPROCS(0), min(options.getCacheBytes()/keyCacheDivisor, maxKeyCacheBytes))}
+	return &Engine{options: options, source: source, signatures: signature.NewPool(runtime.GOMAXPROCS(0), cmp.Or(options.KeyCacheBytes, defaultKeyCacheBytes))}
 }
 
 // Open implements engine.Engine.
