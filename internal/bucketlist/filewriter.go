@@ -90,7 +90,13 @@ func (w *fileWriter) keepClaim() (stop func()) {
 // receiveContent replaces the content with that of reader.
 func (w *fileWriter) receiveContent(reader io.Reader) error {
 	w.footer, w.err = fileFooter{}, nil
-	if err := w.handle.Truncate(0); err != nil {
+	// ext4 writes a truncated file to the disk when it is closed, even if it was empty.
+	// That would compete with the stores, for a file that is usually evicted soon.
+	info, err := w.handle.Stat()
+	if err == nil && info.Size() > 0 {
+		err = w.handle.Truncate(0)
+	}
+	if err != nil {
 		return newDiskError(w.handle.Name(), err)
 	}
 	return copyContent(w, reader)
