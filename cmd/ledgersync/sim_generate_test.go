@@ -50,6 +50,7 @@ func TestSimGenerateMirrorAndNetwork(t *testing.T) {
 		{[]string{"generate", "--scenario", scenarioPath, "--output", directory}, 0, "Generated 200 ledgers"},
 		{[]string{"mirror", "--data", directory, "--scenario", scenarioPath, "--index", "2"}, 2, "--index=2"},
 		{[]string{"mirror", "--data", directory, "--listen", "8000"}, 2, `--listen="8000"`},
+		{[]string{"mirror", "--data", directory, "--index", "0", "--index", "0", "--listen", "127.0.0.1:8100"}, 2, "one port for 2 mirrors"},
 		{[]string{"network", "--data", directory, "--retention", "1"}, 2, "--retention=1"},
 	} {
 		var output strings.Builder
@@ -77,5 +78,9 @@ func TestSimGenerateMirrorAndNetwork(t *testing.T) {
 	}
 	if fetchRootState(startSimServer(t, "sim", "mirror", "--data", directory, "--scenario", scenarioPath, "--index", "1")) == expected {
 		t.Error("the fork has the root state of the true chain")
+	}
+	urls := strings.Fields(startSimServer(t, "sim", "mirror", "--data", directory, "--scenario", scenarioPath, "--index", "1", "--index", "0"))
+	if len(urls) != 2 || fetchRootState(urls[0]) == expected || fetchRootState(urls[1]) != expected {
+		t.Errorf("expected the URLs of the fork and of the true chain, actual %q", urls)
 	}
 }

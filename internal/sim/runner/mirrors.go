@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ import (
 
 var controlClient = &http.Client{Timeout: time.Minute, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// mirrorProcesses is one "sim mirror" child for each mirror of a scenario. A
-// child with few threads needs a quarter of the CPU time per request that a server in this process would.
+// mirrorProcesses is one "sim mirror" child for all mirrors with the same overlay. Most CPU
+// time of a request is for waking idle threads, so a few busy ones are cheapest (journal/mirror-simulation.md).
 type mirrorProcesses struct {
 	urls  []string
 	stops []func()
@@ -40,12 +41,23 @@ func (m *mirrorProcesses) start(description scenario.Scenario, workDirectory, ar
 	if err != nil {
 		return err
 	}
+	indexesByOverlay := map[string][]int{}
+	for index, overlay := range overlays {
+		indexesByOverlay[overlay] = append(indexesByOverlay[overlay], index)
+	}
 	m.urls, m.stops = make([]string, len(overlays)), make([]func(), len(overlays))
 	var group errgroup.Group
-	for index, overlay := range overlays {
+	for overlay, indexes := range indexesByOverlay {
+		arguments := []string{"sim", "mirror", "--data", archiveDirectory, "--overlay", overlay, "--scenario", scenarioPath}
+		for _, index := range indexes {
+			arguments = append(arguments, "--index", strconv.Itoa(index))
+		}
 		group.Go(func() (err error) {
-			m.urls[index], m.stops[index], err = cluster.StartServer("sim", "mirror",
-				"--data", archiveDirectory, "--overlay", overlay, "--scenario", scenarioPath, "--index", strconv.Itoa(index))
+			var line string
+			line, m.stops[indexes[0]], err = cluster.StartServer(arguments...)
+			for position, url := range strings.Fields(line) {
+				m.urls[indexes[position]] = url
+			}
 			return err
 		})
 	}
