@@ -30,8 +30,8 @@ const maxHaltSeconds = 30
 
 var (
 	trustModes = []string{scenario.TrustCheckpoints, scenario.TrustOneHash, scenario.TrustNetwork}
-	// mirrorChain has snapshots with buckets that reset_large_bucket affects.
-	mirrorChain = scenario.Chain{Seed: 3, Ledgers: 4095, Accounts: 4000, Zipf: 1.1, FailedTxFraction: 0.1, Load: []scenario.LoadPoint{{0, 2}}}
+	// mirrorChain has enough work for three chunks, and each snapshot of its second half has a bucket that reset_large_bucket affects.
+	mirrorChain = scenario.Chain{Seed: 3, Ledgers: 4095, Accounts: 4000, Zipf: 1.1, FailedTxFraction: 0.1, Load: []scenario.LoadPoint{{0, 3}}}
 	// slowerMirror is correct, and slow enough for a faulty mirror to get most first attempts.
 	slowerMirror = scenario.Mirror{LatencyMilliseconds: 30}
 )
