@@ -70,3 +70,30 @@ that can send but hears nothing stops reporting itself as leading after 0.8 s, w
 - Re-forming after an address change took 4.5 s, of which 2.4 s were a wait for an election among members that could
   not reach each other. A re-forming member no longer waits.
 - A changed byte in a value passes every check of etcd's database, so values carry their own checksum.
+
+## A campaign during the replay
+
+Campaign seed 115 ended a coordinator with "error scanning unapplied entries". etcd applies a batch and compacts its log
+before raft's `Advance` counts the batch as applied. A campaign in between scans entries that are gone.
+
+| Option | Result |
+|---|---|
+| Wait 30 ms after the replay | The first fix. A descheduled raft goroutine outlasts any delay |
+| Keep more entries after a compaction | Not built. etcd always compacts index 1, which suffices on a log without a snapshot |
+| Let the panic hook return | Not built. raft would campaign without its check for unapplied membership changes |
+| Leave it to raft's timeout | Not built. It adds 0.8 to 1.6 s to each restart |
+| The `raft.status` expvar | Not built. It is global, and the tests run several members in a process |
+| **Read raft's own status, by reflection** | Chosen. The campaign waits until raft's applied index equals its commit index |
+
+`TestCampaignDuringTheReplayDoesNotCrash` first had one goroutine campaign in a loop, and passed without the fix. With 16 it
+failed 19 of 20 runs without the fix and none of 20 with it. It also fails if an upgrade of etcd renames the field. raft's own
+timeout is not guarded: it needs 16 ticks, and the goroutine that ticks is the one that calls `Advance`.
+
+## Quota and full disks
+
+An exceeded quota raises a persistent alarm that refuses even the write that starts a term. Clearing it needs compaction,
+defragmentation and a disarm on every member, for a limit that protects nothing here. The quota is now off.
+
+The first scenario with a full coordinator disk found that etcd's exit keeps the directory, as intended, but that the
+supervisor of `sync` gave up after five failed starts if the disk filled in the first 5 s. It now always restarts a
+process that names a full disk. If the log is on that disk too, the message is lost and the old rule applies.

@@ -100,3 +100,27 @@ A second reader judged the correction at least as strict. Two flips of one file 
 
 Seeds 1 to 200, `flipped-segment` and `flipped-only-segment` were then run on the source of da4bc71, 22 at a time. All 202
 passed, with 812 process faults (78 of them late) and 139 segments redone. None of 1,308 data queries failed while one store was down.
+
+## The missed recovery targets
+
+The seeds with misses were run again, and their fault times compared.
+
+| Miss | Cause | Change |
+|---|---|---|
+| Reassignments of 10.8 and 11.5 s (seeds 185 and 176) | The measurement. The worker returned before its lease expired, and the end of that lease was taken for a reassignment. A later fault had also cut off the only store or coordinator, but did not mark a fault that had ended as overlapped | Neither counts now |
+| Failovers of 3.6 to 16.7 s | A second coordinator fault within 0.3 s of the recovery from the first, so that two of three members were away or rejoining. Inferred from the times: each lasted the second fault's duration plus 0.5 to 3.6 s, or plus the 8 s deadlock timeout after an old disk | None. A shorter deadlock timeout would re-form a catalog that is only slow |
+
+Seeds 1 to 200 then passed on ae97a2e, 14 at a time on 18 cores at load averages above 100: 809 process faults (79 late), no
+miss among 41 reassignments, and 7 among 77 failovers. The late faults remain: they hit a node that follows the tip, and
+holding the sync back for them would change every seed's timing.
+
+## Tests that failed by chance
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `TestAccess`: a reset instead of the 413 | net/http delays its close only when it sees the body limit, which the metrics wrapper of the response hid, and then only by 500 ms. A close with unread input resets the connection | Draining in the handler would miss 405, 401 and oversized headers. The query and admin ports now end their output and discard up to 64 MiB for 10 s. All four cases of the new test failed before. Uploads were drained already |
+| `reset_large_bucket` did not fire | The test needed a chunk to start after ledger 2,815. A new cost model cut its chain in two, at 2,047 | The chain has 3 transactions a ledger instead of 2. It is cut in three again, and each snapshot from 2,047 on qualifies |
+
+Beside a mirror that only fails transiently, a halt settles late: with a timeout of 10 s the state was `halted` at 10 s and
+settled at 26 to 29 s. A speculative copy of the stalled lease, and a chunk whose snapshot needs the bad header file, each
+wait a whole timeout. Cancelling those leases would fix it and was not built.

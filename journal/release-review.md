@@ -86,7 +86,5 @@ the protocol 8 sample), and stellar-core cannot start at such a checkpoint. Serv
 
 ## Left as it is
 
-- An exceeded etcd quota raises an alarm that nothing clears. The quota is about 40 times the need; deleting the
-  coordinators' directories rebuilds the catalog.
 - `verify` and `query` each write the JSON error body.
 - `--network http://...` to another machine is trusted without a warning.
