@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/chain"
+	"ledgersync/internal/machine"
 	"ledgersync/internal/nodeclient"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
@@ -41,6 +42,7 @@ Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 				return err
 			}
 			options.ReportPhase = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
+			machine.ReserveDescriptors()
 			report, err := checker.RunBenchmark(command.Context(), options)
 			if err != nil {
 				return err

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +16,7 @@ import (
 
 	"ledgersync/internal/config"
 	"ledgersync/internal/endpoint"
+	"ledgersync/internal/machine"
 	"ledgersync/internal/query"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
@@ -62,6 +65,8 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	defer machine.AddHeapHeadroom()()
+	options.prepareForQueries() // before the ports open, so that clients use another store meanwhile
 	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, options.getDefaultListenAddress()), "")
 	if err != nil {
 		return err
@@ -87,6 +92,32 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			},
 		})
 	})
+}
+
+// minPreparedHeapBytes is the heap growth below which queries see no stall.
+const minPreparedHeapBytes = 128 << 20
+
+// prepareForQueries prepares the process for a store that already has data, whose clients may be waiting.
+func (o *storeOptions) prepareForQueries() {
+	machine.ReserveDescriptors()
+	// A full cache and its garbage take about 2.5 times --cache-mb. Less data cannot fill it.
+	if heapBytes := measureDirectory(o.directory, int64(o.cacheMB)<<20*5/2); heapBytes >= minPreparedHeapBytes {
+		machine.PrepareHeap(heapBytes)
+	}
+}
+
+// measureDirectory returns the size of the readable files below directory, or limitBytes if that is lower.
+func measureDirectory(directory string, limitBytes int64) (sizeBytes int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			sizeBytes += info.Size()
+		}
+		if sizeBytes >= limitBytes {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return min(sizeBytes, limitBytes)
 }
 
 // getDefaultListenAddress returns loopback for a cluster that no other machine can join.

@@ -1,12 +1,20 @@
 package machine
 
-import "runtime"
+import (
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+)
 
 // The headroom is a sixteenth of the memory, up to maxHeadroomBytes.
 const (
 	headroomDivisor  = 16
 	maxHeadroomBytes = 256 << 20
 )
+
+// preparedHeapDivisor limits PrepareHeap to an eighth of the memory.
+const preparedHeapDivisor = 8
 
 // AddHeapHeadroom makes the garbage collector wait for a fixed amount of further
 // garbage in each cycle, until release is called. It suits a command with a small
@@ -15,4 +23,21 @@ const (
 func AddHeapHeadroom() (release func()) {
 	ballast := make([]byte, min(GetMemoryBytes()/headroomDivisor, maxHeadroomBytes)) // never touched, so not resident
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// PrepareHeap lets the heap grow by up to sizeBytes without page faults, for a
+// server that may get its full load at once. If the load does not come, the
+// runtime returns the memory. See journal/query-latency.md.
+func PrepareHeap(sizeBytes int64) {
+	block := make([]byte, min(sizeBytes, GetMemoryBytes()/preparedHeapDivisor))
+	var group sync.WaitGroup
+	for part := range slices.Chunk(block, len(block)/runtime.GOMAXPROCS(0)+1) {
+		group.Go(func() {
+			for offset := 0; offset < len(part); offset += os.Getpagesize() {
+				part[offset] = 1
+			}
+		})
+	}
+	group.Wait()
+	runtime.GC() // frees block, whose pages stay resident
 }
