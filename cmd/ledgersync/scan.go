@@ -76,6 +76,7 @@ func runScan(command *cobra.Command, options *scanOptions) error {
 	options.Progress = func(doneCount, totalCount uint64) {
 		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
 	}
+	machine.ReserveDescriptors()
 	defer machine.AddHeapHeadroom()()
 	report, err := scan.Run(command.Context(), options.Options)
 	reporter.Finish()

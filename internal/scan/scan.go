@@ -23,7 +23,7 @@ import (
 
 // Defaults for zero values in Options.
 const (
-	DefaultConcurrency = 512
+	DefaultConcurrency = 256
 	DefaultTimeout     = 15 * time.Second
 )
 
