@@ -11,7 +11,7 @@ usage: $0 CHAIN NODE cold|warm|kill [sim bench flags]
   cold   start with none of the node's files in the page cache, and measure from the first request
   warm   read the node's files first, and measure after 3 s of load
   kill   as warm, and kill store-0 with SIGKILL 2 s into the measurement
-environment: LEDGERSYNC (the binary; default ledgersync), STORES (default 1, or 3 for kill)
+environment: LEDGERSYNC (the binary; default ledgersync), STORES (default 1, or 3 for kill), COORDINATORS (default 1)
 USAGE
   exit 2
 fi
@@ -25,7 +25,7 @@ kill) stores=3 warmup=3s ;;
 esac
 binary=${LEDGERSYNC:-ledgersync}
 sync_command=("$binary" sync --data "$node" --mirror "$chain/archive" --trusted-hashes "$chain/trusted-hashes.json"
-  --stores "${STORES:-$stores}" --listen 127.0.0.1:0)
+  --stores "${STORES:-$stores}" --coordinators "${COORDINATORS:-1}" --listen 127.0.0.1:0)
 logs=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$logs"' EXIT
 
