@@ -140,6 +140,9 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer, isMergeOutput: w.isMergeOutput}
 	// If the temporary file was deleted, the open handle still serves this process.
 	if isSameFile(w.handle.Name(), w.handle) {
+		// A merge often gives a bucket that another process has fetched. Replacing that
+		// file by the rename would make ext4 write this one to the disk.
+		_ = os.Remove(file.getPath())
 		if err := os.Rename(w.handle.Name(), file.getPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, newDiskError(file.getPath(), err)
 		}
