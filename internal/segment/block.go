@@ -59,7 +59,7 @@ func compressBlock(buffer, plain []byte) ([]byte, error) {
 	if len(plain) > minlz.MaxBlockSize {
 		return s2.Encode(buffer[:cap(buffer)], plain), nil
 	}
-	return minlz.Encode(buffer, plain, minlz.LevelSuperFast)
+	return minlz.Encode(buffer, plain, minlz.LevelFastest)
 }
 
 func decompressBlock(compressed []byte) ([]byte, error) {

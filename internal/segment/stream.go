@@ -28,7 +28,7 @@ var maxDeferredBytes int64 = 32 << 20
 
 var (
 	streamWriterPool = sync.Pool{New: func() any {
-		return minlz.NewWriter(nil, minlz.WriterLevel(minlz.LevelSuperFast), minlz.WriterBlockSize(streamBlockBytes),
+		return minlz.NewWriter(nil, minlz.WriterLevel(minlz.LevelFastest), minlz.WriterBlockSize(streamBlockBytes),
 			minlz.WriterConcurrency(1), minlz.WriterCreateIndex(false))
 	}}
 	streamReaderPool = sync.Pool{New: func() any { return minlz.NewReader(nil, minlz.ReaderMaxBlockSize(streamBlockBytes)) }}
