@@ -112,7 +112,8 @@ The seeds with misses were run again, and their fault times compared.
 
 Seeds 1 to 200 then passed on ae97a2e, 14 at a time on 18 cores at load averages above 100: 809 process faults (79 late), no
 miss among 41 reassignments, and 7 among 77 failovers. The late faults remain: they hit a node that follows the tip, and
-holding the sync back for them would change every seed's timing.
+holding the sync back for them would change every seed's timing. On 14fbc8c, seeds 201 to 300 and the 44 named scenarios passed too,
+with one miss: a failover of 10.3 s after a second old disk.
 
 ## Tests that failed by chance
 
