@@ -4,6 +4,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,9 @@ import (
 )
 
 // groupSize is the number of ledgers that one goroutine exports between two
-// headers that it requests from the node.
-const groupSize chain.SegmentSize = 32 * chain.CheckpointLedgers
+// headers that it requests from the node. A larger group saves few requests,
+// and leaves cores idle while the last ones finish.
+const groupSize chain.SegmentSize = 4 * chain.CheckpointLedgers
 
 // Options configures Run.
 type Options struct {
@@ -84,21 +86,23 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 		return Summary{}, fmt.Errorf("directory %s holds another archive: %w", options.Directory, err)
 	}
 
+	stopWriteback := startWriteback(options.Directory)
+	if err = errors.Join(e.exportGroups(ctx, last), stopWriteback()); err == nil {
+		err = e.publishRoot(last)
+	}
+	return e.summary, err
+}
+
+func (e *exporter) exportGroups(ctx context.Context, last chain.Sequence) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(options.Concurrency)
+	group.SetLimit(e.options.Concurrency)
 	// Recent ledgers are the largest, so they start first.
 	for index := groupSize.Index(last); index >= 0 && groupContext.Err() == nil; index-- {
 		ledgers := groupSize.Range(index)
 		ledgers.Last = min(ledgers.Last, last)
 		group.Go(func() error { return e.exportGroup(groupContext, ledgers) })
 	}
-	if err = group.Wait(); err == nil {
-		err = ctx.Err()
-	}
-	if err == nil {
-		err = e.publishRoot(last)
-	}
-	return e.summary, err
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (e *exporter) getLocalPath(path string) string {
@@ -231,7 +235,7 @@ func (e *exporter) publishRoot(last chain.Sequence) error {
 		return err
 	}
 	if err := syncFileSystem(e.options.Directory); err != nil {
-		return fmt.Errorf("sync %s: %w", e.options.Directory, err)
+		return err
 	}
 	path := e.getLocalPath(archive.RootStatePath)
 	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -13,5 +14,8 @@ func syncFileSystem(directory string) error {
 		return err
 	}
 	defer file.Close()
-	return unix.Syncfs(int(file.Fd()))
+	if err := unix.Syncfs(int(file.Fd())); err != nil {
+		return fmt.Errorf("sync %s: %w", directory, err)
+	}
+	return nil
 }
