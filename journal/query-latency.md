@@ -60,8 +60,39 @@ readahead (8 MiB on this disk) for segments cut the bytes read from 2.2 to 1.0 G
 
 The stall belongs to the new process, not to the disk. In that half second every request misses the ledger cache, and the
 heap grows to 1 GB through 280,000 page faults. `GOGC=400` repeated such stalls for as long as its heap grew, which points to the
-faults, but this was not isolated. Touching the heap at start would hide the stall from a benchmark and not from a
-user, because the runtime returns idle memory. It is not fixed. Readahead stays off for the halved reads.
+faults, but this was not isolated. Readahead stays off for the halved reads.
+
+### Isolating the stall
+
+8,191 ledgers of 260 transactions, on tmpfs. These runs measure only the first 400 ms, on 14 cores, which the store and the
+client nearly fill. One run each, p99:
+
+| Store | Page faults | p99 |
+|---|---|---|
+| New | 258,000 | 213 / 276 / 354 |
+| The same process again, with other keys and a new client | 19,000; 10,000 | 39 / 44 / 44; 34 / 36 / 37 |
+| New, with 256 MiB of heap headroom | 318,000 | 225 / 246 / 213 |
+| New, with the descriptor tables grown in advance | 245,000 | 173 / 188 / 176 |
+| New, with a cache of 16 to 128 MiB, as if it grew slowly | 96,000 to 151,000 | 157 to 247 / 198 to 284 / 177 to 335 |
+| New, with 1.2 GB of heap touched at start | 26,000 | 56 / 59 / 96 |
+
+So the faults are the cause. Huge pages by `madvise` cut them to 4,000 and made the p99 three times worse: the kernel
+spent 38% of the store's time clearing those pages, probably because the virtual machine's host had to supply them first.
+
+A store that has data now touches its heap before it opens its ports. Every store has the headroom, which saves the collections
+of a small heap, and grows its descriptor table in advance. On 18 cores at 3,000 requests a second, in two rounds of
+which other jobs disturbed the second, the `getTransaction` p99 was 54 and 31 before, 16 and 203 with the heap and the table, and 6 and 19 with the headroom too.
+The gain of the table alone is within the noise. With all three, at the full rate for 500 ms, alternating:
+
+| Before | After |
+|---|---|
+| 235 / 261 / 309 | 13.2 / 12.4 / 20.6 |
+| 353 / 417 / 428 | 8.2 / 8.6 / 14.9 |
+| 622 / 792 / 967 | 175 / 175 / 220 |
+
+The cores were shared, and the last pair was probably disturbed. A restart takes 1.1 core-seconds more, and 0.07 to 0.2 s longer. Peak memory
+under load is 1.3 GiB, and once 1.5, instead of 1.0. This covers a store that restarts while clients wait. The runtime returns idle memory, so a
+store that gets its full load at once after a long pause is expected to stall as before; that was not measured.
 
 ## Several stores
 
@@ -73,3 +104,16 @@ Stores now send the segment's compressed blocks. The holder also no longer decom
 One run afterwards, on the whole dense chain and with a store killed in the middle, gave 8.0 / 14.0 / 49.8, and 14.0 for past
 balances. The three earlier runs with a kill, on the shorter chain, had given 24 to 46 / 190 to 389 / 1,173 to 2,469. The two versions were
 not run alternately.
+
+## Three coordinators
+
+The leader then confirms its leadership with another member for each batch of `getTransaction` calls. 8,191 ledgers of 260
+transactions on tmpfs, warm, alternating runs of 3 s. Cells are the median and p99 of `getTransaction`:
+
+| Load | One coordinator | Three |
+|---|---|---|
+| 3,000 requests a second, 14 idle cores | 2.7 / 9.2; 2.4 / 9.6; 1.8 / 5.4 | 3.4 / 9.5; 3.1 / 8.8; 2.7 / 7.6 |
+| 5,000, 18 cores that other jobs used in bursts | 2.0 / 16.8; 3.4 / 14.2; 2.1 / 7.3 | 35 / 458; 6.5 / 25.3; 3.4 / 11.6 |
+
+On loopback, three coordinators add 0.7 to 0.9 ms to the median at the lower rate, where every goal is met. At the full rate the p99 of
+`getTransaction` missed its goal in every run with three and in two with one, so that needs an idle machine to decide.
