@@ -68,8 +68,8 @@ func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.Le
 	for _, progress := range reported {
 		if l := w.findLease(progress.ID); l == nil {
 			w.addLease(now, progress)
-		} else if l.Range.Last < progress.Range.Last {
-			s.shortenLease(l, l.Range.Last) // the previous session lost the message
+		} else if l.Range.Last < progress.Range.Last || l.Kind != progress.Kind {
+			s.restateLease(l) // the previous session lost the message
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	if now.Sub(l.settlingTime) >= reportGrace {
 		l.settled, l.settling, l.settlingTime = l.settling, progress.Uploaded, now
 	}
-	progress.Range = l.Range
+	progress.Kind, progress.Range = l.Kind, l.Range
 	l.LeaseProgress = progress
 	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {
 		estimate := s.estimate
@@ -121,6 +121,8 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	switch {
 	case result.Kind == protocol.LeaseWalk:
 		return s.walker.ApplyResult(now, result)
+	case l.Kind == protocol.LeaseStandby:
+		s.standbyRetryTime = now.Add(standbyRetryInterval)
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.markBadStart(now, s.size.Index(result.Range.First))
 	case result.Outcome != protocol.OutcomeDone:

@@ -13,24 +13,35 @@ import (
 // follower takes over from the previous one. More go to parallel chunks.
 const maxFollowerBacklog = 4
 
-// assignFollower keeps exactly one follow lease while there is a tip.
+// assignFollower keeps exactly one follow lease while there is a tip, and a standby for it.
 func (s *Scheduler) assignFollower(now time.Time) {
 	s.followStart = len(s.segments)
 	followers := slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
 		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
 	})
 	active := s.tip > 0 && s.getStopIndex() >= s.size.Index(s.tip)
-	kept := len(followers) > 0 && (active || s.tip == 0) && !s.hasLostUploads(followers[0])
-	if kept {
-		s.followStart = s.size.Index(followers[0].settled + 1)
-		followers = followers[1:]
+	var kept *lease
+	if len(followers) > 0 && (active || s.tip == 0) && !s.hasLostUploads(followers[0]) {
+		kept, followers = followers[0], followers[1:]
 	}
 	for _, l := range followers {
 		s.cancelLease(l)
 	}
-	if kept || !active {
-		return
+	if kept == nil && active {
+		kept = s.promoteStandby(now)
 	}
+	if kept != nil {
+		s.followStart = s.size.Index(kept.settled + 1)
+	}
+	if s.tip > 0 {
+		s.reviseStandby(now, kept)
+	}
+	if kept == nil && active {
+		s.startFollower(now)
+	}
+}
+
+func (s *Scheduler) startFollower(now time.Time) {
 	index := s.chooseFollowStart()
 	s.followStart = index
 	for blocked, block := range s.blocks {
@@ -39,18 +50,28 @@ func (s *Scheduler) assignFollower(now time.Time) {
 		}
 	}
 	available := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) })
-	if len(available) == 0 {
-		return
+	if w := s.chooseTipWorker(available, index); w != nil {
+		s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
 	}
-	// The follower is never idle, so it goes to a worker that stays anyway if there is one.
+}
+
+// chooseTipWorker returns the one of available, which it may modify, that should
+// follow from the aligned range with the given index. It returns nil if there is none.
+func (s *Scheduler) chooseTipWorker(available []*worker, index int) *worker {
+	if len(available) == 0 {
+		return nil
+	}
+	// The lease never ends, so it goes to a worker that stays anyway if there is one.
 	if slices.ContainsFunc(available, func(w *worker) bool { return !w.exitsWhenIdle }) {
 		available = slices.DeleteFunc(available, func(w *worker) bool { return w.exitsWhenIdle })
 	}
-	w := slices.MinFunc(available, func(a, b *worker) int { return len(a.leases) - len(b.leases) })
 	if position := s.findRetainingWorker(available, index); position >= 0 {
-		w = available[position]
+		return available[position]
 	}
-	s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
+	// The latest cached snapshot shares the most buckets with the tip.
+	return slices.MinFunc(available, func(a, b *worker) int {
+		return cmp.Or(len(a.leases)-len(b.leases), cmp.Compare(b.cachedLedger, a.cachedLedger))
+	})
 }
 
 // hasLostUploads reports whether the stores lack ledgers that the follower

@@ -146,7 +146,7 @@ func (h *harness) step() {
 		case action.Cancel:
 			w.leases = slices.Delete(w.leases, position, position+1)
 		case position >= 0:
-			w.leases[position].Range.Last = message.Range.Last
+			w.leases[position].Kind, w.leases[position].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
 			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(testLoadAge)}
@@ -178,7 +178,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	}
 	l.Loading = false
 	last := l.Range.Last
-	if l.Kind == protocol.LeaseFollow {
+	if l.Kind.IsOpenEnded() {
 		last = h.target
 	}
 	upload := func() {
@@ -198,11 +198,14 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		}
 		l.Replayed++
 		h.replayCount++
-		if l.Replayed == last || (l.Replayed+1)%chain.Sequence(testSize) == 0 {
+		if l.Replayed == last && l.Kind != protocol.LeaseStandby || (l.Replayed+1)%chain.Sequence(testSize) == 0 {
 			upload()
 		}
 	}
-	if l.Kind == protocol.LeaseFollow || l.Replayed < last {
+	if l.Kind == protocol.LeaseFollow && l.Replayed == last && l.Uploaded < last {
+		upload() // it was a standby
+	}
+	if l.Kind.IsOpenEnded() || l.Replayed < last {
 		return nil
 	}
 	w.retainedLedger = l.Replayed

@@ -31,7 +31,7 @@ type lease struct {
 }
 
 func (l *lease) isStalled(now time.Time) bool {
-	return l.Kind != protocol.LeaseFollow && now.Sub(l.activityTime) > stallTimeout
+	return !l.Kind.IsOpenEnded() && now.Sub(l.activityTime) > stallTimeout
 }
 
 // getRemaining returns the ledgers that the lease has not replayed.
@@ -86,6 +86,11 @@ func (s *Scheduler) shortenLease(l *lease, last chain.Sequence) {
 		return
 	}
 	l.Range.Last = last
+	s.restateLease(l)
+}
+
+// restateLease tells the worker the present kind and end of a lease that it runs.
+func (s *Scheduler) restateLease(l *lease) {
 	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID, Kind: l.Kind, Range: l.Range}})
 }
 
@@ -97,7 +102,7 @@ func (s *Scheduler) cancelLease(l *lease) {
 // releaseLease forgets a lease. What it uploaded last is held until the stores can have reported it.
 func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
-	if l.Kind == protocol.LeaseWalk {
+	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
 		return
 	}
 	l.worker.cachedLedger = l.Replayed
@@ -116,7 +121,7 @@ func (s *Scheduler) loseLease(now time.Time, l *lease) {
 	if !l.worker.leaving { // a lease that is handed back is not a failure
 		s.counters.LeasesLost++
 	}
-	if l.Kind == protocol.LeaseWalk {
+	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
 		return
 	}
 	started := l.Replayed // ledgers are reported by the batch, so a chunk has also begun the next one

@@ -87,9 +87,10 @@ type Scheduler struct {
 	blocks  map[int]*Block
 	starts  map[int]*badStart
 
-	followStart   int // first index that the follower owns; beyond all segments without one
-	followedIndex int // where the last follower stopped, or -1
-	isNetworkDown bool
+	followStart      int // first index that the follower owns; beyond all segments without one
+	followedIndex    int // where the last follower stopped, or -1
+	isNetworkDown    bool
+	standbyRetryTime time.Time
 
 	startTime time.Time // of the first Schedule
 	workRate  float64   // operations a second of one worker, smoothed
@@ -207,11 +208,11 @@ func (w *worker) isAvailable(now time.Time) bool {
 	return w.connected && !w.leaving && !now.Before(w.retryTime)
 }
 
-// countChunks returns the number of the worker's leases other than the follow lease.
+// countChunks returns the number of the worker's leases that do not follow the tip.
 func (w *worker) countChunks() int {
 	count := 0
 	for _, lease := range w.leases {
-		if lease.Kind != protocol.LeaseFollow {
+		if !lease.Kind.IsOpenEnded() {
 			count++
 		}
 	}

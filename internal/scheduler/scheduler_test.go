@@ -145,18 +145,8 @@ func TestLostSegmentIsReplayedFromAnEarlierSnapshot(t *testing.T) {
 func TestFollowerTakesTheNewestRangeAndIsReplaced(t *testing.T) {
 	h := newHarness(50_000, 3)
 	h.SetTip(50_000)
-	findFollower := func() (string, *fakeLease) {
-		for name, w := range h.workers {
-			for _, l := range w.leases {
-				if l.Kind == protocol.LeaseFollow {
-					return name, l
-				}
-			}
-		}
-		return "", nil
-	}
 	requireSynced(t, h, 10*time.Second)
-	name, follower := findFollower()
+	name, follower := h.findLease(protocol.LeaseFollow)
 	if follower == nil || follower.Range.First != 49_920 || h.replayCount != 50_000 {
 		t.Fatalf("expected a follower from 49920 and no repeated ledger, actual %+v and %d ledgers", follower, h.replayCount)
 	}

@@ -170,7 +170,7 @@ func (t table) addWorkers(workers []protocol.WorkerStatus) {
 		}
 		for _, lease := range worker.Leases {
 			ledgers, position := lease.Range.String(), fmt.Sprint(lease.Replayed)
-			if lease.Kind == protocol.LeaseFollow {
+			if lease.Kind.IsOpenEnded() {
 				ledgers = fmt.Sprintf("%d..tip", lease.Range.First)
 			}
 			if lease.Loading {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
 	"ledgersync/internal/wait"
 )
 
@@ -18,7 +19,7 @@ const (
 	publicationRetryInterval = 250 * time.Millisecond
 )
 
-// follower is the state of a LeaseFollow.
+// follower is the state of a LeaseFollow or a LeaseStandby.
 type follower struct {
 	*lease
 	poller *poller
@@ -27,7 +28,21 @@ type follower struct {
 	sink     *segmentSink
 }
 
-// followTip runs a LeaseFollow until it fails or is cancelled.
+// promote makes a standby the follower.
+func (l *lease) promote() {
+	if l.isStandby.CompareAndSwap(true, false) {
+		l.promotion.Notify()
+	}
+}
+
+func (l *lease) getKind() protocol.LeaseKind {
+	if l.Kind == protocol.LeaseStandby && !l.isStandby.Load() {
+		return protocol.LeaseFollow
+	}
+	return l.Kind
+}
+
+// followTip runs an open-ended lease until it fails or is cancelled.
 func (l *lease) followTip() error {
 	if l.node.network.Load() == nil {
 		return errors.New("a follow lease needs a network URL")
@@ -55,13 +70,23 @@ func (f *follower) followLedgers() error {
 			f.poller.releasePage(page)
 		}
 	}()
-	for page := range f.poller.pages {
-		f.poller.releasePage(page)
-		if err := f.closePage(page.ledgers); err != nil {
-			return err
+	for {
+		select {
+		case page, isOpen := <-f.poller.pages:
+			if !isOpen {
+				return context.Cause(f.ctx)
+			}
+			f.poller.releasePage(page)
+			if err := f.closePage(page.ledgers); err != nil {
+				return err
+			}
+		case <-f.promotion:
+			// If more ledgers have closed, the last of them ends the short segment.
+			if f.replayer != nil && f.replayer.ledger >= f.poller.getLatest() {
+				f.sink.finishShortSegment()
+			}
 		}
 	}
-	return context.Cause(f.ctx)
 }
 
 func (f *follower) closePage(ledgers []chain.Ledger) (err error) {

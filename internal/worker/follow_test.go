@@ -54,6 +54,29 @@ func TestFollowerUploadsShortSegmentsAndThenTheFullOne(t *testing.T) {
 	requireEqual(t, "the full segment equals a chunk's", true, bytes.Equal(followed, f.stores[0].takeSegments()[full]))
 }
 
+func TestStandbyUploadsOnlyFullSegmentsUntilItIsPromoted(t *testing.T) {
+	f := newFixture(t, 381)
+	live := f.startNetwork(0)
+	f.startWorker()
+	id := f.assignLease(protocol.Lease{Kind: protocol.LeaseStandby, Range: chain.Range{First: 256}})
+	for ledger := chain.Sequence(381); ledger <= 386; ledger++ {
+		f.waitForProgress(id, func(progress protocol.LeaseProgress) bool { return progress.Replayed == ledger })
+		if ledger < 386 {
+			requireNoError(t, live.CloseLedger(t.Context()))
+		}
+	}
+	f.waitForUploaded(id, 383)
+	requireEqual(t, "segments of the standby", makeRanges(256, 383), f.stores[0].listRanges())
+
+	f.commands <- &protocol.WorkerCommand{Leases: []protocol.Lease{{ID: id, Kind: protocol.LeaseFollow, Range: chain.Range{First: 256}}}}
+	f.waitForProgress(id, func(progress protocol.LeaseProgress) bool {
+		return progress.Kind == protocol.LeaseFollow && progress.Uploaded == 386
+	})
+	requireNoError(t, live.CloseLedger(t.Context()))
+	f.waitForUploaded(id, 387)
+	requireEqual(t, "segments", makeRanges(256, 383, 384, 386, 387, 387), f.stores[0].listRanges())
+}
+
 func TestFollowerStartsAnywhere(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

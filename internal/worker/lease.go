@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 // lease is a running lease. The embedded assignment is immutable; last holds its present end.
@@ -28,17 +29,21 @@ type lease struct {
 	// isInEngine and fetchCount tell computation from a wait for a mirror.
 	isInEngine atomic.Bool
 	fetchCount atomic.Int32
+	// isStandby is true until a LeaseStandby becomes the follower, which notifies promotion.
+	isStandby atomic.Bool
+	promotion wait.Signal
 }
 
 type leaseKey struct{}
 
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
-	l := &lease{Lease: assignment, worker: w, node: w.node}
+	l := &lease{Lease: assignment, worker: w, node: w.node, promotion: wait.NewSignal()}
 	l.ctx, l.abort = context.WithCancelCause(context.WithValue(ctx, leaseKey{}, l))
 	l.last.Store(uint32(assignment.Range.Last))
 	l.replayed.Store(uint32(assignment.Range.First - 1))
 	l.uploaded.Store(uint32(assignment.Range.First - 1))
 	l.isLoading.Store(assignment.Kind != protocol.LeaseWalk)
+	l.isStandby.Store(assignment.Kind == protocol.LeaseStandby)
 	return l
 }
 
@@ -55,7 +60,7 @@ func (l *lease) sampleProgress(process processActivity) protocol.LeaseProgress {
 		l.noteActivity()
 	}
 	return protocol.LeaseProgress{
-		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
+		ID: l.ID, Kind: l.getKind(), Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
 		Loading: l.isLoading.Load(), Activity: l.activity.Load(),
 		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: chain.Sequence(l.uploaded.Load()),
 	}
@@ -68,7 +73,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 	case err != nil:
 	case l.Kind == protocol.LeaseReplay:
 		reusable, err = l.replayChunk()
-	case l.Kind == protocol.LeaseFollow:
+	case l.Kind.IsOpenEnded():
 		err = l.followTip()
 	case l.Kind == protocol.LeaseWalk:
 		result.Walk, err = l.walkRange()
@@ -88,7 +93,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 func (l *lease) checkAssignment() error {
 	segmentSize := l.node.identity.SegmentSize
 	switch {
-	case l.Range.First == 0 || l.Kind != protocol.LeaseFollow && l.Range.Count() == 0:
+	case l.Range.First == 0 || !l.Kind.IsOpenEnded() && l.Range.Count() == 0:
 		return fmt.Errorf("the lease has the invalid range %s", l.Range)
 	case l.Kind != protocol.LeaseWalk && segmentSize.Range(segmentSize.Index(l.Range.First)).First != l.Range.First:
 		return fmt.Errorf("lease range %s does not start a segment of %d ledgers", l.Range, segmentSize)

@@ -167,7 +167,7 @@ func describeActivity(status *protocol.Status) string {
 	var replayedSum uint64
 	for _, worker := range status.Workers {
 		for _, lease := range worker.Leases {
-			if lease.Kind != protocol.LeaseFollow && !lease.Loading {
+			if !lease.Kind.IsOpenEnded() && !lease.Loading {
 				replayedSum += uint64(lease.Replayed) + 1 - uint64(lease.Range.First)
 			}
 		}

@@ -1,0 +1,46 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"ledgersync/internal/chain"
+	"ledgersync/internal/protocol"
+)
+
+// standbyRetryInterval is the pause after a standby has failed. Its failure
+// blocks nothing: the follower reports any that concerns the chain.
+const standbyRetryInterval = 10 * time.Second
+
+// reviseStandby keeps at most one standby, beside follower, which is nil if there is none.
+// A standby starts only once the history before the follower is committed, so it never delays a sync.
+func (s *Scheduler) reviseStandby(now time.Time, follower *lease) {
+	hasStandby := false
+	for l := range s.iterateLeases(protocol.LeaseStandby) {
+		if hasStandby || follower == nil || l.worker == follower.worker {
+			s.cancelLease(l)
+		} else {
+			hasStandby = true
+		}
+	}
+	if hasStandby || follower == nil || follower.Loading || s.firstNeeded < s.followStart || now.Before(s.standbyRetryTime) {
+		return
+	}
+	index := s.size.Index(follower.Uploaded + 1)
+	others := slices.DeleteFunc(s.listIdleWorkers(now), func(w *worker) bool { return w == follower.worker })
+	if w := s.chooseTipWorker(others, index); w != nil && s.starts[index] == nil {
+		s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseStandby, Range: chain.Range{First: s.size.Range(index).First}})
+	}
+}
+
+// promoteStandby turns a standby into the follower and returns it, or nil if none is available.
+func (s *Scheduler) promoteStandby(now time.Time) *lease {
+	for l := range s.iterateLeases(protocol.LeaseStandby) {
+		if l.worker.isAvailable(now) {
+			l.Kind = protocol.LeaseFollow
+			s.restateLease(l)
+			return l
+		}
+	}
+	return nil
+}
