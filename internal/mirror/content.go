@@ -23,13 +23,6 @@ func (f *fetch) readContent(content io.Reader, reply *response) error {
 		magic, _ := decoded.Peek(len(gzipMagic)) // The decoder's errors are sticky, so verify sees them.
 		content, isCompressed = decoded, isCompressed && string(magic) == gzipMagic
 	}
-	if f.StartCopy != nil && isCompressed {
-		content = io.TeeReader(content, f.StartCopy())
-	} else if f.StartCopy != nil { // Content-Encoding was the file's own compression.
-		compressor := archive.NewCompressor(f.StartCopy())
-		defer compressor.Close()
-		content = io.TeeReader(content, compressor)
-	}
 	if isCompressed {
 		decompressor := archive.NewDecompressor(content)
 		defer decompressor.Close()

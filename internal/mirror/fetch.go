@@ -23,9 +23,6 @@ type Request struct {
 	// IsUnproven means that verify compares with a hash that may itself be
 	// wrong, so a failed verification is not held against the mirror.
 	IsUnproven bool
-	// StartCopy, if not nil, is called before each call of verify. Its result,
-	// which must not fail, receives the content as a gzip file while verify reads it.
-	StartCopy func() io.Writer
 	// NoteProgress, if not nil, is called from any goroutine when bytes arrive, which may be long before verify sees them.
 	NoteProgress func()
 }

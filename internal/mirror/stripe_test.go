@@ -2,13 +2,11 @@ package mirror_test
 
 import (
 	"bytes"
-	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
 )
@@ -63,19 +61,10 @@ func TestBucketInPieces(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			pool := startPair(t, bucket.serve, test.second, test.isUsable || test.isCorrupting)
-			var copied bytes.Buffer
-			request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: bucket.hash}, StartCopy: func() io.Writer {
-				copied.Reset()
-				return &copied
-			}}
-			_, err := pool.Fetch(t.Context(), request, func(content io.Reader) error {
-				_, err := io.Copy(io.Discard, archive.NewBucketReader(content, bucket.hash))
-				return err
-			})
-			requireNoError(t, err)
+			requireNoError(t, bucket.fetch(t, pool))
 			stats := pool.GetStats()
-			if !bytes.Equal(copied.Bytes(), bucket.file) || stats[0].FilesVerified+stats[1].FilesVerified != 1 {
-				t.Errorf("expected one verified file and its copy, actual %d bytes and %+v", copied.Len(), stats)
+			if stats[0].FilesVerified+stats[1].FilesVerified != 1 {
+				t.Errorf("expected one verified file, actual %+v", stats)
 			}
 			if stats[0].RejectedCount > 0 || test.isCorrupting != (stats[1].RejectedCount > 0) || test.isUsable && stats[1].BytesFetched < 1<<20 {
 				t.Errorf("expected usable=%t and rejected=%t for the second mirror only, actual %+v", test.isUsable, test.isCorrupting, stats)

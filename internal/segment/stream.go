@@ -98,6 +98,11 @@ func DecodeFile(stored io.Reader, consume func(content io.Reader) error) error {
 	return consume(struct{ io.Reader }{decoder}) // its WriteTo starts goroutines
 }
 
+// EncodeFile writes content in the encoding that DecodeFile reads fastest.
+func EncodeFile(output io.Writer, content io.Reader) error {
+	return writeStream(output, bufio.NewReaderSize(content, streamBlockBytes/4))
+}
+
 // ConvertFile writes the gzip file of a stored file.
 func ConvertFile(output io.Writer, stored io.Reader) error {
 	return DecodeFile(stored, func(content io.Reader) error {

@@ -11,6 +11,7 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
+	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/storeclient"
 )
@@ -148,10 +149,10 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		}
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
-	origin := request.URL.Query().Get(storeclient.OriginParameter)
+	route := request.URL.Query()[storeclient.RouteParameter]
 	// Before the first watermark, asking every peer for every bucket of every worker finds nothing.
 	isStarting := s.mirrors.isEnabled() && s.reader.GetReportedLedger() == 0
-	if origin == "" && !isStarting && !s.bucketCache.Contains(hash) {
+	if len(route) == 0 && !isStarting && !s.bucketCache.Contains(hash) {
 		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
 		case isFound && location.Address == "":
 			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
@@ -163,24 +164,43 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 			return fmt.Errorf("bucket %s is %w", hash, storeclient.ErrNotFound)
 		}
 	}
-	switch origin {
-	case s.options.Name: // a relay is copying the bucket
-	case "":
-		if relay := s.relays.chooseRelay(time.Now(), hash, s.options.Name); relay != "" {
-			http.Redirect(response, request, "https://"+relay+storeclient.GetOriginPath(hash, s.options.Name), http.StatusTemporaryRedirect)
+	if len(route) == 0 {
+		if relays := s.relays.chooseRoute(time.Now(), hash, s.options.Name); len(relays) > 0 {
+			http.Redirect(response, request, "https://"+relays[0].Address+storeclient.GetRoutePath(hash, relays, isCompleteOnly(request)), http.StatusTemporaryRedirect)
 			return nil
 		}
-	default:
-		s.relays.setOrigin(time.Now(), hash, origin)
+	} else if len(route) > 1 { // the first is this store
+		s.relays.setUpstream(time.Now(), hash, route[1:])
 	}
 	return s.serveCachedBucket(response, request, hash)
 }
 
-func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) error {
+func isCompleteOnly(request *http.Request) bool {
+	return request.URL.Query().Has(storeclient.CompleteParameter) || request.Header.Get("Range") != ""
+}
+
+// serveCachedBucket sends a bucket that is still arriving without a length, and
+// ends that response properly only once the bucket is verified.
+func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) (err error) {
+	var stream *bucketcache.Stream
+	var cached *bucketcache.File
 	keepAlive := startKeepAlive(response)
 	keepAlive.disableLimit() // the cache abandons a fetch that stalls
-	cached, err := s.bucketCache.Open(request.Context(), hash)
+	if !isCompleteOnly(request) {
+		stream, err = s.bucketCache.OpenStream(request.Context(), hash)
+	}
+	if stream == nil && err == nil {
+		cached, err = s.bucketCache.Open(request.Context(), hash)
+	}
 	keepAlive.stop()
+	if stream != nil {
+		response.Header().Set("Content-Type", "application/octet-stream")
+		// The header tells the client that an abort is worth a second request.
+		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), newDownloadResponse(response)) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
 	if err != nil {
 		// The worker asks the mirrors itself, and reports their answers.
 		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)

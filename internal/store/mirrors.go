@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/chain"
 	"ledgersync/internal/mirror"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/segment"
 )
 
 // mirrorSource fetches buckets for the read-through cache.
@@ -48,12 +49,12 @@ func (m *mirrorSource) close() {
 }
 
 // fetchBucket has the contract of bucketcache.Options.Fetch. It is called only
-// after isEnabled has reported true. It keeps the mirror's compression.
+// after isEnabled has reported true. It replaces the mirror's gzip, which
+// every worker would have to inflate, by an encoding that is faster to read.
 func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
-	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, StartCopy: restart, NoteProgress: noteProgress}
+	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, NoteProgress: noteProgress}
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
-		_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
-		return err
+		return segment.EncodeFile(restart(), archive.NewBucketReader(content, hash))
 	})
 	return err
 }

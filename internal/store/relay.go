@@ -18,7 +18,7 @@ import (
 // The deepest buckets belong to most snapshots, so at the start of a sync most
 // workers ask one store for the same large file. That store, the origin, serves
 // the first requests of a burst and redirects the rest to relays: other stores,
-// which copy the file from it once. See journal/multi-machine.md.
+// which form a binary tree below it and each copy the file once from their parent. See journal/multi-machine.md.
 const (
 	// requestsPerRelay is the number of consecutive requests of a burst that one store serves.
 	requestsPerRelay = 8
@@ -30,8 +30,8 @@ const (
 type burst struct {
 	requestCount int
 	lastRequest  time.Time
-	// origin is the store that redirected the requests here, or empty.
-	origin string
+	// upstream names the stores from the parent of this relay to the origin, or is empty.
+	upstream []string
 }
 
 // relayTable spreads the requests for a cached bucket over the stores. It is safe for concurrent use.
@@ -49,7 +49,7 @@ func (t *relayTable) setStores(stores []protocol.StoreInfo) {
 }
 
 // recordRequest requires t.mutex. It returns the number of earlier requests of the burst.
-func (t *relayTable) recordRequest(now time.Time, hash chain.Hash, origin string) int {
+func (t *relayTable) recordRequest(now time.Time, hash chain.Hash, upstream []string) int {
 	if t.bursts == nil {
 		t.bursts = map[chain.Hash]burst{}
 	}
@@ -58,56 +58,60 @@ func (t *relayTable) recordRequest(now time.Time, hash chain.Hash, origin string
 		maps.DeleteFunc(t.bursts, func(_ chain.Hash, b burst) bool { return now.Sub(b.lastRequest) > burstGap })
 	}
 	earlierCount := t.bursts[hash].requestCount
-	t.bursts[hash] = burst{requestCount: earlierCount + 1, lastRequest: now, origin: origin}
+	t.bursts[hash] = burst{requestCount: earlierCount + 1, lastRequest: now, upstream: upstream}
 	return earlierCount
 }
 
-// chooseRelay returns the address of the store that should serve the next
-// request for a bucket, or "" for this store, whose name is localName.
-func (t *relayTable) chooseRelay(now time.Time, hash chain.Hash, localName string) string {
+// chooseRoute returns the relay that should serve the next request for a bucket, followed
+// by its ancestors up to this store, whose name is localName. It returns nil for this store.
+func (t *relayTable) chooseRoute(now time.Time, hash chain.Hash, localName string) (route []protocol.Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	turn := t.recordRequest(now, hash, "") / requestsPerRelay
+	turn := t.recordRequest(now, hash, nil) / requestsPerRelay
 	if turn == 0 {
-		return ""
+		return nil
 	}
 	relays := slices.DeleteFunc(protocol.RankStores(t.stores, storeclient.GetBucketKey(hash)), func(store protocol.Member) bool { return store.Name == localName })
-	if turn %= len(relays) + 1; turn == 0 {
-		return ""
+	for turn %= len(relays) + 1; turn > 0; turn = (turn - 1) / 2 {
+		route = append(route, relays[turn-1])
 	}
-	return relays[turn-1].Address
+	if len(route) == 0 {
+		return nil
+	}
+	return append(route, protocol.Member{Name: localName})
 }
 
-// setOrigin records that the named store has redirected a request for a bucket here.
-func (t *relayTable) setOrigin(now time.Time, hash chain.Hash, name string) {
+// setUpstream records the stores through which this one should copy a bucket, nearest first.
+func (t *relayTable) setUpstream(now time.Time, hash chain.Hash, names []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.recordRequest(now, hash, name)
+	t.recordRequest(now, hash, names)
 }
 
-func (t *relayTable) findOrigin(hash chain.Hash) (protocol.Member, bool) {
+// findUpstream returns the known stores of setUpstream.
+func (t *relayTable) findUpstream(hash chain.Hash) (route []protocol.Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, store := range t.stores {
-		if store.Name == t.bursts[hash].origin {
-			return store.Member, true
+	for _, name := range t.bursts[hash].upstream {
+		if index := slices.IndexFunc(t.stores, func(store protocol.StoreInfo) bool { return store.Name == name }); index >= 0 {
+			route = append(route, t.stores[index].Member)
 		}
 	}
-	return protocol.Member{}, false
+	return route
 }
 
-// fetchBucket implements bucketcache.Options.Fetch. A relay copies the file
-// that the origin has verified, and asks the mirrors only if that fails.
+// fetchBucket implements bucketcache.Options.Fetch. A relay copies the file that the origin
+// verifies from its nearest ancestor that answers, and asks the mirrors only if none does.
 func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
-	if origin, isRelay := s.relays.findOrigin(hash); isRelay {
-		err := s.client.FetchOriginBucket(ctx, origin, hash, func(compressed io.Reader) error {
+	for route := s.relays.findUpstream(hash); len(route) > 0; route = route[1:] {
+		err := s.client.FetchRoutedBucket(ctx, route, hash, func(compressed io.Reader) error {
 			_, err := io.Copy(restart(), compressed)
 			return err
 		})
 		if err == nil || errors.Is(err, storeclient.ErrNotFound) { // the origin has asked the mirrors
 			return err
 		}
-		s.logger.Debug("the origin did not supply a bucket", "hash", hash, "error", err)
+		s.logger.Debug("a store did not supply a bucket", "store", route[0].Name, "hash", hash, "error", err)
 	}
 	if !s.mirrors.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)

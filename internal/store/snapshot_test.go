@@ -130,7 +130,7 @@ func TestRelaysShareABurstOfRequestsForOneBucket(t *testing.T) {
 	c.mutex.Lock()
 	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror.URL}}
 	c.mutex.Unlock()
-	stores := c.startStores(3)
+	stores := c.startStores(5)
 	requireNoError(t, c.fetchBucket(file.Bucket, stores...))
 	firstCount := requestCount.Load()
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/chain"
@@ -35,9 +36,10 @@ type Options struct {
 	// Directory holds only the files of the cache.
 	Directory     string
 	CapacityBytes int64
-	// StallTimeout ends a fetch that makes no progress for that long. Zero means 20 s.
+	// StallTimeout ends a fetch that makes no progress for that long, unless
+	// others do, behind which it may be queued. Zero means 20 s.
 	StallTimeout time.Duration
-	// Fetch writes the gzip file of a bucket and returns nil only if it has
+	// Fetch writes the compressed file of a bucket and returns nil only if it has
 	// verified the hash. It calls restart for the output of each attempt. A
 	// write never fails: an error of the disk ends ctx instead. It calls
 	// noteProgress, from any goroutine, for data that it does not write yet.
@@ -52,7 +54,8 @@ type entry struct {
 	path string
 	done chan struct{} // closed when content or err is set
 	content
-	err error
+	err      error
+	progress atomic.Pointer[progress]
 
 	// Guarded by Cache.mutex.
 	isComplete bool
@@ -67,6 +70,8 @@ type Cache struct {
 	fetches sync.WaitGroup
 	// removeLeftovers deletes the files of an earlier process.
 	removeLeftovers func()
+	// progressCount grows whenever any fetch advances.
+	progressCount atomic.Uint64
 
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
@@ -106,7 +111,7 @@ func (c *Cache) Contains(hash chain.Hash) bool {
 	return c.entries[hash] != nil
 }
 
-// Open returns the gzip file of a bucket, after fetching it if need be.
+// Open returns the file of a bucket, after fetching it if need be.
 // Concurrent callers share one fetch, which continues if ctx ends.
 func (c *Cache) Open(ctx context.Context, hash chain.Hash) (*File, error) {
 	file, err := c.openOnce(ctx, hash)
@@ -141,7 +146,8 @@ func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
 	cached := c.entries[hash]
 	if cached == nil {
 		c.fileCount++
-		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d.xdr.gz", hash, c.fileCount))}
+		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d", hash, c.fileCount))}
+		cached.progress.Store(&progress{changed: make(chan struct{})})
 		c.entries[hash] = cached
 		c.fetches.Go(func() { c.fillEntry(cached) })
 	}
@@ -152,7 +158,7 @@ func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
 func (c *Cache) fillEntry(added *entry) {
 	defer close(added.done)
 	c.removeLeftovers()
-	if added.content, added.err = c.fetch(added.hash, added.path); added.err != nil {
+	if added.content, added.err = c.fetch(added); added.err != nil {
 		c.removeFile(added.path)
 	}
 	c.mutex.Lock()

@@ -7,10 +7,9 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"time"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 const blockBytes = 256 << 10
@@ -31,11 +30,11 @@ type content struct {
 // fileWriter computes the content of a file while it is written.
 type fileWriter struct {
 	content
-	cache *Cache
-	path  string
-	file  vfs.File // nil after an error
-	stall *time.Timer
-	abort context.CancelCauseFunc
+	cache   *Cache
+	entry   *entry
+	attempt int
+	file    vfs.File // nil after an error
+	abort   context.CancelCauseFunc
 }
 
 func (w *fileWriter) close(cause error) {
@@ -49,8 +48,9 @@ func (w *fileWriter) close(cause error) {
 
 func (w *fileWriter) restart() io.Writer {
 	w.close(nil)
-	w.content = content{}
-	if file, err := w.cache.options.FS.Create(w.path); err != nil {
+	w.content, w.attempt = content{}, w.attempt+1
+	w.entry.setProgress(w.attempt, w.content)
+	if file, err := w.cache.options.FS.Create(w.entry.path); err != nil {
 		w.abort(err)
 	} else {
 		w.file = file
@@ -65,7 +65,7 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	if w.file == nil {
 		return len(data), nil
 	}
-	w.stall.Reset(w.cache.options.StallTimeout)
+	w.cache.progressCount.Add(1)
 	for remaining := data; len(remaining) > 0; {
 		if w.sizeBytes%blockBytes == 0 {
 			w.checksums = append(w.checksums, 0)
@@ -77,21 +77,35 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	}
 	if _, err := w.file.Write(data); err != nil {
 		w.close(err)
+	} else if w.sizeBytes-w.entry.progress.Load().sizeBytes >= blockBytes {
+		w.entry.setProgress(w.attempt, w.content)
 	}
 	return len(data), nil
 }
 
-func (c *Cache) fetch(hash chain.Hash, path string) (content, error) {
+func (c *Cache) fetch(added *entry) (content, error) {
 	if err := c.options.FS.MkdirAll(c.options.Directory); err != nil {
 		return content{}, err
 	}
 	ctx, abort := context.WithCancelCause(c.ctx)
 	defer abort(nil)
-	stall := time.AfterFunc(c.options.StallTimeout, func() { abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout)) })
-	defer stall.Stop()
-	output := &fileWriter{cache: c, path: path, stall: stall, abort: abort}
-	output.close(c.options.Fetch(ctx, hash, output.restart, func() { stall.Reset(c.options.StallTimeout) }))
+	go c.watchFetches(ctx, abort)
+	output := &fileWriter{cache: c, entry: added, abort: abort}
+	output.close(c.options.Fetch(ctx, added.hash, output.restart, func() { c.progressCount.Add(1) }))
 	return output.content, context.Cause(ctx)
+}
+
+// watchFetches calls abort once no fetch has advanced for the stall timeout.
+func (c *Cache) watchFetches(ctx context.Context, abort context.CancelCauseFunc) {
+	const pollsPerTimeout = 10
+	lastCount, idlePollCount := c.progressCount.Load(), 0
+	for wait.Sleep(ctx, c.options.StallTimeout/pollsPerTimeout) {
+		if count := c.progressCount.Load(); count != lastCount {
+			lastCount, idlePollCount = count, 0
+		} else if idlePollCount++; idlePollCount == pollsPerTimeout {
+			abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout))
+		}
+	}
 }
 
 // File is an open cached bucket. Each block is verified before it is returned.
@@ -99,7 +113,7 @@ func (c *Cache) fetch(hash chain.Hash, path string) (content, error) {
 type File struct {
 	io.ReadSeeker
 	io.Closer
-	// ContentTag is equal for files with equal bytes. Mirrors compress a bucket differently.
+	// ContentTag is equal for files with equal bytes.
 	ContentTag string
 }
 
@@ -154,15 +168,24 @@ func (r *blockReader) loadBlock(blockIndex int64) error {
 	if r.block == nil {
 		r.block = make([]byte, min(blockBytes, r.entry.sizeBytes))
 	}
+	r.blockIndex = -1
+	block, err := r.entry.readBlock(r.file, blockIndex, r.block)
+	if err == nil {
+		r.block, r.blockIndex = block, blockIndex
+	}
+	return err
+}
+
+// readBlock reads a block of file into buffer, which must have the capacity for it, and verifies it.
+func (c content) readBlock(file vfs.File, blockIndex int64, buffer []byte) ([]byte, error) {
 	offset := blockIndex * blockBytes
-	r.block, r.blockIndex = r.block[:min(blockBytes, r.entry.sizeBytes-offset)], -1
+	block := buffer[:min(blockBytes, c.sizeBytes-offset)]
 	// A short file must not give io.EOF, which callers would take for its end.
-	if byteCount, err := r.file.ReadAt(r.block, offset); byteCount < len(r.block) {
-		return fmt.Errorf("read %d of %d bytes at offset %d: %s", byteCount, len(r.block), offset, err.Error())
+	if byteCount, err := file.ReadAt(block, offset); byteCount < len(block) {
+		return nil, fmt.Errorf("read %d of %d bytes at offset %d: %s", byteCount, len(block), offset, err.Error())
 	}
-	if crc32.Checksum(r.block, castagnoli) != r.entry.checksums[blockIndex] {
-		return fmt.Errorf("checksum mismatch in the block at offset %d", offset)
+	if crc32.Checksum(block, castagnoli) != c.checksums[blockIndex] {
+		return nil, fmt.Errorf("checksum mismatch in the block at offset %d", offset)
 	}
-	r.blockIndex = blockIndex
-	return nil
+	return block, nil
 }

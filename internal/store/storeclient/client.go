@@ -4,17 +4,17 @@
 // No request has a deadline. A request fails with ErrStalled when the store
 // neither moves bytes nor sends "102 Processing" for the stall timeout, so a
 // large transfer may take any time while a paused store is detected quickly.
+// While other requests to the same store advance, its link is congested rather
+// than lost, and a retry would only add load. The timeout is then longer.
 package storeclient
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"strings"
+	"sync"
 	"time"
 
 	"ledgersync/internal/transport"
@@ -26,8 +26,11 @@ const (
 	SegmentsPath = "/store/segments"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
-	// OriginParameter, in such a GET, names the store that fetches the bucket for its relays.
-	OriginParameter = "origin"
+	// RouteParameter, repeated in such a GET, names the asked store and then those
+	// through which it copies the bucket. The last one fetches it from the mirrors.
+	RouteParameter = "route"
+	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
+	CompleteParameter = "complete"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
 	StatesPath = "/store/states"
 )
@@ -37,6 +40,9 @@ const (
 	KeepAliveInterval = 500 * time.Millisecond
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = 3 * time.Second
+
+	// congestedTimeoutFactor multiplies the stall timeout while other requests to the store advance.
+	congestedTimeoutFactor = 5
 
 	maxErrorBytes = 4096
 )
@@ -91,6 +97,8 @@ type Client struct {
 	StallTimeout time.Duration
 
 	httpClient *http.Client
+	// responseTimes holds the time.Time at which each address last sent something.
+	responseTimes sync.Map
 }
 
 // New returns a client that authenticates with credentials.
@@ -101,51 +109,13 @@ func New(credentials *transport.Credentials) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// watchdog cancels a request that makes no progress.
-type watchdog struct {
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func (c *Client) startWatchdog(ctx context.Context, onProgress func()) *watchdog {
-	w := &watchdog{timeout: c.StallTimeout}
-	ctx, w.cancel = context.WithCancelCause(ctx)
-	w.timer = time.AfterFunc(w.timeout, func() { w.cancel(fmt.Errorf("%w for %v", ErrStalled, w.timeout)) })
-	w.ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			w.reset()
-			if onProgress != nil {
-				onProgress()
-			}
-			return nil
-		},
-	})
-	return w
-}
-
-func (w *watchdog) reset() { w.timer.Reset(w.timeout) }
-
-func (w *watchdog) stop() {
-	w.timer.Stop()
-	w.cancel(nil)
-}
-
-// resolveCause replaces the error of a cancelled request with the cause.
-func (w *watchdog) resolveCause(err error) error {
-	if err != nil && !errors.Is(err, io.EOF) && w.ctx.Err() != nil {
-		return context.Cause(w.ctx)
-	}
-	return err
-}
-
 // send returns a 2xx response, whose body the caller closes, or an error.
 func (c *Client) send(request *http.Request, w *watchdog) (*http.Response, error) {
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, w.resolveCause(err)
 	}
+	w.noteResponse()
 	if response.StatusCode/100 == 2 {
 		return response, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
@@ -30,15 +31,23 @@ func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, h
 // GetBucketKey returns the key of a bucket for protocol.RankStores.
 func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-// GetOriginPath returns the path and query of a bucket in the cache of the store
-// named origin. That store serves it, and any other store relays it.
-func GetOriginPath(hash chain.Hash, origin string) string {
-	return fmt.Sprintf("%s/%s?%s=%s", BucketsPath, hash, OriginParameter, url.QueryEscape(origin))
+// GetRoutePath returns the path and query at which route[0] serves a bucket that it copies
+// through the other stores of route. Only their names are used.
+func GetRoutePath(hash chain.Hash, route []protocol.Member, isCompleteOnly bool) string {
+	query := url.Values{}
+	for _, store := range route {
+		query.Add(RouteParameter, store.Name)
+	}
+	if isCompleteOnly {
+		query.Set(CompleteParameter, "")
+	}
+	return fmt.Sprintf("%s/%s?%s", BucketsPath, hash, query.Encode())
 }
 
-// FetchOriginBucket calls consume with the gzip file of a bucket that origin has fetched and verified.
-func (c *Client) FetchOriginBucket(ctx context.Context, origin protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	return c.fetch(ctx, origin.Address, GetOriginPath(hash, origin.Name), nil, func(transfer *download) error { return consume(transfer) })
+// FetchRoutedBucket calls consume, at most twice, with the file of a bucket from
+// route[0]. The file ends without an error only if the last of route has verified it.
+func (c *Client) FetchRoutedBucket(ctx context.Context, route []protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	return c.fetch(ctx, route[0].Address, GetRoutePath(hash, route, false), nil, func(transfer *download) error { return consume(transfer) })
 }
 
 // FetchState returns the state file of checkpoint from a segment of any store,
@@ -84,6 +93,19 @@ func (c *Client) fetch(ctx context.Context, address, path string, onProgress fun
 	if err == nil {
 		err = consume(transfer)
 	}
+	// A response without a length passes on a mirror's copy before it is verified.
+	// If it fails, the same store soon has a better one.
+	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && ctx.Err() == nil {
+		separator := "?"
+		if strings.Contains(path, "?") {
+			separator = "&"
+		}
+		transfer.close()
+		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter, onProgress: onProgress}
+		if err = transfer.open(); err == nil {
+			err = consume(transfer)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("fetch %s from store %s: %w", path, address, err)
 	}
@@ -121,7 +143,7 @@ func (d *download) open() error {
 	if err != nil {
 		return err
 	}
-	d.watchdog.timer.Stop()
+	d.watchdog.pause()
 	d.body, d.entityTag = response.Body, response.Header.Get("ETag")
 	d.sizeBytes = d.offset + response.ContentLength
 	if d.offset > 0 && response.StatusCode != http.StatusPartialContent {
@@ -135,8 +157,10 @@ func (d *download) Read(buffer []byte) (byteCount int, _ error) {
 		// The watchdog runs only inside Read, so a slow consumer is not a stall.
 		d.watchdog.reset()
 		byteCount, d.err = d.body.Read(buffer)
-		d.watchdog.timer.Stop()
-		d.offset += int64(byteCount)
+		d.watchdog.pause()
+		if d.offset += int64(byteCount); byteCount > 0 {
+			d.watchdog.noteResponse()
+		}
 		d.err = d.watchdog.resolveCause(d.err)
 		isBroken := d.err != nil && !errors.Is(d.err, io.EOF) && d.watchdog.ctx.Err() == nil
 		if isBroken && d.offset > d.startOffset && d.entityTag != "" {

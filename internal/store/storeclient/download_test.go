@@ -64,3 +64,31 @@ func TestInterruptedDownload(t *testing.T) {
 		})
 	}
 }
+
+func TestAbortedStreamIsRepeatedOnTheSameStore(t *testing.T) {
+	expected := bytes.Repeat([]byte("0123456789"), 100_000)
+	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+	segmenttest.RequireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	segmenttest.RequireNoError(t, err)
+	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has(storeclient.CompleteParameter) {
+			http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(expected))
+			return
+		}
+		_, _ = response.Write(make([]byte, len(expected)))
+		panic(http.ErrAbortHandler)
+	})
+	go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
+	client := storeclient.New(credentials)
+	defer client.Close()
+	client.StallTimeout = time.Minute
+	var actual []byte
+	err = client.FetchRoutedBucket(t.Context(), []protocol.Member{{Name: "a", Address: listener.Addr().String()}}, chain.Hash{1}, func(content io.Reader) (err error) {
+		actual, err = io.ReadAll(content)
+		return err
+	})
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("expected the complete copy, actual %d bytes, error %v", len(actual), err)
+	}
+}

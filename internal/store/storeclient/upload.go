@@ -48,7 +48,7 @@ func (s *uploadSource) ReadAt(buffer []byte, offset int64) (int, error) {
 	if s.content == nil {
 		return 0, io.ErrClosedPipe
 	}
-	s.watchdog.timer.Stop() // a slow local disk is not the store's fault
+	s.watchdog.pause() // a slow local disk is not the store's fault
 	defer s.watchdog.reset()
 	if s.onProgress != nil {
 		s.onProgress()
