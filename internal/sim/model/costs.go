@@ -14,13 +14,14 @@ import (
 type Resource string
 
 // Resources, in the order of the elements of usage.
-var resources = [...]Resource{"worker CPU", "worker network", "mirrors", "store network", "store disks", "store CPU", "machine CPU"}
+var resources = [...]Resource{"worker CPU", "worker network", "mirrors", "store network", "store egress", "store disks", "store CPU", "machine CPU"}
 
 const (
 	workerCPU = iota
 	workerNetwork
 	mirrorBytes
-	storeNetwork
+	storeNetwork // inbound
+	storeEgress
 	storeDisk
 	storeCPU
 	hostCPU
@@ -44,7 +45,8 @@ func (p *Parameters) getCapacity() usage {
 	stores := float64(p.Stores)
 	capacity := usage{
 		workerCPU: p.WorkerCores, workerNetwork: p.WorkerMbit * bytesPerMbit, mirrorBytes: p.getMirrorMbit() * bytesPerMbit,
-		storeNetwork: stores * p.StoreMbit * bytesPerMbit, storeDisk: stores * p.StoreDiskMB * 1e6, storeCPU: stores * p.StoreCores,
+		storeNetwork: stores * p.StoreMbit * bytesPerMbit, storeEgress: stores * p.StoreMbit * bytesPerMbit,
+		storeDisk: stores * p.StoreDiskMB * 1e6, storeCPU: stores * p.StoreCores,
 		hostCPU: math.Inf(1),
 	}
 	if p.ReplayHours > 0 && p.Engine == engine.NameReplay {
@@ -52,7 +54,7 @@ func (p *Parameters) getCapacity() usage {
 	}
 	if p.HostCores > 0 {
 		capacity[hostCPU], capacity[storeDisk] = p.HostCores, p.StoreDiskMB*1e6
-		capacity[storeNetwork], capacity[workerNetwork] = math.Inf(1), math.Inf(1)
+		capacity[storeNetwork], capacity[storeEgress], capacity[workerNetwork] = math.Inf(1), math.Inf(1), math.Inf(1)
 	}
 	return capacity
 }
@@ -101,7 +103,8 @@ func newCosts(p *Parameters) *costs {
 	if restGB := p.ArchiveGB - p.HeaderGB; p.Engine == engine.NameNone {
 		perTransaction = newUsage(restGB*p.VerifySecondsPerGB, restGB, restGB)
 	} else {
-		perTransaction = newUsage(p.TransactionMicroseconds*1e-6*c.transactionCount, p.TransactionGB, restGB+p.DatabaseGB)
+		// A store derives the transactions files from the meta.
+		perTransaction = newUsage(p.TransactionMicroseconds*1e-6*c.transactionCount, p.TransactionGB, restGB-p.TransactionGB+p.DatabaseGB)
 		if p.ReplayHours > 0 {
 			perTransaction[workerCPU] = p.ReplayHours * 3600
 		}
@@ -132,6 +135,7 @@ func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
 // share of the state that the transactions of its span touch. Each bucket leaves the mirrors once.
 func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
 	const changedBytesPerTransaction = 100
+	const relayedShare = 1.0 / 8 // a relay copies a bucket for every eight workers
 	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
 	if sizeBytes == 0 {
 		return usage{}
@@ -155,7 +159,18 @@ func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
 		sizeBytes = newBytes
 	}
 	cpuSeconds := sizeBytes / 1e9 * p.SnapshotSecondsPerGB
-	return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, workerNetwork: sizeBytes, mirrorBytes: newBytes, storeNetwork: newBytes}
+	if p.HostCores > 0 {
+		return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: newBytes}
+	}
+	var relayedBytes float64
+	if p.Stores > 1 {
+		relayedBytes = relayedShare * (sizeBytes - newBytes)
+	}
+	receivedBytes, sentBytes := newBytes+relayedBytes, sizeBytes+relayedBytes
+	return usage{
+		workerCPU: cpuSeconds, workerNetwork: sizeBytes, mirrorBytes: newBytes,
+		storeNetwork: receivedBytes, storeEgress: sentBytes, storeCPU: (receivedBytes + sentBytes) / 1e9 * p.StoreSecondsPerGB,
+	}
 }
 
 // newEstimate returns what the coordinator learns from sampleCount headers.

@@ -26,7 +26,7 @@ func TestProjectionFollowsTheLimitingResource(t *testing.T) {
 		{"worker CPU", 10 * 3600 / 16, func(p *Parameters) { p.ReplayHours = 10 }},
 		{"mirrors", 84.6e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit = []float64{60, 40} }},
 		{"mirrors", 300e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit, p.Engine = []float64{100}, engine.NameNone }},
-		{"store disks", 2 * 600e9 / (4 * 100e6), func(p *Parameters) { p.Stores, p.StoreDiskMB = 4, 100 }},
+		{"store disks", 2 * (600e9 - 84e9) / (4 * 100e6), func(p *Parameters) { p.Stores, p.StoreDiskMB = 4, 100 }},
 	} {
 		p := newTestParameters()
 		test.change(&p)
