@@ -179,6 +179,7 @@ func (l *leader) updateSettings() {
 		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
 	}
 	storeList := l.table.ListStores()
+	l.markCongestedStores(storeList)
 	settingsChanged, storesChanged := !reflect.DeepEqual(settings, l.settings), !reflect.DeepEqual(storeList, l.storeList)
 	if settingsChanged {
 		l.settings = settings

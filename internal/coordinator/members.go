@@ -16,6 +16,7 @@ type member struct {
 	session *storeSession
 	// record is the last that the store has acknowledged as durable.
 	record      protocol.Record
+	uploadCount int // in progress
 	absentSince time.Time
 
 	freeBytes, storedBytes uint64

@@ -32,22 +32,19 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.assignOrphans(now, runs)
 		return
 	}
-	joiningCount := s.countJoiningWorkers(now)
+	addedCount := min(len(idle)+s.countJoiningWorkers(now), s.countAllowedChunks(now))
 	candidates := s.listRunCandidates(runs)
 	var floorSeconds float64
-	if joiningCount == 0 || len(runs) == 0 {
+	if addedCount <= len(idle) || len(runs) == 0 { // joining workers get the rest of the waiting runs
 		// Loads were measured while every worker loaded or uploaded. They are several
 		// times faster once most workers are idle, and a slow one is taken over.
-		loadShare := min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
+		loadShare := min(max(2*(1-float64(min(addedCount, len(idle)))/float64(len(s.workers))), minLoadShare), 1)
 		for _, c := range s.listLeaseCandidates(now, loadShare) {
 			floorSeconds = max(floorSeconds, criticalShare*s.getKeptSeconds(c, c.first))
 			candidates = append(candidates, c)
 		}
 	}
-	for _, c := range candidates {
-		c.minGainSeconds = max(minGainSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds())
-	}
-	s.distributeWorkers(candidates, len(idle)+joiningCount, floorSeconds)
+	s.distributeWorkers(candidates, max(addedCount, min(len(idle), len(s.orphans), len(runs))), floorSeconds)
 	for _, c := range candidates {
 		idle = s.cutCandidate(now, c, idle, floorSeconds)
 	}
@@ -112,7 +109,7 @@ func (s *Scheduler) listRunCandidates(runs []run) []*candidate {
 	var candidates []*candidate
 	for _, waiting := range runs {
 		ledgers := s.getLedgers(waiting.first, waiting.last)
-		c := &candidate{run: waiting, work: s.estimate.GetWork(ledgers), rate: s.workRate, loadShare: 1}
+		c := &candidate{run: waiting, work: s.estimate.GetWork(ledgers), rate: s.workRate, loadShare: 1, minGainSeconds: minChunkSeconds}
 		c.meanLoadSeconds = s.getLoadSeconds(s.estimate.findBoundary(s.size, c.first, c.last, s.estimate.GetWorkThrough(ledgers.Last)-c.work/2))
 		candidates = append(candidates, c)
 	}
@@ -122,8 +119,9 @@ func (s *Scheduler) listRunCandidates(runs []run) []*candidate {
 // listLeaseCandidates returns the longest running chunk of each worker.
 func (s *Scheduler) listLeaseCandidates(now time.Time, loadShare float64) []*candidate {
 	var candidates []*candidate
+	minGain := s.getMinSplitGain(now)
 	for _, w := range s.workers {
-		c := candidate{loadShare: loadShare}
+		c := candidate{loadShare: loadShare, minGainSeconds: minGain}
 		var longest float64
 		for _, l := range w.leases {
 			if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry {

@@ -3,15 +3,24 @@ package scheduler
 import (
 	"math"
 	"sort"
+	"time"
 )
 
 const (
-	// A further worker on a range must save at least this much: an absolute time,
+	// minChunkSeconds is the least time that a further worker on a waiting run must save.
+	minChunkSeconds = 0.05
+	// A further worker on a running lease must save at least this much: an absolute time,
 	// a share of its snapshot load, and a share of the time since the start. Each
 	// extra snapshot costs mirror bytes.
 	minGainSeconds   = 0.2
 	minGainLoadShare = 0.3
 	minGainAgeShare  = 0.002
+	// On a short chain, a split adds a notable share to the mirror bytes: a snapshot
+	// and the input that the lease has prefetched. It must then save up to
+	// maxByteGainSeconds, at gainSecondsPerByteShare for a share of 1.
+	gainSecondsPerByteShare = 20
+	maxByteGainSeconds      = 0.6
+	inputBytesPerOperation  = 180
 	// criticalShare is the share of the time of the longest indivisible chunk
 	// below which no range is cut: the sync would not end sooner.
 	criticalShare = 0.8
@@ -49,6 +58,12 @@ func (c *candidate) getSeconds(addedCount int) float64 {
 
 func (c *candidate) getMinGain(loadSeconds float64) float64 {
 	return max(c.minGainSeconds, minGainLoadShare*loadSeconds)
+}
+
+// getMinSplitGain returns the least time that the split of a running lease must save.
+func (s *Scheduler) getMinSplitGain(now time.Time) float64 {
+	byteShare := loadOverheadBytes / (inputBytesPerOperation * s.estimate.GetWorkThrough(s.size.Range(len(s.segments)).First))
+	return max(minGainSeconds, minGainAgeShare*min(now.Sub(s.startTime), 4*time.Hour).Seconds(), min(gainSecondsPerByteShare*byteShare, maxByteGainSeconds))
 }
 
 // getReplaySeconds returns the time that a worker of c needs for the aligned ranges first to last.

@@ -9,7 +9,7 @@ import (
 )
 
 // ledgerWork is the cost of an empty ledger, in operations.
-const ledgerWork = 0.5
+const ledgerWork = 0.8
 
 // LoadSample is the number of operations charged from genesis through Ledger,
 // as the fee pool of its header implies.

@@ -64,6 +64,10 @@ func (s *server) handleUpload(response http.ResponseWriter, request *http.Reques
 	keepAlive := startKeepAlive(response)
 	defer keepAlive.stop()
 	body := &uploadBody{body: request.Body, keepAlive: keepAlive, deadline: transferDeadline{set: http.NewResponseController(response).SetReadDeadline}}
+	if request.ContentLength >= storeclient.LargeUploadBytes {
+		s.uploadCount.Add(1)
+		defer s.uploadCount.Add(-1)
+	}
 	segments, err := s.waitForSegments(request.Context())
 	if err == nil {
 		err = s.putSegment(segments, originUpload, body, request.ContentLength)

@@ -96,6 +96,7 @@ type server struct {
 	client       *storeclient.Client
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
+	uploadCount  atomic.Int64 // large ones in progress
 	relays       relayTable
 	problems     problemList
 	problemCount atomic.Uint64

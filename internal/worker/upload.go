@@ -47,16 +47,24 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	reservedBytes := q.budget.reserveBytes(l.ctx, min(max(content.sizeBytes, maxUploadBytes/32), maxUploadBytes/2))
 	previousDone, done := q.previousDone, make(chan struct{})
 	q.previousDone = done
-	admitted := q.window.enqueue()
+	// Small segments are many and cost a store little, so only the budget bounds them.
+	var admitted <-chan struct{}
+	if content.sizeBytes >= storeclient.LargeUploadBytes {
+		admitted = q.window.enqueue()
+	}
 	go func() {
 		defer close(done)
 		defer q.budget.releaseBytes(reservedBytes)
-		<-admitted
+		if admitted != nil {
+			<-admitted
+		}
 		startTime := time.Now()
 		if err := l.uploadSegment(ledgers, content); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}
-		q.window.finish(time.Since(startTime))
+		if admitted != nil {
+			q.window.finish(time.Since(startTime))
+		}
 		content.release()
 		<-previousDone
 		if l.ctx.Err() == nil {
@@ -73,7 +81,7 @@ func (l *lease) uploadSegment(ledgers chain.Range, content *spool) error {
 	w, startTime, onProgress := l.worker, time.Now(), l.noteActivity
 	for backoff := minUploadBackoff; ; backoff = min(2*backoff, maxUploadBackoff) {
 		stores, replicaCount, storesChanged := w.getStores()
-		ranked := protocol.RankStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
+		ranked := protocol.RankUploadStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
 		failures := l.uploadReplicas(ranked, replicaCount, content, onProgress)
 		if len(failures) < len(ranked) {
 			w.problems.clearProblem(problemUpload)

@@ -41,6 +41,9 @@ const (
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = 3 * time.Second
 
+	// LargeUploadBytes is the size from which an upload takes a notable share of a link.
+	LargeUploadBytes = 256 << 10
+
 	// congestedTimeoutFactor multiplies the stall timeout while other requests to the store advance.
 	congestedTimeoutFactor = 5
 
