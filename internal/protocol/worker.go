@@ -37,9 +37,6 @@ type Lease struct {
 	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
 	// empty. Only the message that starts the lease has anchors.
 	Anchors []chain.Anchor
-	// SnapshotPosition, from 0 to 1, selects the store that relays shared buckets
-	// to the lease. It is the share of all chunks' snapshot bytes that precedes this one.
-	SnapshotPosition float64
 	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
 	// uses only if no other mirror answers.
 	AvoidMirrors []string

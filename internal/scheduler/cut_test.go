@@ -59,12 +59,3 @@ func TestSnapshotSizesAreInterpolatedAndNeverShrink(t *testing.T) {
 		}
 	}
 }
-
-func TestSnapshotShareWeighsChunksByTheirSnapshots(t *testing.T) {
-	estimate := Estimate{}.WithSnapshots([]SnapshotSample{{Ledger: 6400, SizeBytes: 1e12}})
-	for ledger, expected := range map[chain.Sequence]float64{0: 0, 3200: 0.25, 6400: 1} {
-		if actual := estimate.getSnapshotShare(ledger, 6400); math.Abs(actual-expected) > 1e-3 {
-			t.Errorf("ledger %d: expected share %v, actual %v", ledger, expected, actual)
-		}
-	}
-}

@@ -69,7 +69,6 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 		message.Anchors = s.config.Anchors.List(message.Range)
 	}
 	before := message.Range.First - 1
-	message.SnapshotPosition = s.estimate.getSnapshotShare(before, s.size.Range(len(s.segments)-1).Last)
 	l := w.addLease(now, protocol.LeaseProgress{
 		ID: message.ID, Kind: message.Kind, Range: message.Range, Loading: true, Replayed: before, Uploaded: before,
 	})

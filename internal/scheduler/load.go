@@ -36,32 +36,16 @@ func (e Estimate) WithSnapshots(samples []SnapshotSample) Estimate {
 
 // getSnapshotBytes returns the size of the snapshot of ledger, or 0 without samples.
 func (e Estimate) getSnapshotBytes(ledger chain.Sequence) float64 {
-	return e.interpolateSnapshots(e.GetWorkThrough(ledger))
-}
-
-func (e Estimate) interpolateSnapshots(work float64) float64 {
 	if len(e.snapshots) == 0 {
 		return 0
 	}
+	work := e.GetWorkThrough(ledger)
 	for i, upper := range e.snapshots[1:] {
 		if lower := e.snapshots[i]; work < upper.work {
 			return lower.sizeBytes + (upper.sizeBytes-lower.sizeBytes)*(work-lower.work)/(upper.work-lower.work)
 		}
 	}
 	return e.snapshots[len(e.snapshots)-1].sizeBytes
-}
-
-// getSnapshotShare returns the share of the snapshot bytes of equal chunks of
-// ledgers 1 to last that those before ledger load.
-func (e Estimate) getSnapshotShare(ledger, last chain.Sequence) float64 {
-	const stepCount = 64
-	var before, total float64
-	work, stepWork := e.GetWorkThrough(ledger), e.GetWorkThrough(last)/stepCount
-	for step := range stepCount {
-		sizeBytes := loadOverheadBytes + e.interpolateSnapshots((float64(step)+0.5)*stepWork)
-		before, total = before+sizeBytes*min(max(work/stepWork-float64(step), 0), 1), total+sizeBytes
-	}
-	return before / total
 }
 
 // loadAverage is the smoothed time and size of recent snapshot loads. Their ratio weighs a load by its size.

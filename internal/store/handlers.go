@@ -169,8 +169,7 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		}
 	}
 	if len(route) == 0 {
-		position, _ := strconv.ParseFloat(request.URL.Query().Get(storeclient.PositionParameter), 64) // any value selects a relay
-		if relays := s.relays.chooseRoute(time.Now(), hash, position, s.options.Name); len(relays) > 0 {
+		if relays := s.relays.chooseRoute(time.Now(), hash, s.options.Name); len(relays) > 0 {
 			http.Redirect(response, request, "https://"+relays[0].Address+storeclient.GetRoutePath(hash, relays, isCompleteOnly(request)), http.StatusTemporaryRedirect)
 			return nil
 		}

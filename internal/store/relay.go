@@ -18,12 +18,10 @@ import (
 // The deepest buckets belong to most snapshots, so at the start of a sync most
 // workers ask one store for the same large file. That store, the origin, serves
 // the first requests of a burst and redirects the rest to relays: other stores,
-// which form a binary tree below it and each copy the file once from their parent.
-// Neighbouring chunks use the same relay for all their buckets, so that few copies
-// are made and every store sends as much. See journal/multi-machine.md.
+// which form a binary tree below it and each copy the file once from their parent. See journal/multi-machine.md.
 const (
-	// originRequestCount is the number of requests of a burst that the origin serves in any case.
-	originRequestCount = 3
+	// requestsPerRelay is the number of consecutive requests of a burst that one store serves.
+	requestsPerRelay = 8
 	// burstGap is the pause between two requests for a bucket that ends a burst.
 	burstGap = time.Second
 )
@@ -34,8 +32,6 @@ type burst struct {
 	lastRequest  time.Time
 	// upstream names the stores from the parent of this relay to the origin, or is empty.
 	upstream []string
-	// relays is the tree below the origin, in breadth-first order.
-	relays []protocol.Member
 }
 
 // relayTable spreads the requests for a cached bucket over the stores. It is safe for concurrent use.
@@ -62,33 +58,25 @@ func (t *relayTable) recordRequest(now time.Time, hash chain.Hash, upstream []st
 		maps.DeleteFunc(t.bursts, func(_ chain.Hash, b burst) bool { return now.Sub(b.lastRequest) > burstGap })
 	}
 	earlierCount := t.bursts[hash].requestCount
-	t.bursts[hash] = burst{requestCount: earlierCount + 1, lastRequest: now, upstream: upstream, relays: t.bursts[hash].relays}
+	t.bursts[hash] = burst{requestCount: earlierCount + 1, lastRequest: now, upstream: upstream}
 	return earlierCount
 }
 
 // chooseRoute returns the relay that should serve the next request for a bucket, followed
 // by its ancestors up to this store, whose name is localName. It returns nil for this store.
-func (t *relayTable) chooseRoute(now time.Time, hash chain.Hash, position float64, localName string) (route []protocol.Member) {
+func (t *relayTable) chooseRoute(now time.Time, hash chain.Hash, localName string) (route []protocol.Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.recordRequest(now, hash, nil) < originRequestCount {
+	turn := t.recordRequest(now, hash, nil) / requestsPerRelay
+	if turn == 0 {
 		return nil
 	}
-	stores := slices.DeleteFunc(slices.Clone(t.stores), func(store protocol.StoreInfo) bool { return !store.Writable })
-	if len(stores) == 0 {
+	relays := slices.DeleteFunc(protocol.RankStores(t.stores, storeclient.GetBucketKey(hash)), func(store protocol.Member) bool { return store.Name == localName })
+	for turn %= len(relays) + 1; turn > 0; turn = (turn - 1) / 2 {
+		route = append(route, relays[turn-1])
+	}
+	if len(route) == 0 {
 		return nil
-	}
-	relay := stores[min(max(int(position*float64(len(stores))), 0), len(stores)-1)].Member
-	if relay.Name == localName {
-		return nil
-	}
-	current := t.bursts[hash]
-	if !slices.Contains(current.relays, relay) {
-		current.relays = append(current.relays, relay)
-		t.bursts[hash] = current
-	}
-	for node := slices.Index(current.relays, relay) + 1; node > 0; node = (node - 1) / 2 {
-		route = append(route, current.relays[node-1])
 	}
 	return append(route, protocol.Member{Name: localName})
 }

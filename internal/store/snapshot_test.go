@@ -21,12 +21,7 @@ import (
 
 // fetchBucket returns nil only if the stores supplied content with the hash.
 func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
-	return c.fetchBucketAt(0, hash, stores...)
-}
-
-// fetchBucketAt is fetchBucket for a lease with the given snapshot position.
-func (c *testCluster) fetchBucketAt(position float64, hash chain.Hash, stores ...*testStore) error {
-	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, position, nil, func(compressed io.Reader) error {
+	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, nil, func(compressed io.Reader) error {
 		return segment.DecodeFile(compressed, func(content io.Reader) error {
 			_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
 			return err
@@ -140,9 +135,9 @@ func TestRelaysShareABurstOfRequestsForOneBucket(t *testing.T) {
 	firstCount := requestCount.Load()
 
 	var group sync.WaitGroup
-	for i := range 64 {
+	for range 64 {
 		group.Go(func() {
-			if err := c.fetchBucketAt(float64(i)/64, file.Bucket, stores...); err != nil {
+			if err := c.fetchBucket(file.Bucket, stores...); err != nil {
 				t.Error(err)
 			}
 		})

@@ -103,7 +103,7 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 	defer end()
 	if l.isLoading.Load() {
 		stores, _, _ := s.worker.getStores()
-		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, l.SnapshotPosition, l.noteActivity, func(compressed io.Reader) error {
+		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, l.noteActivity, func(compressed io.Reader) error {
 			return segment.DecodeFile(activityReader{compressed, l}, func(content io.Reader) error {
 				return consume(archive.NewBucketReader(content, hash))
 			})

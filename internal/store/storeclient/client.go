@@ -29,8 +29,6 @@ const (
 	// RouteParameter, repeated in such a GET, names the asked store and then those
 	// through which it copies the bucket. The last one fetches it from the mirrors.
 	RouteParameter = "route"
-	// PositionParameter, in such a GET, selects the relay, as a share of the list of stores.
-	PositionParameter = "position"
 	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
 	CompleteParameter = "complete"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".

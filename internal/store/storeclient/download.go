@@ -18,15 +18,14 @@ import (
 // FetchBucket calls consume with the gzip file of a bucket, from the first of
 // stores in rendezvous order that answers. That store finds the bucket in any
 // store's segment or, with Settings.ReadThrough, fetches it from the mirrors.
-// If many workers ask for the bucket, it redirects to the relay that position, a
-// protocol.Lease.SnapshotPosition, selects. A broken transfer is resumed with a Range request.
+// A broken transfer is resumed with a Range request.
 //
 // consume must verify the hash. If it fails, it is called again with the copy
 // of the next store, so it must start from nothing each time. After any error,
 // ErrNotFound included, the caller falls back to the mirrors. onProgress, if not
 // nil, is called while a store is still fetching the bucket.
-func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, position float64, onProgress func(), consume func(compressed io.Reader) error) error {
-	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), fmt.Sprintf("%s/%s?%s=%.4f", BucketsPath, hash, PositionParameter, position), onProgress, consume)
+func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, onProgress func(), consume func(compressed io.Reader) error) error {
+	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), onProgress, consume)
 }
 
 // GetBucketKey returns the key of a bucket for protocol.RankStores.
@@ -97,8 +96,12 @@ func (c *Client) fetch(ctx context.Context, address, path string, onProgress fun
 	// A response without a length passes on a mirror's copy before it is verified.
 	// If it fails, the same store soon has a better one.
 	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && ctx.Err() == nil {
+		separator := "?"
+		if strings.Contains(path, "?") {
+			separator = "&"
+		}
 		transfer.close()
-		*transfer = download{ctx: ctx, client: c, url: transfer.url + "&" + CompleteParameter, onProgress: onProgress}
+		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter, onProgress: onProgress}
 		if err = transfer.open(); err == nil {
 			err = consume(transfer)
 		}
