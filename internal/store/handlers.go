@@ -19,6 +19,10 @@ import (
 const (
 	// identityTimeout is how long an upload waits for a new store to hear from the leader.
 	identityTimeout = 2 * time.Second
+	// An upload from minDelayedUploadBytes waits up to maxUploadDelay while a large bucket arrives.
+	// Many workers wait for that one connection, which would get no more of the link than each upload.
+	minDelayedUploadBytes = 1 << 20
+	maxUploadDelay        = 2 * time.Second
 	// checkpointParameter names the segment of a bucket in a redirect between stores.
 	checkpointParameter = "checkpoint"
 )
@@ -64,6 +68,9 @@ func (s *server) handleUpload(response http.ResponseWriter, request *http.Reques
 	keepAlive := startKeepAlive(response)
 	defer keepAlive.stop()
 	body := &uploadBody{body: request.Body, keepAlive: keepAlive, deadline: transferDeadline{set: http.NewResponseController(response).SetReadDeadline}}
+	if request.ContentLength >= minDelayedUploadBytes {
+		s.bucketCache.WaitForLargeFetches(request.Context(), maxUploadDelay)
+	}
 	if request.ContentLength >= storeclient.LargeUploadBytes {
 		s.uploadCount.Add(1)
 		defer s.uploadCount.Add(-1)

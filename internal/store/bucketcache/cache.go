@@ -20,6 +20,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/vfs"
+	"ledgersync/internal/wait"
 )
 
 const (
@@ -72,6 +73,8 @@ type Cache struct {
 	removeLeftovers func()
 	// progressCount grows whenever any fetch advances.
 	progressCount atomic.Uint64
+	// largeFetchCount is the number of fetches that have passed largeFetchBytes.
+	largeFetchCount atomic.Int64
 
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
@@ -109,6 +112,16 @@ func (c *Cache) Contains(hash chain.Hash) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.entries[hash] != nil
+}
+
+// WaitForLargeFetches returns once no bucket of several megabytes is arriving, or after timeout.
+func (c *Cache) WaitForLargeFetches(ctx context.Context, timeout time.Duration) {
+	const pollInterval = 20 * time.Millisecond
+	for startTime := time.Now(); c.largeFetchCount.Load() > 0 && time.Since(startTime) < timeout; {
+		if !wait.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 // Open returns the file of a bucket, after fetching it if need be.

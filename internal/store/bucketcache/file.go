@@ -12,7 +12,10 @@ import (
 	"ledgersync/internal/wait"
 )
 
-const blockBytes = 256 << 10
+const (
+	blockBytes      = 256 << 10
+	largeFetchBytes = 4 << 20
+)
 
 var (
 	errLost    = errors.New("cached bucket is gone")
@@ -33,6 +36,7 @@ type fileWriter struct {
 	cache   *Cache
 	entry   *entry
 	attempt int
+	isLarge bool
 	file    vfs.File // nil after an error
 	abort   context.CancelCauseFunc
 }
@@ -75,6 +79,10 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 		*checksum = crc32.Update(*checksum, castagnoli, remaining[:byteCount])
 		remaining, w.sizeBytes = remaining[byteCount:], w.sizeBytes+int64(byteCount)
 	}
+	if !w.isLarge && w.sizeBytes > largeFetchBytes {
+		w.isLarge = true
+		w.cache.largeFetchCount.Add(1)
+	}
 	if _, err := w.file.Write(data); err != nil {
 		w.close(err)
 	} else if w.sizeBytes-w.entry.progress.Load().sizeBytes >= blockBytes {
@@ -92,6 +100,9 @@ func (c *Cache) fetch(added *entry) (content, error) {
 	go c.watchFetches(ctx, abort)
 	output := &fileWriter{cache: c, entry: added, abort: abort}
 	output.close(c.options.Fetch(ctx, added.hash, output.restart, func() { c.progressCount.Add(1) }))
+	if output.isLarge {
+		c.largeFetchCount.Add(-1)
+	}
 	return output.content, context.Cause(ctx)
 }
 

@@ -76,3 +76,25 @@ func TestFetchMayWaitWhileOthersAdvance(t *testing.T) {
 		requireNoError(t, file.Close())
 	})
 }
+
+func TestWaitForLargeFetchesEndsWithTheFetchOrTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := bucketcache.New(bucketcache.Options{
+			FS: memfs.New(), Directory: "/cache", CapacityBytes: 1 << 30,
+			Fetch: func(_ context.Context, _ chain.Hash, restart func() io.Writer, _ func()) error {
+				_, err := restart().Write(make([]byte, 5<<20))
+				time.Sleep(2990 * time.Millisecond)
+				return err
+			},
+		})
+		defer cache.Close()
+		_, err := cache.OpenStream(t.Context(), chain.Hash{1})
+		requireNoError(t, err)
+		for _, expected := range []time.Duration{2 * time.Second, time.Second, 0} {
+			startTime := time.Now()
+			if cache.WaitForLargeFetches(t.Context(), 2*time.Second); time.Since(startTime) != expected {
+				t.Errorf("wait: expected %v, actual %v", expected, time.Since(startTime))
+			}
+		}
+	})
+}
