@@ -91,6 +91,38 @@ showed 509 MB live, nearly all of it the ledger cache at its limit; the rest is 
 - The full check read 2,400 ledgers a second over the network, 13 minutes a run. It now reads 8 checkpoints from each
   store at once (10,000 to 13,000 a second), and `--recorded-only` checks a run's recorded replies in 8 s.
 
+## Second round: snapshot distribution
+
+Series 9 of `runs.jsonl` has these runs, on new machines of the same sizes. The code had meanwhile stopped storing
+transactions files, so the stores received 25.7 GB. Equal runs again differ by 1 to 2 s. Each row includes those above it.
+
+| Change | Evidence before | Seconds to synced, 175 workers |
+|---|---|---|
+| None, but the smaller segments | | 19.2 |
+| Chunks cut by snapshot size (`scheduler.md`); buckets streamed through a tree of relays, as MinLZ | A worker idled until the origin had verified a bucket and its relay had copied it. 175 workers inflated the same gzip | 16.5, 14.4; 78% after 18 s beside a degraded store |
+| Congested stores are ranked last | The host took 1.6 of one store's 4 cores. Every window filled with uploads to it, and all 16 received half as much | 15.0, 14.2, over 15.4 |
+| Uploads under 256 KiB bypass the window; an empty ledger counts as 0.8 operations instead of 0.5 | The last chunk was often a nearly empty one, with two uploads of 100 KB in flight | 15.1, 15.6, 15.0: no gain, the late snapshots now came last |
+| Large uploads wait for a large bucket | A relay's one incoming connection competed with 50 uploads and got 5 to 10 MB/s | 14.9, 14.1, over 15.6 (measured before the row above) |
+
+- Streaming and MinLZ, measured together with 6 workers and 2 stores: all snapshots were loaded after 3.6 s instead of 6.2.
+- The delay of uploads does not show in the totals. It was kept because the snapshots were loaded after 7.7 to 8.8 s in its three
+  runs, against 9 to 11 s in most others, and the dense chain took 33.7 s against 35.0.
+- With the degraded store, which had partly recovered, the ranking gave 15.4 s against 17.0, in one run each.
+- A request no longer counts as stalled for 15 s while its store answers others, and a store abandons a bucket only if none of
+  its fetches advances. With two stores capped at 320 Mbit/s, both links then stayed full of needed bytes even before this
+  change, so its own gain is not known.
+
+Tried and rejected:
+
+| Option | Result |
+|---|---|
+| 4 or 16 requests a relay instead of 8 | 16.8 and over 16.6 s; 14.1 and 14.5 s. More copies cost the stores CPU time; fewer changed nothing |
+| One relay for each group of neighbouring chunks (commit 2468b71) | Stores send between 0.7 and 2.0 GB by hash, and 0.7 to 1.7 this way. All three runs took over 15.8 s, and dense over 36: a slow store delays every bucket of its 11 workers |
+| 125 workers instead of 175 | 14.1 s. The stores are the limit, with 560 core-seconds on 64 cores, half of them in the tunnels |
+
+The first version of streaming aborted a response before its header was sent, so the client could not tell that a second
+request was worthwhile. The test with a truncating mirror found it.
+
 ## Not solved
 
 - The goal of 1.5 times the floor plus 3 s is missed at most sizes. Up to 50 workers, their cores are saturated: besides
