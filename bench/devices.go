@@ -12,11 +12,12 @@ import (
 const (
 	transferBytes   = 1 << 20
 	diskWriterCount = 8
-	diskFileBytes   = 256 << 20
+	minDiskBytes    = 256 << 20
 )
 
-// measureDisk returns the bytes a second that concurrent sequential writers make durable.
-func measureDisk(parentDirectory string) (float64, error) {
+// measureDisk returns the bytes a second that concurrent sequential writers make durable,
+// over about totalBytes.
+func measureDisk(parentDirectory string, totalBytes float64) (float64, error) {
 	directory, err := os.MkdirTemp(parentDirectory, "disk-")
 	if err != nil {
 		return 0, err
@@ -24,18 +25,19 @@ func measureDisk(parentDirectory string) (float64, error) {
 	defer os.RemoveAll(directory)
 	block := make([]byte, transferBytes)
 	rand.Read(block)
+	fileBytes := int(max(totalBytes, minDiskBytes)) / diskWriterCount
 	start := time.Now()
 	err = runInParallel(diskWriterCount, func(int) error {
 		file, err := os.CreateTemp(directory, "")
 		if err != nil {
 			return err
 		}
-		for writtenBytes := 0; writtenBytes < diskFileBytes && err == nil; writtenBytes += len(block) {
+		for writtenBytes := 0; writtenBytes < fileBytes && err == nil; writtenBytes += len(block) {
 			_, err = file.Write(block)
 		}
 		return errors.Join(err, file.Sync(), file.Close())
 	})
-	return diskWriterCount * diskFileBytes / time.Since(start).Seconds(), err
+	return float64(diskWriterCount*fileBytes) / time.Since(start).Seconds(), err
 }
 
 // measureLoopback returns the bytes a second of one TCP connection for each core.

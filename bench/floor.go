@@ -19,10 +19,10 @@ type floor struct {
 	// Limits are the CPU, the mirrors, the network and the disk, in seconds.
 	Limits  []term
 	Seconds float64
-	// SecondsWithoutDeflate stores the archive as MinLZ and leaves gzip to the time of a request, as ledgersync does.
-	SecondsWithoutDeflate float64
-	// SecondsWithOwnVerifier also replaces the library's signature rate with ledgersync's.
-	SecondsWithOwnVerifier float64
+	// CPUSecondsWithoutDeflate is the CPU limit if the archive is stored as MinLZ, as ledgersync does.
+	CPUSecondsWithoutDeflate float64
+	// CPUSecondsWithOwnVerifier also replaces the library's signature rate with ledgersync's.
+	CPUSecondsWithOwnVerifier float64
 }
 
 // term is an amount of work at a rate.
@@ -51,19 +51,26 @@ func computeFloor(description *scenario.Scenario, work *minimumWork, rates *mach
 	for _, current := range f.Terms {
 		coreSeconds += current.Seconds
 	}
-	storedBytes := (work.ArchiveBytes + work.MetaBytes/rates.MetaCompressionRatio) * float64(min(2, description.Cluster.Stores))
+	storedBytes := computeStoredBytes(description, work, rates)
 	f.Limits = []term{
 		newTerm("CPU", "core-s", coreSeconds, float64(rates.CoreCount)),
 		newTerm("mirrors", "B", work.MirrorBytes, sumMirrorCapacity(description.Mirrors)),
 		newTerm("network", "B", work.MirrorBytes+storedBytes, rates.LoopbackBytesPerSecond),
 		newTerm("disk", "B", storedBytes, rates.DiskBytesPerSecond),
 	}
-	otherSeconds := max(f.Limits[1].Seconds, f.Limits[2].Seconds, f.Limits[3].Seconds)
-	f.Seconds = max(f.Limits[0].Seconds, otherSeconds)
+	for _, limit := range f.Limits {
+		f.Seconds = max(f.Seconds, limit.Seconds)
+	}
 	coreSeconds += work.DeflatedBytes/rates.ArchiveMinLZ - work.DeflatedBytes/rates.Deflate
-	f.SecondsWithoutDeflate = max(coreSeconds/float64(rates.CoreCount), otherSeconds)
-	f.SecondsWithOwnVerifier = max((coreSeconds-f.Terms[0].Seconds+work.Signatures/rates.OwnSignatures)/float64(rates.CoreCount), otherSeconds)
+	f.CPUSecondsWithoutDeflate = coreSeconds / float64(rates.CoreCount)
+	coreSeconds += work.Signatures/rates.OwnSignatures - work.Signatures/rates.Signatures
+	f.CPUSecondsWithOwnVerifier = coreSeconds / float64(rates.CoreCount)
 	return f
+}
+
+// computeStoredBytes returns the size of the archive and the compressed meta, for each replica.
+func computeStoredBytes(description *scenario.Scenario, work *minimumWork, rates *machineRates) float64 {
+	return (work.ArchiveBytes + work.MetaBytes/rates.MetaCompressionRatio) * float64(min(2, description.Cluster.Stores))
 }
 
 // sumMirrorCapacity returns bytes a second, or 0 if a mirror is unlimited.
@@ -91,7 +98,7 @@ func (f *floor) writeText(output io.Writer) error {
 	}
 	writeTerms("work\tminimum\trate of one core\tcore-seconds", f.Terms)
 	writeTerms("limit\tminimum\trate of the machine\tseconds", f.Limits)
-	fmt.Fprintf(table, "floor %.2f s; %.2f s with MinLZ (%.0f MB/s) instead of deflate; %.2f s with ledgersync's own verifier (%.0f signatures/s) too\n",
-		f.Seconds, f.SecondsWithoutDeflate, f.Rates.ArchiveMinLZ/1e6, f.SecondsWithOwnVerifier, f.Rates.OwnSignatures)
+	fmt.Fprintf(table, "floor %.2f s. The CPU limit is %.2f s with MinLZ (%.0f MB/s) instead of deflate, and %.2f s with ledgersync's own verifier (%.0f signatures/s) too\n",
+		f.Seconds, f.CPUSecondsWithoutDeflate, f.Rates.ArchiveMinLZ/1e6, f.CPUSecondsWithOwnVerifier, f.Rates.OwnSignatures)
 	return table.Flush()
 }

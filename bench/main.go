@@ -96,7 +96,7 @@ func runBenchmark(ctx context.Context, o *options) error {
 	if err != nil {
 		return fmt.Errorf("count the minimum work: %w", err)
 	}
-	rates, err := measureRates(ctx, o.workDirectory, description, inputs)
+	rates, err := measureRates(ctx, o.workDirectory, description, work, inputs)
 	if err != nil {
 		return fmt.Errorf("measure the rates: %w", err)
 	}

@@ -47,7 +47,7 @@ type rateCase struct {
 	newStep func() step
 }
 
-func measureRates(ctx context.Context, directory string, description *scenario.Scenario, inputs *rateInputs) (*machineRates, error) {
+func measureRates(ctx context.Context, directory string, description *scenario.Scenario, work *minimumWork, inputs *rateInputs) (*machineRates, error) {
 	rates := &machineRates{CoreCount: runtime.GOMAXPROCS(0), MetaCompressionRatio: 1}
 	block := make([]byte, 256<<10)
 	cases := append(listSignatureCases(rates, description),
@@ -80,14 +80,15 @@ func measureRates(ctx context.Context, directory string, description *scenario.S
 			}
 			*current.best = max(*current.best, amount/cpuTime.Seconds())
 		}
-		diskRate, diskErr := measureDisk(directory)
 		loopbackRate, loopbackErr := measureLoopback()
-		if err := errors.Join(diskErr, loopbackErr, ctx.Err()); err != nil {
+		if err := errors.Join(loopbackErr, ctx.Err()); err != nil {
 			return nil, err
 		}
-		rates.DiskBytesPerSecond, rates.LoopbackBytesPerSecond = max(rates.DiskBytesPerSecond, diskRate), max(rates.LoopbackBytesPerSecond, loopbackRate)
+		rates.LoopbackBytesPerSecond = max(rates.LoopbackBytesPerSecond, loopbackRate)
 	}
-	return rates, nil
+	// Many disks are fast only for a burst, so this writes as much as a node stores, once.
+	rates.DiskBytesPerSecond, err = measureDisk(directory, computeStoredBytes(description, work, rates))
+	return rates, err
 }
 
 func newMinLZCase(samples [][]byte) func() step {
