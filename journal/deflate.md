@@ -42,3 +42,5 @@ commit 4ec7cd6 therefore hashed only whole words and used one constant Huffman c
 Both were removed in commit ab4342d. The project uses well-kept libraries, above all to parse untrusted input, and keeps each
 piece of logic once. The price is about 120 core-seconds, a sixth of the standard sync. Word-aligned matching would be a useful
 addition to the library.
+
+Deflate later left the sync almost entirely; see `deferred-gzip.md`.

@@ -45,7 +45,8 @@ What remains after matching is hashes, keys and signatures, so entropy coding of
 alternating runs a whole segment write fell from 10.1–13.3 to 6.5–10.1 µs a transaction, and from 3.9–4.5 to 2.8–3.1 µs an
 empty ledger. That projects to about 30 core-seconds, 6% of the budget. The price is 46 B a transaction, 0.5 GB on the
 standard chain. S2's assembly and portable encoders may emit different bytes, which is harmless because segments are
-compared by receipt. The zstd version is the parent of the commit "Compress ledger blocks with S2 instead of zstd".
+compared by receipt. The zstd version is the parent of the commit "Compress ledger blocks with S2 instead of zstd". MinLZ later
+replaced S2; see `deferred-gzip.md`.
 
 ## Concurrency
 

@@ -77,3 +77,43 @@ first and then the three variants, in rotating order. Cells are seconds / core-s
   the slowest. The virtual CPUs waited 116 s for the host during the variants of round 3 and a model validation that followed
   them, against 26 and 27 s in the other rounds.
 - The floor, measured after round 2, was 11.47 s: signatures 158, deflate 126, SHA-256 38, inflate 30 and meta 14 core-seconds.
+
+## After deflate left the sync
+
+`deferred-gzip.md` removed 137 core-seconds and only 3 s. All figures below are measured on the standard chain, on a 32-core
+virtual machine that ran nothing else, unless they say "mid".
+
+Sampling `/proc/stat` and the workers' goroutines showed 29 busy cores for 15 s, and then 6 to 8 s in which most workers
+waited for their last uploads. On tmpfs there was no such tail (17.8 s). `/proc/diskstats` showed why: the virtual disk takes
+about 6.6 GB at full speed and then 400 MB/s. The sync wrote 15.5 GiB or more for a node of 12.3, so each spare GB cost 2.5 s.
+The benchmark had missed this limit, because it wrote only 2 GiB. It now writes as much as the node stores.
+
+The spare writes were the workers' bucket files, which should never leave the page cache. ext4 (`auto_da_alloc`) writes a file
+out in two cases that look like replacing a file's content, and the code had both. `perf record -e ext4:ext4_writepages -g` named the second.
+
+| Version | Seconds, every run | MiB written |
+|---|---|---|
+| Before, with the smaller heap below | 21.7, 22.1, 22.6, 23.4, 24.5, 26.0 | Not recorded |
+| No `ftruncate` of an empty download | 20.0, 21.2, 21.6, 27.4 | 15,500 |
+| No rename of a merge output over the same bucket | 17.5, 17.6, 17.8, and 21.2 on the new machine | 13,160 |
+
+Each row is another virtual machine, so the first two are not separated from the noise. Wrong guess: that the first fix would
+remove the tail. The fast sync now writes at the disk's limit, so on this disk less CPU time alone would gain little.
+
+"Mid" is the standard load curve over 500,000 ledgers with 6 workers. Its variants ran side by side, three times.
+
+| Change | Mid: workers' core-seconds, against the other variant | Peak of a worker, MiB | Verdict |
+|---|---|---|---|
+| Entry cache of 8 MiB instead of 256 | 118, 117, 124 against 118, 117, 124 | 410 instead of 480 | Kept, at 16 MiB |
+| Merges above 4 MiB in files, instead of 16 | 117, 118, 124 against 118, 117, 120 | 295 instead of 420 | Kept |
+| Key cache of 64 MiB instead of 16 | 115, 116, 122 against 118, 117, 120 | 490 instead of 420 | No |
+| `GOGC=50` | 118, 114, 120 against 117, 112, 117 | 305 instead of 415 | No |
+| Profile-guided optimization | 119, 119, 117 against 112, 114, 110 | | Slower; the cause was not found |
+| Digest and index of each ledger in one pass, for the CPU's cache | 110, 108, 103 against 108, 109, 105 | | No gain |
+
+On the standard chain, 2 threads a worker instead of 4 took 498, 498 and 475 core-seconds against 501 and 484. 16, 22 and 40
+workers were no faster than 30.
+
+What is left is flat. After signatures (165 core-seconds in a profile) and SHA-256 (62), no part exceeds a tenth. Two changes
+project to 3% each and were not built. The engine could hand its changed keys to the index, which would derive the index in two
+ways. Sparse batch coefficients would save 3 of 31 point additions a signature, with a non-standard proof.
