@@ -35,3 +35,19 @@ and one slow upload held the last 31 segments for 10 s. The model has none of th
 The three predictions of the table used 60 µs a transaction, 35 µs a ledger, 15 s a GB of snapshot and 5 s a GB stored, from the baseline run.
 The defaults were then set from later runs: 48 µs, 37 µs, 22 s and 3 s. None of the three runs is limited by these costs.
 The cost of `--engine none` was guessed at 25 s a GB and measured at 82.
+
+## Second validation
+
+The system had changed, and the model had lacked the snapshots that stores send and relay, so the unit costs were measured
+again and new predictions recorded. The fit is three syncs of a 250,000-ledger chain of the standard load curve (seed 12,
+62,500 accounts) and three of as many empty ledgers, with 7 workers on an 8-core machine: 42 µs a transaction, 20 µs a ledger
+and 4.5 s a GB stored. The model gives 8.6 s for that chain, which took 8.8 to 9.5. A snapshot took 17 s a GB on one-core machines.
+The stored bytes are those of the standard chain.
+
+| Run | Command after `sim model` | Predicted | Measured |
+|---|---|---|---|
+| Four times the data | The fit's scenario with 1,000,000 ledgers and 250,000 accounts, `--host-cores 8` | 33.3 s | Not run yet |
+| Mirror-bound | `--scenario scenarios/mirror-bound.json --host-cores 8` | 205.8 s | Not run yet |
+| Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 75 --worker-cores 1 --store-cores 4 --store-mbit-s 400 --store-disk-mb-s 230 --worker-mbit-s 1700 --crash-fraction 0 --startup-seconds 1.3` | 37.5 s | Not run yet |
+| Slow engine | `--scenario scenarios/slow-engine.json --host-cores 18` | 795.9 s | Not run yet |
+| Slow engine, separate machines | `--scenario scenarios/slow-engine.json --host-cores 0 --workers 175 --stores 16` | 910.4 s | Not run yet |

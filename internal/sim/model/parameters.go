@@ -64,8 +64,8 @@ type Parameters struct {
 // newMeasuredParameters returns the unit costs that docs/sizing.md reports, and default hardware.
 func newMeasuredParameters() Parameters {
 	return Parameters{
-		Engine: engine.NameReplay, TransactionMicroseconds: 48, LedgerMicroseconds: 37,
-		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 22, StoreSecondsPerGB: 3, StartupSeconds: 0.4,
+		Engine: engine.NameReplay, TransactionMicroseconds: 42, LedgerMicroseconds: 20,
+		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, StartupSeconds: 0.4,
 		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
@@ -93,7 +93,7 @@ func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parame
 	p.Ledgers, p.Load = uint32(description.Chain.Ledgers), description.Chain.Load
 	ledgers, transactions := float64(p.Ledgers), newLoadCurve(&p).countThrough(chain.Sequence(p.Ledgers))
 	p.HeaderGB, p.TransactionGB = 151e-9*ledgers, 164e-9*transactions
-	p.ArchiveGB, p.DatabaseGB = 215e-9*ledgers+850e-9*transactions, 300e-9*ledgers+560e-9*transactions
+	p.ArchiveGB, p.DatabaseGB = 215e-9*ledgers+850e-9*transactions, 300e-9*ledgers+453e-9*transactions
 	p.SnapshotGB = 77e-9*min(float64(description.Chain.Accounts), transactions) + 9.4e-9*transactions
 	p.Workers, p.Stores, p.HostCores = description.Cluster.Workers, description.Cluster.Stores, float64(hostCores)
 	p.ReplayHours = description.Cluster.EmulatedReplayMillisecondsPerLedger * ledgers / 3.6e6
