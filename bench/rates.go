@@ -80,15 +80,15 @@ func measureRates(ctx context.Context, directory string, description *scenario.S
 			}
 			*current.best = max(*current.best, amount/cpuTime.Seconds())
 		}
+		// Many disks are fast only for a burst, so each round writes as much as a node stores.
+		diskRate, diskErr := measureDisk(directory, computeStoredBytes(description, work, rates))
 		loopbackRate, loopbackErr := measureLoopback()
-		if err := errors.Join(loopbackErr, ctx.Err()); err != nil {
+		if err := errors.Join(diskErr, loopbackErr, ctx.Err()); err != nil {
 			return nil, err
 		}
-		rates.LoopbackBytesPerSecond = max(rates.LoopbackBytesPerSecond, loopbackRate)
+		rates.DiskBytesPerSecond, rates.LoopbackBytesPerSecond = max(rates.DiskBytesPerSecond, diskRate), max(rates.LoopbackBytesPerSecond, loopbackRate)
 	}
-	// Many disks are fast only for a burst, so this writes as much as a node stores, once.
-	rates.DiskBytesPerSecond, err = measureDisk(directory, computeStoredBytes(description, work, rates))
-	return rates, err
+	return rates, nil
 }
 
 func newMinLZCase(samples [][]byte) func() step {

@@ -84,9 +84,11 @@ first and then the three variants, in rotating order. Cells are seconds / core-s
 virtual machine that ran nothing else, unless they say "mid".
 
 Sampling `/proc/stat` and the workers' goroutines showed 29 busy cores for 15 s, and then 6 to 8 s in which most workers
-waited for their last uploads. On tmpfs there was no such tail (17.8 s). `/proc/diskstats` showed why: the virtual disk takes
-about 6.6 GB at full speed and then 400 MB/s. The sync wrote 15.5 GiB or more for a node of 12.3, so each spare GB cost 2.5 s.
+waited for their last uploads. On tmpfs there was no such tail (17.8 s). `/proc/diskstats` showed why: after about 13 GB the
+virtual disk fell from 900 to 400 MB/s. The sync wrote 15.5 GiB or more for a node of 12.3, so each spare GB cost 2.5 s.
 The benchmark had missed this limit, because it wrote only 2 GiB. It now writes as much as the node stores.
+One such write ran at 448 MB/s just after the chain was generated, and another on the same machine at 2.6 GB/s, so the limit is probably
+the host's cache and not a fixed rate. The floor takes the best of three.
 
 The spare writes were the workers' bucket files, which should never leave the page cache. ext4 (`auto_da_alloc`) writes a file
 out in two cases that look like replacing a file's content, and the code had both. `perf record -e ext4:ext4_writepages -g` named the second.
@@ -98,7 +100,7 @@ out in two cases that look like replacing a file's content, and the code had bot
 | No rename of a merge output over the same bucket | 17.5, 17.6, 17.8, and 21.2 on the new machine | 13,160 |
 
 Each row is another virtual machine, so the first two are not separated from the noise. Wrong guess: that the first fix would
-remove the tail. The fast sync now writes at the disk's limit, so on this disk less CPU time alone would gain little.
+remove the tail.
 
 "Mid" is the standard load curve over 500,000 ledgers with 6 workers. Its variants ran side by side, three times.
 
