@@ -19,7 +19,9 @@ func TestStallTimeoutIsLongerWhileTheStoreAnswersOtherRequests(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			client, startTime := &Client{StallTimeout: DefaultStallTimeout}, time.Now()
 			silent, other := client.startWatchdog(t.Context(), nil), client.startWatchdog(t.Context(), nil)
+			silent.mutex.Lock() // its timer is running
 			silent.address, other.address = "a", test.otherAddress
+			silent.mutex.Unlock()
 			other.stop()
 			for ; silent.ctx.Err() == nil; synctest.Wait() {
 				if time.Since(startTime) <= test.otherDuration {
