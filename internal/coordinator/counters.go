@@ -1,14 +1,22 @@
 package coordinator
 
 import (
+	"maps"
 	"reflect"
+	"strings"
 	"time"
 
 	"ledgersync/internal/protocol"
 )
 
-// counterSaveInterval limits how often the counters are saved while the node works.
-const counterSaveInterval = 5 * time.Second
+const (
+	// counterSaveInterval limits how often the counters are saved while the node works.
+	counterSaveInterval = 5 * time.Second
+	// maxAbsentStats bounds the statistics of workers without a session. A worker's default
+	// name changes with each start, and the counters must fit in one catalog transaction.
+	maxAbsentStats = 2048
+	workerPrefix   = "worker "
+)
 
 // auditCounters is the part of the audit report that outlasts a leadership.
 type auditCounters struct {
@@ -51,6 +59,19 @@ func (l *leader) sumCounters() auditCounters {
 	return sum
 }
 
+// pruneAbsentWorkers forgets the last statistics of the workers without a session, if they
+// exceed maxAbsentStats. The totals stay, and count such a worker again if it reconnects.
+func (l *leader) pruneAbsentWorkers() {
+	present := maps.Clone(l.mirrorUse.last)
+	maps.DeleteFunc(present, func(key statsKey, _ protocol.MirrorStats) bool {
+		name, isWorker := strings.CutPrefix(key[0], workerPrefix)
+		return isWorker && l.workers[name] == nil
+	})
+	if len(l.mirrorUse.last)-len(present) > maxAbsentStats {
+		l.mirrorUse.last = present
+	}
+}
+
 // takeUnsavedCounters returns the counters if they have changed, at intervals and at each change of the node's state.
 func (l *leader) takeUnsavedCounters(now time.Time) *auditCounters {
 	c := &l.counters
@@ -58,6 +79,9 @@ func (l *leader) takeUnsavedCounters(now time.Time) *auditCounters {
 		return nil
 	}
 	c.checkTime, c.checkedState = now, l.condition.state
+	if l.isScheduling { // the running workers have had time to reconnect
+		l.pruneAbsentWorkers()
+	}
 	sum := l.sumCounters()
 	if reflect.DeepEqual(sum, c.saved) {
 		return nil

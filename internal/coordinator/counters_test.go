@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/scheduler"
 	"ledgersync/internal/transport"
 )
 
@@ -49,4 +52,28 @@ func TestAuditCountersSurviveARestart(t *testing.T) {
 	_ = running.stop()
 	n.waitForStatus("the worker has disconnected", func(status *protocol.Status) bool { return len(status.Workers) == 0 })
 	n.startFetchingWorker("worker-a", 300, 420)
+}
+
+func TestSavedCountersDoNotGrowWithWorkerRestarts(t *testing.T) {
+	const restartCount = 100_000
+	l := &leader{
+		scheduler: scheduler.New(scheduler.Config{}), workers: map[string]*workerSession{"running": {}},
+		hasEpoch: true, isScheduling: true,
+	}
+	stats := []protocol.MirrorStats{{URL: "https://mirror.example", BytesFetched: 1}}
+	l.mirrorUse.applyStats(workerPrefix+"running", stats)
+	l.mirrorUse.applyStats("store a", stats)
+	for index := range restartCount {
+		l.mirrorUse.applyStats(fmt.Sprint(workerPrefix, index), stats)
+	}
+	encoded, err := transport.Codec{}.Marshal(l.takeUnsavedCounters(time.Now()))
+	requireNoError(t, err)
+	if len(encoded) > pageBytes {
+		t.Errorf("size of the counters: expected at most %d bytes, actual %d", pageBytes, len(encoded))
+	}
+	l.mirrorUse.applyStats(workerPrefix+"running", stats)
+	l.mirrorUse.applyStats("store a", stats)
+	if actual := l.sumCounters().Mirrors[0].BytesFetched; actual != restartCount+2 {
+		t.Errorf("fetched bytes: expected %d, actual %d", restartCount+2, actual)
+	}
 }

@@ -107,7 +107,7 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 				total.RejectedFiles = append(total.RejectedFiles[max(0, len(total.RejectedFiles)+1-maxListedFiles):], file)
 			}
 		}
-		stats.RejectedFiles = nil
+		stats.RejectedFiles, stats.LastError = nil, ""
 		u.last[key] = stats
 	}
 }

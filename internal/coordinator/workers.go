@@ -53,7 +53,7 @@ func (l *leader) runWorkerSession(ctx context.Context, stream transport.Stream[p
 func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport) {
 	l := w.leader
 	w.problems = report.Problems
-	l.mirrorUse.applyReport("worker "+w.name, report.Hello != nil, report.Mirrors)
+	l.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
 	l.condition.verifiedCheckpoint = max(l.condition.verifiedCheckpoint, report.VerifiedCheckpoint)
 	for i := range report.Results {
 		w.logResult(now, &report.Results[i])
