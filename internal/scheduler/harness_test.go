@@ -35,6 +35,7 @@ type fakeWorker struct {
 	ledgersPerStep chain.Sequence
 	retainedLedger chain.Sequence
 	needsHello     bool
+	exitsWhenIdle  bool
 	isSilent       bool // it has no session
 }
 
@@ -119,7 +120,7 @@ func (h *harness) step() {
 		if w.isSilent {
 			continue
 		}
-		report := &protocol.WorkerReport{}
+		report := &protocol.WorkerReport{ExitsWhenIdle: w.exitsWhenIdle}
 		if w.needsHello {
 			report.Hello, w.needsHello = &protocol.Hello{}, false
 		}

@@ -15,9 +15,14 @@ const standbyRetryInterval = 10 * time.Second
 // reviseStandby keeps at most one standby, beside follower, which is nil if there is none.
 // A standby starts only once the history before the follower is committed, so it never delays a sync.
 func (s *Scheduler) reviseStandby(now time.Time, follower *lease) {
-	hasStandby := false
+	var others []*worker
+	if follower != nil {
+		others = slices.DeleteFunc(s.listIdleWorkers(now), func(w *worker) bool { return w == follower.worker })
+	}
+	// The lease never ends, so it must not keep a worker from exiting if a permanent one can take it.
+	hasStandby, hasPermanentWorker := false, slices.ContainsFunc(others, func(w *worker) bool { return !w.exitsWhenIdle })
 	for l := range s.iterateLeases(protocol.LeaseStandby) {
-		if hasStandby || follower == nil || l.worker == follower.worker {
+		if hasStandby || follower == nil || l.worker == follower.worker || l.worker.exitsWhenIdle && hasPermanentWorker {
 			s.cancelLease(l)
 		} else {
 			hasStandby = true
@@ -27,7 +32,6 @@ func (s *Scheduler) reviseStandby(now time.Time, follower *lease) {
 		return
 	}
 	index := s.size.Index(follower.Uploaded + 1)
-	others := slices.DeleteFunc(s.listIdleWorkers(now), func(w *worker) bool { return w == follower.worker })
 	if w := s.chooseTipWorker(others, index); w != nil && s.starts[index] == nil {
 		s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseStandby, Range: chain.Range{First: s.size.Range(index).First}})
 	}

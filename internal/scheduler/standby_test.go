@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,4 +75,21 @@ func TestFailedStandbyBlocksNothingAndIsReplacedLater(t *testing.T) {
 		t.Fatalf("expected no standby and no block, actual %+v and %+v", standby, h.ListBlocks())
 	}
 	h.requireStandby(t, standbyRetryInterval)
+}
+
+func TestStandbyMovesToAPermanentWorker(t *testing.T) {
+	h := newFollowingHarness(t)
+	h.requireStandby(t, time.Second)
+	follower, _ := h.findLease(protocol.LeaseFollow)
+	for name, w := range h.workers {
+		w.exitsWhenIdle = name != follower
+	}
+	h.step()
+	temporary, _ := h.findLease(protocol.LeaseStandby)
+	h.workers["permanent"] = &fakeWorker{ledgersPerStep: 128, needsHello: true}
+	h.step()
+	h.requireStandby(t, time.Second)
+	if name, _ := h.findLease(protocol.LeaseStandby); name != "permanent" || !slices.Contains(h.ListSurplusWorkers(), temporary) {
+		t.Fatalf("expected the standby on the permanent worker and %s released, actual %s and %v", temporary, name, h.ListSurplusWorkers())
+	}
 }
