@@ -208,6 +208,9 @@ func TestCampaignDuringTheReplayDoesNotCrash(t *testing.T) {
 	for range 30 {
 		s, err := resumed.newServer(bootstrap{})
 		requireNoError(t, err)
+		if findRaftNode(s.etcd) == nil {
+			t.Fatal("etcd's server has no field r.Node of type raft.Node; update findRaftNode")
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		for range 16 {
 			go func() {
@@ -225,6 +228,15 @@ func TestCampaignDuringTheReplayDoesNotCrash(t *testing.T) {
 		}
 		requireNoError(t, errors.Join(ctx.Err(), s.stop()))
 		cancel()
+	}
+}
+
+func TestFindRaftNodeRejectsAnotherLayout(t *testing.T) {
+	type otherNode struct{ Node error }
+	for _, etcd := range []any{&struct{}{}, &struct{ r *otherNode }{r: nil}, &struct{ r struct{} }{r: struct{}{}}, &struct{ r otherNode }{otherNode{io.EOF}}} {
+		if findRaftNode(etcd) != nil {
+			t.Errorf("raft node of %T: expected nil", etcd)
+		}
 	}
 }
 

@@ -170,11 +170,29 @@ func (s *server) countVoters() int {
 	return count
 }
 
+// findRaftNode returns the field r.Node of the struct that etcd points to, which no exported
+// method reaches. It returns nil if an upgrade of etcd has renamed the field or changed its type.
+func findRaftNode(etcd any) raft.Node {
+	field := reflect.ValueOf(etcd).Elem()
+	for _, name := range []string{"r", "Node"} {
+		if field.Kind() != reflect.Struct {
+			return nil
+		}
+		field = field.FieldByName(name)
+	}
+	if !field.IsValid() || field.Type() != reflect.TypeFor[raft.Node]() {
+		return nil
+	}
+	return *(*raft.Node)(field.Addr().UnsafePointer())
+}
+
 // isLogApplied reports whether raft counts every committed entry as applied. etcd's
-// own applied index runs ahead of raft's, and no exported method reaches the raft node.
+// own applied index runs ahead of raft's.
 func (s *server) isLogApplied(ctx context.Context) bool {
-	field := reflect.ValueOf(s.etcd).Elem().FieldByName("r").FieldByName("Node")
-	node, result := *(*raft.Node)(field.Addr().UnsafePointer()), make(chan raft.Status, 1)
+	node, result := findRaftNode(s.etcd), make(chan raft.Status, 1)
+	if node == nil {
+		return false // elections wait for raft's timeout
+	}
 	go func() { result <- node.Status() }() // blocks forever after a crash of raft
 	select {
 	case status := <-result:
