@@ -3,6 +3,8 @@ package machine
 
 import (
 	"fmt"
+	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"strconv"
@@ -26,10 +28,17 @@ func GetMemoryShareBytes(cpuCount int) int64 {
 		}
 	}
 	totalBytes = totalBytes / int64(runtime.NumCPU()) * int64(min(cpuCount, runtime.NumCPU()))
-	if content, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
-		if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
-			totalBytes = min(totalBytes, limitBytes)
+	return min(totalBytes, readContainerLimit(os.DirFS("/sys/fs/cgroup")))
+}
+
+// readContainerLimit returns the memory limit of cgroup v2 or v1, or math.MaxInt64 without one.
+func readContainerLimit(cgroups fs.FS) int64 {
+	for _, path := range []string{"memory.max", "memory/memory.limit_in_bytes"} {
+		if content, err := fs.ReadFile(cgroups, path); err == nil {
+			if limitBytes, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+				return limitBytes
+			}
 		}
 	}
-	return totalBytes
+	return math.MaxInt64
 }
