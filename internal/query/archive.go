@@ -5,12 +5,28 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"runtime"
 	"strings"
 	"time"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/store/reader"
 )
+
+const (
+	// maxOpenBytes is the memory of one file that is compressed on request: 32 MiB in a buffer that doubles.
+	maxOpenBytes = 64 << 20
+	// downloadBytesLimit caps Handler.maxDownloadBytes.
+	downloadBytesLimit = 512 << 20
+)
+
+// limitArchiveMemory gives a quarter of memoryBytes to the files that are being
+// compressed and an eighth to those that are being sent, but room for two of each.
+func (h *Handler) limitArchiveMemory(memoryBytes int64) {
+	slotCount := min(memoryBytes/4/maxOpenBytes, int64(max(32, 4*runtime.GOMAXPROCS(0))))
+	h.openSlots = make(semaphore, max(slotCount, 2))
+	h.maxDownloadBytes = min(max(memoryBytes/8, 2*maxOpenBytes), downloadBytesLimit)
+}
 
 func (h *Handler) serveArchive(writer http.ResponseWriter, request *http.Request) {
 	if err := h.serveArchiveFile(writer, request); err != nil {
@@ -45,8 +61,8 @@ func (h *Handler) serveArchiveFile(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	defer h.downloadBytes.Add(-content.MemoryBytes)
-	if h.downloadBytes.Add(content.MemoryBytes) > maxDownloadBytes {
-		return fmt.Errorf("%w: downloads in progress hold over %d bytes of memory", reader.ErrUnavailable, maxDownloadBytes)
+	if h.downloadBytes.Add(content.MemoryBytes) > h.maxDownloadBytes {
+		return fmt.Errorf("%w: downloads in progress hold over %d bytes of memory", reader.ErrUnavailable, h.maxDownloadBytes)
 	}
 
 	header := writer.Header()

@@ -36,6 +36,7 @@ func (f observedFile) Read(buffer []byte) (int, error) {
 func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 	backend := &largeFileBackend{}
 	handler := query.NewHandler(backend, query.Options{})
+	handler.LimitArchiveMemory(64 << 30)
 	downloadFile := func() int {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/archive/"+archive.GetCheckpointPath(archive.CategoryLedger, 63), nil))
@@ -48,5 +49,14 @@ func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 	}
 	if first, later := downloadFile(), downloadFile(); first != http.StatusOK || concurrentStatus != http.StatusServiceUnavailable || later != http.StatusOK {
 		t.Fatalf("expected 200, 503 meanwhile and 200 afterwards, actual %d, %d and %d", first, concurrentStatus, later)
+	}
+}
+
+func TestArchiveMemoryFitsASmallContainer(t *testing.T) {
+	handler := query.NewHandler(&largeFileBackend{}, query.Options{})
+	for _, memoryBytes := range []int64{512 << 20, 1 << 30, 8 << 30} {
+		if actual := handler.LimitArchiveMemory(memoryBytes); actual > memoryBytes/2 {
+			t.Errorf("archive memory in a container of %d bytes: expected at most half, actual %d", memoryBytes, actual)
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/index"
+	"ledgersync/internal/machine"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/statuspage"
 	"ledgersync/internal/store/reader"
@@ -42,8 +43,7 @@ const (
 
 	maxConcurrentQueries   = 4096
 	maxConcurrentDownloads = 512
-	maxDownloadBytes       = 512 << 20 // in memory, of all downloads
-	maxParallelReads       = 16        // within one request
+	maxParallelReads       = 16 // within one request
 )
 
 //go:embed openapi.json
@@ -94,9 +94,10 @@ type Handler struct {
 	// pageSlots bounds the memory of replies that may have MaxPageBytes.
 	pageSlots semaphore
 	// openSlots bounds the archive files that are being compressed in memory, and
-	// downloadBytes is the size of those that are being sent.
-	openSlots     semaphore
-	downloadBytes atomic.Int64
+	// maxDownloadBytes the size, downloadBytes, of those that are being sent.
+	openSlots        semaphore
+	downloadBytes    atomic.Int64
+	maxDownloadBytes int64
 }
 
 // NewHandler returns the API over backend.
@@ -108,8 +109,8 @@ func NewHandler(backend Backend, options Options) *Handler {
 		querySlots:    make(semaphore, maxConcurrentQueries),
 		downloadSlots: make(semaphore, maxConcurrentDownloads),
 		pageSlots:     make(semaphore, max(16, 4*runtime.GOMAXPROCS(0))),
-		openSlots:     make(semaphore, max(32, 4*runtime.GOMAXPROCS(0))),
 	}
+	h.limitArchiveMemory(machine.GetMemoryBytes())
 	h.handleJSON("GET /v1/status", h.querySlots, h.getStatus)
 	h.handleJSON("GET /v1/ledgers/{sequence}", h.querySlots, h.getLedger)
 	h.handleJSON("GET /v1/transactions/{hash}", h.querySlots, h.getTransaction)
