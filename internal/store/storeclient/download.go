@@ -15,7 +15,7 @@ import (
 	"ledgersync/internal/protocol"
 )
 
-// FetchBucket calls consume with the gzip file of a bucket, from the first of
+// FetchBucket calls consume with a bucket for segment.DecodeFile, from the first of
 // stores in rendezvous order that answers. That store finds the bucket in any
 // store's segment or, with Settings.ReadThrough, fetches it from the mirrors.
 // A broken transfer is resumed with a Range request.
