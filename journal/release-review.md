@@ -84,7 +84,40 @@ the protocol 8 sample), and stellar-core cannot start at such a checkpoint. Serv
   nearly all import lists and struct declarations.
 - `export` keeps its own rename, because it syncs the file system once instead of each file.
 
+## Second pass: deferred gzip, relays, the standby and the saved counters
+
+No wrong answer, data loss or open port was found. The first two tests fail without their fix; the others cover new functions.
+
+| Found | Fix | Test |
+|---|---|---|
+| The catalog kept the last mirror statistics of every worker name in one value, and a default name changes with each start. 100,000 entries took 15.6 MB. Past the 8 MiB limit of a save, which is about 9,000 starts with six mirrors (projected), every leader would load the value and fail to save it | Workers without a session are dropped beyond 2,048 entries. One that then reconnects is counted twice | `TestSavedCountersDoNotGrowWithWorkerRestarts` |
+| A worker with `--exit-when-idle` that got the standby while the permanent ones were busy or restarting never exited | The standby moves | `TestStandbyMovesToAPermanentWorker` |
+| On-request gzip had four slots a core, at least 32, of up to 64 MiB each, whatever the memory. Queries could exhaust a small container, and on a host with many cores one of 8 GiB (computed, not reproduced) | Shares of the memory | `TestArchiveMemoryFitsASmallContainer` |
+| The memory size ignored cgroup v1, so the prepared heap and the workers' budgets followed the host | Read | `TestReadContainerLimit` |
+| A renamed field in etcd would panic at the first election, and a retyped one would be cast unchecked. The only exported way is the `raft.status` expvar, which is global | Checked; otherwise elections wait for raft's timeout, and a test names the field | `TestFindRaftNodeRejectsAnotherLayout` |
+
+Read without a finding:
+
+- **MinLZ 1.2.4:** a stream that ends before its end chunk is an error, other errors of the source pass through, `Reset` clears
+  all state, and a writer with a concurrency of 1 starts no goroutine. The decoder has no limit on the ratio, but only stores supply
+  its input and the bucket reader bounds the size.
+- **`bufio.Reader.WriteTo`** reads again after an error that came with data. The bucket reader's and the decoder's errors are
+  sticky, so a hash mismatch is not lost.
+- **Blame:** a damaged block fails a derived file inside the segment read, like any other read. An unavailable replica during a
+  conversion keeps its error class. A cache write never fails, so a store's disk is not held against a mirror.
+- **etcd's quota:** a negative value selects a pass-through and the default size of the mapping. Compaction does not depend on it.
+- **Streamed buckets:** an abort ends the chunked body with an error, and a response without an entity tag is never resumed.
+  A resume that meets the other encoding has another tag and fails, so the next store is asked.
+- **Staged close, upload delay, `scan`:** each wait is bounded. `scan` has 256 requests but still 128 checkpoints in memory.
+  The race detector reports nothing in the tests of `scan`, `store`, `worker`, `endpoint`, `segment` and `export`.
+- **Structure:** `deadcode` reports nothing, and the duplicate search one import list.
+
 ## Left as it is
 
+- A snapshot size from a mirror is unproven. A false large one makes the scheduler cut fewer chunks, which costs only time.
+- Stores with different lists of members could relay a bucket to each other. The stall timeout ends that, but only once
+  their other fetches are idle.
+- A systemd `MemoryMax` or `GOMEMLIMIT` does not lower the memory size; only a container's limit does.
+- A standby that is promoted while it is behind uploads its held ledgers only with the next page from the network.
 - `verify` and `query` each write the JSON error body.
 - `--network http://...` to another machine is trusted without a warning.
