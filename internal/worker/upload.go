@@ -129,7 +129,9 @@ func (l *lease) uploadReplicas(ranked []protocol.Member, replicaCount int, conte
 	for range max(replicaCount, 1) {
 		group.Go(func() {
 			for store := range candidates {
-				err := l.worker.storeClient.UploadSegment(l.ctx, store.Address, content, content.sizeBytes, onProgress)
+				err := retryStraggler(l.ctx, content.sizeBytes, l.hasReplayedChunk, func(ctx context.Context) error {
+					return l.worker.storeClient.UploadSegment(ctx, store.Address, content, content.sizeBytes, onProgress)
+				})
 				if err == nil {
 					return
 				}
