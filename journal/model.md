@@ -49,5 +49,6 @@ The stored bytes are those of the standard chain.
 | Four times the data | The fit's scenario with 1,000,000 ledgers and 250,000 accounts, `--host-cores 8` | 33.3 s | Not run yet |
 | Mirror-bound | `--scenario scenarios/mirror-bound.json --host-cores 8` | 205.8 s | Not run yet |
 | Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 75 --worker-cores 1 --store-cores 4 --store-mbit-s 400 --store-disk-mb-s 230 --worker-mbit-s 1700 --crash-fraction 0 --startup-seconds 1.3` | 37.5 s | Not run yet |
+| Store-bound again, after the fix below | The same with `--workers 35 --store-mbit-s 250` | 55 s | Not run yet |
 | Slow engine | `--scenario scenarios/slow-engine.json --host-cores 18` | 795.9 s | Not run yet |
 | Slow engine, separate machines | `--scenario scenarios/slow-engine.json --host-cores 0 --workers 175 --stores 16` | 910.4 s | Not run yet |
