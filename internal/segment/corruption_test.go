@@ -65,6 +65,37 @@ func TestFlippedBitIsDetectedAndNeverServed(t *testing.T) {
 	}
 }
 
+// The segment has a whole checkpoint, so its transactions and results files are derived.
+func TestFlippedBitNeverChangesAnArchiveFile(t *testing.T) {
+	source := newSmallChain(t)
+	file, expectedFiles := source.WriteSegment(t, chain.Range{First: 64, Last: 127}), source.WriteArchive(t)
+	for _, archiveFile := range []archive.File{
+		{Category: archive.CategoryLedger, Checkpoint: 127}, {Category: archive.CategoryTransactions, Checkpoint: 127},
+		{Category: archive.CategoryResults, Checkpoint: 127}, {Category: archive.CategoryBucket, Bucket: source.Snapshots[127].NewBuckets[0].Hash()},
+	} {
+		var servedCount, refusedCount int
+		for offset := 0; offset < len(file); offset += segment.PageBytes / 4 {
+			damaged := slices.Clone(file)
+			damaged[offset] ^= 1
+			reader, err := segment.Open(bytes.NewReader(damaged), int64(len(damaged)))
+			if err != nil {
+				continue
+			}
+			switch actual, err := readArchiveFile(reader, archiveFile); {
+			case errors.Is(err, segment.ErrCorrupt):
+				refusedCount++
+			case err != nil || !bytes.Equal(actual, expectedFiles[archiveFile.Path()]):
+				t.Fatalf("offset %d: expected ErrCorrupt or the archive's %s, actual %d bytes, error %v", offset, archiveFile.Path(), len(actual), err)
+			default:
+				servedCount++
+			}
+		}
+		if servedCount == 0 || refusedCount == 0 {
+			t.Errorf("%s: expected both outcomes, actual %d served and %d refused", archiveFile.Path(), servedCount, refusedCount)
+		}
+	}
+}
+
 func TestStructuralDamageIsDetected(t *testing.T) {
 	const page = segment.PageBytes
 	source := newSmallChain(t)

@@ -74,30 +74,37 @@ func checkFiles(t *testing.T, reader *segment.Reader, files map[string][]byte, c
 		expectedFiles = append(expectedFiles, archive.File{Category: archive.CategoryBucket, Bucket: bucket.Hash()})
 	}
 	for _, file := range expectedFiles {
-		content := openArchiveFile(t, reader, file)
-		expected := files[file.Path()]
-		for _, offset := range []int64{0, int64(len(expected) / 3)} {
-			actual := make([]byte, content.Size()-offset)
-			if _, err := content.ReadAt(actual, offset); err != nil || !bytes.Equal(actual, expected[offset:]) {
-				t.Fatalf("%s from offset %d differs from the archive's file; error %v", file.Path(), offset, err)
-			}
+		if actual, err := readArchiveFile(reader, file); err != nil || !bytes.Equal(actual, files[file.Path()]) {
+			t.Fatalf("%s differs from the archive's file; error %v", file.Path(), err)
+		}
+		stored, err := reader.OpenFile(file)
+		requireNoError(t, err)
+		expected, err := io.ReadAll(stored)
+		requireNoError(t, err)
+		offset := stored.Size() / 3
+		actual := make([]byte, stored.Size()-offset)
+		if _, err := stored.ReadAt(actual, offset); err != nil || !bytes.Equal(actual, expected[offset:]) {
+			t.Fatalf("%s from offset %d differs from a read of the whole file; error %v", file.Path(), offset, err)
 		}
 	}
 }
 
-// openArchiveFile returns the bytes that an archive serves for file.
-func openArchiveFile(t *testing.T, reader *segment.Reader, file archive.File) *io.SectionReader {
-	t.Helper()
+// readArchiveFile returns the bytes that an archive serves for file.
+func readArchiveFile(reader *segment.Reader, file archive.File) ([]byte, error) {
 	stored, err := reader.OpenFile(file)
-	requireNoError(t, err)
+	if err != nil {
+		return nil, err
+	}
 	prefix := make([]byte, 1)
-	_, err = stored.ReadAt(prefix, 0)
-	if requireNoError(t, err); segment.IsArchiveFile(prefix) {
-		return stored.SectionReader
+	if _, err := stored.ReadAt(prefix, 0); err != nil {
+		return nil, err
+	}
+	if segment.IsArchiveFile(prefix) {
+		return io.ReadAll(stored)
 	}
 	var converted bytes.Buffer
-	requireNoError(t, segment.ConvertFile(&converted, stored))
-	return io.NewSectionReader(bytes.NewReader(converted.Bytes()), 0, int64(converted.Len()))
+	err = segment.ConvertFile(&converted, stored)
+	return converted.Bytes(), err
 }
 
 func TestOnlyLargeFilesAreStoredAsGzip(t *testing.T) {
