@@ -35,8 +35,9 @@ func (l *leader) countUploads(storeList []protocol.StoreInfo) (storeCount, uploa
 
 // updateStoreLoad tells the scheduler how many chunks the stores can serve.
 func (l *leader) updateStoreLoad() {
+	storeCount, uploadCount := l.countUploads(l.storeList)
+	l.scheduler.SetWritableStoreCount(storeCount)
 	if l.options.ReadThrough {
-		storeCount, uploadCount := l.countUploads(l.storeList)
 		l.scheduler.SetStoreLoad(max(storeCount, l.options.Stores), uploadCount >= saturatedUploadCount*storeCount)
 	}
 }

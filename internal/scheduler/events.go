@@ -25,6 +25,7 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	w := s.workers[position]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
 	w.exitsWhenIdle = report.ExitsWhenIdle
+	w.hasNetworkError, w.hasUploadError = hasProblem(report, protocol.PartyTrust), hasProblem(report, protocol.PartyCluster)
 	for i := range report.Results {
 		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
 			return err
@@ -39,6 +40,10 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 		}
 	}
 	return nil
+}
+
+func hasProblem(report *protocol.WorkerReport, party protocol.Party) bool {
+	return slices.ContainsFunc(report.Problems, func(problem protocol.Problem) bool { return problem.Party == party })
 }
 
 // DisconnectWorker records the end of the named worker's session.

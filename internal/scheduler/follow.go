@@ -16,6 +16,7 @@ const maxFollowerBacklog = 4
 // assignFollower keeps exactly one follow lease while there is a tip, and a standby for it.
 func (s *Scheduler) assignFollower(now time.Time) {
 	s.followStart = len(s.segments)
+	s.revokeDisconnectedLeases(now)
 	followers := slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
 		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
 	})
@@ -41,6 +42,43 @@ func (s *Scheduler) assignFollower(now time.Time) {
 	}
 }
 
+// isDisconnected reports whether l is delayed because its worker cannot reach the network or the stores, although the coordinator can.
+func (s *Scheduler) isDisconnected(l *lease) bool {
+	return l.worker.hasNetworkError && !s.isNetworkDown && l.Replayed < s.tip ||
+		l.worker.hasUploadError && s.writableStoreCount > 0 && l.Kind == protocol.LeaseFollow && l.Uploaded < l.Replayed
+}
+
+// revokeDisconnectedLeases ends a follow or standby lease that has been disconnected for stallTimeout, if another worker can take it.
+func (s *Scheduler) revokeDisconnectedLeases(now time.Time) {
+	for position, kind := range []protocol.LeaseKind{protocol.LeaseFollow, protocol.LeaseStandby} {
+		for l := range s.iterateLeases(kind) {
+			switch {
+			case !s.isDisconnected(l):
+				l.disconnectedTime = time.Time{}
+			case l.disconnectedTime.IsZero():
+				l.disconnectedTime = now
+			case now.Sub(l.disconnectedTime) > stallTimeout && len(s.listAvailableWorkers(now)) > position+1: // a standby cannot move to the follower's worker
+				l.worker.revocationTime = now
+				s.loseLease(now, l)
+				s.cancelLease(l)
+			}
+		}
+	}
+}
+
+func (s *Scheduler) listAvailableWorkers(now time.Time) []*worker {
+	return slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) })
+}
+
+// filterByRevocation reduces workers to those that never had a lease revoked, or else to those with the earliest revocationTime.
+func filterByRevocation(workers []*worker) []*worker {
+	if len(workers) == 0 {
+		return nil
+	}
+	earliest := slices.MinFunc(workers, func(a, b *worker) int { return a.revocationTime.Compare(b.revocationTime) }).revocationTime
+	return slices.DeleteFunc(workers, func(w *worker) bool { return w.revocationTime.After(earliest) })
+}
+
 func (s *Scheduler) startFollower(now time.Time) {
 	index := s.chooseFollowStart()
 	s.followStart = index
@@ -49,8 +87,7 @@ func (s *Scheduler) startFollower(now time.Time) {
 			return
 		}
 	}
-	available := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) })
-	if w := s.chooseTipWorker(available, index); w != nil {
+	if w := s.chooseTipWorker(filterByRevocation(s.listAvailableWorkers(now)), index); w != nil {
 		s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
 	}
 }
@@ -65,6 +102,7 @@ func (s *Scheduler) chooseTipWorker(available []*worker, index int) *worker {
 	if slices.ContainsFunc(available, func(w *worker) bool { return !w.exitsWhenIdle }) {
 		available = slices.DeleteFunc(available, func(w *worker) bool { return w.exitsWhenIdle })
 	}
+	available = filterByRevocation(available)
 	if position := s.findRetainingWorker(available, index); position >= 0 {
 		return available[position]
 	}

@@ -37,6 +37,8 @@ type fakeWorker struct {
 	needsHello     bool
 	exitsWhenIdle  bool
 	isSilent       bool // it has no session
+	lacksNetwork   bool // its follow and standby leases receive no ledgers
+	lacksStores    bool // its uploads fail
 }
 
 // harness runs a Scheduler against workers that replay at a fixed rate.
@@ -121,6 +123,12 @@ func (h *harness) step() {
 			continue
 		}
 		report := &protocol.WorkerReport{ExitsWhenIdle: w.exitsWhenIdle}
+		if w.lacksNetwork {
+			report.Problems = []protocol.Problem{{Party: protocol.PartyTrust}}
+		}
+		if w.lacksStores {
+			report.Problems = []protocol.Problem{{Party: protocol.PartyCluster}}
+		}
 		if w.needsHello {
 			report.Hello, w.needsHello = &protocol.Hello{}, false
 		}
@@ -163,7 +171,7 @@ func newFileFailure(checkpoint chain.Sequence) *protocol.LeaseResult {
 }
 
 func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
-	if w.ledgersPerStep == 0 {
+	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
 		return nil
 	}
 	l.Activity++
@@ -183,6 +191,9 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		last = h.target
 	}
 	upload := func() {
+		if w.lacksStores {
+			return
+		}
 		index := testSize.Index(l.Replayed)
 		l.Uploaded, h.covered[index] = l.Replayed, max(h.covered[index], l.Replayed)
 		h.SetCoverage(index, h.covered[index], h.covered[index] == testSize.Range(index).Last)

@@ -20,6 +20,8 @@ type lease struct {
 	loadsSnapshot bool
 	startTime     time.Time
 	activityTime  time.Time
+	// disconnectedTime is since when Scheduler.isDisconnected has held, or zero.
+	disconnectedTime time.Time
 
 	// Uploaded was settled at least reportGrace ago, and settling at settlingTime.
 	settled, settling chain.Sequence

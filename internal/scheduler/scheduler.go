@@ -61,6 +61,10 @@ type worker struct {
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
 	failureCount   int            // consecutive local errors
 	retryTime      time.Time      // end of the backoff after the last of them
+	// These are true while the worker reports that the network does not answer it, or that no store accepts its uploads.
+	hasNetworkError, hasUploadError bool
+	// revocationTime is when it last lost a follow or standby lease for one of these errors.
+	revocationTime time.Time
 }
 
 // hold keeps aligned ranges from being leased until a time.
@@ -87,10 +91,11 @@ type Scheduler struct {
 	blocks  map[int]*Block
 	starts  map[int]*badStart
 
-	followStart      int // first index that the follower owns; beyond all segments without one
-	followedIndex    int // where the last follower stopped, or -1
-	isNetworkDown    bool
-	standbyRetryTime time.Time
+	followStart        int // first index that the follower owns; beyond all segments without one
+	followedIndex      int // where the last follower stopped, or -1
+	isNetworkDown      bool
+	writableStoreCount int
+	standbyRetryTime   time.Time
 
 	startTime time.Time // of the first Schedule
 	workRate  float64   // operations a second of one worker, smoothed
@@ -144,6 +149,9 @@ func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 // SetNetworkDown records whether the network endpoint has stopped answering. The follower
 // then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
 func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
+
+// SetWritableStoreCount records how many stores are connected to the coordinator and accept uploads.
+func (s *Scheduler) SetWritableStoreCount(storeCount int) { s.writableStoreCount = storeCount }
 
 // HoldThrough keeps the aligned ranges that end at or below ledger from being
 // replayed, because a store that has not reported may hold them.

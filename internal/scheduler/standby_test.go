@@ -93,3 +93,63 @@ func TestStandbyMovesToAPermanentWorker(t *testing.T) {
 		t.Fatalf("expected the standby on the permanent worker and %s released, actual %s and %v", temporary, name, h.ListSurplusWorkers())
 	}
 }
+
+// removeNetwork makes the network fail for the workers that hold leases of the given kinds, and closes three ledgers.
+func (h *harness) removeNetwork(kinds ...protocol.LeaseKind) {
+	for _, kind := range kinds {
+		name, _ := h.findLease(kind)
+		h.workers[name].lacksNetwork = true
+	}
+	h.target += 3
+	h.SetTip(h.target)
+}
+
+func TestFollowerThatCannotReachTheNetworkIsReplaced(t *testing.T) {
+	for name, kinds := range map[string][]protocol.LeaseKind{
+		"by the standby":    {protocol.LeaseFollow},
+		"by a third worker": {protocol.LeaseFollow, protocol.LeaseStandby},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFollowingHarness(t)
+			h.requireStandby(t, time.Second)
+			h.removeNetwork(kinds...)
+			requireSynced(t, h, stallTimeout+2*time.Second)
+			if len(kinds) == 1 {
+				h.requireStandby(t, time.Second)
+			}
+		})
+	}
+}
+
+func TestFollowerKeepsItsLeaseThroughAnOutageOfTheNetwork(t *testing.T) {
+	h := newFollowingHarness(t)
+	standby := h.requireStandby(t, time.Second)
+	_, follower := h.findLease(protocol.LeaseFollow)
+	h.removeNetwork(protocol.LeaseFollow, protocol.LeaseStandby)
+	h.SetNetworkDown(true)
+	h.runUntil(time.Minute, h.isSynced)
+	h.SetNetworkDown(false) // the coordinator notices the recovery first
+	h.runUntil(stallTimeout/2, h.isSynced)
+	for _, w := range h.workers {
+		w.lacksNetwork = false
+	}
+	requireSynced(t, h, time.Second)
+	if _, actual := h.findLease(protocol.LeaseFollow); actual != follower || h.requireStandby(t, time.Second) != standby {
+		t.Fatalf("expected the same follower and standby, actual %+v", h.ListWorkers())
+	}
+}
+
+func TestFollowerThatCannotUploadIsReplacedOnlyIfAStoreIsWritable(t *testing.T) {
+	h := newFollowingHarness(t)
+	h.requireStandby(t, time.Second)
+	name, follower := h.findLease(protocol.LeaseFollow)
+	h.workers[name].lacksStores = true
+	h.target += 3
+	h.SetTip(h.target)
+	h.runUntil(time.Minute, h.isSynced)
+	if _, actual := h.findLease(protocol.LeaseFollow); actual != follower {
+		t.Fatalf("expected the same follower without a writable store, actual %+v", h.ListWorkers())
+	}
+	h.SetWritableStoreCount(1)
+	requireSynced(t, h, stallTimeout+time.Second)
+}
