@@ -46,9 +46,14 @@ The stored bytes are those of the standard chain.
 
 | Run | Command after `sim model` | Predicted | Measured |
 |---|---|---|---|
-| Four times the data | The fit's scenario with 1,000,000 ledgers and 250,000 accounts, `--host-cores 8` | 33.3 s | Not run yet |
-| Mirror-bound | `--scenario scenarios/mirror-bound.json --host-cores 8` | 205.8 s | Not run yet |
-| Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 75 --worker-cores 1 --store-cores 4 --store-mbit-s 400 --store-disk-mb-s 230 --worker-mbit-s 1700 --crash-fraction 0 --startup-seconds 1.3` | 37.5 s | Not run yet |
-| Store-bound again, after the fix below | The same with `--workers 35 --store-mbit-s 250` | 55 s | Not run yet |
-| Slow engine | `--scenario scenarios/slow-engine.json --host-cores 18` | 795.9 s | Not run yet |
-| Slow engine, separate machines | `--scenario scenarios/slow-engine.json --host-cores 0 --workers 175 --stores 16` | 910.4 s | Not run yet |
+| Four times the data | The fit's scenario with 1,000,000 ledgers and 250,000 accounts, `--host-cores 8` | 33.3 s | 35.2, 35.9, 37.2 s |
+| Mirror-bound | `--scenario scenarios/mirror-bound.json --host-cores 8` | 205.8 s | 229.1, 232.9 s |
+| Store-bound | `--scenario scenarios/cluster.json --host-cores 0 --workers 75 --worker-cores 1 --store-cores 4 --store-mbit-s 400 --store-disk-mb-s 230 --worker-mbit-s 1700 --crash-fraction 0 --startup-seconds 1.3` | 37.5 s | 99.9% after 48 s; unfinished after 62 s |
+| Store-bound again, after the fix in `multi-machine.md` | The same with `--workers 35 --store-mbit-s 250` | 55 s | 80.3 s |
+| Slow engine | `--scenario scenarios/slow-engine.json --host-cores 18` | 795.9 s | 833.2 s |
+| Slow engine, separate machines | `--scenario scenarios/slow-engine.json --host-cores 0 --workers 175 --stores 16` | 910.4 s | 928.6 s |
+
+The store-bound runs miss again, and the model was not fitted to them afterwards. In the first, the links were full from 10
+to 40 s, but received a third of their cap before that, while they sent snapshots. The model overlaps the two almost fully.
+The second waited 5 s for a store machine that was still deleting the previous run, had lost one of its 35 workers, and shared
+the links with the emulated run, which took 5% of them. Without those it would, by estimate, still have taken 70 s.

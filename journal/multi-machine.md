@@ -2,7 +2,7 @@
 
 The system had only run on one machine. This entry records what separate machines showed, in the order found. All
 figures are measured unless labelled emulated. The current tables are in `docs/performance.md`. The raw reports are
-`multi-machine/runs.jsonl` (one line a run, failed ones included), `soak.json` and `rates.json`.
+`multi-machine/runs.jsonl` (one line a run, failed ones included), `soak.json`, `soak-standby.json` and `rates.json`.
 
 ## Set-up
 
@@ -123,12 +123,37 @@ Tried and rejected:
 The first version of streaming aborted a response before its header was sent, so the client could not tell that a second
 request was worthwhile. The test with a truncating mirror found it.
 
+## Final measurements
+
+Series 10 has the runs behind `docs/performance.md`, on a third set of machines, and `soak-standby.json` the soak. The plain
+TCP rates were not measured again. `bench --floor-only` gave 250 to 265 core-seconds with MinLZ, and 346 to 365 with deflate.
+
+- The first three runs at 175 workers took 16.9 to 20.8 s, while the host took 0.6 to 1.7 cores from two stores. Both machines
+  were replaced. One replacement lost 0.8 cores too, and the runs took 15.0 to 15.5 s. Both sets are reported.
+- One store received 125 to 165 MB/s in four runs on two machines, against 250 in series 9, with as many cores busy. One run without
+  queries was hardly faster. The code and the machines had both changed, and the cause was not separated.
+- With the links capped at 400 Mbit/s, 99.9% was done after 48 s, and second replicas then trickled over idle links for more than 14 s. A
+  connection that had lost many packets presumably kept a tiny congestion window. At the end of a chunk, an upload is now
+  cancelled and repeated once after 3.5 s plus its time at 4 MB/s. The one capped run after that had a tail of 2 s.
+- The power loss on all stores and coordinators cost 23 s, against 9 before. It came while snapshots were loading, and workers
+  fetched 2.4 GB more from the mirrors.
+- `slow-engine` on one machine now fetches 1.14 times the needed bytes instead of 1.03. The first division assumes this engine's
+  speed, so it overrates snapshots for a slow one, and later splits correct that. The model had predicted 2% more bytes.
+
+Mistakes:
+
+- The run with faulty mirrors alone is invalid. It started while the stores of an aborted dense run still answered on the
+  same ports, and its check reported their replies as violations. The hash that it rejected is that of ledger 2 of the dense chain.
+- The checks of the recorded replies were cut off in five runs without faults. Their digests were right.
+- Several runs began 2 to 6 s late, behind the deletion of the previous one, or had too little time. Two worker machines were lost.
+- The first start of the emulated run failed on a port that was in use. In the second, the leading coordinator started 10 s after the
+  clock, which the 929 s leave out. It overlapped the full check of the standard chain, the soak's and six other runs.
+
 ## Not solved
 
-- The goal of 1.5 times the floor plus 3 s is missed at most sizes. Up to 50 workers, their cores are saturated: besides
-  the floor they pay for applying transactions, TLS, receiving, and stolen time. Above that, snapshots and uploads do
-  not overlap.
-- The first division of work ignores that later snapshots are larger. On the dense chain, early chunks end after 10 s
-  and late ones load for up to 25 s, with three or four segments each that cannot be split further.
-- A new follower starts cold. A standby that holds the tip's snapshot would remove that lag.
-- One store serves snapshots too slowly for 175 workers, which then ask the mirrors: 8.2 GB instead of 4.2.
+- The goal of 1.5 times the floor plus 3 s is missed at every size but one run with 4 stores. Up to 50 workers, their cores are
+  saturated: besides the floor they pay for applying transactions, TLS, receiving, and stolen time. Above that the stores' cores
+  are, and the floor counts neither the 17 GB of snapshots that they send nor the queries.
+- Dense takes 34 to 40 s against a floor of 9.7. By estimate, its 60 GB of snapshots need 12 s of all stores' cores, and a segment of the
+  burst about 10 s of one worker's. Workers that pass buckets to each other would relieve the stores; that was not built.
+- The model is a third too low where the stores' links are capped.

@@ -83,7 +83,7 @@ if workers fetch their own snapshots, as on one machine.
 | 1 store | 99.3 s, 8.2 GB from the mirrors | 60.3 s, 2.7 GB |
 | 4 stores | 43.0 s, 4.2 GB | 38.0 s, 3.4 GB |
 
-The one run with those changes but no limit had a degraded store machine, and was at 10% after 82 s.
+On later machines the two took 95.7 s and 41.3 s, with the same bytes. The one run with those changes but no limit had a degraded store machine, and was at 10% after 82 s.
 
 ## A standby for the follower
 
