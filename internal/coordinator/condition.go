@@ -94,7 +94,13 @@ func (l *leader) isDue(now time.Time, block *scheduler.Block) bool {
 	if block.Cause != protocol.OutcomeNoGoodCopy || block.File == nil {
 		return true
 	}
-	if l.condition.verifiedCheckpoint > max(block.File.Range.Last, (block.Boundary+1).Checkpoint()) {
+	// A file may have been published between its last attempt and the verification of a later
+	// checkpoint, so only the next attempt decides. Transient failures were retried until their timeout.
+	verified := block.File.VerifiedCheckpoint
+	if block.File.HasAnswer(protocol.AnswerTransient) {
+		verified = l.condition.verifiedCheckpoint
+	}
+	if verified > max(block.File.Range.Last, (block.Boundary+1).Checkpoint()) {
 		return true
 	}
 	grace, age := min(invalidGrace, l.options.PublishGrace), now.Sub(block.Since)

@@ -61,6 +61,9 @@ type FileFailure struct {
 	// Range is the file's checkpoint. It is zero for a bucket.
 	Range   chain.Range    `json:"range"`
 	Answers []MirrorAnswer `json:"mirrors"`
+	// VerifiedCheckpoint is the highest checkpoint that was known to be published before the
+	// mirrors were asked. The scheduler sets it.
+	VerifiedCheckpoint chain.Sequence `json:"-"`
 }
 
 // HasAnswer reports whether some mirror gave an answer of kind.

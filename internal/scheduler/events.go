@@ -122,6 +122,9 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		return nil
 	}
 	w.failureCount = 0
+	if result.File != nil {
+		result.File.VerifiedCheckpoint = l.verifiedCheckpoint
+	}
 	s.releaseLease(now, l)
 	switch {
 	case result.Kind == protocol.LeaseWalk:

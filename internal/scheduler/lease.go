@@ -18,8 +18,10 @@ type lease struct {
 	isRetry bool
 	// loadsSnapshot is true if the load time says how long snapshots take.
 	loadsSnapshot bool
-	startTime     time.Time
-	activityTime  time.Time
+	// verifiedCheckpoint is the Scheduler's at the start of the lease, or 0 for an adopted one.
+	verifiedCheckpoint chain.Sequence
+	startTime          time.Time
+	activityTime       time.Time
 	// disconnectedTime is since when Scheduler.isDisconnected has held, or zero.
 	disconnectedTime time.Time
 
@@ -74,6 +76,7 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	l := w.addLease(now, protocol.LeaseProgress{
 		ID: message.ID, Kind: message.Kind, Range: message.Range, Loading: true, Replayed: before, Uploaded: before,
 	})
+	l.verifiedCheckpoint = s.verifiedCheckpoint
 	l.loadsSnapshot = message.Kind == protocol.LeaseReplay && before != w.retainedLedger && before > 0
 	if message.Kind != protocol.LeaseWalk {
 		w.retainedLedger = 0

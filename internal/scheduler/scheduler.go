@@ -94,6 +94,7 @@ type Scheduler struct {
 	followStart        int // first index that the follower owns; beyond all segments without one
 	followedIndex      int // where the last follower stopped, or -1
 	isNetworkDown      bool
+	verifiedCheckpoint chain.Sequence
 	writableStoreCount int
 	standbyRetryTime   time.Time
 
@@ -152,6 +153,11 @@ func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
 
 // SetWritableStoreCount records how many stores are connected to the coordinator and accept uploads.
 func (s *Scheduler) SetWritableStoreCount(storeCount int) { s.writableStoreCount = storeCount }
+
+// SetVerifiedCheckpoint records the highest checkpoint that a mirror has published.
+func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
+	s.verifiedCheckpoint = checkpoint
+}
 
 // HoldThrough keeps the aligned ranges that end at or below ledger from being
 // replayed, because a store that has not reported may hold them.

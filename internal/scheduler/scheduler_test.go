@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/trust"
 )
 
 // getIdealTime returns the time that workerCount harness workers need for ledgerCount ledgers.
@@ -234,5 +235,20 @@ func TestPartlyAnchoredRangeWaitsForItsWalk(t *testing.T) {
 	requireSynced(t, h, getIdealTime(25_855, 4)+time.Second)
 	if h.replayCount != 25_855 {
 		t.Fatalf("ledgers replayed: expected 25855, actual %d", h.replayCount)
+	}
+}
+
+func TestBlockHasTheCheckpointThatWasVerifiedBeforeItsAttempt(t *testing.T) {
+	h := newHarness(1023, 1)
+	h.badInput[959] = true
+	h.SetVerifiedCheckpoint(895)
+	h.runUntil(time.Minute, func() bool { return h.replayCount > 0 })
+	h.SetVerifiedCheckpoint(1023)
+	h.runUntil(time.Minute, func() bool { return len(h.ListBlocks()) > 0 })
+	for _, expected := range []chain.Sequence{895, 1023} {
+		if blocks := h.ListBlocks(); len(blocks) != 1 || blocks[0].File.VerifiedCheckpoint != expected {
+			t.Fatalf("expected one block with verified checkpoint %d, actual %+v", expected, blocks)
+		}
+		h.runUntil(trust.RetryInterval+time.Second, h.isSynced)
 	}
 }
