@@ -11,6 +11,7 @@ import (
 const (
 	dialTimeout      = 3 * time.Second
 	handshakeTimeout = 5 * time.Second
+	idleTimeout      = time.Minute
 	bulkBufferBytes  = 64 << 10
 )
 
@@ -63,7 +64,7 @@ func newTransport(credentials *Credentials) *http.Transport {
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     credentials.NewTLSConfig(),
 		TLSHandshakeTimeout: handshakeTimeout,
-		IdleConnTimeout:     time.Minute,
+		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}
 }

@@ -32,19 +32,23 @@ func HandleAwaitLeadership(mux *http.ServeMux, await func(context.Context) error
 
 // LeaderClient reaches whichever coordinator leads. It is safe for concurrent use.
 type LeaderClient struct {
-	client    *http.Client
-	addresses []string
+	client     *http.Client // for sessions and long polls
+	callClient *http.Client
+	addresses  []string
 	// leader points into addresses, so that a failure of any caller clears it whichever caller found it.
 	leader atomic.Pointer[string]
 }
 
 // NewLeaderClient returns a client for the coordinators at addresses (host:port).
 func NewLeaderClient(credentials *Credentials, addresses []string) *LeaderClient {
-	return &LeaderClient{client: NewCallClient(credentials), addresses: addresses}
+	return &LeaderClient{client: NewCallClient(credentials), callClient: newSynchronousClient(credentials), addresses: addresses}
 }
 
 // Close closes the idle connections.
-func (c *LeaderClient) Close() { c.client.CloseIdleConnections() }
+func (c *LeaderClient) Close() {
+	c.client.CloseIdleConnections()
+	c.callClient.CloseIdleConnections()
+}
 
 // findLeader returns the last known leader, or polls all coordinators at once
 // until one leads or ctx ends.
@@ -103,7 +107,7 @@ func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, proced
 			return nil, err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, leaderSilenceTimeout)
-		reply, err := Call[Request, Reply](attemptContext, c.client, *leader, procedure, request)
+		reply, err := Call[Request, Reply](attemptContext, c.callClient, *leader, procedure, request)
 		cancel()
 		if _, refused := errors.AsType[*RefusedError](err); err == nil || refused || ctx.Err() != nil {
 			return reply, err
