@@ -139,15 +139,17 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 	if err != nil {
 		return nil, err
 	}
+	start, end := 0, transactions.Count()
 	if position := int(request.cursor.TransactionOrder); sequence == chain.Sequence(request.cursor.LedgerSequence) {
 		if request.order == index.Ascending {
-			transactions = transactions[min(position, len(transactions)):]
+			start = position
 		} else {
-			transactions = transactions[:min(max(position-1, 0), len(transactions))]
+			end = min(position-1, end)
 		}
 	}
 	var matches []transactionReply
-	for _, transaction := range transactions {
+	for position := start; position < end; position++ {
+		transaction := transactions.GetTransaction(position)
 		isMatch, err := ledgerview.HasParticipant(transaction.Envelope, request.account)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)

@@ -23,19 +23,18 @@ type Ledger struct {
 	chain.Ledger
 	segment.Summary
 
-	transactions atomic.Pointer[[]ledgerview.Transaction] // set on first use
+	transactions atomic.Pointer[ledgerview.Table] // set on first use
 	wasSearched  atomic.Bool
 }
 
-// GetTransactions returns the transactions in apply order. They are located
-// once and shared, so the caller must not modify them.
-func (l *Ledger) GetTransactions(networkID chain.Hash) ([]ledgerview.Transaction, error) {
+// GetTransactions returns the transactions, which are located once.
+func (l *Ledger) GetTransactions(networkID chain.Hash) (*ledgerview.Table, error) {
 	if cached := l.transactions.Load(); cached != nil {
-		return *cached, nil
+		return cached, nil
 	}
-	transactions, err := ledgerview.GetTransactions(&l.Ledger, networkID)
+	transactions, err := ledgerview.NewTable(&l.Ledger, networkID)
 	if err == nil {
-		l.transactions.Store(&transactions)
+		l.transactions.Store(transactions)
 	}
 	return transactions, err
 }
@@ -47,12 +46,11 @@ func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transac
 		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
 	}
 	transactions, err := l.GetTransactions(networkID)
-	for position := range transactions {
-		if transactions[position].HasHash(hash) {
-			return transactions[position], true, nil
-		}
+	if err != nil {
+		return ledgerview.Transaction{}, false, err
 	}
-	return ledgerview.Transaction{}, false, err
+	found, isFound := transactions.FindTransaction(hash)
+	return found, isFound, nil
 }
 
 type readLedgersRequest struct {
