@@ -62,6 +62,7 @@ type Backend interface {
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
 	ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
+	ReadAllLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
 	GetContentDigest(ctx context.Context, ledger *reader.Ledger) (chain.Hash, error)
 	FindLedgerByTime(ctx context.Context, unixSeconds int64, last chain.Sequence) (chain.Sequence, error)
 	FindTransaction(ctx context.Context, hash chain.Hash) (*reader.Transaction, error)

@@ -103,7 +103,7 @@ func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequ
 		first = chain.Sequence(previous + 1)
 	}
 	page := &rpcPage{xdrNames: []string{"headerXdr", "metadataXdr"}}
-	for ledger, err := range h.backend.ReadLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
+	for ledger, err := range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
 		if err != nil {
 			return nil, err
 		}

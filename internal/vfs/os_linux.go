@@ -14,6 +14,10 @@ func startWriteback(file *os.File, offset, sizeBytes int64) {
 
 func adviseRandomAccess(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
 
+func adviseRead(file *os.File, offset, sizeBytes int64) {
+	_ = unix.Fadvise(int(file.Fd()), offset, sizeBytes, unix.FADV_WILLNEED)
+}
+
 // syncData skips the timestamps, which saves a write when a file is overwritten in place.
 func syncData(file *os.File) error {
 	for {

@@ -10,6 +10,9 @@ func startWriteback(*os.File, int64, int64) {}
 // adviseRandomAccess has no portable equivalent.
 func adviseRandomAccess(*os.File) {}
 
+// adviseRead has no portable equivalent.
+func adviseRead(*os.File, int64, int64) {}
+
 func syncData(file *os.File) error { return file.Sync() }
 
 // writeDirectly writes nothing outside Linux.

@@ -15,8 +15,11 @@ import (
 // decompresses little and a long one makes few calls.
 const (
 	minBatchBytes = 32 << 10
-	maxBatchBytes = 2 << 20
+	maxBatchBytes = 4 << 20
 )
+
+// compressionRatio is the usual size of ledgers over that of their blocks.
+const compressionRatio = 5
 
 // Ledger is a stitched ledger. It is immutable and shared with the cache.
 type Ledger struct {
@@ -59,13 +62,21 @@ type readLedgersRequest struct {
 	TargetBytes int
 }
 
+// prepareRead returns the part of the request's range that source has, and starts its disk reads.
+func (request *readLedgersRequest) prepareRead(source *segment.Reader) chain.Range {
+	ledgers := chain.Range{First: request.Range.First, Last: min(request.Range.Last, source.Info().Receipt.Range.Last)}
+	if request.TargetBytes > minBatchBytes { // a smaller batch is one block
+		source.PrefetchLedgers(ledgers, int64(request.TargetBytes/compressionRatio))
+	}
+	return ledgers
+}
+
 // Ledgers travel between stores compressed, and only the store that serves them decompresses and caches them.
 var readLedgersOperation = operation[readLedgersRequest, segment.EncodedLedgers]{"ReadEncodedLedgers", execution.readEncodedLedgers}
 
 func (e execution) readEncodedLedgers(request *readLedgersRequest) (encoded *segment.EncodedLedgers, err error) {
 	err = e.segments.Read(request.Range.First, func(source *segment.Reader) (err error) {
-		ledgers := chain.Range{First: request.Range.First, Last: min(request.Range.Last, source.Info().Receipt.Range.Last)}
-		encoded, err = source.ReadEncodedLedgers(ledgers, request.TargetBytes)
+		encoded, err = source.ReadEncodedLedgers(request.prepareRead(source), request.TargetBytes)
 		return err
 	})
 	return encoded, err
@@ -116,7 +127,7 @@ func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	}
 	err := e.segments.Read(request.Range.First, func(source *segment.Reader) error {
 		ledgers, sizeBytes = nil, 0
-		for stored, err := range source.ReadLedgers(chain.Range{First: request.Range.First, Last: min(request.Range.Last, source.Info().Receipt.Range.Last)}) {
+		for stored, err := range source.ReadLedgers(request.prepareRead(source)) {
 			ledger := &Ledger{Ledger: stored}
 			if err == nil {
 				ledger.Summary, err = source.ReadSummary(stored.Sequence)
@@ -157,6 +168,15 @@ func (r *Reader) ReadLedger(ctx context.Context, sequence chain.Sequence) (ledge
 // ReadLedgers yields ledgers in ascending order, and ends after yielding an
 // error. It reads lazily, but the whole range must be at or below the watermark.
 func (r *Reader) ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*Ledger, error] {
+	return r.scanLedgers(ctx, ledgers, minBatchBytes)
+}
+
+// ReadAllLedgers is ReadLedgers for a caller that expects to need the whole range.
+func (r *Reader) ReadAllLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*Ledger, error] {
+	return r.scanLedgers(ctx, ledgers, maxBatchBytes)
+}
+
+func (r *Reader) scanLedgers(ctx context.Context, ledgers chain.Range, firstBatchBytes int) iter.Seq2[*Ledger, error] {
 	return func(yield func(*Ledger, error) bool) {
 		err := r.CheckSynced(ctx, ledgers.Last)
 		if ledgers.First == 0 {
@@ -167,7 +187,7 @@ func (r *Reader) ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2
 			return
 		}
 		remaining := ledgers
-		for targetBytes := minBatchBytes; remaining.Count() > 0; targetBytes = min(2*targetBytes, maxBatchBytes) {
+		for targetBytes := firstBatchBytes; remaining.Count() > 0; targetBytes = min(2*targetBytes, maxBatchBytes) {
 			batch, err := r.readBatch(ctx, &readLedgersRequest{Range: remaining, TargetBytes: targetBytes})
 			if err != nil {
 				yield(nil, err)
