@@ -25,7 +25,7 @@ func init() { simCommands = append(simCommands, newSimBenchCommand) }
 
 func newSimBenchCommand() *cobra.Command {
 	var options checker.BenchmarkOptions
-	var chainDirectory, reportPath string
+	var chainDirectory, mixName, reportPath string
 	command := &cobra.Command{
 		Use:   "bench --chain DIR --node URL...",
 		Short: "Measure the query latency of a synced node and check every reply",
@@ -33,12 +33,15 @@ func newSimBenchCommand() *cobra.Command {
 --per-second, and a further 5% of past balances, without waiting for replies. Latency runs
 from a request's scheduled time. Afterwards it checks every reply against the chain.
 
+With --mix rest it sends 70% /v1/transactions, 20% /v1/ledgers, 8% pages of 50 of an
+account's history and 2% transactions files of /archive/.
+
 The node must have been synced from --chain with the replay engine, and must not be following.
 Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 		Example: "  ledgersync sim bench --chain chain --node http://127.0.0.1:8000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := prepareBenchmark(&options, chainDirectory); err != nil {
+			if err := prepareBenchmark(&options, chainDirectory, mixName); err != nil {
 				return err
 			}
 			options.ReportPhase = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
@@ -56,7 +59,8 @@ Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 	flags := command.Flags()
 	flags.StringVar(&chainDirectory, "chain", "", "output `directory` of sim generate")
 	flags.StringSliceVar(&options.Endpoints, "node", nil, "query `URL` of a store (repeatable, or separated by commas)")
-	flags.Float64Var(&options.PerSecond, "per-second", 5000, "RPC requests a second to all stores together")
+	flags.StringVar(&mixName, "mix", "rpc", "`name` of the request mix: rpc or rest")
+	flags.Float64Var(&options.PerSecond, "per-second", 5000, "requests a second to all stores together")
 	flags.Float64Var(&options.Zipf, "zipf", 1.1, "skew of popularity over all transactions: above 1, or 0 for uniform keys")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the keys and arrival times")
 	flags.DurationVar(&options.Warmup, "warmup", 0, "time of load before the measurement")
@@ -67,14 +71,17 @@ Exit codes: 0 every request was answered correctly, 1 not, 2 usage.`,
 }
 
 // prepareBenchmark validates options and sets their reference.
-func prepareBenchmark(options *checker.BenchmarkOptions, chainDirectory string) error {
+func prepareBenchmark(options *checker.BenchmarkOptions, chainDirectory, mixName string) error {
 	for _, url := range options.Endpoints {
 		if _, err := nodeclient.New(url, ""); err != nil {
 			return newUsageError("--node: %w", err)
 		}
 	}
 	requestCount := options.PerSecond * (options.Warmup.Seconds() + options.Duration.Seconds())
+	options.Mix = checker.BenchmarkMixes[mixName]
 	switch {
+	case options.Mix == nil:
+		return newUsageError("--mix is %q, expected rpc or rest", mixName)
 	case len(options.Endpoints) == 0:
 		return newUsageError("--node is empty, expected a URL")
 	case options.Zipf != 0 && !(options.Zipf > 1 && options.Zipf <= scenario.MaxZipf):

@@ -34,7 +34,8 @@ type BenchmarkOptions struct {
 	// TransactionCounts has one element for each checkpoint of the reference.
 	TransactionCounts []uint64
 	Endpoints         []string
-	PerSecond         float64 // of RPC requests; must be positive
+	Mix               BenchmarkMix
+	PerSecond         float64 // must be positive
 	// Zipf is the skew of popularity over all transactions: above 1, or 0 for uniform keys.
 	Zipf float64
 	Seed uint64
@@ -101,7 +102,7 @@ func RunBenchmark(ctx context.Context, options BenchmarkOptions) (*BenchmarkRepo
 		}
 	}
 	timed := slices.DeleteFunc(schedule, func(sent scheduledRequest) bool { return sent.offset < options.Warmup })
-	return &BenchmarkReport{Watermark: f.watermark, Latencies: summarizeLatencies(timed), Violations: f.violations.violations}, nil
+	return &BenchmarkReport{Watermark: f.watermark, Latencies: summarizeLatencies(options.Mix, timed), Violations: f.violations.violations}, nil
 }
 
 func readWatermark(ctx context.Context, c client) (chain.Sequence, error) {
@@ -187,7 +188,7 @@ func (f *finalCheck) checkRequests(ctx context.Context, requests []*benchmarkReq
 	}
 	return runInParallel(ctx, slices.Collect(maps.Keys(byCheckpoint)), func(ctx context.Context, _ int, checkpoint chain.Sequence) error {
 		c := &checkpointCheck{finalCheck: f, checkpoint: checkpoint, observations: byCheckpoint[checkpoint], expected: map[Fact]chain.Hash{}}
-		return c.runSteps(ctx, c.deriveTransactions, c.readObservedMeta, c.deriveBalances)
+		return c.runSteps(ctx, c.deriveTransactions, c.readObservedMeta, c.deriveBalances, c.deriveFilesAndAccounts)
 	})
 }
 
@@ -234,8 +235,8 @@ func (c *checkpointCheck) deriveBalances(ctx context.Context) error {
 	return err
 }
 
-func summarizeLatencies(schedule []scheduledRequest) (summaries []BenchmarkLatency) {
-	for _, part := range benchmarkMix {
+func summarizeLatencies(mix BenchmarkMix, schedule []scheduledRequest) (summaries []BenchmarkLatency) {
+	for _, part := range mix {
 		summary := BenchmarkLatency{Kind: part.kind}
 		var milliseconds []float64
 		for _, sent := range schedule {

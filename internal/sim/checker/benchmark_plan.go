@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,19 +23,23 @@ const (
 	kindPastBalance = "past_balance"
 
 	benchmarkPageTransactions = 200
+	benchmarkPageHistory      = 50
 	benchmarkPageLedgers      = 10
 	// balanceCheckpointCount is how many checkpoints past balances are read at.
 	// The check reads the whole state of the reference at each.
 	balanceCheckpointCount = 6
 )
 
-// benchmarkMix lists each kind of request with its rate, as a share of BenchmarkOptions.PerSecond.
-// The RPC methods make up that rate, and past balances are sent in addition.
-var benchmarkMix = []struct {
+// BenchmarkMix lists kinds of request with their rates, as shares of BenchmarkOptions.PerSecond.
+type BenchmarkMix []struct {
 	kind  string
 	share float64
-}{
-	{rpc.GetTransactionMethodName, 0.75}, {rpc.GetTransactionsMethodName, 0.19}, {rpc.GetLedgersMethodName, 0.06}, {kindPastBalance, 0.05},
+}
+
+// BenchmarkMixes has each mix by name. The methods of "rpc" make up the rate, and past balances are sent in addition.
+var BenchmarkMixes = map[string]BenchmarkMix{
+	"rpc":  {{rpc.GetTransactionMethodName, 0.75}, {rpc.GetTransactionsMethodName, 0.19}, {rpc.GetLedgersMethodName, 0.06}, {kindPastBalance, 0.05}},
+	"rest": {{kindTransaction, 0.7}, {kindLedger, 0.2}, {kindAccountHistory, 0.08}, {kindArchiveFile, 0.02}},
 }
 
 // benchmarkKey identifies a distinct request by a transaction: its hash, its ledger or its source account.
@@ -87,7 +92,7 @@ func planBenchmark(ctx context.Context, options *BenchmarkOptions, watermark cha
 	var schedule []scheduledRequest
 	var distinct []*benchmarkRequest
 	byKey, byCheckpoint := map[benchmarkKey]*benchmarkRequest{}, map[int][]*benchmarkRequest{}
-	for _, part := range benchmarkMix {
+	for _, part := range options.Mix {
 		// Arrivals are a Poisson process. Each kind has its own popular keys, which do not depend on the seed.
 		drawGap := func() time.Duration {
 			return time.Duration(random.ExpFloat64() / (part.share * options.PerSecond) * float64(time.Second))
@@ -156,6 +161,14 @@ func (r *benchmarkRequest) format() {
 		r.body = encodeRPCRequest(r.kind, rpc.GetTransactionsRequest{StartLedger: start, Pagination: &rpc.LedgerPaginationOptions{Limit: benchmarkPageTransactions}})
 	case rpc.GetLedgersMethodName:
 		r.body = encodeRPCRequest(r.kind, rpc.GetLedgersRequest{StartLedger: start, Pagination: &rpc.LedgerPaginationOptions{Limit: benchmarkPageLedgers}})
+	case kindTransaction:
+		r.path = "/v1/transactions/" + r.sample.hash.String()
+	case kindLedger:
+		r.path = fmt.Sprintf("/v1/ledgers/%d", start)
+	case kindAccountHistory:
+		r.path = fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&limit=%d", r.sample.source, start, benchmarkPageHistory)
+	case kindArchiveFile:
+		r.path = "/archive/" + getCheckpointPath("transactions", r.sample.ledger.Checkpoint())
 	default:
 		r.path = fmt.Sprintf("/v1/accounts/%s?ledger=%d", r.sample.source, start)
 	}
@@ -170,6 +183,17 @@ func (r *benchmarkRequest) sendAndDecode(c client, ctx context.Context) *Operati
 		return c.callGetTransactions(ctx, r.sample.ledger, benchmarkPageTransactions)
 	case rpc.GetLedgersMethodName:
 		return c.callGetLedgers(ctx, r.sample.ledger, benchmarkPageLedgers)
+	case kindTransaction:
+		return c.getTransaction(ctx, r.sample)
+	case kindLedger:
+		operation, _ := c.getLedger(ctx, r.sample.ledger)
+		// Only sim check, which reads every ledger, can compute a content digest.
+		operation.Claims = slices.DeleteFunc(operation.Claims, func(claim Claim) bool { return claim.Subject == subjectContentDigest })
+		return operation
+	case kindAccountHistory:
+		return c.getHistoryPage(ctx, r.path, r.sample, unbounded, benchmarkPageHistory)
+	case kindArchiveFile:
+		return c.getArchiveFile(ctx, strings.TrimPrefix(r.path, "/archive/"), r.sample.ledger.Checkpoint())
 	default:
 		return c.getBalances(ctx, r.path, r.sample.source, r.sample.ledger)
 	}

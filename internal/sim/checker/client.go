@@ -266,6 +266,12 @@ func newAccountClaim(ledger chain.Sequence, address string, data []byte, lastMod
 
 // getAccountHistory lists the transactions of sample's source account in its ledger, which must include it once.
 func (c client) getAccountHistory(ctx context.Context, sample transactionSample) *Operation {
+	const limit = 200
+	return c.getHistoryPage(ctx, fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit), sample, sample.ledger, limit)
+}
+
+// getHistoryPage requests path, which lists up to limit transactions of sample's source account from its ledger to last.
+func (c client) getHistoryPage(ctx context.Context, path string, sample transactionSample, last chain.Sequence, limit int) *Operation {
 	var reply struct {
 		Transactions []struct {
 			Hash     chain.Hash     `json:"hash"`
@@ -273,8 +279,6 @@ func (c client) getAccountHistory(ctx context.Context, sample transactionSample)
 			Envelope []byte         `json:"envelope_xdr"`
 		} `json:"transactions"`
 	}
-	const limit = 200
-	path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", sample.source, sample.ledger, limit)
 	operation := c.sendJSON(ctx, kindAccountHistory, path, nil, &reply)
 	switch operation.Outcome {
 	case OutcomeNotSynced, OutcomeNotFound:
@@ -282,12 +286,17 @@ func (c client) getAccountHistory(ctx context.Context, sample transactionSample)
 	case OutcomeOK:
 		operation.AtLeast = sample.ledger
 		listed := map[chain.Hash]bool{}
+		previous := sample.ledger
 		for _, transaction := range reply.Transactions {
+			if transaction.Ledger < previous || transaction.Ledger > last {
+				operation.setDefect(ViolationInvalidReply, "transaction %s is in ledger %d, expected %d to %d", transaction.Hash, transaction.Ledger, previous, last)
+			}
+			previous = transaction.Ledger
 			if listed[transaction.Hash] {
 				operation.setDefect(ViolationDuplicate, "transaction %s is listed twice", transaction.Hash)
 			}
 			listed[transaction.Hash] = true
-			operation.Claims = append(operation.Claims, newClaim(subjectEnvelope, sample.ledger, transaction.Hash.String(), transaction.Envelope))
+			operation.Claims = append(operation.Claims, newClaim(subjectEnvelope, transaction.Ledger, transaction.Hash.String(), transaction.Envelope))
 		}
 		if !listed[sample.hash] && len(listed) < limit {
 			operation.setDefect(ViolationGap, "transaction %s is not listed", sample.hash)
@@ -299,10 +308,12 @@ func (c client) getAccountHistory(ctx context.Context, sample transactionSample)
 // getArchiveFile reads a file that the archive has from checkpoint on.
 func (c client) getArchiveFile(ctx context.Context, path string, checkpoint chain.Sequence) *Operation {
 	claim := Claim{Fact: Fact{subjectFile, checkpoint, path}}
+	hasher := xxhash.New()
 	operation := c.send(ctx, kindArchiveFile, "/archive/"+path, nil, func(body io.Reader) (err error) {
-		claim.Digest, err = computeStreamDigest(body)
+		claim.Digest, err = computeStreamDigest(io.TeeReader(body, hasher))
 		return err
 	})
+	operation.replyHash = hasher.Sum64()
 	switch operation.Outcome {
 	case OutcomeNotFound:
 		operation.AtMost = checkpoint - 1
