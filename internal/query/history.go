@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"net/http"
 	"slices"
@@ -106,23 +107,57 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	}
 
 	limit := pageLimit{request.limit, h.options.MaxPageBytes}
-	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewAccountKey(request.account), remaining, request.order, request.limit+1) {
-		if err != nil {
-			return nil, err
-		}
-		transactions, err := h.readAccountTransactions(ctx, request, sequence)
+	for transactions, err := range h.readHistory(ctx, request, remaining) {
 		if err != nil {
 			return nil, err
 		}
 		for _, transaction := range transactions {
 			reply.Transactions = append(reply.Transactions, transaction)
 			if limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta); limit.isReached() {
-				reply.NextCursor = new(formatCursor(sequence, transaction.ApplicationOrder))
+				reply.NextCursor = new(formatCursor(transaction.Ledger, transaction.ApplicationOrder))
 				return reply, nil
 			}
 		}
 	}
 	return reply, nil
+}
+
+// readHistory yields readAccountTransactions of each ledger of the account within a range, in
+// order, and ends after yielding an error. It reads as many ledgers at once as the page is likely to need.
+func (h *Handler) readHistory(ctx context.Context, request *historyRequest, within chain.Range) iter.Seq2[[]transactionReply, error] {
+	type result struct {
+		transactions []transactionReply
+		err          error
+	}
+	return func(yield func([]transactionReply, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var pending []chan result
+		var ledgerCount, transactionCount int // yielded so far
+		yieldOldest := func() bool {
+			oldest := <-pending[0]
+			pending, ledgerCount, transactionCount = pending[1:], ledgerCount+1, transactionCount+len(oldest.transactions)
+			return yield(oldest.transactions, oldest.err) && oldest.err == nil
+		}
+		for sequence, err := range h.backend.SearchLedgers(ctx, index.NewAccountKey(request.account), within, request.order, request.limit+1) {
+			done := make(chan result, 1)
+			pending = append(pending, done)
+			go func() {
+				var transactions []transactionReply
+				if err == nil {
+					transactions, err = h.readAccountTransactions(ctx, request, sequence)
+				}
+				done <- result{transactions, err}
+			}()
+			for len(pending) > 0 && len(pending) >= min((request.limit-transactionCount)*ledgerCount/max(transactionCount, 1), maxParallelReads) {
+				if !yieldOldest() {
+					return
+				}
+			}
+		}
+		for len(pending) > 0 && yieldOldest() {
+		}
+	}
 }
 
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
