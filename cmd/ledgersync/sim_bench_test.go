@@ -48,9 +48,11 @@ func TestSimBenchChecksEveryReply(t *testing.T) {
 	for field, expected := range map[string]string{"resultMetaXdr": "transaction meta", "metadataXdr": "meta of ledger", "entry_xdr": "balances"} {
 		runBench(startAlteringProxy(t, endpoint, field, func() bool { return true })).requireExit(t, exitFailure, "SHA-256 of the "+expected)
 	}
+	runBench(endpoint, "--mix", "rest").requireExit(t, exitSuccess, "account_history", "archive_file", "Every reply is correct")
+	runBench(startAlteringProxy(t, endpoint, "envelope_xdr", func() bool { return true }), "--mix", "rest").requireExit(t, exitFailure, "SHA-256 of the", "/v1/accounts/")
 	var replyCount atomic.Int32
 	runBench(startAlteringProxy(t, endpoint, "envelopeXdr", func() bool { return replyCount.Add(1) == 1 })).requireExit(t, exitFailure, "the reply differs", "1 violations")
-	for _, flags := range []string{"--zipf 0.5", "--per-second 0", "--duration 1000h", "--warmup -1s"} {
+	for _, flags := range []string{"--zipf 0.5", "--per-second 0", "--duration 1000h", "--warmup -1s", "--mix soap"} {
 		runBench(endpoint, strings.Fields(flags)...).requireExit(t, exitUsage, strings.Fields(flags)[0])
 	}
 }
