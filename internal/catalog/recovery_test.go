@@ -160,9 +160,9 @@ func TestReformLeadsAloneAndAdmitsTheOthers(t *testing.T) {
 }
 
 // A learner is what remains if the only voter is lost while the others join it.
-func TestLearnerCanReform(t *testing.T) {
-	c, leader := startCluster(t, 3)
-	index := (leader.index + 1) % 3
+// restartAsLearner restarts a member as a learner that catches up and is never promoted.
+func (c *testCluster) restartAsLearner(index int, leader leadership) {
+	t := c.t
 	c.stopMember(index)
 	options := c.options[index]
 	joiner := &member{
@@ -173,10 +173,16 @@ func TestLearnerCanReform(t *testing.T) {
 	listener, err := net.Listen("tcp", options.ListenAddress)
 	requireNoError(t, err)
 	ctx, stopServing := context.WithCancel(t.Context())
-	defer stopServing()
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = transport.Serve(ctx, listener, options.Credentials, joiner.newHandler()) })
 	var learner *server
+	c.stoppers[index] = sync.OnceFunc(func() {
+		if learner != nil {
+			requireNoError(t, learner.stop())
+		}
+		stopServing()
+		serving.Wait()
+	})
 	for start := time.Now(); learner == nil || learner.etcd.AppliedIndex() < leader.server.etcd.AppliedIndex(); time.Sleep(retryInterval) {
 		if learner == nil {
 			learner, _ = joiner.joinLeader(t.Context(), c.options[leader.index].ListenAddress)
@@ -186,9 +192,28 @@ func TestLearnerCanReform(t *testing.T) {
 			t.Fatal("the learner did not catch up")
 		}
 	}
-	requireNoError(t, learner.stop())
-	stopServing()
-	serving.Wait()
+}
+
+func TestVoterReformsAtOnceIfTheOnlyOtherVoterIsEmpty(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	c.restartAsLearner((leader.index+1)%3, leader)
+	for range 2 { // a read index round tells the other voter the commit index
+		requireNoError(t, leader.Confirm(t.Context()))
+	}
+	c.stopMember(leader.index)
+	c.wipeDirectory(leader.index)
+	startTime := time.Now()
+	c.startMember(leader.index)
+	c.requireValue("first")
+	if elapsed := time.Since(startTime); elapsed >= deadlockTimeout {
+		t.Errorf("expected a leader before the deadlock timeout of %v, actual after %v", deadlockTimeout, elapsed)
+	}
+}
+
+func TestLearnerCanReform(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	index := (leader.index + 1) % 3
+	c.restartAsLearner(index, leader)
 	c.stopAll()
 	c.options[index].Reform = true
 	c.startMember(index)

@@ -94,7 +94,9 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		// A raft leader that cannot commit counts as none. Members that wait to start cannot re-form, so they have no rank here.
 		running := slices.DeleteFunc(slices.Clone(view), func(peer observation) bool { return len(peer.MemberIDs) == 0 })
 		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, deadlockTimeout)
-		if abandonment.hasHeldFor(isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), 2*vacancyDelay+rankDelay) || isDeadlocked {
+		// The last voter also precedes a learner with an equal index, which would re-form from an empty directory.
+		isLastVoter := isLeaderless && self.IsVoter && self.AppliedIndex >= view.getHighestIndex() && hasLostQuorum(s.etcd.Cluster().Members(), view)
+		if abandonment.hasHeldFor(isLastVoter || isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), 2*vacancyDelay+rankDelay) || isDeadlocked {
 			return errMustReform
 		}
 	}
@@ -106,6 +108,23 @@ func isLeaderSilent(s *server, view peerView) bool {
 	return leader != nil && slices.ContainsFunc(view, func(peer observation) bool {
 		return peer.Name == leader.Name && peer.reachability == silent
 	})
+}
+
+// hasLostQuorum reports whether no election can succeed: at least half of the voters among members have an
+// empty directory, so their IDs never vote again, and every other peer runs as a learner, which cannot campaign.
+func hasLostQuorum(members []*membership.Member, view peerView) bool {
+	voters := slices.DeleteFunc(members, func(stored *membership.Member) bool { return stored.IsLearner })
+	lostCount := 0
+	for _, peer := range view {
+		isEmpty, isLearner := peer.AppliedIndex == 0, len(peer.MemberIDs) > 0 && !peer.IsVoter
+		if peer.reachability != answered || !isEmpty && !isLearner {
+			return false
+		}
+		if isEmpty && slices.ContainsFunc(voters, func(voter *membership.Member) bool { return voter.Name == peer.Name }) {
+			lostCount++
+		}
+	}
+	return 2*lostCount >= len(voters)
 }
 
 // hasObsoleteMembership reports whether a majority of the stored members has an address that is no longer configured.
