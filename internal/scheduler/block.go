@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/trust"
@@ -57,6 +58,18 @@ func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
 		block.retryTime = now.Add(trust.RetryInterval)
 	}
 	s.blocks[index] = block
+	if file := block.File; file != nil && !file.HasAnswer(protocol.AnswerTransient) && file.VerifiedCheckpoint <= file.Range.Last && file.Range.Last < s.verifiedCheckpoint {
+		// Only the next attempt can show that the file is due, so it must not wait for an idle worker.
+		s.orphans = append(s.orphans, hold{first: index, last: index, until: block.retryTime.Add(orphanDelay)})
+	}
+}
+
+// repeatsFailure reports whether the chunk l needs a snapshot or a file at which another lease has failed.
+// Beside a mirror that fails transiently, it would wait for a whole transient timeout of its own.
+func (s *Scheduler) repeatsFailure(l *lease) bool {
+	index := s.size.Index(l.Replayed + 1)
+	block := s.blocks[index]
+	return !l.isRetry && (l.Loading && s.starts[index] != nil || block != nil && block.Cause == protocol.OutcomeNoGoodCopy && l.Replayed <= block.Boundary)
 }
 
 // ListBlocks returns the blocked points in ascending order, those of the header walk included.
@@ -108,8 +121,24 @@ func (s *Scheduler) markBadStart(now time.Time, index int) {
 	}
 }
 
+// expireBadStarts keeps a start bad for as long as its header file fails transiently, since each attempt takes a whole timeout.
 func (s *Scheduler) expireBadStarts(now time.Time) {
 	maps.DeleteFunc(s.starts, func(_ int, start *badStart) bool { return now.After(start.until) })
+	keepBadStart := func(file *protocol.FileFailure) {
+		if file == nil || !file.HasAnswer(protocol.AnswerTransient) {
+			return
+		}
+		index := s.size.Index(file.Range.Last)
+		if s.starts[index+1] == nil && file.Path == archive.GetCheckpointPath(archive.CategoryLedger, s.size.Range(index).Last) {
+			s.starts[index+1] = &badStart{until: now, span: 1}
+		}
+	}
+	for _, block := range s.blocks {
+		keepBadStart(block.File)
+	}
+	for _, failure := range s.walker.ListFailures() {
+		keepBadStart(failure.File)
+	}
 }
 
 // findRetainingWorker returns the position in workers of one whose open engine

@@ -83,6 +83,9 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 	if progress.Activity != l.Activity || progress.Replayed != l.Replayed {
 		l.activityTime = now
 	}
+	if progress.Replayed != l.Replayed || progress.Uploaded != l.Uploaded {
+		l.progressTime, l.isHung = now, false
+	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot {
 			s.recordLoadTime(s.size.Index(l.Range.First), now.Sub(l.startTime).Seconds())

@@ -17,6 +17,7 @@ const maxFollowerBacklog = 4
 func (s *Scheduler) assignFollower(now time.Time) {
 	s.followStart = len(s.segments)
 	s.revokeDisconnectedLeases(now)
+	s.revokeHungLeases(now)
 	followers := slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
 		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
 	})
@@ -58,12 +59,17 @@ func (s *Scheduler) revokeDisconnectedLeases(now time.Time) {
 			case l.disconnectedTime.IsZero():
 				l.disconnectedTime = now
 			case now.Sub(l.disconnectedTime) > stallTimeout && len(s.listAvailableWorkers(now)) > position+1: // a standby cannot move to the follower's worker
-				l.worker.revocationTime = now
-				s.loseLease(now, l)
-				s.cancelLease(l)
+				s.revokeLease(now, l)
 			}
 		}
 	}
+}
+
+// revokeLease ends a follow or standby lease, and makes its worker the last choice for the next.
+func (s *Scheduler) revokeLease(now time.Time, l *lease) {
+	l.worker.revocationTime = now
+	s.loseLease(now, l)
+	s.cancelLease(l)
 }
 
 func (s *Scheduler) listAvailableWorkers(now time.Time) []*worker {

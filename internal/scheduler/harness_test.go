@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/trust"
@@ -16,6 +17,8 @@ const (
 	testSize    = chain.DefaultSegmentSize
 	stepTime    = 50 * time.Millisecond
 	testLoadAge = 200 * time.Millisecond
+
+	testTransientTimeout = 5 * time.Minute
 )
 
 func computeTestHash(ledger chain.Sequence) (hash chain.Hash) {
@@ -28,6 +31,7 @@ type fakeLease struct {
 	retryCheckpoint chain.Sequence
 	anchors         []chain.Anchor
 	readyTime       time.Time
+	failureTime     time.Time // when its wait for harness.transientFile ends
 }
 
 type fakeWorker struct {
@@ -39,6 +43,8 @@ type fakeWorker struct {
 	isSilent       bool // it has no session
 	lacksNetwork   bool // its follow and standby leases receive no ledgers
 	lacksStores    bool // its uploads fail
+	isHung         bool // its leases report activity but do not advance
+	hasHungUploads bool // its uploads neither end nor fail
 }
 
 // harness runs a Scheduler against workers that replay at a fixed rate.
@@ -54,6 +60,9 @@ type harness struct {
 	badInput    map[chain.Sequence]bool // by checkpoint
 	badHeaders  map[chain.Sequence]bool // by checkpoint
 	isBadStart  func(first chain.Sequence) bool
+	loadTime    time.Duration
+	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
+	transientFile archive.File
 }
 
 // newHarness trusts every checkpoint, or with trusted only those ledgers.
@@ -61,6 +70,7 @@ func newHarness(target chain.Sequence, workerCount int, trusted ...chain.Sequenc
 	h := &harness{
 		now: time.Unix(1e9, 0), target: target, anchors: new(trust.Anchors), workers: map[string]*fakeWorker{}, covered: map[int]chain.Sequence{},
 		badInput: map[chain.Sequence]bool{}, badHeaders: map[chain.Sequence]bool{}, isBadStart: func(chain.Sequence) bool { return false },
+		loadTime: testLoadAge,
 	}
 	if len(trusted) == 0 {
 		for ledger := chain.Sequence(63); ledger < target; ledger += 64 {
@@ -158,7 +168,7 @@ func (h *harness) step() {
 			w.leases[position].Kind, w.leases[position].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
-			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(testLoadAge)}
+			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
 			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
 			l.Loading = before == 0 || before != w.retainedLedger
 			w.leases, w.retainedLedger = append(w.leases, l), 0
@@ -174,8 +184,16 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
 		return nil
 	}
+	if !l.failureTime.IsZero() {
+		return h.waitForTransientFile(l)
+	}
 	l.Activity++
 	switch {
+	case w.isHung:
+		return nil
+	case h.needsTransientFile(l):
+		l.failureTime = h.now.Add(testTransientTimeout)
+		return nil
 	case l.Kind == protocol.LeaseWalk:
 		return h.walkHeaders(l)
 	case h.badInput[l.retryCheckpoint]:
@@ -191,7 +209,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		last = h.target
 	}
 	upload := func() {
-		if w.lacksStores {
+		if w.lacksStores || w.hasHungUploads {
 			return
 		}
 		index := testSize.Index(l.Replayed)
@@ -199,7 +217,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		h.SetCoverage(index, h.covered[index], h.covered[index] == testSize.Range(index).Last)
 	}
 	for range max(1, w.ledgersPerStep/chain.Sequence(len(w.leases))) {
-		if l.Replayed >= last {
+		if l.Replayed >= last || h.needsTransientFile(l) {
 			break
 		}
 		if checkpoint := (l.Replayed + 1).Checkpoint(); h.badInput[checkpoint] {
@@ -227,7 +245,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 func (h *harness) walkHeaders(l *fakeLease) *protocol.LeaseResult {
 	result, walk := &protocol.LeaseResult{Outcome: protocol.OutcomeDone}, &protocol.WalkResult{First: l.Range.Last + 1}
 	for last := l.Range.Last; last >= l.Range.First; last = walk.First - 1 {
-		if h.badHeaders[last.Checkpoint()] {
+		if h.badHeaders[last.Checkpoint()] || h.transientFile == (archive.File{Category: archive.CategoryLedger, Checkpoint: last}) {
 			result = newFileFailure(last)
 			break
 		}
@@ -236,5 +254,37 @@ func (h *harness) walkHeaders(l *fakeLease) *protocol.LeaseResult {
 	}
 	walk.PreviousHash = computeTestHash(walk.First - 1)
 	result.Walk = walk
+	return result
+}
+
+func (h *harness) needsTransientFile(l *fakeLease) bool {
+	checkpoint, isHeaderFile := h.transientFile.Checkpoint, h.transientFile.Category == archive.CategoryLedger
+	switch {
+	case checkpoint == 0:
+		return false
+	case l.Kind == protocol.LeaseWalk:
+		return isHeaderFile && l.Range.Contains(checkpoint)
+	case l.Loading:
+		return l.retryCheckpoint == checkpoint || isHeaderFile && l.Range.First-1 == checkpoint
+	default:
+		return l.Replayed < l.Range.Last && (l.Replayed+1).Checkpoint() == checkpoint
+	}
+}
+
+func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
+	if h.now.Before(l.failureTime) {
+		return nil
+	}
+	result := newFileFailure(h.transientFile.Checkpoint)
+	switch {
+	case l.Kind == protocol.LeaseWalk:
+		result = h.walkHeaders(l)
+	case l.Loading && l.retryCheckpoint == 0:
+		result.Outcome = protocol.OutcomeBadSnapshot
+	case l.Replayed > l.Uploaded:
+		l.Uploaded, h.covered[testSize.Index(l.Replayed)] = l.Replayed, l.Replayed
+		h.SetCoverage(testSize.Index(l.Replayed), l.Replayed, false)
+	}
+	result.File.Path, result.File.Answers = h.transientFile.Path(), []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
 	return result
 }

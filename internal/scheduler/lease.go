@@ -22,6 +22,10 @@ type lease struct {
 	verifiedCheckpoint chain.Sequence
 	startTime          time.Time
 	activityTime       time.Time
+	// progressTime is when Replayed or Uploaded last changed, or startTime.
+	progressTime time.Time
+	// isHung makes a chunk count as stalled, whatever its activity, until it advances.
+	isHung bool
 	// disconnectedTime is since when Scheduler.isDisconnected has held, or zero.
 	disconnectedTime time.Time
 
@@ -35,8 +39,10 @@ type lease struct {
 }
 
 func (l *lease) isStalled(now time.Time) bool {
-	return !l.Kind.IsOpenEnded() && now.Sub(l.activityTime) > stallTimeout
+	return !l.Kind.IsOpenEnded() && (l.isHung || now.Sub(l.activityTime) > stallTimeout)
 }
+
+func (l *lease) isAdvancing(now time.Time) bool { return now.Sub(l.progressTime) <= stallTimeout }
 
 // getRemaining returns the ledgers that the lease has not replayed.
 func (l *lease) getRemaining() chain.Range {
@@ -56,9 +62,19 @@ func (s *Scheduler) iterateLeases(kind protocol.LeaseKind) iter.Seq[*lease] {
 	}
 }
 
+// findAvailableLease returns a lease of the given kind whose worker is available, or nil.
+func (s *Scheduler) findAvailableLease(now time.Time, kind protocol.LeaseKind) *lease {
+	for l := range s.iterateLeases(kind) {
+		if l.worker.isAvailable(now) {
+			return l
+		}
+	}
+	return nil
+}
+
 func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease {
 	l := &lease{
-		LeaseProgress: progress, worker: w, startTime: now, activityTime: now,
+		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, progressTime: now,
 		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
 		rateLedger: progress.Replayed, rateTime: now,
 	}
@@ -160,7 +176,7 @@ func (s *Scheduler) expireState(now time.Time) {
 
 // reviseLeases shortens or cancels replay leases whose ledgers are committed, are
 // replayed by a lease that is further ahead, or lie above a ledger that the
-// engine cannot close. Overlaps arise when a stalled or cut-off worker resumes.
+// engine cannot close or a file that has failed. Overlaps arise when a stalled or cut-off worker resumes.
 func (s *Scheduler) reviseLeases(now time.Time) {
 	stop := s.getStopIndex()
 	leases := slices.SortedFunc(s.iterateLeases(protocol.LeaseReplay), func(a, b *lease) int {
@@ -184,7 +200,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 			newLast--
 		}
 		switch {
-		case newLast < current && (stalled || l.Loading || l.Uploaded >= l.Replayed):
+		case newLast < current && (stalled || l.Loading || l.Uploaded >= l.Replayed), stalled && s.repeatsFailure(l):
 			s.cancelLease(l)
 			continue
 		case max(newLast, current) < last:

@@ -63,7 +63,7 @@ type worker struct {
 	retryTime      time.Time      // end of the backoff after the last of them
 	// These are true while the worker reports that the network does not answer it, or that no store accepts its uploads.
 	hasNetworkError, hasUploadError bool
-	// revocationTime is when it last lost a follow or standby lease for one of these errors.
+	// revocationTime is when it last lost a follow or standby lease for one of these errors, or because it hung.
 	revocationTime time.Time
 }
 
@@ -97,6 +97,8 @@ type Scheduler struct {
 	verifiedCheckpoint chain.Sequence
 	writableStoreCount int
 	standbyRetryTime   time.Time
+
+	chunkTimer, followerTimer, standbyTimer progressTimer
 
 	startTime time.Time // of the first Schedule
 	workRate  float64   // operations a second of one worker, smoothed
@@ -174,6 +176,7 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 		s.firstNeeded++
 	}
 	s.expireState(now)
+	s.markHungChunk(now)
 	s.reviseLeases(now)
 	s.assignFollower(now)
 	if s.isNetworkDown {

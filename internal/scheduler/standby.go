@@ -28,7 +28,10 @@ func (s *Scheduler) reviseStandby(now time.Time, follower *lease) {
 			hasStandby = true
 		}
 	}
-	if hasStandby || follower == nil || follower.Loading || s.firstNeeded < s.followStart || now.Before(s.standbyRetryTime) {
+	if hasStandby || follower == nil || s.firstNeeded < s.followStart || now.Before(s.standbyRetryTime) {
+		return
+	}
+	if follower.Loading && now.Sub(follower.startTime) < s.getHangTimeout(follower) {
 		return
 	}
 	index := s.size.Index(follower.Uploaded + 1)
@@ -39,12 +42,10 @@ func (s *Scheduler) reviseStandby(now time.Time, follower *lease) {
 
 // promoteStandby turns a standby into the follower and returns it, or nil if none is available.
 func (s *Scheduler) promoteStandby(now time.Time) *lease {
-	for l := range s.iterateLeases(protocol.LeaseStandby) {
-		if l.worker.isAvailable(now) {
-			l.Kind = protocol.LeaseFollow
-			s.restateLease(l)
-			return l
-		}
+	l := s.findAvailableLease(now, protocol.LeaseStandby)
+	if l != nil {
+		l.Kind = protocol.LeaseFollow
+		s.restateLease(l)
 	}
-	return nil
+	return l
 }

@@ -6,7 +6,6 @@ import (
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
-	"ledgersync/internal/trust"
 )
 
 // GetCounters returns the event counts.
@@ -33,7 +32,7 @@ func (s *Scheduler) ListWorkers() []protocol.WorkerStatus {
 func (s *Scheduler) HasWork(now time.Time) bool {
 	failures := s.walker.ListFailures()
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
-		if !slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return failure.File.Range.Contains(l.Range.Last) }) {
+		if !isRetryWalk(l, failures) {
 			return true
 		}
 	}

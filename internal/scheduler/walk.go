@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"ledgersync/internal/chain"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/trust"
 )
 
 // assignWalks gives header walks to idle workers. It returns true while walks
@@ -12,10 +14,14 @@ import (
 // rest would be too small to repay their snapshots.
 func (s *Scheduler) assignWalks(now time.Time) bool {
 	var running []chain.Range
+	failures := s.walker.ListFailures()
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
-		if !l.isStalled(now) {
+		isCopy := slices.ContainsFunc(running, func(other chain.Range) bool { return other.Last == l.Range.Last })
+		switch {
+		case !l.isStalled(now), isRetryWalk(l, failures) && !isCopy:
 			running = append(running, l.Range)
-		} else if s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last {
+		case slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return l.Range.Contains(failure.File.Range.First) }),
+			s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last:
 			s.cancelLease(l)
 		}
 	}
@@ -33,7 +39,12 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 		}
 	}
 	anchors := s.config.Anchors
-	return len(running) > 0 && len(s.walker.ListFailures()) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+	return len(running) > 0 && len(failures) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
+
+// isRetryWalk reports whether the walk l begins with a file among failures.
+func isRetryWalk(l *lease, failures []*trust.FailedWalk) bool {
+	return slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return failure.File.Range.Contains(l.Range.Last) })
 }
 
 // lacksLedgers reports whether the stores lack a full segment, or a ledger up to the highest anchor.
