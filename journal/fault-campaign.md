@@ -124,4 +124,35 @@ with one miss: a failover of 10.3 s after a second old disk.
 
 Beside a mirror that only fails transiently, a halt settles late: with a timeout of 10 s the state was `halted` at 10 s and
 settled at 26 to 29 s. A speculative copy of the stalled lease, and a chunk whose snapshot needs the bad header file, each
-wait a whole timeout. Cancelling those leases would fix it and was not built.
+wait a whole timeout. Those leases are now cancelled; see [hung-leases.md](hung-leases.md).
+
+## Slow failovers, from the logs
+
+The 80 seeds up to 300 with three coordinators and at least two coordinator faults were run with debug logs, 7 at a time on 6 to 8
+cores. A slow failover was counted again from the last return of a coordinator or store. All runs passed (measured, emulated replay time).
+
+| | Failovers | Over 3 s | Median from the last return | Still over 3 s |
+|---|---|---|---|---|
+| Before | 183 | 53 | 0.9 s | Two faults of seed 190, 9.3 s |
+| After | 185 | 61 | 0.9 s | Seed 114, 5.9 s |
+
+| Cause | Seeds read | Avoidable |
+|---|---|---|
+| Two members were away | 35, 143, 164, 235 | No |
+| The leader was killed 0.3 s after its election, before the restarted member was promoted | 55 | Only by trusting a restarted directory, which cannot be told from an old one |
+| A majority of the stores was away | 38 | No |
+| A cold start waited 5 s for a missing store | 114, 132 | Not safely. That store may hold the newest watermark |
+| Two voters and a learner, and one voter returned with an old disk. The other waited out the 8 s deadlock timeout | 190 | **Yes** |
+
+In the last case no election can succeed: an empty member's ID never votes again, and a learner cannot campaign. The last voter
+now re-forms after 450 ms, as it already did beside two empty members. It needs an answer from every peer, and an applied index that none
+exceeds. It takes the same action as after the timeout, with the same cold start, so the stores remain the backstop. The earlier
+conclusion that only a shorter timeout could help was wrong. At an equal index the voter also precedes a learner, which would have
+re-formed from an empty directory.
+
+The new test took at most 2.6 s in 60 runs, set-up included. Without the fix it has no leader within a minute, because its learner
+does not run the timeout. The window is narrow, so the second campaign does not show the gain by itself. The first version of
+the test stopped the learner, which was then discarded as behind, and passed without the fix.
+
+Seen and left: when two learners ask for promotion at once, one request can wait out its 800 ms, probably because raft drops the second change.
+A join whose leader loses its quorum waits 6.6 s for the member list, which delays the member's exit but no election.

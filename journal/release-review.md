@@ -112,12 +112,29 @@ Read without a finding:
   The race detector reports nothing in the tests of `scan`, `store`, `worker`, `endpoint`, `segment` and `export`.
 - **Structure:** `deadcode` reports nothing, and the duplicate search one import list.
 
+## Third pass: the last fixes and two test edits
+
+Read by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| 602b897, replacing a cut-off follower | Right. It revokes only on a reported error, only while the leader reaches the network or a store, and only if another worker exists. A hang without an error was left; see [hung-leases.md](hung-leases.md) |
+| 249ee4c, no halt on an early 404 | Right, with one regression. An adopted lease has no verified checkpoint, so its failure is due only after a retry, and a retry needed an idle worker. With every worker in a long chunk, `halted` waited for the publish grace of 5 minutes instead of 30 s. That retry now runs beside a chunk (`TestInconclusiveFailureIsRetriedWhileEveryWorkerIsBusy`, which failed before). The retry of a header walk still waits for an idle worker |
+| ef70996, repeating a straggler | Right. Uploads are idempotent, the first attempt has let go of the spool when it returns, and there is one repeat at most. When stores are the limit, it can send a chunk's last segments twice. Its test covers the function, not the call |
+| `TestBucketInPieces` without `StartCopy` (d7e56cb) | As strict for what exists. The dropped comparison was of compressed bytes, which no caller receives any more. `fetch` compares the whole content byte for byte, besides the hash, and the checks of blame and counts are unchanged |
+| The model's stored bytes, 600 GB less 84 GB (0f921a0) | Right and as strict. Stores derive the transactions files, the expected value comes from the inputs, and the tolerances are unchanged. The old value is 16% higher, against a tolerance of 1% |
+
+The memory size read only the root of the cgroup mount, so it missed a systemd unit's limit. It now comes from
+automemlimit's `FromCgroup`, which resolves the process's cgroup and its ancestors. `TestReadContainerLimit` tested the removed
+function. Its four cases are in `TestMemoryFollowsTheCgroupLimit`, which runs in a chroot with mock files, and whose three new cases failed
+before. The Go runtime already follows the CPU quota of the process's own cgroup (read in its source, not tested).
+
 ## Left as it is
 
 - A snapshot size from a mirror is unproven. A false large one makes the scheduler cut fewer chunks, which costs only time.
 - Stores with different lists of members could relay a bucket to each other. The stall timeout ends that, but only once
   their other fetches are idle.
-- A systemd `MemoryMax` or `GOMEMLIMIT` does not lower the memory size; only a container's limit does.
+- `GOMEMLIMIT`, `MemoryHigh` and a CPU quota on an ancestor cgroup do not lower the memory size or the cores.
 - A standby that is promoted while it is behind uploads its held ledgers only with the next page from the network.
 - `verify` and `query` each write the JSON error body.
 - `--network http://...` to another machine is trusted without a warning.
