@@ -22,6 +22,14 @@ alternating followers. In the scheduler's harness, 10 minutes without a finished
 gets at most 4 copies and still finishes first (emulated). A copied chunk counts as stalled until it replays a ledger, not until it has loaded: at an equal ledger
 the newer lease wins, which would cancel the one that has just loaded.
 
+Real processes were checked with a temporary patch that blocks one worker's calls to the engine: `sync` with 3 workers and a ledger
+every second (measured, one run each).
+
+| Blocked | Before | After |
+|---|---|---|
+| The follower's ledger close | No progress in 25 s | The watermark advances after 6.3 s |
+| The snapshot loads of the worker with the follow lease and a chunk | Not synced in 160 s | Synced after 73 s |
+
 No test blocks a real disk. A retry of a blocked range that hangs is still not copied.
 
 ## Leases that wait for a failed file
