@@ -119,3 +119,20 @@ workers were no faster than 30.
 What is left is flat. After signatures (165 core-seconds in a profile) and SHA-256 (62), no part exceeds a tenth. Two changes
 project to 3% each and were not built. The engine could hand its changed keys to the index, which would derive the index in two
 ways. Sparse batch coefficients would save 3 of 31 point additions a signature, with a non-standard proof.
+
+## What 1.3 times the floor would take
+
+The goal is 14.6 s, about 420 core-seconds with the simulated mirrors, against about 500. A second profile of the standard and
+the dense chain, on a loaded machine, looked for that difference and did not find it. Core-seconds are measured, savings projected.
+
+| Work | Standard | Dense | Possible saving on standard | Why it was not built |
+|---|---|---|---|---|
+| Square roots of `R` and of keys | 69 | 135 | Most, with AVX-512 IFMA | It needs own field arithmetic in assembly. Most key misses are a worker's first use of the key |
+| Multiscalar multiplication | 66 | 116 | 7 with batches across segments; 5 with sparse coefficients | A segment could not be uploaded until later ones are replayed; a non-standard proof for 1% |
+| Storing buckets | 41 | 77 | 25, by storing only each level's last `curr` | A new format, in which a file depends on other stores' segments |
+| Allocating pages, mostly for bucket files | 20 | 106 | 10, by overwriting old merge files | Another process may still map the file, and would read the new content |
+| Index | 24 | 47 | 10, with keys from the engine | `verify` and the engine would derive the index in two ways |
+
+All but the first add up to about 55 of the 80. Idle time is not the gap either: the first lease is out 0.3 s after the start,
+the node is synced 0.2 s after the last chunks end on standard, and 12 pinned cores were 96% busy in between. On dense the
+cores run out of work for the last 1.5 s.
