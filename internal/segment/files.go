@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
@@ -72,6 +73,7 @@ func (r *Reader) OpenFile(file archive.File) (File, error) {
 func (r *Reader) deriveFile(file archive.File) ([]byte, error) {
 	var content bytes.Buffer
 	compressor := archive.NewCompressor(&content)
+	r.PrefetchLedgers(file.Checkpoint.CheckpointRange(), math.MaxInt64)
 	err := r.visitLedgers(file.Checkpoint.CheckpointRange(), func(ledger chain.Ledger, _ Summary) bool {
 		compressor.WriteRecord(archive.GetRecord(&ledger, file.Category))
 		return true

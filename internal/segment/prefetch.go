@@ -1,18 +1,18 @@
 package segment
 
-import "ledgersync/internal/chain"
+import (
+	"ledgersync/internal/chain"
+	"ledgersync/internal/vfs"
+)
 
-// prefetcher is a file that can start a read without waiting for it.
-type prefetcher interface {
-	Prefetch(offset, sizeBytes int64)
-}
+// tailBytes covers the tables and the footer of a segment of 256 ledgers.
+const tailBytes = 5 * pageBytes
 
 // PrefetchLedgers starts the disk reads of a prefix of ledgers whose blocks have
 // about storedBytes, so that reading them waits for the disk once and not for each block.
 // It is advisory: the read that follows reports any error.
 func (r *Reader) PrefetchLedgers(ledgers chain.Range, storedBytes int64) {
-	file, isSupported := r.pages.file.(prefetcher)
-	if !isSupported || ledgers.Count() < 2 {
+	if ledgers.Count() < 2 {
 		return
 	}
 	rows, err := r.readLedgerRows(ledgers)
@@ -36,6 +36,6 @@ func (r *Reader) PrefetchLedgers(ledgers chain.Range, storedBytes int64) {
 	}
 	for _, run := range runs {
 		firstPage, lastPage := run.offset/pagePayloadBytes, (run.offset+run.sizeBytes-1)/pagePayloadBytes
-		file.Prefetch(firstPage*pageBytes, (lastPage-firstPage+1)*pageBytes)
+		vfs.Prefetch(r.pages.file, firstPage*pageBytes, (lastPage-firstPage+1)*pageBytes)
 	}
 }

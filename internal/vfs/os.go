@@ -55,8 +55,12 @@ func (f *osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// Prefetch starts reading a range into the page cache, where the file system supports that.
-func (f *osFile) Prefetch(offset, sizeBytes int64) { adviseRead(f.file, offset, sizeBytes) }
+// Prefetch starts reading a range of file into the page cache, where the file system supports that.
+func Prefetch(file io.ReaderAt, offset, sizeBytes int64) {
+	if opened, isOSFile := file.(*osFile); isOSFile {
+		adviseRead(opened.file, offset, sizeBytes)
+	}
+}
 
 // DisableReadahead makes reads of file fetch only the pages that they ask for,
 // where the file system supports that. It suits a file that is read at random offsets.
