@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/machine"
 	"ledgersync/internal/protocol"
 	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/reader"
@@ -39,6 +40,9 @@ const (
 )
 
 const bucketCacheDirectoryName = "bucket-cache"
+
+// preloadDivisor limits the index data that a start reads into the page cache to an eighth of the memory.
+const preloadDivisor = 8
 
 // Options configures a store. A zero limit means its default.
 type Options struct {
@@ -216,6 +220,7 @@ func (s *server) openSegments(identity protocol.Identity) error {
 	s.reader.SetSegments(segments)
 	s.segments.Store(segments)
 	close(s.hasIdentity)
+	s.background.Go(func() { segments.PreloadIndex(s.ctx, machine.GetMemoryBytes()/preloadDivisor) })
 	segmentCount, storedBytes := segments.GetUsage()
 	s.logger.Info("store opened", "directory", s.options.Directory, "segments", segmentCount, "bytes", storedBytes)
 	return nil

@@ -8,6 +8,7 @@ package segmentstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -217,6 +218,9 @@ func (s *Store) Close() error {
 
 // GetIdentity returns the identity of the segments.
 func (s *Store) GetIdentity() protocol.Identity { return s.options.Identity }
+
+// PreloadIndex is index.Index.Preload.
+func (s *Store) PreloadIndex(ctx context.Context, limitBytes int64) { s.index.Preload(ctx, limitBytes) }
 
 // AcquireIndex returns a snapshot of the index, which the caller releases.
 func (s *Store) AcquireIndex() *index.Snapshot { return s.index.Acquire() }
