@@ -132,10 +132,6 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 	if len(transactions) != len(results.TxResultSet.Results) {
 		t.Fatalf("ledger %d: expected %d transactions, actual %d", ledger.Sequence, len(results.TxResultSet.Results), len(transactions))
 	}
-	table, err := ledgerview.NewTable(ledger, networkID)
-	if err != nil || table.Count() != len(transactions) {
-		t.Fatalf("ledger %d: the table does not have %d transactions; error %v", ledger.Sequence, len(transactions), err)
-	}
 	var expectedHashes, actualHashes []chain.Hash
 	for i, pair := range results.TxResultSet.Results {
 		var envelope xdr.TransactionEnvelope
@@ -153,9 +149,6 @@ func checkTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (t
 		for _, hash := range hashes {
 			if found, _, err := ledgerview.FindTransaction(ledger, networkID, hash); err != nil || !reflect.DeepEqual(found, transactions[i]) {
 				t.Fatalf("ledger %d: hash %s did not find transaction %d; error %v", ledger.Sequence, hash, i, err)
-			}
-			if found, _ := table.FindTransaction(hash); !reflect.DeepEqual(found, transactions[i]) {
-				t.Fatalf("ledger %d: hash %s did not find transaction %d in the table", ledger.Sequence, hash, i)
 			}
 		}
 		expectedHashes = append(expectedHashes, hashes...)

@@ -174,17 +174,15 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 	if err != nil {
 		return nil, err
 	}
-	start, end := 0, transactions.Count()
 	if position := int(request.cursor.TransactionOrder); sequence == chain.Sequence(request.cursor.LedgerSequence) {
 		if request.order == index.Ascending {
-			start = position
+			transactions = transactions[min(position, len(transactions)):]
 		} else {
-			end = min(position-1, end)
+			transactions = transactions[:min(max(position-1, 0), len(transactions))]
 		}
 	}
 	var matches []transactionReply
-	for position := start; position < end; position++ {
-		transaction := transactions.GetTransaction(position)
+	for _, transaction := range transactions {
 		isMatch, err := ledgerview.HasParticipant(transaction.Envelope, request.account)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)

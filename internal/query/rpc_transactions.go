@@ -117,7 +117,7 @@ func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, 
 		return nil, "", err
 	}
 	items = make([]rpcPageItem, 0, limit.itemCount)
-	var transactions *ledgerview.Table
+	var transactions []ledgerview.Transaction
 	for ledger, err := range h.backend.ReadLedgers(ctx, ledgers) {
 		if err != nil {
 			return nil, "", err
@@ -125,9 +125,8 @@ func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, 
 		if transactions, err = ledger.GetTransactions(networkID); err != nil {
 			return nil, "", err
 		}
-		for position := skipCount; position < transactions.Count(); position++ {
-			transaction := transactions.GetTransaction(position)
-			details, encoded := describeRPCTransaction(&transaction, ledger.Sequence)
+		for position := skipCount; position < len(transactions); position++ {
+			details, encoded := describeRPCTransaction(&transactions[position], ledger.Sequence)
 			items = append(items, rpcPageItem{
 				object:    &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime},
 				xdrValues: [3][]byte{encoded.Envelope, encoded.Result, encoded.Meta},
@@ -138,5 +137,5 @@ func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, 
 		}
 		skipCount = 0
 	}
-	return items, formatCursor(ledgers.Last, transactions.Count()), nil
+	return items, formatCursor(ledgers.Last, len(transactions)), nil
 }

@@ -8,13 +8,14 @@ import (
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/chain"
-	"ledgersync/internal/ledgerview"
 )
 
 const (
 	cacheShardCount = 8
 	// ledgerOverheadBytes approximates the structures around a cached ledger.
 	ledgerOverheadBytes = 400
+	// transactionOverheadBytes is the size of a ledgerview.Transaction, which a cached ledger may keep.
+	transactionOverheadBytes = 168
 	// sharedBlockBytes is how much of other ledgers a segment's block may hold beside one ledger.
 	sharedBlockBytes = 64 << 10
 )
@@ -66,7 +67,7 @@ func (l *Ledger) getSizeBytes() int {
 }
 
 func (l *Ledger) getMemoryBytes() int64 {
-	memoryBytes := int64(l.getSizeBytes()) + int64(archive.CountResults(l.Results))*ledgerview.TableRowBytes
+	memoryBytes := int64(l.getSizeBytes()) + int64(archive.CountResults(l.Results))*transactionOverheadBytes
 	if l.getSizeBytes() < sharedBlockBytes {
 		return memoryBytes + ledgerOverheadBytes
 	}

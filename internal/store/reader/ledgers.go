@@ -26,18 +26,19 @@ type Ledger struct {
 	chain.Ledger
 	segment.Summary
 
-	transactions atomic.Pointer[ledgerview.Table] // set on first use
+	transactions atomic.Pointer[[]ledgerview.Transaction] // set on first use
 	wasSearched  atomic.Bool
 }
 
-// GetTransactions returns the transactions, which are located once.
-func (l *Ledger) GetTransactions(networkID chain.Hash) (*ledgerview.Table, error) {
+// GetTransactions returns the transactions in apply order. They are located
+// once and shared, so the caller must not modify them.
+func (l *Ledger) GetTransactions(networkID chain.Hash) ([]ledgerview.Transaction, error) {
 	if cached := l.transactions.Load(); cached != nil {
-		return cached, nil
+		return *cached, nil
 	}
-	transactions, err := ledgerview.NewTable(&l.Ledger, networkID)
+	transactions, err := ledgerview.GetTransactions(&l.Ledger, networkID)
 	if err == nil {
-		l.transactions.Store(transactions)
+		l.transactions.Store(&transactions)
 	}
 	return transactions, err
 }
@@ -49,11 +50,12 @@ func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transac
 		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
 	}
 	transactions, err := l.GetTransactions(networkID)
-	if err != nil {
-		return ledgerview.Transaction{}, false, err
+	for position := range transactions {
+		if transactions[position].HasHash(hash) {
+			return transactions[position], true, nil
+		}
 	}
-	found, isFound := transactions.FindTransaction(hash)
-	return found, isFound, nil
+	return ledgerview.Transaction{}, false, err
 }
 
 type readLedgersRequest struct {
