@@ -3,15 +3,10 @@ package index
 import (
 	"sort"
 	"sync"
-
-	"ledgersync/internal/vfs"
 )
 
-// A cursor that scans a whole run reads scanReadBytes at a time, and prefetches scanPrefetchBytes.
-const (
-	scanReadBytes     = 64 << 10
-	scanPrefetchBytes = 256 << 10
-)
+// scanReadBytes is the read size of a cursor that scans a whole run.
+const scanReadBytes = 64 << 10
 
 // cursor is a position in a run. After an error it is invalid and err is set.
 type cursor struct {
@@ -87,7 +82,6 @@ func (c *cursor) loadBlock(index int) bool {
 		readEnd := end
 		if c.isScan {
 			readEnd = min(start+scanReadBytes, c.blockOffsets[c.getBlockCount()])
-			vfs.Prefetch(c.reader.source, start, scanPrefetchBytes)
 		}
 		if _, c.err = c.reader.readBytes(&c.window, start, int(readEnd-start)); c.err != nil {
 			return false

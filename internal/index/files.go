@@ -108,7 +108,6 @@ func (x *Index) openFile(path string) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	vfs.DisableReadahead(file) // a scan prefetches for itself
 	reader, segments, err := openRun(file, sizeBytes)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

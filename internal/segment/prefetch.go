@@ -5,9 +5,6 @@ import (
 	"ledgersync/internal/vfs"
 )
 
-// tailBytes covers the tables and the footer of a segment of 256 ledgers.
-const tailBytes = 5 * pageBytes
-
 // PrefetchLedgers starts the disk reads of a prefix of ledgers whose blocks have
 // about storedBytes, so that reading them waits for the disk once and not for each block.
 // It is advisory: the read that follows reports any error.

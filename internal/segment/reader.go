@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"ledgersync/internal/chain"
-	"ledgersync/internal/vfs"
 )
 
 // Reader reads a segment. It caches nothing but the footer and is safe for
@@ -20,7 +19,7 @@ type Reader struct {
 	info   Info
 }
 
-// Open reads the last page of a segment file, and prefetches the tables before it.
+// Open reads the last page of a segment file, and nothing else.
 func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	r := &Reader{pages: pageReader{file: file, fileBytes: sizeBytes}}
 	pageNumber := (sizeBytes - 1) / pageBytes
@@ -28,7 +27,6 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	if len(page) < headerBytes+checksumBytes {
 		return nil, newCorruptionError("file of %d bytes has no footer", sizeBytes)
 	}
-	vfs.Prefetch(file, max(sizeBytes-tailBytes, 0), tailBytes)
 	if err := r.pages.readFile(page, pageNumber*pageBytes); err != nil {
 		return nil, err
 	}
