@@ -156,3 +156,13 @@ the test stopped the learner, which was then discarded as behind, and passed wit
 
 Seen and left: when two learners ask for promotion at once, one request can wait out its 800 ms, probably because raft drops the second change.
 A join whose leader loses its quorum waits 6.6 s for the member list, which delays the member's exit but no election.
+
+Seeds 1 to 300, `small.json` and the 44 named scenarios then passed on d300f42, 8 at a time on 6 cores: 1,338 process faults (123 late) and
+7 misses among 129 failovers. The worst, 14.8 s in seed 177, had 6.8 s left after the last return. That run kept no logs, so seeds 177 and 126
+were repeated. With 18 runs on 8 cores, a re-formation began within 1.4 s of the return in the three logs read, but its restart and the join took
+3 to 5 s, as did the first start. With 3 runs at a time, no slow failover of 8 runs ended more than 1.4 s after the last return.
+
+The median reassignment after a kill was 1.25 s in that campaign, against 0.5 s before. The 52 seeds with such a fault were run once on each
+version: 0.50 s before the changes and 0.45 s after, with a maximum of 1.35 s in both. So the median varies between campaigns, probably with whether a worker is idle.
+
+On 2 cores, `go test ./...` passed five times in 4.8 to 5.5 minutes with a warm build cache, once with the reference data, and `demo` three times in 28 s.
