@@ -71,6 +71,23 @@ func (s *server) handleUpload(response http.ResponseWriter, request *http.Reques
 	if request.ContentLength >= minDelayedUploadBytes {
 		s.bucketCache.WaitForLargeFetches(request.Context(), maxUploadDelay)
 	}
+	targetName := request.URL.Query().Get(storeclient.ForwardParameter)
+	if targetName == "" || request.ContentLength <= 0 {
+		return s.receiveUpload(request, body)
+	}
+	forwarder := s.startForwarder(request.Context(), targetName, body, request.ContentLength)
+	err := s.receiveUpload(request, forwarder)
+	forwardError := forwarder.finish()
+	keepAlive.stop() // it reads the header
+	if forwardError == nil {
+		response.Header().Set(storeclient.ForwardedHeader, "true")
+	} else {
+		s.logger.Debug("a segment was not forwarded", "store", targetName, "error", forwardError)
+	}
+	return err
+}
+
+func (s *server) receiveUpload(request *http.Request, body io.Reader) error {
 	if request.ContentLength >= storeclient.LargeUploadBytes {
 		s.uploadCount.Add(1)
 		defer s.uploadCount.Add(-1)
@@ -118,7 +135,7 @@ func (s *server) handleSegment(response http.ResponseWriter, request *http.Reque
 	}
 	ledgers := chain.Range{First: first, Last: last}
 	var isStarted bool
-	err = segments.WriteSegment(ledgers, newDownloadResponse(response), func(sizeBytes int64) {
+	err = segments.WriteSegment(ledgers, newDownloadResponse(response, request), func(sizeBytes int64) {
 		isStarted = true
 		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
 	})
@@ -207,7 +224,7 @@ func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.R
 	if stream != nil {
 		response.Header().Set("Content-Type", "application/octet-stream")
 		// The header tells the client that an abort is worth a second request.
-		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), newDownloadResponse(response)) != nil {
+		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), newDownloadResponse(response, request)) != nil {
 			panic(http.ErrAbortHandler)
 		}
 		return nil
@@ -232,5 +249,5 @@ func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.
 func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set("ETag", strconv.Quote(entityTag))
-	http.ServeContent(newDownloadResponse(response), request, "", time.Time{}, content)
+	http.ServeContent(newDownloadResponse(response, request), request, "", time.Time{}, content)
 }

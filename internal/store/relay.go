@@ -91,13 +91,23 @@ func (t *relayTable) setUpstream(now time.Time, hash chain.Hash, names []string)
 // findUpstream returns the known stores of setUpstream.
 func (t *relayTable) findUpstream(hash chain.Hash) (route []protocol.Member) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, name := range t.bursts[hash].upstream {
-		if index := slices.IndexFunc(t.stores, func(store protocol.StoreInfo) bool { return store.Name == name }); index >= 0 {
-			route = append(route, t.stores[index].Member)
+	names := t.bursts[hash].upstream
+	t.mutex.Unlock()
+	for _, name := range names {
+		if store, isKnown := t.findStore(name); isKnown {
+			route = append(route, store)
 		}
 	}
 	return route
+}
+
+func (t *relayTable) findStore(name string) (_ protocol.Member, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := slices.IndexFunc(t.stores, func(store protocol.StoreInfo) bool { return store.Name == name }); index >= 0 {
+		return t.stores[index].Member, true
+	}
+	return protocol.Member{}, false
 }
 
 // fetchBucket implements bucketcache.Options.Fetch. A relay copies the file that the origin

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/transport"
 )
 
 // transferStallTimeout ends a transfer whose client is paused or cut off, and
@@ -48,8 +49,10 @@ func (k *keepAlive) disableLimit() { k.setProgress(time.Time{}) }
 func (k *keepAlive) stop() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.timer.Stop()
-	k.timer = nil
+	if k.timer != nil {
+		k.timer.Stop()
+		k.timer = nil
+	}
 }
 
 // transferDeadline keeps a connection's deadline ahead of a transfer that advances.
@@ -87,14 +90,20 @@ func (b *uploadBody) Read(buffer []byte) (byteCount int, _ error) {
 
 type downloadResponse struct {
 	http.ResponseWriter
+	body     io.Writer
 	deadline transferDeadline
 }
 
-func newDownloadResponse(response http.ResponseWriter) *downloadResponse {
-	return &downloadResponse{response, transferDeadline{set: http.NewResponseController(response).SetWriteDeadline}}
+func newDownloadResponse(response http.ResponseWriter, request *http.Request) *downloadResponse {
+	return &downloadResponse{response, transport.NewBulkWriter(response, request), transferDeadline{set: http.NewResponseController(response).SetWriteDeadline}}
 }
 
 func (r *downloadResponse) Write(data []byte) (int, error) {
 	r.deadline.extend()
-	return r.ResponseWriter.Write(data)
+	return r.body.Write(data)
+}
+
+// ReadFrom makes http.ServeContent write large pieces.
+func (r *downloadResponse) ReadFrom(source io.Reader) (int64, error) {
+	return transport.CopyBulk(r, source)
 }

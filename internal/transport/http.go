@@ -15,6 +15,8 @@ const (
 	bulkBufferBytes  = 64 << 10
 )
 
+var dialer = net.Dialer{Timeout: dialTimeout}
+
 // pingConfig closes an HTTP/2 connection whose peer is paused or cut off.
 var pingConfig = http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second}
 
@@ -25,13 +27,14 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         credentials.NewTLSConfig(),
+		ConnContext:       addConn,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		HTTP2:             &http2Config,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	err := server.ServeTLS(listener, "", "")
+	err := server.ServeTLS(batchingListener{listener}, "", "")
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -42,6 +45,9 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 // endpoints. It limits only connection set-up; callers bound each request.
 func NewBulkClient(credentials *Credentials) *http.Client {
 	transport := newTransport(credentials)
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dialBulk(ctx, network, address, transport.TLSClientConfig)
+	}
 	transport.MaxIdleConnsPerHost = 64
 	transport.ReadBufferSize = bulkBufferBytes
 	transport.WriteBufferSize = bulkBufferBytes
@@ -61,7 +67,7 @@ func NewCallClient(credentials *Credentials) *http.Client {
 
 func newTransport(credentials *Credentials) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialer.DialContext,
 		TLSClientConfig:     credentials.NewTLSConfig(),
 		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     idleTimeout,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/chain"
@@ -30,6 +31,8 @@ type uploadQueue struct {
 	lease  *lease
 	budget *byteBudget
 	window uploadWindow
+	// unfinishedBytes is the size of the segments that wait or are being uploaded.
+	unfinishedBytes atomic.Int64
 	// previousDone is closed once every segment started so far has succeeded or failed.
 	previousDone chan struct{}
 }
@@ -47,6 +50,7 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	reservedBytes := q.budget.reserveBytes(l.ctx, min(max(content.sizeBytes, maxUploadBytes/32), maxUploadBytes/2))
 	previousDone, done := q.previousDone, make(chan struct{})
 	q.previousDone = done
+	q.unfinishedBytes.Add(content.sizeBytes)
 	// Small segments are many and cost a store little, so only the budget bounds them.
 	var admitted <-chan struct{}
 	if content.sizeBytes >= storeclient.LargeUploadBytes {
@@ -54,18 +58,19 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	}
 	go func() {
 		defer close(done)
-		defer q.budget.releaseBytes(reservedBytes)
 		if admitted != nil {
 			<-admitted
 		}
 		startTime := time.Now()
-		if err := l.uploadSegment(ledgers, content); err != nil {
+		if err := l.uploadSegment(ledgers, content, q.shouldForward(content)); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}
 		if admitted != nil {
 			q.window.finish(time.Since(startTime))
 		}
+		q.unfinishedBytes.Add(-content.sizeBytes)
 		content.release()
+		q.budget.releaseBytes(reservedBytes) // before the wait, so that one slow upload does not stop the replay
 		<-previousDone
 		if l.ctx.Err() == nil {
 			l.uploaded.Store(uint32(ledgers.Last))
@@ -77,12 +82,17 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 
 // uploadSegment returns nil once at least one store has the segment.
-func (l *lease) uploadSegment(ledgers chain.Range, content *spool) error {
+func (l *lease) uploadSegment(ledgers chain.Range, content *spool, shouldForward bool) error {
 	w, startTime, onProgress := l.worker, time.Now(), l.noteActivity
 	for backoff := minUploadBackoff; ; backoff = min(2*backoff, maxUploadBackoff) {
 		stores, replicaCount, storesChanged := w.getStores()
 		ranked := protocol.RankUploadStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
-		failures := l.uploadReplicas(ranked, replicaCount, content, onProgress)
+		var failures []error
+		if shouldForward && min(replicaCount, len(ranked)) > 1 && !w.hasForwardingFailed() {
+			failures = l.forwardReplicas(ranked, replicaCount, content, onProgress)
+		} else {
+			failures = l.uploadReplicas(ranked, max(replicaCount, 1), content, onProgress)
+		}
 		if len(failures) < len(ranked) {
 			w.problems.clearProblem(problemUpload)
 			w.metrics.segments.Inc()
@@ -126,7 +136,7 @@ func (l *lease) uploadReplicas(ranked []protocol.Member, replicaCount int, conte
 	var mutex sync.Mutex
 	var failures []error
 	var group sync.WaitGroup
-	for range max(replicaCount, 1) {
+	for range replicaCount {
 		group.Go(func() {
 			for store := range candidates {
 				err := retryStraggler(l.ctx, content.sizeBytes, l.hasReplayedChunk, func(ctx context.Context) error {

@@ -41,6 +41,8 @@ type worker struct {
 	leaseGroup   sync.WaitGroup
 	// reportDue asks for a report before the next heartbeat.
 	reportDue wait.Signal
+	// forwardFailureTime is when a store last failed to take and forward a segment, or nil.
+	forwardFailureTime atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	node          *node // nil until the first settings

@@ -24,6 +24,10 @@ import (
 const (
 	// SegmentsPath takes a PUT of a segment, and a GET of SegmentsPath+"/FIRST/LAST".
 	SegmentsPath = "/store/segments"
+	// ForwardParameter, in such a PUT, names a store to which the asked one sends the segment as it
+	// arrives. The response has ForwardedHeader if that store has acknowledged it too.
+	ForwardParameter = "forward"
+	ForwardedHeader  = "Ledgersync-Forwarded"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
 	// RouteParameter, repeated in such a GET, names the asked store and then those

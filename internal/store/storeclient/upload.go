@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 )
 
@@ -14,13 +15,25 @@ import (
 // use content after it returns. onProgress, if not nil, is called from another
 // goroutine whenever the upload advances.
 func (c *Client) UploadSegment(ctx context.Context, address string, content io.ReaderAt, sizeBytes int64, onProgress func()) error {
+	_, err := c.upload(ctx, address, SegmentsPath, content, sizeBytes, onProgress)
+	return err
+}
+
+// UploadAndForwardSegment is UploadSegment, and asks the store to send the segment on to
+// the store named targetName. isForwarded reports whether that one has acknowledged it too.
+func (c *Client) UploadAndForwardSegment(ctx context.Context, address, targetName string, content io.ReaderAt, sizeBytes int64, onProgress func()) (isForwarded bool, _ error) {
+	header, err := c.upload(ctx, address, SegmentsPath+"?"+url.Values{ForwardParameter: {targetName}}.Encode(), content, sizeBytes, onProgress)
+	return header.Get(ForwardedHeader) != "", err
+}
+
+func (c *Client) upload(ctx context.Context, address, path string, content io.ReaderAt, sizeBytes int64, onProgress func()) (http.Header, error) {
 	w := c.startWatchdog(ctx, onProgress)
 	defer w.stop()
 	source := &uploadSource{content: content, watchdog: w, onProgress: onProgress}
 	defer source.detach()
-	request, err := http.NewRequestWithContext(w.ctx, http.MethodPut, "https://"+address+SegmentsPath, nil)
+	request, err := http.NewRequestWithContext(w.ctx, http.MethodPut, "https://"+address+path, nil)
 	if err != nil {
-		return fmt.Errorf("upload segment to store %s: %w", address, err)
+		return nil, fmt.Errorf("upload segment to store %s: %w", address, err)
 	}
 	request.ContentLength = sizeBytes
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(source, 0, sizeBytes)), nil }
@@ -28,9 +41,9 @@ func (c *Client) UploadSegment(ctx context.Context, address string, content io.R
 	request.Header["Idempotency-Key"] = nil // lets net/http repeat the request if an idle connection was closed
 	response, err := c.send(request, w)
 	if err != nil {
-		return fmt.Errorf("upload segment to store %s: %w", address, err)
+		return nil, fmt.Errorf("upload segment to store %s: %w", address, err)
 	}
-	return response.Body.Close()
+	return response.Header, response.Body.Close()
 }
 
 // uploadSource reports progress, and keeps net/http, which may read a request
