@@ -1,24 +1,44 @@
 package coordinator
 
-import "ledgersync/internal/protocol"
+import (
+	"slices"
+	"time"
+
+	"ledgersync/internal/protocol"
+)
 
 const (
 	// saturatedUploadCount is the mean number of uploads in progress from which the stores are the limit of a sync.
 	saturatedUploadCount = 12
-	// congestedUploadFactor is how many times the mean of the other stores' uploads
-	// a congested store has in progress, besides saturatedUploadCount.
-	congestedUploadFactor = 1.5
+	// A congested store has more uploads in progress than congestedUploadFactor times
+	// the mean of the other stores, plus congestedUploadMargin.
+	congestedUploadFactor = 1.1
+	congestedUploadMargin = 2
+	// congestionInterval bounds the rate at which the marks change, since each change is sent to every process.
+	congestionInterval = 100 * time.Millisecond
 )
 
-// markCongestedStores marks the stores at which far more uploads queue than at the others.
-// Each worker's uploads would otherwise soon all wait for the slowest store.
+// updateCongestion sets Congested in storeList, to its previous value within congestionInterval.
+func (l *leader) updateCongestion(now time.Time, storeList []protocol.StoreInfo) {
+	if now.Sub(l.congestionTime) >= congestionInterval {
+		l.congestionTime = now
+		l.markCongestedStores(storeList)
+		return
+	}
+	for i, store := range storeList {
+		storeList[i].Congested = slices.ContainsFunc(l.storeList, func(previous protocol.StoreInfo) bool { return previous.Name == store.Name && previous.Congested })
+	}
+}
+
+// markCongestedStores marks the stores at which more uploads queue than at the others. The
+// workers' uploads would otherwise collect at a few stores while the links of others are idle.
 func (l *leader) markCongestedStores(storeList []protocol.StoreInfo) {
 	storeCount, uploadCount := l.countUploads(storeList)
 	for i, store := range storeList {
 		if store.Writable && storeCount > l.options.Replicas {
 			ownCount := l.stores[store.Name].uploadCount
 			othersMean := float64(uploadCount-ownCount) / float64(storeCount-1)
-			storeList[i].Congested = float64(ownCount) > congestedUploadFactor*othersMean+saturatedUploadCount
+			storeList[i].Congested = float64(ownCount) > congestedUploadFactor*othersMean+congestedUploadMargin
 		}
 	}
 }

@@ -7,13 +7,14 @@ import (
 	"ledgersync/internal/protocol"
 )
 
-func TestUploadsAvoidOnlyAStoreWithFarMoreThanTheOthers(t *testing.T) {
+func TestUploadsAvoidOnlyAStoreWithMoreThanTheOthers(t *testing.T) {
 	for name, test := range map[string]struct {
 		uploadCounts []int
 		isAvoided    bool
 	}{
-		"idle cluster":        {[]int{10, 0, 0, 0}, false},
-		"all saturated":       {[]int{90, 70, 80, 60}, false},
+		"idle cluster":        {[]int{2, 0, 0, 0}, false},
+		"uneven queues":       {[]int{14, 9, 8, 7}, true},
+		"all saturated":       {[]int{84, 75, 80, 72}, false},
 		"one slow store":      {[]int{90, 5, 8, 2}, true},
 		"every store is used": {[]int{90, 5}, false},
 	} {

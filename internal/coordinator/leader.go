@@ -63,8 +63,9 @@ type leader struct {
 	workers map[string]*workerSession
 	stores  map[string]*member
 	// settings and storeList are replaced when they change, never modified.
-	settings  *protocol.Settings
-	storeList []protocol.StoreInfo
+	settings       *protocol.Settings
+	storeList      []protocol.StoreInfo
+	congestionTime time.Time // when the congested stores were last marked
 
 	network      networkState
 	isScheduling bool
@@ -179,7 +180,7 @@ func (l *leader) updateSettings() {
 		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
 	}
 	storeList := l.table.ListStores()
-	l.markCongestedStores(storeList)
+	l.updateCongestion(time.Now(), storeList)
 	settingsChanged, storesChanged := !reflect.DeepEqual(settings, l.settings), !reflect.DeepEqual(storeList, l.storeList)
 	if settingsChanged {
 		l.settings = settings
