@@ -57,3 +57,12 @@ The store-bound runs miss again, and the model was not fitted to them afterwards
 to 40 s, but received a third of their cap before that, while they sent snapshots. The model overlaps the two almost fully.
 The second waited 5 s for a store machine that was still deleting the previous run, had lost one of its 35 workers, and shared
 the links with the emulated run, which took 5% of them. Without those it would, by estimate, still have taken 70 s.
+
+## Third validation
+
+Recorded before any run of this configuration, with 10 stores capped at 450 Mbit/s and 60 one-core workers: **53.4 s**.
+
+```sh
+ledgersync sim model --scenario scenarios/cluster.json --host-cores 0 --workers 60 --stores 10 --store-mbit-s 450 \
+  --worker-cores 1 --store-cores 4 --worker-mbit-s 1800 --mtu-bytes 60000 --crash-fraction 0 --startup-seconds 1.6
+```

@@ -80,6 +80,7 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 		{&p.WorkerMbit, "worker-mbit-s", "network bandwidth of a worker"},
 		{&p.StoreCores, "store-cores", "cores of a store"},
 		{&p.StoreMbit, "store-mbit-s", "network bandwidth of a store"},
+		{&p.MTUBytes, "mtu-bytes", "largest IP packet on the links of workers and stores"},
 		{&p.StoreDiskMB, "store-disk-mb-s", "write bandwidth of a store's disk"},
 		{&p.HostCores, "host-cores", "cores of one machine that runs every role; 0 for separate machines"},
 		{&p.CrashFraction, "crash-fraction", "share of the workers that crash once"},

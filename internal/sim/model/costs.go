@@ -39,13 +39,19 @@ func (u *usage) add(other usage, factor float64) {
 	}
 }
 
+// getPayloadShare returns the share of a link's bits that remains after the headers of Ethernet, IP, TCP and TLS.
+func (p *Parameters) getPayloadShare() float64 {
+	const ethernetBytes, ipAndTCPBytes, tlsRecordBytes, tlsOverheadBytes = 38, 52, 16384, 22
+	return (p.MTUBytes - ipAndTCPBytes) / (p.MTUBytes + ethernetBytes) * tlsRecordBytes / (tlsRecordBytes + tlsOverheadBytes)
+}
+
 // getCapacity returns what one worker, or for shared resources the cluster, supplies a second.
 func (p *Parameters) getCapacity() usage {
 	const bytesPerMbit = 1e6 / 8
-	stores := float64(p.Stores)
+	stores, payloadBytesPerMbit := float64(p.Stores), bytesPerMbit*p.getPayloadShare()
 	capacity := usage{
-		workerCPU: p.WorkerCores, workerNetwork: p.WorkerMbit * bytesPerMbit, mirrorBytes: p.getMirrorMbit() * bytesPerMbit,
-		storeNetwork: stores * p.StoreMbit * bytesPerMbit, storeEgress: stores * p.StoreMbit * bytesPerMbit,
+		workerCPU: p.WorkerCores, workerNetwork: p.WorkerMbit * payloadBytesPerMbit, mirrorBytes: p.getMirrorMbit() * bytesPerMbit,
+		storeNetwork: stores * p.StoreMbit * payloadBytesPerMbit, storeEgress: stores * p.StoreMbit * payloadBytesPerMbit,
 		storeDisk: stores * p.StoreDiskMB * 1e6, storeCPU: stores * p.StoreCores,
 		hostCPU: math.Inf(1),
 	}
@@ -83,12 +89,12 @@ type costs struct {
 	curve                     loadCurve
 	transactionCount          float64
 	perLedger, perTransaction usage
-	// fetchedBuckets holds the level and the position of each bucket that has left the mirrors.
-	fetchedBuckets map[[2]int]bool
+	// requestCounts holds each bucket that has left the mirrors.
+	requestCounts map[bucketID]int
 }
 
 func newCosts(p *Parameters) *costs {
-	c := &costs{parameters: p, curve: newLoadCurve(p), fetchedBuckets: map[[2]int]bool{}}
+	c := &costs{parameters: p, curve: newLoadCurve(p), requestCounts: map[bucketID]int{}}
 	c.transactionCount = c.curve.countThrough(chain.Sequence(p.Ledgers))
 	ledgers, replicas := float64(p.Ledgers), float64(p.getReplicas())
 	newUsage := func(cpuSeconds, fetchedGB, storedGB float64) usage {
@@ -131,16 +137,16 @@ func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
 	return c.parameters.SnapshotGB * 1e9 * c.curve.countThrough(ledger) / c.transactionCount
 }
 
-// takeSnapshotUsage returns the cost of loading the snapshot at ledger. A level holds the
+// takeSnapshotUsage returns the cost of loading the snapshot at ledger, and its downloads from the stores. A level holds the
 // share of the state that the transactions of its span touch. Each bucket leaves the mirrors once.
-func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
+func (c *costs) takeSnapshotUsage(ledger chain.Sequence) (usage, []*download) {
 	const changedBytesPerTransaction = 100
-	const relayedShare = 1.0 / 8 // a relay copies a bucket for every eight workers
 	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
 	if sizeBytes == 0 {
-		return usage{}
+		return usage{}, nil
 	}
 	var totalWeight, newWeight float64
+	var downloads []*download
 	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
 		older := min(chain.Sequence(4)<<(2*level), ledger)
 		if level == archive.LevelCount-1 {
@@ -149,8 +155,12 @@ func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
 		changedBytes := changedBytesPerTransaction * (c.curve.countThrough(ledger-younger) - c.curve.countThrough(ledger-older))
 		weight := -math.Expm1(-changedBytes / sizeBytes)
 		totalWeight += weight
-		if key := [2]int{level, int(ledger >> (2 * level))}; !c.fetchedBuckets[key] {
-			c.fetchedBuckets[key], newWeight = true, newWeight+weight
+		for _, isSnap := range []bool{false, true} {
+			id := bucketID{level, int(ledger >> (2 * level)), isSnap}
+			if c.requestCounts[id] == 0 {
+				newWeight += weight / 2
+			}
+			downloads = append(downloads, c.startDownload(id, weight/2))
 		}
 		younger = older
 	}
@@ -160,17 +170,20 @@ func (c *costs) takeSnapshotUsage(ledger chain.Sequence) usage {
 	}
 	cpuSeconds := sizeBytes / 1e9 * p.SnapshotSecondsPerGB
 	if p.HostCores > 0 {
-		return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: newBytes}
+		return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: newBytes}, nil
 	}
 	var relayedBytes float64
 	if p.Stores > 1 {
-		relayedBytes = relayedShare * (sizeBytes - newBytes)
+		relayedBytes = (sizeBytes - newBytes) / requestsPerRelay
 	}
 	receivedBytes, sentBytes := newBytes+relayedBytes, sizeBytes+relayedBytes
+	for _, d := range downloads {
+		d.remainingBytes *= sentBytes / totalWeight
+	}
 	return usage{
 		workerCPU: cpuSeconds, workerNetwork: sizeBytes, mirrorBytes: newBytes,
 		storeNetwork: receivedBytes, storeEgress: sentBytes, storeCPU: (receivedBytes + sentBytes) / 1e9 * p.StoreSecondsPerGB,
-	}
+	}, downloads
 }
 
 // newEstimate returns what the coordinator learns from sampleCount headers.

@@ -60,3 +60,26 @@ func TestInvalidParameterIsNamed(t *testing.T) {
 		t.Fatalf("expected an error about --workers, actual %v", err)
 	}
 }
+
+func TestHeadersReduceTheCapacityOfALink(t *testing.T) {
+	p := newTestParameters()
+	p.Stores, p.StoreMbit = 1, 1000
+	if actual := p.getCapacity()[storeNetwork]; math.Abs(actual-117.5e6) > 0.1e6 {
+		t.Fatalf("payload of 1 Gbit/s: expected 117.5 MB/s, actual %.0f bytes a second", actual)
+	}
+}
+
+func TestDownloadsShareOnlyTheLinkOfTheirStore(t *testing.T) {
+	p := newTestParameters()
+	s, err := newSimulation(&p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	linkBytes := s.capacity[storeEgress] / float64(p.Stores)
+	shared, alone := &lease{downloads: []*download{{0, linkBytes}, {0, linkBytes}}}, &lease{downloads: []*download{{1, linkBytes}}}
+	s.ordered[0].leases = []*lease{shared, alone}
+	s.advanceDownloads(1)
+	if len(alone.downloads) != 0 || len(shared.downloads) != 2 || shared.downloads[0].remainingBytes != linkBytes/2 {
+		t.Fatalf("expected 0 and 2 half-finished downloads, actual %v and %v", alone.downloads, shared.downloads)
+	}
+}

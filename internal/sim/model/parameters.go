@@ -54,6 +54,8 @@ type Parameters struct {
 	StoreCores       float64
 	StoreMbit        float64
 	StoreDiskMB      float64 // a second
+	// MTUBytes is the largest IP packet on the links of workers and stores.
+	MTUBytes float64
 	// MirrorMbit is the usable bandwidth of each mirror.
 	MirrorMbit []float64
 	// CrashFraction of the workers die, evenly spread over the sync, and restart after RestartSeconds.
@@ -66,7 +68,7 @@ func newMeasuredParameters() Parameters {
 	return Parameters{
 		Engine: engine.NameReplay, TransactionMicroseconds: 42, LedgerMicroseconds: 20,
 		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, StartupSeconds: 0.4,
-		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200,
+		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
 }
@@ -142,6 +144,7 @@ func (p *Parameters) Validate() error {
 		{"host-cores", p.HostCores, 0, 4096}, {"stores", float64(p.Stores), 1, MaxStores}, {"replicas", float64(p.Replicas), 0, float64(p.Stores)},
 		{"store-cores", p.StoreCores, 0.01, 1024}, {"store-mbit-s", p.StoreMbit, 1, 1e7}, {"store-disk-mb-s", p.StoreDiskMB, 1, 1e6},
 		{"mirror-mbit-s (sum)", p.getMirrorMbit(), 1, 1e8}, {"mirror-mbit-s", slices.Min(append([]float64{0}, p.MirrorMbit...)), 0, 0},
+		{"mtu-bytes", p.MTUBytes, 576, 65535},
 		{"crash-fraction", p.CrashFraction, 0, 1}, {"restart-seconds", p.RestartSeconds, 0, 1e6},
 		{"segment-ledgers", float64(p.SegmentLedgers), chain.CheckpointLedgers, 4096},
 	} {

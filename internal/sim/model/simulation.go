@@ -42,6 +42,8 @@ type lease struct {
 	// snapshot is the cost of the start snapshot, and loadLeft the share of it that remains.
 	snapshot usage
 	loadLeft float64
+	// downloads are the buckets of the snapshot that have not arrived.
+	downloads []*download
 	// credit is the time that the lease has saved toward its next ledger.
 	credit float64
 }
@@ -143,6 +145,9 @@ func (s *simulation) crashWorker(w *worker) {
 
 // getUnitUsage returns the cost of the lease's whole snapshot while it loads, and else of its next ledger.
 func (s *simulation) getUnitUsage(l *lease) usage {
+	if l.Loading && l.loadLeft == 0 { // it only waits for downloads
+		return usage{}
+	}
 	if l.Loading {
 		return l.snapshot
 	}
@@ -201,6 +206,7 @@ func findFairShare(demands []float64, capacity float64) float64 {
 func (s *simulation) step(seconds float64) error {
 	s.now = s.now.Add(time.Duration(seconds * float64(time.Second)))
 	speeds := s.shareCapacity()
+	s.advanceDownloads(seconds)
 	for _, w := range s.ordered {
 		if s.now.Before(w.downUntil) {
 			continue
@@ -240,7 +246,7 @@ func (s *simulation) advanceLease(l *lease, seconds float64) {
 		share := min(l.loadLeft, seconds/s.getSeconds(l.snapshot))
 		s.used.add(l.snapshot, share)
 		l.loadLeft -= share
-		l.Loading = l.loadLeft > 0
+		l.Loading = l.loadLeft > 0 || len(l.downloads) > 0
 		return
 	}
 	l.credit += seconds
@@ -279,7 +285,8 @@ func (s *simulation) applyAction(w *worker, action scheduler.Action) {
 		before := message.Range.First - 1
 		l := &lease{LeaseProgress: protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}}
 		if before != w.retainedLedger {
-			l.snapshot, l.loadLeft, l.Loading = s.takeSnapshotUsage(before), 1, true
+			l.snapshot, l.downloads = s.takeSnapshotUsage(before)
+			l.loadLeft, l.Loading = 1, true
 		}
 		w.leases, w.retainedLedger = append(w.leases, l), 0
 	}
