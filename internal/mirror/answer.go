@@ -3,10 +3,12 @@ package mirror
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"ledgersync/internal/archive"
 	"ledgersync/internal/protocol"
+	"ledgersync/internal/trust"
 )
 
 // minTransientFailures keeps time spent in the queue from exhausting the transient timeout.
@@ -18,6 +20,7 @@ type answerState struct {
 	reason       string
 	failureCount int
 	retryAt      time.Time
+	failureTime  time.Time
 	// needsRevalidation marks a 404 that may come from a cache. It is requested
 	// once more, past caches, if no other mirror has the file.
 	needsRevalidation bool
@@ -41,7 +44,7 @@ func (f *fetch) getTransientTimeout() time.Duration {
 	return f.pool.transientTimeout
 }
 
-// isSettled reports whether the mirror that gave answer will not be asked again.
+// isSettled reports whether f may fail without asking the mirror that gave answer again.
 func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	switch {
 	case answer.kind != protocol.AnswerTransient:
@@ -51,6 +54,18 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	default:
 		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.getTransientTimeout()
 	}
+}
+
+// needsRecheck reports whether the mirror that gave the settled answer is asked again, because it may have been
+// repaired while f waits for one that fails transiently. Buckets are too large for that, and can be recomputed.
+func (f *fetch) needsRecheck(answer answerState, now time.Time) bool {
+	if f.File.Checkpoint == 0 || len(f.running) > 0 || now.Sub(answer.failureTime) < trust.RetryInterval || now.Sub(f.start) >= f.getTransientTimeout() {
+		return false
+	}
+	return slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool {
+		other := f.answers[m]
+		return f.includesMirror(m) && !f.isSettled(other, now) && (other.kind == protocol.AnswerTransient || now.Before(m.blockedUntil))
+	})
 }
 
 // checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
@@ -131,6 +146,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 			f.failingSince = now
 		}
 	}
+	answer.failureTime = now
 	// A definite answer stands, whatever a later transient error.
 	isDefinite := answer.kind == protocol.AnswerMissing || answer.kind == protocol.AnswerInvalid
 	answer.needsRevalidation = kind == protocol.AnswerMissing && !isDefinite && t.location.base != nil

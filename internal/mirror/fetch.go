@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/archive"
+	"ledgersync/internal/protocol"
 	"ledgersync/internal/wait"
 )
 
@@ -144,7 +145,7 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	t := &transfer{
 		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: f.NoteProgress,
-		request:  fileRequest{path: f.path, bypassCache: f.answers[m].needsRevalidation},
+		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category),
 	}
 	switch {

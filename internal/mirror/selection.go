@@ -31,8 +31,9 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 			runningCount++
 		}
 	}
+	isSettled := f.isSettled(answer, now)
 	if !f.includesMirror(m) || now.Before(m.blockedUntil) || now.Before(answer.retryAt) ||
-		f.isSettled(answer, now) || runningCount >= maxAttemptsPerMirror {
+		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror {
 		return 0, false
 	}
 	if m.isDemoted(f.File.Category) {
@@ -46,6 +47,9 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	}
 	if answer.needsRevalidation {
 		rank += 4
+	}
+	if isSettled {
+		rank += 8
 	}
 	return rank, true
 }
