@@ -117,3 +117,65 @@ transactions on tmpfs, warm, alternating runs of 3 s. Cells are the median and p
 
 On loopback, three coordinators add 0.7 to 0.9 ms to the median at the lower rate, where every goal is met. At the full rate the p99 of
 `getTransaction` missed its goal in every run with three and in two with one, so that needs an idle machine to decide.
+
+## Second round: the leader call, cold reads and account history
+
+Two misses were open: `getTransaction` with three coordinators (11.6), and `getLedgers` on a cold store (175). Neither
+reproduced on the idle machine with the whole dense chain: the old code had 8.0 to 8.7 with three coordinators, and the old way of
+reading pages 28 to 36 when cold. The real miss was elsewhere: a cold store had 14 to 21 for
+`getTransaction` and 19 to 36 for past balances. Segments use MinLZ by now; the earlier sections predate it.
+
+Unless stated, these comparisons are on the idle machine and the dense chain, in three rounds of 4 or 5 s that ran the variants in a
+fixed order. The client skipped its comparison with the archive to save time; the runs in docs/performance.md did not.
+
+### The leader call
+
+Timers on 12 shared cores split the median of 1.9 ms for a watermark into 0.7 for etcd's quorum read and 1.2 for the call to
+the leader and its batching. The guess had been the quorum. net/http passes an HTTP/2 call through several goroutines on each side, and each
+wake-up of an idle virtual core is slow. Medians of an empty call between two processes:
+
+| Client | µs |
+|---|---|
+| HTTP/2 | 510; 408; 582 |
+| HTTP/1.1 of `http.Transport` | 403; 429; 542 |
+| HTTP/1.1 on the caller's goroutine (kept) | 261; 355; 404 |
+
+With three coordinators, warm, the median of `getTransaction` went from 3.1; 3.1; 3.0 to 2.9; 2.7; 2.7, and its p99 from 8.2; 8.7; 8.0 to
+8.2; 7.6; 7.8. The protocol and the quorum read are unchanged. Not built:
+
+- A leader lease needs bounded clock drift, which the design does not assume.
+- Reading the watermark from a majority of stores needs no call with one store, but a cut-off store cannot know that the membership grew.
+- Asking the followers for their raft term directly would save at most the 0.6 ms of the quorum read, for a second implementation of a safety rule.
+
+### Cold reads
+
+A read from this disk takes 0.3 to 0.5 ms, so what counts is how many a request makes in sequence.
+
+| Change | p99 of | Without | With | Kept |
+|---|---|---|---|---|
+| A page of ledgers is one batch, prefetched with `fadvise` | 10 ledgers | 35.8; 28.2; 31.3 | 23.3; 21.0; 23.4 | Yes |
+| The store preloads filters and fences at its start (19 index files, each a read) | `getTransaction` | 19.4; 10.8; 11.8 | 17.3; 6.6; 6.5 | Yes |
+| The same | Past balance | 32.1; 15.1; 15.9 | 23.3; 10.4; 8.0 | |
+| A derived archive file prefetches its checkpoint | That file | 145; 160; 144 (median 57 to 58) | 136; 124; 141 (median 48 to 50) | Yes |
+| Opening a segment prefetches its tables (21477a3) | `getTransaction` | 17.3; 6.6; 6.5 | 11.8; 11.0; 15.0 | No |
+| No readahead for index files, before the preload | `getTransaction` | 14.8; 12.4; 17.9 | 10.9; 9.7; 18.4 | |
+| The same, after the preload (f2b50b2) | `getTransaction` | 15.5; 7.1; 6.3 | 11.8; 11.0; 15.0 | No |
+| No readahead for the scrub, while it runs | `getTransaction` | 16.0; 9.1; 18.2 | 21.0; 15.6; 20.5 | No |
+
+The preload's figure is the least certain. Its "with" column is the variant without the table prefetch, which ran next. The variant with
+every change (11.8; 11.0; 15.0) ran first in each round, after a warm run, and was no better than that without the preload. The order may matter, through
+the host's cache or memory; that was not isolated. The final code gave 7.5; 6.2; 8.0 on a fresh machine, against 14.8; 12.4; 17.9 before the preload.
+The archive prefetch costs the lookups beside it about 1 ms of p99 (5.8; 5.2; 4.8 against 7.4; 6.1; 5.9), with the same caveat.
+
+### Account history
+
+`--mix rest` showed it to be the slowest reply relative to its size: a page of 50 read up to 50 ledgers in sequence. It now reads up to 16 at once, as
+many as the matches so far suggest. Cold, the p99 fell from 82.9; 91.8; 73.0 to 28.6; 28.6; 24.2. The median stayed at 5, and the p99 of the
+lookups beside it rose from 6.0; 6.2; 5.7 to 6.9; 8.1; 6.8.
+
+The archive's transactions file remains the slowest reply. Two thirds of its 45 ms are gzip, whose output must stay byte-identical, so it cannot be split over cores.
+
+### Offsets instead of slices in the cache (removed)
+
+The located transactions of cached ledgers hold a million pointers. With offsets (18ab00c, removed in b02326a) a mark phase took about 11 ms of CPU time instead
+of 16, on 12 shared cores, but still lasted about 6 ms. The `getTransaction` p99 was 8.6; 6.9; 8.0 against 8.2; 7.6; 7.8.
