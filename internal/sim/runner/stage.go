@@ -106,17 +106,20 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 	if fault.Stage == "" {
 		return true
 	}
+	var workerNames []string
+	for _, worker := range status.Workers {
+		workerNames = append(workerNames, worker.Name)
+	}
+	chunks := listReplayLeases(status, workerNames)
 	if fault.Stage == scenario.StageHandOff {
-		var workerNames []string
-		for _, worker := range status.Workers {
-			workerNames = append(workerNames, worker.Name)
-		}
 		return !hasRange(status, protocol.RangeWaiting, chain.Range{First: 1, Last: status.Target}) &&
-			!slices.ContainsFunc(listReplayLeases(status, workerNames), func(lease protocol.LeaseStatus) bool {
+			!slices.ContainsFunc(chunks, func(lease protocol.LeaseStatus) bool {
 				return lease.Replayed+chain.Sequence(status.Identity.SegmentSize) < lease.Range.Last
 			})
 	}
-	if status.State == protocol.StateSynced || status.Halt != nil && status.Halt.Settled {
+	// A node whose reports are withheld never reaches a live tip.
+	lacksChunk := fault.Stage == scenario.StageCommit && fault.Role == scenario.RoleWorker && len(chunks) == 0
+	if lacksChunk || status.State == protocol.StateSynced || status.Halt != nil && status.Halt.Settled {
 		i.partitioner.releaseStage() // the fault is reported as not fired
 		return false
 	}
