@@ -66,3 +66,20 @@ Recorded before any run of this configuration, with 10 stores capped at 450 Mbit
 ledgersync sim model --scenario scenarios/cluster.json --host-cores 0 --workers 60 --stores 10 --store-mbit-s 450 \
   --worker-cores 1 --store-cores 4 --worker-mbit-s 1800 --mtu-bytes 60000 --crash-fraction 0 --startup-seconds 1.6
 ```
+
+The runs took 59.4, 61.3 and 60.0 s at commit 2d5e0ab, under 500 queries a second as before: an error of -11%. The code before
+this round took 67.3 s once, which would have been -21%. Two more runs, of 64.5 and 71.1 s, had only 9 stores because a machine was
+lost; they were repeated for that reason.
+
+The gap closed because the system stopped wasting its links (`multi-machine.md`), not because of the model. For 35 workers and 16
+stores at 250 Mbit/s, the run that the analysis used, the additions moved the prediction only from 54.5 to 55.0 s:
+
+| Addition | Effect |
+|---|---|
+| Each bucket is a download from the store that a hash chooses | The guess was 5 s, since the busiest store sends twice the mean. It gave 0.5 s: in the model the first workers to load already fill the links |
+| Ethernet, IP, TCP and TLS headers | 0.3% with the 60,000-byte packets of these machines, and 6% with 1,500. At 48M ledgers, 1 and 4 stores are now limited by their links instead of their disks, and take 2% longer |
+
+That run now takes 66.5 s, or 61.8 without queries, which put 2.2 GB on the capped links. Of the remaining 7 s, about 4 are the start and
+the rest are links at 95% and the tail. The model's snapshots are up to a fifth too small in the middle of the chain, and its workers pay
+nothing for the tunnels. Neither was fitted. The least hardware and the predictions for `mirror-bound` and `slow-engine` did not move.
+The prediction for four times the data was not computed again; neither addition applies to one machine.

@@ -149,11 +149,66 @@ Mistakes:
 - The first start of the emulated run failed on a port that was in use. In the second, the leading coordinator started 10 s after the
   clock, which the 929 s leave out. It overlapped the full check of the standard chain, the soak's and six other runs.
 
+## Third round: capped links and one-core workers
+
+Series 11 has the experiments, and series 12 the runs behind `docs/performance.md`, on a fourth set of machines. The stores wrote to the root disk,
+which is faster than the disk of the earlier series, so compare only within this round. Each run began after all machines had deleted the previous
+one, and ended when it was synced. All gave the same digest, read at the last generated ledger. It equals the earlier series' one ledger before.
+
+### Where the time went
+
+With 35 workers and 16 stores capped at 250 Mbit/s, the run took 72 s against 50 for its segments alone:
+
+| Loss | Cause |
+|---|---|
+| 7 s | The links carried 87%. About 140 uploads queued unevenly at 16 stores, and a store counted as congested only from 1.5 times the mean plus 12 |
+| 7 s | Snapshots. Hashing gave some stores 350 MB to send and others 40, and nearly every snapshot has a bucket on a busy one |
+| 6 s | Other inbound bytes: buckets from mirrors and relays, and the queries' traffic between stores |
+| 2 to 8 s | The tail. Once, a small upload hung for 8 s, and its chunk could not go on because later segments kept their share of the upload budget |
+
+Ten one-core workers took 83 s: 415 core-seconds in user mode, 96 in their system calls, 153 in the tunnels and the kernel, 131 stolen and 33 idle.
+So the work itself costs the same as on one machine, and signature batches and `GOMAXPROCS=1` are not the cause. Nearly all the rest, stolen time
+included, grows with the bytes sent. The mean packet had 20 KB of a possible 60, because `crypto/tls` writes each record by itself.
+
+### Changes
+
+| Change | Alternating runs | Before, s | After, s |
+|---|---|---|---|
+| 256 KiB of TLS records in one write | 25 workers. The "after" includes the last two rows, which address saturated stores | 35.0, 33.4, 33.0 | 32.5, 31.3, 32.4 |
+| The first store forwards the second replica | 25 workers | 32.5, 31.3, 32.4 | 28.0, 27.3, 29.5 |
+| Congested from 1.1 times the mean plus 2 | Capped at 250 Mbit/s, not strictly alternating. The links carry 95% | 71.7, 72.6 | 67.0 (1.2 times), 66.7, 66.5 |
+| A finished upload frees its budget at once | Not timed alone; it removes the hang above. The last two runs of the row above include it | | |
+| All together | Capped at 450 Mbit/s; the last two pairs with 9 stores | 67.3, 80.6, 77.2 | 59.4, 64.5, 71.1 |
+| All together | 175 workers | 13.8, 15.0, 13.9 | 14.8, 14.1, 13.8 |
+| All together | Dense, 175 workers | 37.3, 33.8 | 41.3, 34.7, 35.0 |
+
+Dense was slower in both pairs, though within its spread. Its segments are so large that a worker has one at a time, so it forwards three
+quarters of them although the stores are busy with snapshots. That may cost it a second; it was not separated.
+
+Tried and rejected:
+
+| Option | Result |
+|---|---|
+| 2 or 4 requests a relay instead of 8, with capped links | Snapshots were loaded no sooner. The imbalance comes from large buckets that few workers share |
+| The coordinator allows forwarding below a mean of 6 or 12 uploads a store | 68.5 and 70.6 s under the cap, against 66.7 without forwarding: the queue is at the workers, which the stores do not see. The worker's own backlog gave 66.5 |
+| That rule in addition to the backlog, and none while most chunks load | 16.2 and 13.3 s at 175 workers, against 14.7 and 14.5 without it. Never committed |
+
+The floor fell too. `bench --floor-only` on three worker machines gave 189 to 210 core-seconds, against 257 on the mirror machines with all their
+cores busy. A worker now has to send each segment only once, and a store received 289 MB/s. The goal for 10 workers thus went from 58.7 to 40.7 s.
+
+Mistakes:
+
+- The first three runs at 175 workers, and one each at 100, 50 and dense, had a store that lost up to a core to its host. It was replaced, and both sets are reported.
+- A store machine was lost during the capped runs. Each later run waited a minute for it, so the next series started before that one had ended. Its four
+  runs are marked invalid and were repeated, except one of the old code and a second one with 10 workers.
+- The faults were not run again on separate machines. With forwarding, four store fault scenarios passed on one machine, with their load raised to
+  20 transactions a ledger so that segments exceed 256 KiB.
+
 ## Not solved
 
-- The goal of 1.5 times the floor plus 3 s is missed at every size but one run with 4 stores. Up to 50 workers, their cores are
-  saturated: besides the floor they pay for applying transactions, TLS, receiving, and stolen time. Above that the stores' cores
-  are, and the floor counts neither the 17 GB of snapshots that they send nor the queries.
-- Dense takes 34 to 40 s against a floor of 9.7. By estimate, its 60 GB of snapshots need 12 s of all stores' cores, and a segment of the
-  burst about 10 s of one worker's. Workers that pass buckets to each other would relieve the stores; that was not built.
-- The model is a third too low where the stores' links are capped.
+- The goal of 1.5 times the floor plus 3 s is missed with 16 stores at every size. Up to 50 workers, their cores are saturated: besides the floor they
+  pay for applying transactions, indexes, merges, TLS, receiving, and stolen time. Above that, the floor counts neither the 17 GB of snapshots that
+  the stores send nor the queries, and 175 workers are no faster than 100.
+- Dense takes 35 to 41 s against a floor of 7.6. Its 60 GB of snapshots take 22 s, and its slowest segment 12 to 15 s of one worker. Workers that
+  pass buckets to each other would relieve the stores; that was not built.
+- Snapshot buckets load the stores unevenly, and one slow store delays every snapshot.
