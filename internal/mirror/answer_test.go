@@ -38,12 +38,17 @@ func TestRepairedMirrorIsAskedAgainBesideAFailingMirror(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			request := mirror.Request{File: archive.File{Category: archive.CategoryTransactions, Checkpoint: 63}}
-			_, err := newPool(t, config).Fetch(ctx, request, func(content io.Reader) error {
+			pool := newPool(t, config)
+			_, err := pool.Fetch(ctx, request, func(content io.Reader) error {
 				_, err := io.Copy(io.Discard, content)
 				return err
 			})
 			if err != nil || requestCount.Load() > 3 {
 				t.Fatalf("expected the file after at most 3 requests, actual %d and error %v", requestCount.Load(), err)
+			}
+			// Otherwise a lease that waits for the file would never count as stalled.
+			if actual, expected := pool.GetProgressBytes(), pool.GetStats()[0].BytesFetched-uint64(len(file.file)); actual != expected {
+				t.Errorf("progress bytes: expected %d, without the repeated request, actual %d", expected, actual)
 			}
 		})
 	}

@@ -146,7 +146,7 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	t := &transfer{
 		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: f.NoteProgress,
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
-		maxBytes: archive.GetMaxFileBytes(f.File.Category),
+		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now),
 	}
 	switch {
 	case f.piece != nil:

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +44,7 @@ type Config struct {
 type Pool struct {
 	client         *http.Client
 	readAheadSlots *semaphore.Weighted
+	progressBytes  atomic.Uint64
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -125,3 +127,7 @@ func (p *Pool) GetStats() []protocol.MirrorStats {
 	}
 	return stats
 }
+
+// GetProgressBytes returns the bytes received from all mirrors, except those of files that a fetch
+// requested again after a definite answer. A fetch that only repeats such requests is stalled.
+func (p *Pool) GetProgressBytes() uint64 { return p.progressBytes.Load() }

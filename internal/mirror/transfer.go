@@ -37,6 +37,7 @@ type transfer struct {
 	request      fileRequest
 	maxBytes     int64
 	noteProgress func() // may be nil
+	isRecheck    bool   // see fetch.needsRecheck
 	start        time.Time
 	ctx          context.Context
 	abort        context.CancelCauseFunc // fails the transfer; the fetch still receives it
@@ -184,6 +185,9 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		t.noteProgress()
 	}
 	t.mirror.bytesFetched.Add(uint64(count))
+	if !t.isRecheck {
+		t.pool.progressBytes.Add(uint64(count))
+	}
 	if isCapped {
 		delay := t.mirror.limiter.ReserveN(time.Now(), count).Delay()
 		t.mutex.Lock()

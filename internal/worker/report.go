@@ -38,11 +38,8 @@ type processActivity struct {
 	isReceiving bool // file content from a mirror
 }
 
-func (r *reporter) sampleActivity(stats []protocol.MirrorStats) processActivity {
-	processorTime, mirrorBytes := getProcessorTime(), uint64(0)
-	for _, mirror := range stats {
-		mirrorBytes += mirror.BytesFetched
-	}
+func (r *reporter) sampleActivity(mirrorBytes uint64) processActivity {
+	processorTime := getProcessorTime()
 	activity := processActivity{isComputing: processorTime-r.processorTime > busyProcessorTime, isReceiving: mirrorBytes-r.mirrorBytes > receivingBytes}
 	r.processorTime, r.mirrorBytes = processorTime, mirrorBytes
 	return activity
@@ -92,7 +89,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 		return report
 	}
 	stats := w.node.source.pool.GetStats()
-	activity := r.sampleActivity(stats)
+	activity := r.sampleActivity(w.node.source.pool.GetProgressBytes())
 	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
 		report.Leases = append(report.Leases, w.leases[id].sampleProgress(activity))
 	}
