@@ -44,8 +44,8 @@ type surveyor struct {
 	// The fields below done may be read once it is closed.
 	done     chan struct{}
 	estimate scheduler.Estimate
-	// verifiedCheckpoint is the highest anchored checkpoint that a mirror served.
-	verifiedCheckpoint chain.Sequence
+	// samples holds the last header of each file that a mirror served, in ascending order.
+	samples []*headerSample
 	// unsupported is set if a header has a protocol that the engine cannot replay.
 	unsupported error
 }
@@ -89,7 +89,7 @@ func (s *surveyor) fetchHeaders(ctx context.Context, checkpoint chain.Sequence, 
 
 type headerSample struct {
 	archive.Header
-	isProven bool
+	hash chain.Hash
 }
 
 func (s *surveyor) sampleHeaders(ctx context.Context) {
@@ -128,9 +128,9 @@ func (s *surveyor) fetchSamples(ctx context.Context, checkpoints []chain.Sequenc
 	for _, checkpoint := range checkpoints {
 		go func() {
 			var sample *headerSample
-			if ledgers, _, isProven, err := s.fetchHeaders(ctx, checkpoint, nil); err == nil {
+			if ledgers, _, _, err := s.fetchHeaders(ctx, checkpoint, nil); err == nil {
 				if header, err := archive.ParseHeader(ledgers[len(ledgers)-1].Header); err == nil {
-					sample = &headerSample{Header: header, isProven: isProven}
+					sample = &headerSample{Header: header, hash: ledgers[len(ledgers)-1].Hash}
 				}
 			}
 			results <- sample
@@ -154,9 +154,6 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 		operations += float64(sample.FeePool-previousFeePool) / float64(max(sample.BaseFee, 1))
 		previousFeePool = sample.FeePool
 		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: operations})
-		if sample.isProven {
-			s.verifiedCheckpoint = sample.Sequence
-		}
 		if s.options.Engine != engine.NameNone && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
 			// The upgrade may be in any ledger since the previous sample.
 			s.unsupported = fmt.Errorf("the sync will stop at or before ledger %d: %w", sample.Sequence-1,
@@ -164,5 +161,16 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 			slog.Error("the chain cannot be replayed", "error", s.unsupported)
 		}
 	}
-	s.estimate = scheduler.NewEstimate(load)
+	s.samples, s.estimate = samples, scheduler.NewEstimate(load)
+}
+
+// findVerifiedCheckpoint returns the highest sample that anchors prove, or 0. After a
+// restart during a halt, no worker may have a later file left to verify.
+func (s *surveyor) findVerifiedCheckpoint(anchors *trust.Anchors) chain.Sequence {
+	for _, sample := range slices.Backward(s.samples) {
+		if hash, isKnown := anchors.GetHash(sample.Sequence); isKnown && hash == sample.hash {
+			return sample.Sequence
+		}
+	}
+	return 0
 }

@@ -139,7 +139,7 @@ func (l *leader) startScheduling(now time.Time) bool {
 		return false
 	}
 	l.scheduler.SetEstimate(l.survey.estimate)
-	l.condition.verifiedCheckpoint = max(l.condition.verifiedCheckpoint, l.survey.verifiedCheckpoint)
+	l.condition.verifiedCheckpoint = max(l.condition.verifiedCheckpoint, l.survey.findVerifiedCheckpoint(l.anchors))
 	l.isScheduling = true
 	return true
 }

@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"testing"
+
+	"ledgersync/internal/archive"
+	"ledgersync/internal/chain"
+	"ledgersync/internal/trust"
+)
+
+func TestAnchorsOfTheCatalogVerifyTheSamplesOfASurvey(t *testing.T) {
+	var survey surveyor // has no trusted hash
+	var samples []*headerSample
+	for _, checkpoint := range []chain.Sequence{255, 63, 191, 127} {
+		samples = append(samples, &headerSample{Header: archive.Header{Sequence: checkpoint, Version: 19}, hash: chain.Hash{1}})
+	}
+	survey.applySamples(samples)
+	var anchors trust.Anchors
+	if err := anchors.Add(chain.Anchor{Ledger: 63, Hash: chain.Hash{1}}, chain.Anchor{Ledger: 127, Hash: chain.Hash{1}}, chain.Anchor{Ledger: 191, Hash: chain.Hash{2}}); err != nil {
+		t.Fatal(err)
+	}
+	if actual := survey.findVerifiedCheckpoint(&anchors); actual != 127 {
+		t.Errorf("verified checkpoint: expected 127, actual %d", actual)
+	}
+}
