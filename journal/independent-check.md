@@ -1,5 +1,75 @@
 # The independent check
 
+## The third check
+
+Made by a model that wrote none of the code under test, on the changes since the release `00b97a3`, and repeated after its last fix at
+`636d119`. No reply had wrong bytes, and no watermark moved backward. Nobody else has read its four fixes. All figures are measured, with
+emulated replay time, at load averages of up to 120 on shared cores.
+
+### Method
+
+A new client and checker, in Python and outside the repository, record 13 kinds of request to every store, half of them near the watermark.
+Headers, sets, results and files are compared with the archive, which the checker parses itself. Meta, digests, accounts and account
+histories are compared with a node of `00b97a3` without faults. All 15 defects planted in a record were found. Each cluster had 3 coordinators and
+4 stores, on a chain of 30,000 ledgers that kept growing, and ended with `verify`, `export` and `diff -r`.
+
+| Runs | Commit | Faults | Requests |
+|---|---|---|---|
+| 10 on one machine | `2ec8309` | 126 kills, pauses, empty and old disks, one-way and full cuts between stores and coordinators, and rounds of damage to 90 files; 3 halts; a frozen file system; slow mirrors; a slow load; mixed builds | 307,446 |
+| 5 on one machine | `636d119` | 87 such faults, with 68 damaged files; 2 halts; three rolling restarts between the builds | 109,348 |
+| 9 machines | `2ec8309` | A rolling upgrade, 10 partitions (5 one-way), 5 power losses, a paused leader and server, packet loss, a server's empty disks | 125,913 |
+| The same machines | `636d119` | A rolling restart, 3 partitions (2 one-way), a paused leader, 2 power losses, a server's empty disks | 45,407 |
+| Campaign: seeds 1001 to 1400, `small.json`, the 44 named scenarios | Each of the two | 444 of 445 passed; seed 1170 does not end | |
+
+The client history of an earlier run on 9 machines was lost before it was checked. Its `verify` and export passed.
+
+### Faults found
+
+| Fault | Since | Result |
+|---|---|---|
+| Beside a mirror that fails transiently, a repaired mirror was not asked again until the transient timeout, 5 minutes by default | The release | Fixed in `c7757d4`. With a timeout of 15 s, halts ended 2 to 5 s after the repair; one before the fix took 18.5 s |
+| That fix made a waiting lease look active, so a header walk along a fork was never copied (seed 1176) | `c7757d4` | Fixed in `2ec8309`. 30 runs of the seed passed, of which 3 paused in the walk and recovered |
+| After a restart during a halt, a node that trusts only the network reported `syncing` for the publish grace, 5 minutes (seed 1303, which passed in 323 s) | The release | Fixed in `636d119`; the seed takes 28 s. Its unit test calls a new function, so only the seed shows the old behavior |
+| `sim run` never ended if a worker fault missed its `commit` stage on a live chain (seed 1220) | The release | Fixed in `0473226`. It now fails with `fault_not_fired`, as 6 of 10 runs of that seed did |
+| An old disk beside a learner took 8.8 s to fail over, not the documented 1.5 s: that member waits without discarding its directory | The claim is new | The documents are corrected. Discarding earlier would give up a copy that may still be needed |
+| Seed 1170 never ends: engine `none` replays a short segment from its start, which under emulation takes longer than the checkpoint interval | The release | **Open.** `sim campaign` has no time limit for a run whose watermark advances |
+
+A campaign prints nothing for a run that does not end, and a pass says nothing about its duration. Three of these were found only by looking at those.
+
+### Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| 1. Ledgers 1 to N are stored once; queries return the archive's XDR | Every reply and export | Held |
+| 2. The state hash is the network's; unstitched ranges are refused | Every status; the bounds of every reply | Held |
+| 3. Faults do not change the result | Every digest, meta, account and history page | Held. "Only work in flight is lost" was not checked separately |
+| 4. The watermark never moves backward; "not found", "not synced" and "latest" are linearizable, also on a cut-off store | The bounds of every reply, across stores | Held |
+| One leader after re-forming | 61 losses of a second coordinator while the first rejoined, judged by promise 4 | Held. A leader answered a median of 1.5 s after the restart, and at most 7.4 s |
+| 5. Corrupt data is never stitched; the sync halts, names the file and resumes | Two corrupt mirrors of three; missing header and transactions files | Held |
+| `halted` within 30 s; a file is tried again every 5 s | Halts with a failover, and the campaign | **Violated**, fixed as above |
+| A hung lease is replaced | A worker's file system frozen at the start of its first lease | Held: synced after 69 s. A follower at the tip did not block on a frozen one, so only the Go tests cover the standby's 6 s |
+| A slow lease is not cancelled | Mirrors of 2 and 3 Mbit/s with 30 ms a ledger; a follower's load of 134 s | Held: no lease lost in the first, and the follower kept its lease in the second |
+| Damaged segments and indexes are never served, and are repaired | The damaged files; a second `verify` always passed | Held |
+| Power loss and partitions lose nothing that was reported | Separate machines | Held |
+| A directory of `00b97a3` opens, continues and gives the same `content_digest` | Both engines, complete and partial, and back to the old build | Held |
+| An upgrade may restart one process at a time | Old to new, back and again under load; mixed builds under faults | Held |
+| Full disks, damaged caches, mirror faults | Campaign | Held |
+| Every test that the documents name exists | A search | Held |
+
+Not checked: meta against an independent source; buckets under `/archive/` other than by export; snapshots above a few MB; the other RPC methods; `--reform`,
+drains, mirror changes, access and request limits; metrics; cgroup limits; the deployment files; real archives; the performance figures.
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| `recovery_test.go`, `harness_test.go`, `sim_bench_test.go` | As strict: an extracted helper and added cases |
+| `machine_test.go` replaced by `cgroup_linux_test.go` | Stricter where it runs. It is skipped without root or a user namespace |
+| `congestion_test.go` | Follows the new thresholds. Two inputs that must not be avoided became milder, which is the intended change |
+
+`TestMirrorFaults/five_fast_mirrors_on_another_chain` failed once under the race detector at a load average near 100: a forked mirror had one
+request and no rejection, probably because a hedge won. It was left unchanged, and 12 further runs of each build passed.
+
 ## The second check
 
 Made by a model that wrote none of the code under test, at `c244622` and `142f8ce`, and repeated after each of its two fixes,
