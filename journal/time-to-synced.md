@@ -136,3 +136,21 @@ the dense chain, on a loaded machine, looked for that difference and did not fin
 All but the first add up to about 55 of the 80. Idle time is not the gap either: the first lease is out 0.3 s after the start,
 the node is synced 0.2 s after the last chunks end on standard, and 12 pinned cores were 96% busy in between. On dense the
 cores run out of work for the last 1.5 s.
+
+## Against the baseline
+
+Commit 4d8ccfd, on a 32-core virtual machine that ran nothing else. Each round ran `baseline` first, then the variants in rotating
+order. Cells are measured seconds / core-seconds. All runs gave the digest `d704a4c7`.
+
+| Round | `baseline` | No faults | Crashes | Crashes and faulty mirrors |
+|---|---|---|---|---|
+| Warm-up | 34.97 / 922 | 19.14 / 505 | | |
+| 1 | 27.51 / 624 | 17.89 / 483 | 18.24 / 500 | 17.56 / 483 |
+| 2 | 28.67 / 638 | 17.48 / 488 | 17.94 / 493 | 18.23 / 487 |
+| 3 | 27.70 / 642 | 17.03 / 476 | 16.62 / 466 | 17.92 / 475 |
+
+The floor was 11.94 s after the warm-up and 10.59 s after round 3, nearly all of the difference in the signature rate.
+With faulty mirrors, one live ledger was durable only after 1,159 ms and one after 737; the cause was not found.
+On a noisy host, commit fbdf6be had taken 18.2 to 21.3 s against 28.0 to 43.9 for `baseline`.
+
+Two runs of 300 live ledgers on a loaded machine were queryable after 55 ms (00b97a3) and 74 ms (4d8ccfd) at p99, and 94 and 201 ms at most.
