@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/index"
-	"ledgersync/internal/segment"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/generator"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 )
 
 const maxChunkAttempts = 3

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 func TestMain(m *testing.M) {

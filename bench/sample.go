@@ -9,12 +9,12 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay"
-	"ledgersync/internal/ledgerview"
 	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 )
 
 const (

@@ -6,7 +6,7 @@ RUN go mod download
 COPY cmd cmd
 COPY internal internal
 ARG VERSION
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X ledgersync/internal/buildinfo.releaseVersion=${VERSION}" \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X ledgersync/internal/platform/buildinfo.releaseVersion=${VERSION}" \
       -o /output/ledgersync ./cmd/ledgersync \
     && mkdir /output/empty
 

@@ -17,13 +17,13 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/config"
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // accessCluster is a synced cluster with three coordinators and a proxy in its environment.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/config"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/config"
-	"ledgersync/internal/preflight"
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/command/preflight"
+	"ledgersync/internal/command/statustext"
 )
 
 func init() { rootCommands = append(rootCommands, newCheckCommand) }

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/nodeclient"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgersync/internal/config"
+	"ledgersync/internal/command/config"
 )
 
 // configurationSections lists the commands that have a section in the configuration file.

@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/catalog"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/config"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/coordinator"
-	"ledgersync/internal/endpoint"
+	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/stellar/chain"
 )
 
 func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }

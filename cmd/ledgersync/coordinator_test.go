@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/nodeclient"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 // listFreeAddresses avoids 127.0.0.1 where it can, since outgoing connections take their ports there.

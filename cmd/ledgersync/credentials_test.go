@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 )
 
 // TestCredentialsInURLsStayPrivate runs a node whose mirrors and network fail in ways that produce errors.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/runner"
-	"ledgersync/internal/verify"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 func init() { rootCommands = append(rootCommands, newDemoCommand) }

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
 )
 

@@ -6,9 +6,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/export"
-	"ledgersync/internal/machine"
-	"ledgersync/internal/progress"
+	"ledgersync/internal/command/export"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/platform/machine"
 )
 
 func init() { rootCommands = append(rootCommands, newExportCommand) }

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/config"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
 )
 
 // storedNodes lists a data directory of each released format version. Never

@@ -9,25 +9,59 @@ import (
 	"ledgersync/internal/testutil"
 )
 
+const internalPrefix = "ledgersync/internal/"
+
+// groupImports lists each directory of internal/ with the packages of other
+// groups that its non-test files may import. Every group may import platform
+// and storage/vfs.
+var groupImports = map[string]string{
+	"platform":    ``,
+	"stellar":     ``,
+	"engine":      `stellar`,
+	"storage":     `stellar`,
+	"wire":        `stellar|source/trust`,
+	"source":      `stellar|engine$|wire`,
+	"coordinator": `stellar|engine|source|wire`,
+	"worker":      `stellar|engine|source|storage|wire`,
+	"store":       `stellar|source|storage|wire`,
+	"query":       `stellar|engine|storage|wire|store/reader`,
+	"command":     `stellar|engine|source|storage|wire|store|query`,
+	"sim":         `stellar|engine|source|storage|wire|coordinator/scheduler|store|query|command`,
+	"testutil":    `stellar`,
+}
+
 // importRules forbid the non-test files of each package that matches importer,
 // and not exempt, to import a package that matches imported. A pattern matches a
 // path and the paths below it, without the prefix ledgersync/internal/.
 var importRules = []struct{ reason, importer, exempt, imported string }{
-	{"the product does not depend on its simulation", `.*`, `sim|ledgersync/(cmd|bench)`, `sim`},
-	{"roles communicate only through the protocol", `coordinator`, ``, `worker|store|query`},
-	{"roles communicate only through the protocol", `worker`, ``, `coordinator|store$|store/(reader|segmentstore|statefile|bucketcache)|query`},
-	{"roles communicate only through the protocol", `store|query`, ``, `coordinator|worker`},
-	{"a library does not depend on a role", `archive|bucketlist|chain|engine|segment|index|mirror|tip|trust|protocol|transport|catalog|vfs`, ``,
-		`coordinator|worker|store|query|cluster`},
-	{"decisions are separate from I/O", `scheduler|stitcher|inventory|trust`, ``, `os|net|syscall|vfs|transport|mirror|catalog`},
+	{"decisions are separate from I/O", `coordinator/(scheduler|stitcher|inventory)|source/trust`, ``,
+		`os|net|syscall|storage/vfs|wire/transport|source/mirror|coordinator/catalog`},
 	{"only the engine knows transaction semantics", `.*`, `engine|ledgersync/bench`, `engine/replay/.+`},
-	{"only the catalog uses etcd", `.*`, `catalog`, `go\.etcd\.io`},
+	{"only the catalog uses etcd", `.*`, `coordinator/catalog`, `go\.etcd\.io`},
 	{"these packages of the SDK link cloud clients", `.*`, ``, `github\.com/stellar/go-stellar-sdk/(historyarchive|ingest)`},
-	{"test support stays out of the binary", `.*`, `testutil|.*test$|vfs/memfs`, `testing|testutil|vfs/memfs|[^.]*test$`},
+	{"test support stays out of the binary", `.*`, `testutil|.*test$|storage/vfs/memfs`, `testing|testutil|storage/vfs/memfs|[^.]*test$`},
 }
 
 func matchPackage(pattern, path string) bool {
-	return regexp.MustCompile(`^(` + pattern + `)(/|$)`).MatchString(strings.TrimPrefix(path, "ledgersync/internal/"))
+	return regexp.MustCompile(`^(` + pattern + `)(/|$)`).MatchString(strings.TrimPrefix(path, internalPrefix))
+}
+
+func checkGroupImports(t *testing.T, importer string, imports []string) {
+	t.Helper()
+	relativePath, isInternal := strings.CutPrefix(importer, internalPrefix)
+	if !isInternal || strings.HasSuffix(importer, "test") {
+		return
+	}
+	group, _, _ := strings.Cut(relativePath, "/")
+	allowed, isKnown := groupImports[group]
+	if !isKnown {
+		t.Errorf("%s is in no group of groupImports", importer)
+	}
+	for _, imported := range imports {
+		if strings.HasPrefix(imported, internalPrefix) && !matchPackage(group+`|platform|storage/vfs|`+allowed, imported) {
+			t.Errorf("%s imports %s, but group %s may import only %q", importer, imported, group, allowed)
+		}
+	}
 }
 
 func TestImportsPointOneWay(t *testing.T) {
@@ -40,6 +74,7 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 	for line := range strings.Lines(string(output)) {
 		paths := strings.Fields(line)
+		checkGroupImports(t, paths[0], paths[1:])
 		for _, rule := range importRules {
 			if !matchPackage(rule.importer, paths[0]) || matchPackage(rule.exempt, paths[0]) {
 				continue

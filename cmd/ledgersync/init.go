@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/config"
+	"ledgersync/internal/command/config"
 )
 
 func init() { rootCommands = append(rootCommands, newInitCommand) }

@@ -20,15 +20,15 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment/segmenttest"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
 )
 
 func getReferenceArchive(t *testing.T, name string) testutil.ReferenceArchive {

@@ -11,7 +11,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 )
 
 // Exit codes.

@@ -14,15 +14,15 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/config"
-	"ledgersync/internal/nodeclient"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 // maxHaltSeconds is the guaranteed time from the last mirror's answer to the state halted.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestTrustedLedgersAreSyncedWhileTheNetworkIsDown(t *testing.T) {

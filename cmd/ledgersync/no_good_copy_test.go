@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // startMirrors serves source from two mirrors on which badPaths have no good copy, and returns their flags.

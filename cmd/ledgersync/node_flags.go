@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 // nodeFlags selects the node that a client command reads from.

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/config"
-	"ledgersync/internal/endpoint"
-	"ledgersync/internal/transport"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/transport"
 )
 
 // roleOptions is the flags that the coordinator, store and worker commands share.

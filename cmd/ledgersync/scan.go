@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/machine"
-	"ledgersync/internal/progress"
-	"ledgersync/internal/scan"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/command/scan"
+	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/stellar/archive"
 )
 
 func init() { rootCommands = append(rootCommands, newScanCommand) }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 )
 
 func TestScanCommand(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/machine"
-	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/command/statustext"
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 // maxBenchmarkRequests bounds the memory of the schedule and of the replies' claims.

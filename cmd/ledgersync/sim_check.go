@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/nodeclient"
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 func init() { simCommands = append(simCommands, newSimCheckCommand) }

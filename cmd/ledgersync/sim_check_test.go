@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 )
 
 // startProxy serves the node at nodeURL, and lets modify change the replies to paths that start with prefix.

@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/progress"
+	"ledgersync/internal/command/progress"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
 )

@@ -17,11 +17,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/progress"
+	"ledgersync/internal/command/progress"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
 )
 
 func init() { simCommands = append(simCommands, newSimMirrorCommand) }

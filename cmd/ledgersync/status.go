@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/command/statustext"
 )
 
 func init() { rootCommands = append(rootCommands, newStatusCommand) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/nodeclient"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil/browser"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {

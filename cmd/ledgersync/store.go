@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/config"
-	"ledgersync/internal/endpoint"
-	"ledgersync/internal/machine"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/query"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"

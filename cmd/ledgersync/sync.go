@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/config"
-	"ledgersync/internal/localsync"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/command/localsync"
+	"ledgersync/internal/wire/protocol"
 )
 
 func init() { rootCommands = append(rootCommands, newSyncCommand) }

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
 )
 
 const endpointMarker = "Query endpoint: "

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/progress"
-	"ledgersync/internal/verify"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/command/verify"
+	"ledgersync/internal/stellar/archive"
 )
 
 func init() { rootCommands = append(rootCommands, newVerifyCommand) }

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/verify"
+	"ledgersync/internal/command/verify"
+	"ledgersync/internal/stellar/chain"
 )
 
 func TestVerifyAndExportNameTheInvalidFlag(t *testing.T) {

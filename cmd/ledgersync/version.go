@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/buildinfo"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/platform/buildinfo"
+	"ledgersync/internal/wire/protocol"
 )
 
 func init() { rootCommands = append(rootCommands, newVersionCommand) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgersync/internal/config"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/worker"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 // administer applies request and returns once the catalog has the change.

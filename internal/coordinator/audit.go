@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/buildinfo"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/platform/buildinfo"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Audit, error) {

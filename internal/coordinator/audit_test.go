@@ -3,9 +3,9 @@ package coordinator
 import (
 	"testing"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/stitcher"
+	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestAuditListsArePaged(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/scheduler"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/scheduler"
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestMissingFileIsDueOnlyIfALaterCheckpointPrecededTheAttempt(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

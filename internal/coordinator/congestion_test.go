@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestUploadsAvoidOnlyAStoreWithMoreThanTheOthers(t *testing.T) {

@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/catalog"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // Defaults of Options.

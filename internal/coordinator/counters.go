@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

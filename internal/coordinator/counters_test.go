@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/scheduler"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 func (n *testNode) getAudit() *protocol.Audit {

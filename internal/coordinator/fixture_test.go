@@ -15,11 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/catalog"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 const (

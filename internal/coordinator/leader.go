@@ -9,15 +9,15 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"ledgersync/internal/catalog"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/inventory"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/scheduler"
-	"ledgersync/internal/stitcher"
-	"ledgersync/internal/trust"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

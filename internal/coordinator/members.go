@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/inventory"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/wire/protocol"
 )
 
 // member is a store of the cluster, connected or not.

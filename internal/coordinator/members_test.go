@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 func (n *testNode) drainStore(name string) error {

@@ -4,8 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"ledgersync/internal/nodemetrics"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/nodemetrics"
+	"ledgersync/internal/wire/protocol"
 )
 
 type metrics struct {

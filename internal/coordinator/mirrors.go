@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/wire/protocol"
 )
 
 // maxListedFiles limits the rejected files that status lists for one mirror.

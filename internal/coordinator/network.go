@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/tip"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/network"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // passphraseTimeout bounds one attempt, so that a silent mirror does not prevent the next.

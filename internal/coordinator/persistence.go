@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/catalog"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // Keys of the catalog. A page key ends with the first ledger of the page.

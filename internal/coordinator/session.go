@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // peerSilenceTimeout ends the session of a paused or cut-off worker or store.

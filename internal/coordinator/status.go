@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/inventory"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 type storeSession struct {

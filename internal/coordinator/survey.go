@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/scheduler"
-	"ledgersync/internal/tip"
-	"ledgersync/internal/trust"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

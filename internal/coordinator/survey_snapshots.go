@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/scheduler"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

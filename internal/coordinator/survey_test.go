@@ -3,9 +3,9 @@ package coordinator
 import (
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/trust"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 func TestAnchorsOfTheCatalogVerifyTheSamplesOfASurvey(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 // With these limits the timeline spans the whole leadership, or its last 12 hours.

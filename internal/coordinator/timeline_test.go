@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestTimelineKeepsItsSpanInBoundedMemory(t *testing.T) {

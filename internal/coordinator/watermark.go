@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/inventory"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/stitcher"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // How long a new leader waits for every store before a majority is enough. After

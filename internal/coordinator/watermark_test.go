@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestWatermarkWaitsForAMajorityOfRecords(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // How long a new leader waits for running workers to restate their leases. After

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Engine names, as given to --engine.

@@ -15,11 +15,11 @@ import (
 	"github.com/stellar/go-stellar-sdk/ingest"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/query"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
 )
 
 type transactionReply struct {

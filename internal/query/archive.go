@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"ledgersync/internal/archive"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/store/reader"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/query"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/store/reader"
 )
 

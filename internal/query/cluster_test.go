@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // syncTimeout only bounds a test that has already failed.

@@ -12,11 +12,11 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay"
-	"ledgersync/internal/index"
-	"ledgersync/internal/ledgerview"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
 )
 
 // encodeOwnerKey returns the LedgerKey of an account, or the prefix of the keys of its entries of another type.

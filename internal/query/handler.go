@@ -17,15 +17,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/index"
-	"ledgersync/internal/machine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/statuspage"
+	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/query/statuspage"
+	"ledgersync/internal/query/verifyapi"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
-	"ledgersync/internal/verify"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -52,7 +52,7 @@ var openAPIDescription []byte
 // Backend reads the data of the whole cluster. Its methods have the contracts
 // of *reader.Reader, which implements it.
 type Backend interface {
-	verify.Checker
+	verifyapi.Checker
 	GetIdentity() (protocol.Identity, error)
 	GetStatus(ctx context.Context) (*protocol.Status, error)
 	GetTimeline(ctx context.Context) (*protocol.Timeline, error)
@@ -128,7 +128,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.mux.HandleFunc("POST /rpc", h.serveRPC)
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
 	h.mux.HandleFunc("GET /archive/{path...}", h.serveArchive)
-	h.mux.Handle("GET "+verify.PathPrefix, verify.NewHandler(backend))
+	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
 	h.addReportRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h

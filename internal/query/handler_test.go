@@ -10,10 +10,10 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/query"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func (c *testChain) getRootAddress() string { return keypair.Root(c.passphrase).Address() }

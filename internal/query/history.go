@@ -10,9 +10,9 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/toid"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/ledgerview"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
 )
 

@@ -15,18 +15,18 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/query"
-	"ledgersync/internal/segment/segmenttest"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 const (

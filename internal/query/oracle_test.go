@@ -9,8 +9,8 @@ import (
 	"github.com/stellar/go-stellar-sdk/ingest"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
 )
 
 // The expected answers come from the SDK's decoder and ingest readers, not from the product's views.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/strkey"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // parseParameters returns the query parameters, each of which must be in names

@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"ledgersync/internal/nodemetrics"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/statuspage"
+	"ledgersync/internal/query/statuspage"
+	"ledgersync/internal/wire/nodemetrics"
+	"ledgersync/internal/wire/protocol"
 )
 
 const maxConcurrentAudits = 4

@@ -6,9 +6,9 @@ import (
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/buildinfo"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/platform/buildinfo"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 )
 

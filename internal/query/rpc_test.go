@@ -18,10 +18,10 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/query"
-	"ledgersync/internal/segment/segmenttest"
-	"ledgersync/internal/tip"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
 )
 
 func (n *testNode) newRPCClient() *rpcclient.Client {

@@ -8,8 +8,8 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/ledgerview"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
 

@@ -10,11 +10,11 @@ import (
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/wire/protocol"
 )
 
 const scriptedSegmentCount = 12

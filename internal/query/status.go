@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 type probeReply struct {

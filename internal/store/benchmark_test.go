@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
-	"ledgersync/internal/vfs"
 )
 
 // BenchmarkUpload uploads a set of segments over TLS to an empty store on the real disk.

@@ -18,15 +18,15 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/transport"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 const segmentSize chain.SegmentSize = 64

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // copyConcurrency is enough for the copies of small segments to share their syncs.

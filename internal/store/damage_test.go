@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/reader"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 // segmentFaults damages the file at path.

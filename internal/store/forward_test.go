@@ -5,7 +5,7 @@ import (
 	"context"
 	"testing"
 
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/storeclient"
 )
 
 func (s *testStore) uploadAndForward(targetName string, content []byte) (isForwarded bool, _ error) {

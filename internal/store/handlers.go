@@ -9,11 +9,11 @@ import (
 	"strconv"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (

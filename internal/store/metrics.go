@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const metricPrefix = "ledgersync_store_"

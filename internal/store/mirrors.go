@@ -5,11 +5,11 @@ import (
 	"io"
 	"sync/atomic"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
 )
 
 // mirrorSource fetches buckets for the read-through cache.

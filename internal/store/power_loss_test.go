@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment/segmenttest"
-	"ledgersync/internal/vfs/memfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 // acknowledgements is what a store had confirmed when it lost power.

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/ledgerview"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/protocol"
 )
 
 var absentHash = chain.Hash{1, 2, 3}

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // The deepest buckets belong to most snapshots, so at the start of a sync most

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // reportInterval leaves a margin below the longest allowed silence.

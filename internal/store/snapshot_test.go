@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/segment/segmenttest"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // fetchBucket returns nil only if the stores supplied content with the hash.

@@ -19,16 +19,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/machine"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/transport"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 // Defaults of Options.

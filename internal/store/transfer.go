@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 // transferStallTimeout ends a transfer whose client is paused or cut off, and

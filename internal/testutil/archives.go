@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // ReferenceArchive describes a history archive written by stellar-core.

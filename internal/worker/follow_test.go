@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/network"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func (f *fixture) startNetwork(retentionLedgers int) *network.Network {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (

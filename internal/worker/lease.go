@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 // lease is a running lease. The embedded assignment is immutable; last holds its present end.

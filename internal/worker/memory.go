@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ledgersync/internal/machine"
+	"ledgersync/internal/platform/machine"
 )
 
 const (

@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/none"
 	"ledgersync/internal/engine/replay"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/tip"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // node is what the worker derives from the coordinator's settings.

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/transport"
 )
 
 // Options configures a worker.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/tip"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

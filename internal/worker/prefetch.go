@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // The window is the number of checkpoints that are fetched ahead of the engine.

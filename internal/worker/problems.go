@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/protocol"
 )
 
 // problemKind identifies a problem. A later one of the same kind replaces it.

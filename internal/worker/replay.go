@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
 )
 
 // replayer is an engine session and its position. It may outlive a lease.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/vfs/memfs"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 func TestSegmentsDoNotDependOnChunkBoundaries(t *testing.T) {

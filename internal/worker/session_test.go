@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // startHeldLease starts a worker whose lease of ledgers 1 to 383 waits after ledger 191.

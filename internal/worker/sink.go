@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"slices"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/segment"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 )
 
 // maxQueuedBatches bounds the queue of small batches; a byteBudget bounds that of large ones.

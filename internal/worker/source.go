@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // source supplies archive data to leases, and implements engine.Source for

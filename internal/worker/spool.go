@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (

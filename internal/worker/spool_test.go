@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"ledgersync/internal/vfs/memfs"
+	"ledgersync/internal/storage/vfs/memfs"
 )
 
 // The budget changes between writes, so blocks in memory and on disk interleave.

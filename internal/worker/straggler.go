@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // After heavy packet loss, a connection can stay slow although its link is idle again.

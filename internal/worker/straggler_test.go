@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
 )
 
 func TestStragglerIsRepeatedOnceWhenItsLeaseWaitsForIt(t *testing.T) {

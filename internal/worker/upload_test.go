@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 func TestFailedForwardingFallsBackToDirectUploads(t *testing.T) {

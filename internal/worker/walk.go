@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // walkWindow is the number of header files that a walk fetches at once.

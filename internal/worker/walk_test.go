@@ -5,10 +5,10 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestWalkLinksPastMirrorsOfAnotherChain(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/transport"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 // leaveTimeout bounds the wait for the coordinator to receive the last report.

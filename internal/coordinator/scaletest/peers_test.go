@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 const segmentSize = chain.DefaultSegmentSize

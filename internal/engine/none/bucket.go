@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const blockBytes = 256 << 10

@@ -10,14 +10,14 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/none"
-	"ledgersync/internal/mirror"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
 )
 
 func requireNoError(t *testing.T, err error) {

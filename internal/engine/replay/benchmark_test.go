@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 )
 
 // BenchmarkAdvance replays the last 200,000 transactions of the archive

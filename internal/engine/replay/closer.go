@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 )
 
 // closer closes consecutive ledgers for a session or a Producer. After an error

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

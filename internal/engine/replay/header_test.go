@@ -6,7 +6,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
+	"ledgersync/internal/stellar/archive"
 )
 
 func FuzzParseHeader(f *testing.F) {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Transaction is a parsed and hashed envelope.

@@ -13,12 +13,12 @@ import (
 	"fmt"
 	"runtime"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/signature"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

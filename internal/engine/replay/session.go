@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Layout of a legacy TransactionHistoryEntry.

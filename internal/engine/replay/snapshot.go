@@ -3,10 +3,10 @@ package replay
 import (
 	"context"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/bucketlist"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 )
 
 // restoreList loads the bucket list of start, an anchored checkpoint ledger.

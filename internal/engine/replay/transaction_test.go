@@ -10,7 +10,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 const alice, bob, issuer, absent testAccount = "alice", "bob", "issuer", "absent"

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/statustext"
 )
 
 // stopTimeout is how long an interrupted run has to stop its processes.

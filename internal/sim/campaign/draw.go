@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strconv"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 // drawer builds one scenario.

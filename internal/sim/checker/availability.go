@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // CountDataQueries counts the requests for stitched ledgers, past accounts and archive files that

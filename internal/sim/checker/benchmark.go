@@ -17,7 +17,7 @@ import (
 	"github.com/creachadair/jrpc2"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

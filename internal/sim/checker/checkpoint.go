@@ -10,7 +10,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // checkpointCheck compares the final data of one checkpoint, and the recorded claims about it, with the reference.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Outcome classifies a reply.

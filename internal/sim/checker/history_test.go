@@ -8,7 +8,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"pgregory.net/rapid"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // growingRegister is the specification: each read may first see any increase.

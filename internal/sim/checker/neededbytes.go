@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // ListNeededFiles returns the paths that a sync needs from the mirrors: every header

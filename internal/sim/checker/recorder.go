@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

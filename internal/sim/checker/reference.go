@@ -19,7 +19,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Reference is the true chain.

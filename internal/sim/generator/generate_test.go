@@ -13,11 +13,11 @@ import (
 	"runtime"
 	"testing"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 var testParameters = scenario.Chain{

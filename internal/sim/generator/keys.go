@@ -9,7 +9,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // maxKeyCacheBits limits the key cache to about 250 MB.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 // formatVersion changes whenever the same parameters give a different chain.

@@ -1,6 +1,6 @@
 package generator
 
-import "ledgersync/internal/chain"
+import "ledgersync/internal/stellar/chain"
 
 // ProtocolVersion is the protocol of a generated chain from ledger 2 on.
 const ProtocolVersion = 19

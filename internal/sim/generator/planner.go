@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 // planner decides the transactions of consecutive ledgers. Its output is a

@@ -3,7 +3,7 @@ package generator
 import (
 	"math/rand/v2"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // retainedBalance covers the reserve of every subentry that an account may

@@ -1,6 +1,6 @@
 package generator
 
-import "ledgersync/internal/progress"
+import "ledgersync/internal/command/progress"
 
 // ForwardProgress returns a callback for Generate or GenerateFork that updates reporter.
 func ForwardProgress(reporter *progress.Reporter) func(Progress) {

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"sync"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}

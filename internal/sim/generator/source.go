@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // DirectorySource is an engine.Source over archive directories that the

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
 )
 
 // ControlPrefix starts the paths of the control endpoints: GET counters, POST

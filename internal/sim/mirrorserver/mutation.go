@@ -13,9 +13,9 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // maxCached404Count bounds the cache of 404 replies. It is emptied when full.

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ledgersync/internal/archive"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/stellar/archive"
 )
 
 const (

@@ -16,10 +16,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // redirectPrefix is where the redirect fault sends a client, below the archive root.

@@ -19,10 +19,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 var headerPath = archive.GetCheckpointPath(archive.CategoryLedger, 255)

@@ -3,11 +3,11 @@ package model
 import (
 	"math"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/scheduler"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Resource is a capacity that limits the sync.

@@ -9,9 +9,9 @@ import (
 	"math"
 	"slices"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Limits of Parameters.

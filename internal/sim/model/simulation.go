@@ -8,11 +8,11 @@ import (
 	"sort"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/scheduler"
-	"ledgersync/internal/trust"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

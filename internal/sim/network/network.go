@@ -16,10 +16,10 @@ import (
 
 	"github.com/creachadair/jrpc2/jhttp"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Limits of Options.RetentionLedgers. The minimum keeps every ledger that is

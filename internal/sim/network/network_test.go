@@ -17,9 +17,9 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/archive"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/stellar/archive"
 )
 
 func startNetwork(t *testing.T, options Options) (*Network, string) {

@@ -12,9 +12,9 @@ import (
 	"github.com/creachadair/jrpc2/jhttp"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Stellar RPC's default limits.

@@ -12,13 +12,13 @@ import (
 	"path/filepath"
 	"runtime/debug"
 
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/nodeclient"
-	"ledgersync/internal/progress"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/verify"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 // checkNode checks the history and, unless skipData is set, the final data.

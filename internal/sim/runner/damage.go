@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

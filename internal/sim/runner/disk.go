@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/store/segmentstore"
 )
 

@@ -9,15 +9,15 @@ import (
 	"strconv"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/endpoint"
+	"ledgersync/internal/command/progress"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/progress"
+	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 // environment is everything outside the cluster: the chain, its mirrors and its network.

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // plannedFault is a process fault of the scenario and its state.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestOnlyALostLeaseCountsAsReassigned(t *testing.T) {

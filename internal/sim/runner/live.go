@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/network"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const livePollInterval = 2 * time.Millisecond

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // minExpectedFaults is the expected count from which a fault that is drawn at

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
 )

@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 // ObserveOptions configures Observe.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 )
 

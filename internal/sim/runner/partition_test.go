@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/cluster"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 )
 

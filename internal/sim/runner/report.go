@@ -8,10 +8,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/stellar/chain"
 )
 
 // OutcomeStalled is the outcome of a run that neither synced nor halted.

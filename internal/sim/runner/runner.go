@@ -14,11 +14,11 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/config"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/protocol"
 )
 
 // DefaultStallTimeout is the default of Options.StallTimeout, before mirror outages are added.

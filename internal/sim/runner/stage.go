@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
 )
 
 // minUploadReadBytes tells the body of an upload from a handshake or a request without one.

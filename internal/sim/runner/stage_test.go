@@ -3,9 +3,9 @@ package runner
 import (
 	"testing"
 
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/protocol"
 )
 
 // Withheld reports keep a node behind a live tip, so the run would never end.

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/cluster"
-	"ledgersync/internal/progress"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/statustext"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 const completeFile = `{"name":"all","chain":{"seed":2,"ledgers":1000,"accounts":30,"zipf":1.1,"failed_tx_fraction":0.16,"load":[[0.1,2],[0.5,10],[0.5,20],[0.9,0]]},

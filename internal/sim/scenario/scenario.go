@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Scenario is a parsed scenario file. It marshals back to an equivalent file.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strconv"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Limits of a scenario.

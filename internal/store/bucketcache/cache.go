@@ -18,9 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/segment/segmenttest"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/bucketcache"
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/vfs/memfs"
 )
 
 const bucketBytes = 600_000

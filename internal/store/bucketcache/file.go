@@ -8,8 +8,8 @@ import (
 	"io"
 	"io/fs"
 
-	"ledgersync/internal/vfs"
-	"ledgersync/internal/wait"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (

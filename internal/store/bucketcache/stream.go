@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 var errRestarted = errors.New("the fetch has restarted")

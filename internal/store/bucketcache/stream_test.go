@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/bucketcache"
-	"ledgersync/internal/vfs/memfs"
 )
 
 func TestStreamSucceedsOnlyWithTheVerifiedAttempt(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
 )
 
 // SegmentCheck is the result of the deep check of one replica.

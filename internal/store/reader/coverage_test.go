@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 )
 
 func TestFindGapAgreesWithALedgerScan(t *testing.T) {

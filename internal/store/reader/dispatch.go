@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/chain"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
 )
 

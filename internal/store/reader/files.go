@@ -9,10 +9,10 @@ import (
 	"math"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/segment"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
 )
 
 const (

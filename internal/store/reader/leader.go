@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // leaderTimeout is as long as a failover may take.

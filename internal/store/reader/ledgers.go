@@ -6,9 +6,9 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/ledgerview"
-	"ledgersync/internal/segment"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/segment"
 )
 
 // A scan reads batches that grow between these sizes, so that a short scan

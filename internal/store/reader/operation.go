@@ -11,12 +11,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // localStore is the segments of this store.

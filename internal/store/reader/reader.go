@@ -19,10 +19,10 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/statefile"
-	"ledgersync/internal/transport"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // Every error of a Reader matches exactly one of these.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
-	"ledgersync/internal/audit"
-	"ledgersync/internal/protocol"
+	"ledgersync/internal/wire/audit"
+	"ledgersync/internal/wire/protocol"
 )
 
 // GetTimeline returns the progress of the node over time. The reply is shared and must not be modified.

@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/ledgerview"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
 )
 
 const maxSearchBatchSize = 4096

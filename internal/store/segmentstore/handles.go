@@ -6,8 +6,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"ledgersync/internal/segment"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 )
 
 // handle is an open segment. Its file closes with the last reference, so

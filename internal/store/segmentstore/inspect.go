@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 )
 
 // FileSuffix ends the name of a segment file, which is never modified.

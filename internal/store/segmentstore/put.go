@@ -6,12 +6,12 @@ import (
 	"io"
 	"path/filepath"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 // ConflictError reports a segment whose range the store holds with different

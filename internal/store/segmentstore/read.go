@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"syscall"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 )
 
 // Read calls read with the longest segment that contains sequence. If that

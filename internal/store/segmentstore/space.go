@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"ledgersync/internal/store/storeclient"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (

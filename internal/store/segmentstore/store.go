@@ -20,13 +20,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/archive"
-	"ledgersync/internal/chain"
-	"ledgersync/internal/index"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/store/storeclient"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (

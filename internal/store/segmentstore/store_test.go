@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/segment"
-	"ledgersync/internal/segment/segmenttest"
-	"ledgersync/internal/vfs/memfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 var requireNoError = segmenttest.RequireNoError

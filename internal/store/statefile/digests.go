@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (

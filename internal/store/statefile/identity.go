@@ -9,9 +9,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 const identityFileName = "identity.json"

@@ -11,9 +11,9 @@ import (
 	"reflect"
 	"sync"
 
-	"ledgersync/internal/chain"
-	"ledgersync/internal/protocol"
-	"ledgersync/internal/vfs"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 // The record file has a fixed size and is overwritten in place, so an update

@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/chain"
 )
 
 // sortItem caches the leading bytes of a sort key, which nearly always decide a comparison.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/stellar/chain"
 )
 
 const (

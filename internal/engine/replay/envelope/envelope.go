@@ -9,8 +9,8 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Limits of the XDR definitions.

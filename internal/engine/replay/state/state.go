@@ -15,7 +15,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/bucketlist"
+	"ledgersync/internal/stellar/bucketlist"
 )
 
 // maxKeyBytes is the size of the longest supported key: a data entry with a 64-byte name.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/bucketlist"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/bucketlist"
 )
 
 func TestCacheStaysWithinBudget(t *testing.T) {

@@ -4,9 +4,9 @@ package generatortest
 import (
 	"testing"
 
-	"ledgersync/internal/chain"
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 // Chain is a generated chain in a directory that is removed when the test ends.

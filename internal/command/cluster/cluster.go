@@ -1,0 +1,323 @@
+// Package cluster runs the roles of a node as supervised child processes on
+// one machine. Each has a directory and a log under the node's data directory.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/audit"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+// Roles, as given in the first argument of a child.
+const (
+	RoleCoordinator = "coordinator"
+	RoleStore       = "store"
+	RoleWorker      = "worker"
+)
+
+const (
+	// stopGracePeriod is how long a store or coordinator has to stop. Both are crash-safe.
+	stopGracePeriod = 2 * time.Second
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+)
+
+// Spec describes a local cluster.
+type Spec struct {
+	Coordinators int
+	// Node holds the counts of stores and workers. Anchors replaces its trusted hashes.
+	Node    config.Node
+	Anchors []chain.Anchor
+	Query   config.Query // its Listen is ignored
+	// QueryListener, if set, is shared by all stores, so that it answers while
+	// any of them runs. Otherwise each store has its own loopback port.
+	QueryListener  *net.TCPListener
+	WorkerMemoryMB int // 0 for a share of the machine
+	// WorkerCommand, if set, replaces "worker" in the arguments of each worker.
+	WorkerCommand []string
+	// Environment holds additional NAME=value pairs for every child.
+	Environment []string
+	// Advertise, if set, returns the address at which other processes reach an internal port of owner.
+	Advertise func(owner *Process, listenAddress string) (string, error)
+}
+
+// Cluster is a set of processes. Its exported fields do not change.
+type Cluster struct {
+	// Processes holds the coordinators, then the stores, then the workers.
+	Processes []*Process
+	// Exits delivers each unrequested end of a process. The owner must receive from it until Stop.
+	Exits <-chan Exit
+
+	spec       Spec
+	directory  *Directory
+	executable string
+	ports      portReservations
+	leader     *transport.LeaderClient
+	// files holds the supervisor's copies of the inherited descriptors, in order.
+	files          []*os.File
+	livenessWriter *os.File
+	exits          chan Exit
+	stopped        chan struct{}
+}
+
+// New prepares directory and the processes of spec, and starts none. The caller must call Stop.
+func New(directory *Directory, spec Spec) (*Cluster, error) {
+	c := &Cluster{spec: spec, directory: directory, exits: make(chan Exit), stopped: make(chan struct{})}
+	c.Exits = c.exits
+	if err := c.prepare(); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Start starts every process at once. The roles find each other in any order.
+func (c *Cluster) Start() {
+	c.ports.prepareForChildren()
+	var group sync.WaitGroup
+	for _, process := range c.Processes {
+		group.Go(process.Start)
+	}
+	group.Wait()
+}
+
+// Stop ends every process and returns when all have been reaped. It may be called once.
+func (c *Cluster) Stop() {
+	var group sync.WaitGroup
+	for _, process := range c.Processes {
+		gracePeriod := stopGracePeriod
+		if process.Role == RoleWorker {
+			gracePeriod = 0 // no worker remains to take over a chunk
+		}
+		group.Go(func() { process.Stop(gracePeriod) })
+	}
+	group.Wait()
+	close(c.stopped)
+	if c.leader != nil {
+		c.leader.Close()
+	}
+	for _, file := range append(c.files, c.livenessWriter) {
+		_ = file.Close()
+	}
+	c.ports.release()
+}
+
+// ListProcesses returns the processes of one role.
+func (c *Cluster) ListProcesses(role string) []*Process {
+	return slices.DeleteFunc(slices.Clone(c.Processes), func(process *Process) bool { return process.Role != role })
+}
+
+// Observation is a status and the time at which it was requested.
+type Observation struct {
+	*protocol.Status
+	Invoked time.Time
+}
+
+// WatchStatus polls the leading coordinator until ctx ends. The interval grows
+// with the elapsed time, so that a short sync ends promptly and a long one is polled rarely.
+func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
+	observations := make(chan Observation)
+	go func() {
+		for start := time.Now(); ctx.Err() == nil; time.Sleep(min(max(minPollInterval, time.Since(start)/200), maxPollInterval)) {
+			invoked := time.Now()
+			status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, c.leader, protocol.GetStatusProcedure, &protocol.Empty{})
+			if err != nil {
+				continue
+			}
+			select {
+			case observations <- Observation{status, invoked}:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return observations
+}
+
+// WriteAuditReport writes the node's audit report, as audit.WriteReport does.
+func (c *Cluster) WriteAuditReport(ctx context.Context, output io.Writer) error {
+	return audit.WriteReport(ctx, c.leader, output)
+}
+
+func (c *Cluster) prepare() error {
+	var err error
+	if c.executable, err = os.Executable(); err != nil {
+		return err
+	}
+	livenessReader, livenessWriter, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	c.files, c.livenessWriter = []*os.File{livenessReader}, livenessWriter
+	if c.spec.QueryListener != nil {
+		file, err := duplicateListener(c.spec.QueryListener)
+		if err != nil {
+			return err
+		}
+		c.files = append(c.files, file)
+	}
+	peerAddresses, err := c.directory.prepare(&c.spec, &c.ports)
+	if err != nil {
+		return err
+	}
+	credentials, err := transport.LoadCredentials(c.directory.getPath(config.SecretFileName))
+	if err != nil {
+		return err
+	}
+	direct, advertised, err := c.addCoordinators(peerAddresses)
+	if err != nil {
+		return err
+	}
+	c.leader = transport.NewLeaderClient(credentials, direct)
+	if err := errors.Join(c.addStores(), c.addWorkers()); err != nil {
+		return err
+	}
+	for _, process := range c.Processes {
+		process.arguments = append(process.arguments, "--coordinator-addresses", strings.Join(advertised, ","))
+	}
+	return c.directory.writeEndpoints(c.Processes, direct)
+}
+
+func (c *Cluster) addProcess(role string, index int, command ...string) (*Process, error) {
+	admin, err := c.ports.reserve(0)
+	if err != nil {
+		return nil, err
+	}
+	name := getProcessName(role, index)
+	process := &Process{
+		Name: name, Role: role, AdminAddress: admin.String(),
+		Directory: c.directory.getPath(name),
+		LogPath:   c.directory.getPath(filepath.Join(LogDirectoryName, name+".log")),
+		files:     c.files[:1],
+		reportExit: func(exit Exit) {
+			select {
+			case c.exits <- exit:
+			case <-c.stopped:
+			}
+		},
+	}
+	process.arguments = slices.Concat([]string{c.executable}, command, []string{
+		"--data", process.Directory, "--secret-file", c.directory.getPath(config.SecretFileName), "--admin-listen", process.AdminAddress,
+	})
+	process.environment = append(listChildVariables(), c.spec.Environment...)
+	c.Processes = append(c.Processes, process)
+	return process, nil
+}
+
+func getProcessName(role string, index int) string { return role + "-" + strconv.Itoa(index) }
+
+func (c *Cluster) advertise(owner *Process, listenAddress string) (string, error) {
+	if c.spec.Advertise == nil {
+		return listenAddress, nil
+	}
+	return c.spec.Advertise(owner, listenAddress)
+}
+
+// addInternalPort gives owner its internal endpoint.
+func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised string, err error) {
+	port, err := c.ports.reserve(0)
+	if err != nil {
+		return "", "", err
+	}
+	owner.arguments = append(owner.arguments, "--internal-listen", port.String())
+	advertised, err = c.advertise(owner, port.String())
+	return port.String(), advertised, err
+}
+
+// addCoordinators returns the coordinators' listen and advertised addresses.
+func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []string, err error) {
+	node := c.spec.Node
+	node.TrustedHashesFile, node.TrustedHashes = "", nil
+	if len(c.spec.Anchors) > 0 {
+		node.TrustedHashesFile = c.directory.getPath(trustedHashesFileName)
+	}
+	count := len(peerAddresses)
+	direct, advertised, advertisedPeers := make([]string, count), make([]string, count), make([]string, count)
+	for index, peerAddress := range peerAddresses {
+		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, "--read-through=false")
+		if err != nil {
+			return nil, nil, err
+		}
+		if direct[index], advertised[index], err = c.addInternalPort(process); err != nil {
+			return nil, nil, err
+		}
+		if advertisedPeers[index], err = c.advertise(process, peerAddress); err != nil {
+			return nil, nil, err
+		}
+		// Unlike arguments, the environment is hidden from other users, and URLs may hold credentials.
+		process.environment = append(process.environment, config.ListVariables(node.AddFlags)...)
+		process.limitThreads(4)
+	}
+	for _, process := range c.ListProcesses(RoleCoordinator) {
+		process.arguments = append(process.arguments, "--peer-addresses", strings.Join(advertisedPeers, ","))
+	}
+	return direct, advertised, nil
+}
+
+func (c *Cluster) addStores() error {
+	for index := range c.spec.Node.Stores {
+		process, err := c.addProcess(RoleStore, index, RoleStore, "--name", getProcessName(RoleStore, index))
+		if err != nil {
+			return err
+		}
+		_, advertised, err := c.addInternalPort(process)
+		if err != nil {
+			return err
+		}
+		query := c.spec.Query
+		if c.spec.QueryListener != nil {
+			process.files, process.QueryAddress = c.files, c.spec.QueryListener.Addr().String()
+			query.Listen = endpoint.DescriptorPrefix + strconv.Itoa(queryDescriptor)
+		} else {
+			port, err := c.ports.reserve(0)
+			if err != nil {
+				return err
+			}
+			process.QueryAddress, query.Listen = port.String(), port.String()
+		}
+		process.arguments = append(process.arguments, "--advertise", advertised)
+		process.environment = append(process.environment, config.ListVariables(query.AddFlags)...)
+	}
+	return nil
+}
+
+func (c *Cluster) addWorkers() error {
+	command := c.spec.WorkerCommand
+	if command == nil {
+		command = []string{RoleWorker}
+	}
+	memoryMB := cmp.Or(c.spec.WorkerMemoryMB, computeWorkerMemoryMB(c.spec.Node.Workers))
+	for index := range c.spec.Node.Workers {
+		process, err := c.addProcess(RoleWorker, index, command...)
+		if err != nil {
+			return err
+		}
+		process.arguments = append(process.arguments, "--name", process.Name,
+			"--bucket-directory", c.directory.getPath(BucketDirectoryName), "--worker-memory-mb", strconv.Itoa(memoryMB))
+		process.limitThreads(ComputeWorkerThreads(c.spec.Node.Workers))
+	}
+	return nil
+}
+
+// limitThreads sets GOMAXPROCS to at most count. With the default, each of many
+// processes would run garbage collection threads on every core.
+func (p *Process) limitThreads(count int) {
+	p.environment = append(p.environment, fmt.Sprintf("GOMAXPROCS=%d", min(count, runtime.GOMAXPROCS(0))))
+}

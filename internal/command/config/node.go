@@ -1,0 +1,169 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+)
+
+// MaxProcesses limits the number of stores and of workers.
+const MaxProcesses = 4096
+
+// Node is the settings of a node as a whole, which its coordinators read. A
+// zero count or duration selects its default.
+type Node struct {
+	Mirrors           []string // as ParseMirror reads them
+	TrustedHashesFile string
+	TrustedHashes     []string // LEDGER:HASH
+	NetworkURL        string
+
+	Engine, Passphrase        string
+	SegmentLedgers            int
+	Stores, Workers, Replicas int
+
+	TransientTimeout, PublishGrace, StoreTimeout time.Duration
+}
+
+// AddFlags binds n to flags, with its present values as the defaults.
+func (n *Node) AddFlags(flags *pflag.FlagSet) {
+	if n.Engine == "" {
+		n.Engine = engine.NameReplay
+	}
+	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
+	flags.StringVar(&n.TrustedHashesFile, "trusted-hashes", n.TrustedHashesFile, "`file` of trusted ledger hashes, as written by stellar-core verify-checkpoints")
+	flags.StringArrayVar(&n.TrustedHashes, "trusted-hash", n.TrustedHashes, "trusted ledger hash as `LEDGER:HASH` (repeatable)")
+	flags.StringVar(&n.NetworkURL, "network", n.NetworkURL, "`URL` of a trusted Stellar RPC endpoint whose tip the node follows")
+	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes every transaction, none only proves files by hash")
+	flags.StringVar(&n.Passphrase, "network-passphrase", n.Passphrase, "network `passphrase` (default: found from the mirrors and the trust source)")
+	flags.IntVar(&n.SegmentLedgers, "segment-ledgers", n.SegmentLedgers, "ledgers in a segment, a multiple of 64, fixed when the node is created (default 256)")
+	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores (default 1)")
+	flags.IntVar(&n.Workers, "workers", n.Workers, "number of workers (default: to suit this machine for sync, unknown for a coordinator)")
+	flags.IntVar(&n.Replicas, "replicas", n.Replicas, "copies of each segment (default min(2, stores))")
+	flags.DurationVar(&n.TransientTimeout, "transient-timeout", n.TransientTimeout, "how long a file may fail without a definite answer before the sync halts (default 5m)")
+	flags.DurationVar(&n.PublishGrace, "publish-grace", n.PublishGrace, "how long a trusted checkpoint may be absent from the mirrors before it counts as missing (default 5m)")
+	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default 1m)")
+	MarkPaths(flags, MirrorFlag, "trusted-hashes")
+}
+
+// Sources is the parsed mirrors and trusted hashes of a Node.
+type Sources struct {
+	Mirrors []protocol.MirrorConfig
+	Anchors []chain.Anchor // ascending
+}
+
+// Resolve validates n, sets the default counts of stores and replicas, makes the
+// mirrors absolute and reads the trusted hashes. An error names the flag and its value.
+func (n *Node) Resolve() (sources Sources, err error) {
+	if err := n.ResolveCounts(); err != nil {
+		return sources, err
+	}
+	if len(n.Mirrors) == 0 {
+		return sources, errors.New("--mirror is required; give the URL or path of at least one history archive")
+	}
+	if sources.Mirrors, err = n.ResolveMirrors(); err != nil {
+		return sources, err
+	}
+	if n.TrustedHashesFile == "" && len(n.TrustedHashes) == 0 && n.NetworkURL == "" {
+		return sources, errors.New("no source of trust: give --trusted-hashes FILE, --trusted-hash LEDGER:HASH or --network URL, since mirrors alone prove nothing")
+	}
+	if n.NetworkURL != "" {
+		client, err := tip.NewClient(n.NetworkURL)
+		if err != nil {
+			return sources, fmt.Errorf("--network %.100q: %w", extractHost(n.NetworkURL), err)
+		}
+		client.Close()
+	}
+	if sources.Anchors, err = archive.LoadAnchors(n.TrustedHashesFile, n.TrustedHashes); err != nil {
+		return sources, err
+	}
+	if len(sources.Anchors) == 0 && n.NetworkURL == "" {
+		return sources, fmt.Errorf("no source of trust: --trusted-hashes %s has no hashes", n.TrustedHashesFile)
+	}
+	return sources, nil
+}
+
+// extractHost returns the host of a URL that may be invalid, or "". Its other parts may hold credentials.
+func extractHost(text string) string {
+	if !strings.Contains(text, "://") {
+		text = "//" + text
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || strings.Contains(text, "@") && parsed.User == nil {
+		return ""
+	}
+	return parsed.Host
+}
+
+// ResolveCounts validates the engine, counts and timeouts, and sets the default counts of stores and replicas.
+func (n *Node) ResolveCounts() error {
+	if n.Engine != "" && n.Engine != engine.NameReplay && n.Engine != engine.NameNone {
+		return fmt.Errorf("--engine is %.60q, expected %s or %s", n.Engine, engine.NameReplay, engine.NameNone)
+	}
+	if n.SegmentLedgers < 0 || n.SegmentLedgers > segment.MaxLedgerCount || n.SegmentLedgers%chain.CheckpointLedgers != 0 {
+		return fmt.Errorf("--segment-ledgers is %d, expected a multiple of %d up to %d", n.SegmentLedgers, chain.CheckpointLedgers, segment.MaxLedgerCount)
+	}
+	if n.Stores == 0 {
+		n.Stores = 1
+	}
+	if n.Replicas == 0 {
+		n.Replicas = min(2, n.Stores)
+	}
+	switch {
+	case n.Stores < 0 || n.Stores > MaxProcesses:
+		return fmt.Errorf("--stores is %d, expected 1 to %d", n.Stores, MaxProcesses)
+	case n.Workers < 0 || n.Workers > MaxProcesses:
+		return fmt.Errorf("--workers is %d, expected 1 to %d", n.Workers, MaxProcesses)
+	case n.Replicas < 0 || n.Replicas > n.Stores:
+		return fmt.Errorf("--replicas is %d, expected 1 to --stores, which is %d", n.Replicas, n.Stores)
+	case n.TransientTimeout < 0 || n.PublishGrace < 0 || n.StoreTimeout < 0:
+		return fmt.Errorf("--transient-timeout, --publish-grace and --store-timeout are %v, %v and %v, expected no negative duration",
+			n.TransientTimeout, n.PublishGrace, n.StoreTimeout)
+	}
+	return nil
+}
+
+// ResolveMirrors parses n.Mirrors and rewrites them in absolute form. A repeated URL is kept once.
+func (n *Node) ResolveMirrors() ([]protocol.MirrorConfig, error) {
+	var mirrors []protocol.MirrorConfig
+	var texts []string
+	for _, text := range n.Mirrors {
+		parsed, err := ParseMirror(text)
+		if err != nil {
+			return nil, fmt.Errorf("--mirror: %w", err)
+		}
+		if !slices.ContainsFunc(mirrors, func(other protocol.MirrorConfig) bool { return other.URL == parsed.URL }) {
+			mirrors, texts = append(mirrors, parsed), append(texts, formatMirror(parsed))
+		}
+	}
+	n.Mirrors = texts
+	return mirrors, nil
+}
+
+// CheckMirrorDirectory returns an error if a mirror is a local path that is not a directory.
+func CheckMirrorDirectory(mirror protocol.MirrorConfig) error {
+	parsed, err := url.Parse(mirror.URL)
+	if err != nil || parsed.Scheme != "file" {
+		return nil
+	}
+	info, err := os.Stat(parsed.Path)
+	if err != nil {
+		return fmt.Errorf("%s: %w; expected the directory of an archive, or a URL that starts with http://, https:// or file://", parsed.Path, errors.Unwrap(err))
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("%s is a file, expected the directory of an archive", parsed.Path)
+	}
+	return nil
+}

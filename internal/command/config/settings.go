@@ -1,0 +1,133 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/wire/transport"
+)
+
+// Default addresses.
+const (
+	DefaultCoordinatorPort = 7700 // its etcd peer port is the next one
+	DefaultStorePort       = 7702
+	DefaultQueryAddress    = "127.0.0.1:8000"
+)
+
+// ListVariables returns the NAME=value pairs that give another process the
+// present values of the flags that addFlags binds.
+func ListVariables(addFlags func(*pflag.FlagSet)) []string {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	addFlags(flags)
+	var pairs []string
+	flags.VisitAll(func(flag *pflag.Flag) {
+		value := flag.Value.String()
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			value = strings.Join(list.GetSlice(), " ")
+		}
+		pairs = append(pairs, GetVariableName(flag.Name)+"="+value)
+	})
+	return pairs
+}
+
+// Membership is what any process needs to reach a cluster.
+type Membership struct {
+	CoordinatorAddresses []string
+	SecretFile           string
+}
+
+// AddFlags binds m to flags.
+func (m *Membership) AddFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&m.CoordinatorAddresses, "coordinator-addresses", nil, "`HOST:PORT` of each coordinator, separated by commas")
+	flags.StringVar(&m.SecretFile, "secret-file", "", "`file` with the cluster secret, as written by init")
+	MarkPaths(flags, "secret-file")
+}
+
+// Resolve validates m and returns the credentials that its secret determines.
+func (m *Membership) Resolve() (*transport.Credentials, error) {
+	if err := m.checkAddresses(); err != nil {
+		return nil, err
+	}
+	if m.SecretFile == "" {
+		return nil, errors.New("--secret-file is required; give the secret that init wrote, or --config")
+	}
+	credentials, err := transport.LoadCredentials(m.SecretFile)
+	if err != nil {
+		return nil, fmt.Errorf("--secret-file: %w", err)
+	}
+	return credentials, nil
+}
+
+func (m *Membership) checkAddresses() error {
+	if len(m.CoordinatorAddresses) == 0 {
+		return errors.New("--coordinator-addresses is required; give HOST:PORT of each coordinator, or --config")
+	}
+	for index, address := range m.CoordinatorAddresses {
+		m.CoordinatorAddresses[index] = strings.TrimSpace(address)
+		if err := endpoint.CheckAddress(m.CoordinatorAddresses[index]); err != nil {
+			return fmt.Errorf("--coordinator-addresses: %w", err)
+		}
+	}
+	return nil
+}
+
+// Query is the settings of the query port.
+type Query struct {
+	Listen                         string
+	TLSCertificateFile, TLSKeyFile string
+	TokenFile                      string
+}
+
+// AddFlags binds q to flags, with its present values as the defaults.
+func (q *Query) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&q.Listen, "listen", q.Listen, "`HOST:PORT` of the query endpoint (default "+DefaultQueryAddress+", or a free port if that is in use)")
+	flags.StringVar(&q.TLSCertificateFile, "tls-certificate", q.TLSCertificateFile, "PEM `file` with the certificate chain of the query endpoint")
+	flags.StringVar(&q.TLSKeyFile, "tls-key", q.TLSKeyFile, "PEM `file` with the key of --tls-certificate")
+	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token that queries must present")
+	MarkPaths(flags, "tls-certificate", "tls-key", "token-file")
+}
+
+// Access is the protection of the query port. Its zero value is plain HTTP without a token.
+type Access struct {
+	Certificate *tls.Certificate
+	Token       string
+}
+
+// FormatURL returns the base URL of the query port at listener.
+func (a Access) FormatURL(listener net.Listener) string {
+	if a.Certificate != nil {
+		return "https://" + listener.Addr().String()
+	}
+	return "http://" + listener.Addr().String()
+}
+
+// LoadAccess reads the certificate and the token.
+func (q *Query) LoadAccess() (access Access, err error) {
+	if (q.TLSCertificateFile == "") != (q.TLSKeyFile == "") {
+		return access, fmt.Errorf("--tls-certificate is %q and --tls-key is %q, expected both or neither", q.TLSCertificateFile, q.TLSKeyFile)
+	}
+	if q.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(q.TLSCertificateFile, q.TLSKeyFile)
+		if err != nil {
+			return access, fmt.Errorf("--tls-certificate %s with --tls-key %s: %w", q.TLSCertificateFile, q.TLSKeyFile, err)
+		}
+		access.Certificate = &certificate
+	}
+	if q.TokenFile != "" {
+		content, err := os.ReadFile(q.TokenFile)
+		if err != nil {
+			return access, fmt.Errorf("--token-file: %w", err)
+		}
+		if access.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); access.Token == "" {
+			return access, fmt.Errorf("--token-file %s is empty, expected a bearer token", q.TokenFile)
+		}
+	}
+	return access, nil
+}

@@ -1,0 +1,81 @@
+package config
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/template"
+
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/transport"
+)
+
+// Names of the files that CreateFiles writes.
+const (
+	FileName       = "ledgersync.toml"
+	SecretFileName = "secret"
+)
+
+//go:embed template.toml
+var templateText string
+
+// formatTOML formats a string or a list of strings, whose JSON form is valid TOML.
+func formatTOML(value any) (string, error) {
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return strings.TrimSpace(text.String()), err
+}
+
+// CreateFiles writes a commented configuration file and a new secret into
+// directory. Settings that node lacks are left as comments. If either file
+// exists it writes nothing and fails with fs.ErrExist.
+func CreateFiles(directory string, coordinatorAddresses []string, node Node) error {
+	membership := Membership{CoordinatorAddresses: coordinatorAddresses, SecretFile: SecretFileName}
+	if err := membership.checkAddresses(); err != nil {
+		return err
+	}
+	if err := errors.Join(CheckCoordinatorCount("the number of --coordinator-addresses", len(coordinatorAddresses)), node.ResolveCounts()); err != nil {
+		return err
+	}
+	mirrors, err := node.ResolveMirrors()
+	if err != nil {
+		return err
+	}
+	if node.TrustedHashesFile != "" {
+		if node.TrustedHashesFile, err = filepath.Abs(node.TrustedHashesFile); err != nil {
+			return err
+		}
+	}
+	var content bytes.Buffer
+	parsed := template.Must(template.New(FileName).Funcs(template.FuncMap{"toml": formatTOML}).Parse(templateText))
+	if err := parsed.Execute(&content, map[string]any{"Membership": membership, "Node": node, "Mirrors": mirrors}); err != nil {
+		return err
+	}
+	path := filepath.Join(directory, FileName)
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	if err := transport.CreateSecretFile(filepath.Join(directory, SecretFileName)); err != nil {
+		return err
+	}
+	return vfs.WritePrivateFile(path, content.Bytes()) // a URL may hold credentials
+}
+
+// CheckCoordinatorCount returns an error that names subject unless count is 1 or 3.
+func CheckCoordinatorCount(subject string, count int) error {
+	if count != 1 && count != 3 {
+		return fmt.Errorf("%s is %d, expected 1 or 3", subject, count)
+	}
+	return nil
+}

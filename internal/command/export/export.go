@@ -1,0 +1,262 @@
+// Package export copies a node's stitched history into a standard archive
+// directory. It checks every file against the node's header chain, keeps the
+// valid files that the directory already has, and writes the root state last.
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/nodeclient"
+)
+
+// groupSize is the number of ledgers that one goroutine exports between two
+// headers that it requests from the node. A larger group saves few requests,
+// and leaves cores idle while the last ones finish.
+const groupSize chain.SegmentSize = 4 * chain.CheckpointLedgers
+
+// Options configures Run.
+type Options struct {
+	Directory string
+	// Concurrency is the number of files in flight. The default suits the machine.
+	Concurrency int
+	// Progress, if not nil, receives the totals after each checkpoint. Calls do not overlap.
+	Progress func(Summary)
+}
+
+// Summary counts the work of an export.
+type Summary struct {
+	// Checkpoint is the last ledger of the archive.
+	Checkpoint   chain.Sequence
+	LedgersDone  uint64
+	FilesWritten uint64
+	FilesKept    uint64 // present and valid already
+	BytesWritten uint64
+}
+
+type exporter struct {
+	client  *nodeclient.Client
+	options Options
+	// inFlight serializes the groups that need the same bucket.
+	inFlight singleflight.Group
+
+	mutex   sync.Mutex
+	summary Summary
+}
+
+// Run exports ledgers 1 to the node's last stitched checkpoint. After an
+// interruption, or when the node has advanced, running it again adds the rest.
+// It refuses a directory whose root state is not a state of the node's chain.
+func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summary, error) {
+	if options.Concurrency <= 0 {
+		options.Concurrency = min(2*runtime.GOMAXPROCS(0), 64)
+	}
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	last := status.Watermark.LastCheckpoint()
+	if last == 0 {
+		return Summary{}, fmt.Errorf("the node has no stitched checkpoint; its watermark is %d", status.Watermark)
+	}
+	if err := os.MkdirAll(options.Directory, directoryMode); err != nil {
+		return Summary{}, err
+	}
+	lock, err := vfs.OS{}.Lock(options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
+	e := &exporter{client: client, options: options, summary: Summary{Checkpoint: last}}
+	if err := e.checkExistingRoot(ctx, last); err != nil {
+		return Summary{}, fmt.Errorf("directory %s holds another archive: %w", options.Directory, err)
+	}
+
+	stopWriteback := startWriteback(options.Directory)
+	if err = errors.Join(e.exportGroups(ctx, last), stopWriteback()); err == nil {
+		err = e.publishRoot(last)
+	}
+	return e.summary, err
+}
+
+func (e *exporter) exportGroups(ctx context.Context, last chain.Sequence) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(e.options.Concurrency)
+	// Recent ledgers are the largest, so they start first.
+	for index := groupSize.Index(last); index >= 0 && groupContext.Err() == nil; index-- {
+		ledgers := groupSize.Range(index)
+		ledgers.Last = min(ledgers.Last, last)
+		group.Go(func() error { return e.exportGroup(groupContext, ledgers) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (e *exporter) getLocalPath(path string) string {
+	return filepath.Join(e.options.Directory, filepath.FromSlash(path))
+}
+
+func (e *exporter) checkExistingRoot(ctx context.Context, last chain.Sequence) error {
+	file, err := os.Open(e.getLocalPath(archive.RootStatePath))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := readState(file)
+	if err != nil {
+		return err
+	}
+	state, err := archive.ParseState(content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", archive.RootStatePath, err)
+	}
+	if state.CurrentLedger > last {
+		return fmt.Errorf("it ends at ledger %d, beyond the node's last checkpoint %d", state.CurrentLedger, last)
+	}
+	header, err := e.client.GetHeader(ctx, state.CurrentLedger)
+	if err == nil {
+		_, err = archive.VerifyState(content, &header.Ledger)
+	}
+	return err
+}
+
+// readState reads at most one byte more than archive.ParseState accepts.
+func readState(source io.Reader) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(source, archive.MaxStateBytes+1))
+}
+
+// exportGroup exports whole checkpoints from the last to the first, because each
+// one's headers prove the one before.
+func (e *exporter) exportGroup(ctx context.Context, ledgers chain.Range) error {
+	top, err := e.client.GetHeader(ctx, ledgers.Last)
+	if err != nil {
+		return err
+	}
+	base, err := e.client.GetHeader(ctx, ledgers.First-1)
+	if err != nil {
+		return err
+	}
+	anchor := chain.Anchor{Ledger: top.Sequence, Hash: top.Hash}
+	var laterState *archive.State
+	for anchor.Ledger >= ledgers.First {
+		checkpoint, err := e.exportRecords(ctx, anchor)
+		if err != nil {
+			return err
+		}
+		content, state, err := e.fetchState(ctx, &checkpoint[len(checkpoint)-1])
+		if err == nil {
+			err = e.saveState(anchor.Ledger, content)
+		}
+		if err == nil {
+			err = e.exportBuckets(ctx, laterState.ListNewBuckets(state))
+		}
+		if err != nil {
+			return err
+		}
+		laterState, anchor = state, chain.Anchor{Ledger: checkpoint[0].Sequence - 1, Hash: checkpoint[0].PreviousHash}
+		e.reportProgress(len(checkpoint))
+	}
+	if anchor.Hash != base.Hash {
+		return fmt.Errorf("the node's header chain breaks after ledger %d: expected hash %s, actual %s", anchor.Ledger, anchor.Hash, base.Hash)
+	}
+	var baseState *archive.State
+	if base.Sequence > 0 {
+		if _, baseState, err = e.fetchState(ctx, &base.Ledger); err != nil {
+			return err
+		}
+	}
+	return e.exportBuckets(ctx, laterState.ListNewBuckets(baseState))
+}
+
+// exportRecords exports the header, transactions and results files of the
+// checkpoint that ends at anchor, and returns its ledgers.
+func (e *exporter) exportRecords(ctx context.Context, anchor chain.Anchor) (ledgers []chain.Ledger, err error) {
+	exportCategory := func(category archive.Category, check func(io.Reader) error) {
+		if err == nil {
+			err = e.exportFile(ctx, archive.GetCheckpointPath(category, anchor.Ledger), check)
+		}
+	}
+	exportCategory(archive.CategoryLedger, func(content io.Reader) (err error) {
+		ledgers, err = archive.ReadHeaders(content, anchor.Ledger, &anchor)
+		return err
+	})
+	exportCategory(archive.CategoryTransactions, func(content io.Reader) error { return archive.ReadTransactions(content, ledgers) })
+	exportCategory(archive.CategoryResults, func(content io.Reader) error { return archive.ReadResults(content, ledgers) })
+	return ledgers, err
+}
+
+// fetchState always asks the node, because no hash covers most of a state file.
+func (e *exporter) fetchState(ctx context.Context, checkpoint *chain.Ledger) (content []byte, state *archive.State, err error) {
+	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence)
+	err = e.client.Get(ctx, archivePrefix+path, func(body io.Reader) (err error) {
+		if content, err = readState(body); err == nil {
+			state, err = archive.VerifyState(content, checkpoint)
+		}
+		return err
+	})
+	return content, state, err
+}
+
+func (e *exporter) exportBuckets(ctx context.Context, hashes []chain.Hash) error {
+	for _, hash := range hashes {
+		path := archive.GetBucketPath(hash)
+		_, err, _ := e.inFlight.Do(path, func() (any, error) {
+			return nil, e.exportFile(ctx, path, func(content io.Reader) error {
+				_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishRoot makes every file durable before the root state refers to it.
+func (e *exporter) publishRoot(last chain.Sequence) error {
+	content, err := os.ReadFile(e.getLocalPath(archive.GetCheckpointPath(archive.CategoryHistory, last)))
+	if err != nil {
+		return err
+	}
+	if err := syncFileSystem(e.options.Directory); err != nil {
+		return err
+	}
+	path := e.getLocalPath(archive.RootStatePath)
+	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
+		return err
+	}
+	if err := writeFile(path, func(file *os.File) error {
+		if _, err := file.Write(content); err != nil {
+			return err
+		}
+		return file.Sync()
+	}); err != nil {
+		return err
+	}
+	return syncFileSystem(e.options.Directory)
+}
+
+func (e *exporter) reportProgress(ledgerCount int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.summary.LedgersDone += uint64(ledgerCount)
+	if e.options.Progress != nil {
+		e.options.Progress(e.summary)
+	}
+}

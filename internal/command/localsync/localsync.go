@@ -1,0 +1,170 @@
+// Package localsync syncs a node on one machine: it checks the data directory
+// and the sources, runs the cluster, and reports its progress.
+package localsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/command/preflight"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
+)
+
+// Options configures a sync. A zero count in Spec takes the value of the
+// previous run in the directory, or else a default that suits the machine.
+type Options struct {
+	Directory string
+	Spec      cluster.Spec // its Anchors and QueryListener are set by Run
+	// Listen opens the query endpoint and returns it with its URL.
+	Listen         func() (*net.TCPListener, string, error)
+	ExitWhenSynced bool
+	// AuditReportPath, if not empty, is the file that receives the audit report when the sync ends.
+	AuditReportPath string
+	// Output receives the summary, and Diagnostics the progress, warnings and errors.
+	Output, Diagnostics io.Writer
+}
+
+// InputError reports options that are invalid in themselves.
+type InputError struct{ error }
+
+// Run syncs and then serves until ctx ends. It leaves the directory unmodified
+// if that is in use or holds another node. With ExitWhenSynced it returns nil
+// at the target, and a *HaltError at a halt once no other work remains.
+func Run(ctx context.Context, options Options) error {
+	start := time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	directory, err := cluster.OpenDirectory(options.Directory)
+	if err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
+	defer directory.Close()
+	spec := &options.Spec
+	sources, err := resolveSpec(spec, directory.Layout)
+	if err != nil {
+		return &InputError{err}
+	}
+	stored, err := checkStoredNode(directory, spec)
+	if err != nil {
+		return fmt.Errorf("--data %s: %w", options.Directory, err)
+	}
+	listener, url, err := options.Listen()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	spec.QueryListener = listener
+
+	warnings := make(chan string, len(sources.Mirrors)+3) // one for each mirror, the network, the trusted hash and the disk
+	checks := preflight.Options{
+		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURL: spec.Node.NetworkURL,
+		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",
+		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: stored.Record.Watermark.Ledger,
+		Warn: func(message string) { warnings <- message },
+	}
+	if stored.Identity != nil {
+		checks.IsResuming, checks.PassphraseSource = true, "the data directory "+options.Directory
+	}
+	if err := preflight.Run(ctx, checks); err != nil {
+		return err
+	}
+	processes, err := cluster.New(directory, *spec)
+	if err != nil {
+		return fmt.Errorf("--data %s: %w", options.Directory, err)
+	}
+	defer processes.Stop()
+	processes.Start()
+	fmt.Fprintf(options.Diagnostics, "Query endpoint: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
+		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())
+	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
+	err = m.run(ctx)
+	if options.AuditReportPath != "" && m.latest != nil {
+		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, options.AuditReportPath))
+	}
+	return err
+}
+
+func saveAuditReport(ctx context.Context, processes *cluster.Cluster, path string) error {
+	file, err := os.Create(path)
+	if err == nil {
+		err = errors.Join(processes.WriteAuditReport(ctx, file), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("--audit-report: %w", err)
+	}
+	return nil
+}
+
+// resolveSpec validates spec and sets its defaults.
+func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, error) {
+	node := &spec.Node
+	spec.Coordinators = cmp.Or(spec.Coordinators, len(previous.PeerPorts), 1)
+	if err := config.CheckCoordinatorCount("--coordinators", spec.Coordinators); err != nil {
+		return config.Sources{}, err
+	}
+	node.Workers, node.Stores = cmp.Or(node.Workers, cluster.GetDefaultWorkerCount()), cmp.Or(node.Stores, previous.Stores)
+	if node.Stores == previous.Stores {
+		node.Replicas = cmp.Or(node.Replicas, previous.Replicas)
+	}
+	sources, err := node.Resolve()
+	if err != nil {
+		return sources, err
+	}
+	for _, mirror := range sources.Mirrors {
+		if err := config.CheckMirrorDirectory(mirror); err != nil {
+			return sources, fmt.Errorf("--mirror %w", err)
+		}
+	}
+	spec.Anchors = sources.Anchors
+	return sources, nil
+}
+
+// checkStoredNode returns an error if the stores in directory contradict spec.
+// Otherwise it gives spec their passphrase and segment size, and returns their
+// identity, which is nil for a new node, and their newest record.
+func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (newest store.DirectoryInfo, err error) {
+	node, paths := &spec.Node, directory.ListStoreDirectories()
+	for _, path := range paths {
+		info, err := store.ReadDirectory(path)
+		if err != nil {
+			return newest, err
+		}
+		if info.Identity == nil {
+			continue
+		}
+		node.Passphrase = cmp.Or(node.Passphrase, info.Identity.Passphrase)
+		node.SegmentLedgers = cmp.Or(node.SegmentLedgers, int(info.Identity.SegmentSize))
+		requested := protocol.Identity{
+			FormatVersion: protocol.FormatVersion, Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
+		}
+		if err := requested.CheckMatch(*info.Identity); err != nil {
+			return newest, fmt.Errorf("it holds a node that does not match the flags: %w", err)
+		}
+		if anchor, stored, found := segmentstore.FindStoredAnchor(vfs.OS{}, path, spec.Anchors); found && stored != anchor.Hash {
+			return newest, fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
+				info.Identity.Passphrase, anchor.Ledger, stored, anchor.Hash)
+		}
+		if newest.Identity == nil || info.Record.Epoch > newest.Record.Epoch {
+			newest = info
+		}
+	}
+	for _, member := range newest.Record.Members {
+		var index int
+		if _, err := fmt.Sscanf(member.Name, cluster.RoleStore+"-%d", &index); err == nil && index >= node.Stores {
+			return newest, fmt.Errorf("--stores is %d, but %s holds part of the node; remove it first with 'ledgersync store drain'", node.Stores, member.Name)
+		}
+	}
+	return newest, nil
+}

@@ -1,0 +1,137 @@
+package scan_test
+
+import (
+	"errors"
+	"maps"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/command/scan"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReferenceArchivesAreClean(t *testing.T) {
+	for _, reference := range testutil.ListReferenceArchives(t) {
+		report, err := scan.Run(t.Context(), scan.Options{
+			URL: reference.Directory, From: reference.Range.First, Anchors: []chain.Anchor{{Ledger: reference.Range.Last, Hash: reference.LastHash}},
+		})
+		requireNoError(t, err)
+		if !report.IsClean || !report.IsAnchored || report.Range != reference.Range || *report.LastHash != reference.LastHash {
+			t.Errorf("%s: expected a clean, anchored report, actual %+v", reference.Name, report)
+		}
+	}
+}
+
+func TestDamagedArchives(t *testing.T) {
+	generated, other := generatortest.Generate(t, 383, 1), generatortest.Generate(t, 383, 2)
+	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	data, err := os.ReadFile(filepath.Join(generated.ArchiveDirectory, archive.RootStatePath))
+	requireNoError(t, err)
+	state, err := archive.ParseState(data)
+	requireNoError(t, err)
+	getPath, bucketPath := archive.GetCheckpointPath, archive.GetBucketPath(state.ListBuckets()[0])
+	tip := anchors[len(anchors)-1:]
+
+	for name, test := range map[string]struct {
+		options                      scan.Options
+		removed, truncated, replaced []string // replaced by the file of another chain
+		expectedAnchored             []chain.Range
+	}{
+		"unanchored":                 {},
+		"anchor above the range":     {options: scan.Options{From: 70, To: 130, Anchors: tip}, expectedAnchored: []chain.Range{{First: 64, Last: 191}}},
+		"anchor below the last file": {options: scan.Options{Anchors: anchors[1:2]}, expectedAnchored: []chain.Range{{First: 1, Last: 127}}},
+		"every category": {
+			options:          scan.Options{Anchors: tip},
+			removed:          []string{getPath(archive.CategoryResults, 63), getPath(archive.CategoryHistory, 127)},
+			truncated:        []string{bucketPath, getPath(archive.CategoryTransactions, 383)},
+			replaced:         []string{getPath(archive.CategoryTransactions, 191), getPath(archive.CategoryHistory, 255), archive.RootStatePath},
+			expectedAnchored: []chain.Range{{First: 1, Last: 383}},
+		},
+		"missing header file": {
+			options:          scan.Options{Anchors: anchors},
+			removed:          []string{getPath(archive.CategoryLedger, 191), getPath(archive.CategoryResults, 191), archive.RootStatePath},
+			truncated:        []string{getPath(archive.CategoryTransactions, 191)},
+			expectedAnchored: []chain.Range{{First: 1, Last: 127}, {First: 192, Last: 383}},
+		},
+		"header file of another chain": {
+			options: scan.Options{Anchors: tip}, replaced: []string{getPath(archive.CategoryLedger, 191)},
+			expectedAnchored: []chain.Range{{First: 192, Last: 383}},
+		},
+		"anchored header file of another chain": {options: scan.Options{Anchors: tip}, replaced: []string{getPath(archive.CategoryLedger, 383)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			requireNoError(t, os.CopyFS(directory, os.DirFS(generated.ArchiveDirectory)))
+			expected := make(map[string]scan.ProblemKind)
+			for _, path := range test.removed {
+				requireNoError(t, os.Remove(filepath.Join(directory, path)))
+				expected[path] = scan.ProblemMissing
+			}
+			for _, path := range test.truncated {
+				requireNoError(t, os.Truncate(filepath.Join(directory, path), 30))
+				expected[path] = scan.ProblemBad
+			}
+			for _, path := range test.replaced {
+				data, err := os.ReadFile(filepath.Join(other.ArchiveDirectory, path))
+				requireNoError(t, err)
+				requireNoError(t, os.WriteFile(filepath.Join(directory, path), data, 0o600))
+				expected[path] = scan.ProblemBad
+			}
+			test.options.URL = directory
+			report, err := scan.Run(t.Context(), test.options)
+			requireNoError(t, err)
+			actual := make(map[string]scan.ProblemKind)
+			for _, problem := range report.Problems {
+				actual[problem.Path] = problem.Kind
+			}
+			if !maps.Equal(expected, actual) || report.IsClean != (len(expected) == 0) {
+				t.Errorf("problems: expected %v, actual %+v", expected, report.Problems)
+			}
+			if !slices.Equal(test.expectedAnchored, report.AnchoredRanges) || report.IsAnchored != slices.Equal(test.expectedAnchored, []chain.Range{report.Range}) {
+				t.Errorf("anchored ranges: expected %v, actual %v, %t", test.expectedAnchored, report.AnchoredRanges, report.IsAnchored)
+			}
+		})
+	}
+
+	for _, options := range []scan.Options{{URL: "ftp://host"}, {URL: generated.ArchiveDirectory, From: 1000}, {URL: generated.ArchiveDirectory, From: 200, Anchors: anchors[:1]}} {
+		if _, err := scan.Run(t.Context(), options); !errors.Is(err, scan.ErrInvalidOptions) {
+			t.Errorf("%+v: expected invalid options, actual %v", options, err)
+		}
+	}
+}
+
+func TestScanSlowsDownAfter429(t *testing.T) {
+	t.Parallel()
+	server, err := mirrorserver.New(mirrorserver.Options{
+		Directories: []string{generatortest.Generate(t, 4095, 1).ArchiveDirectory},
+		Mirror:      scenario.Mirror{LatencyMilliseconds: 5, MaxConcurrentRequests: 6},
+	})
+	requireNoError(t, err)
+	defer server.Close()
+	listener := httptest.NewServer(server)
+	defer listener.Close()
+	report, err := scan.Run(t.Context(), scan.Options{URL: listener.URL, Timeout: time.Minute})
+	requireNoError(t, err)
+	refusalCount := uint64(server.GetCounters().Faults[mirrorserver.CounterConcurrencyLimit])
+	if !report.IsClean || refusalCount > report.FilesChecked/10 {
+		t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
+	}
+}

@@ -1,0 +1,211 @@
+// Package verify checks what a node stores. The stores reread every copy of each
+// segment and recompute its hashes; Run collects the recomputed receipts over the
+// public port and checks what no single segment shows: the number of copies,
+// their agreement, the header chain, the content digest and a trusted hash.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/query/verifyapi"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// requestConcurrency leaves half of the handler's slots to another client.
+	requestConcurrency = verifyapi.MaxConcurrentRequests / 2
+	requestSegments    = 32
+)
+
+// ErrInvalidRange reports options that do not fit the node's watermark or each other.
+var ErrInvalidRange = errors.New("invalid range")
+
+// Options configures Run.
+type Options struct {
+	// From and To limit the ledgers. Zero means genesis and the watermark.
+	From, To chain.Sequence
+	// TrustedHash, if not nil, is a ledger in that range and its expected hash.
+	TrustedHash *chain.Anchor
+	// Progress, if not nil, receives the ledgers checked so far. Calls do not overlap.
+	Progress func(doneCount, totalCount uint64)
+}
+
+// Damage is a range of ledgers that failed a check.
+type Damage struct {
+	Range  chain.Range `json:"range"`
+	Store  string      `json:"store,omitempty"` // empty unless one copy is at fault
+	Reason string      `json:"reason"`
+}
+
+// Report is the result of Run.
+type Report struct {
+	Range         chain.Range    `json:"range"`
+	Watermark     chain.Sequence `json:"watermark"`
+	CopiesChecked int            `json:"copies_checked"`
+	// AnchoredAt is the ledger up to which the trusted hash proves Range, or 0.
+	AnchoredAt    chain.Sequence `json:"anchored_at"`
+	DamagedRanges []Damage       `json:"damaged_ranges"`
+	// Problems lists unreachable stores and damaged derived files.
+	Problems []protocol.Problem `json:"problems"`
+}
+
+// IsIntact reports whether every check ran and passed.
+func (r *Report) IsIntact() bool { return len(r.DamagedRanges) == 0 && len(r.Problems) == 0 }
+
+func (r *Report) addDamage(ledgers chain.Range, format string, arguments ...any) {
+	r.DamagedRanges = append(r.DamagedRanges, Damage{Range: ledgers, Reason: fmt.Sprintf(format, arguments...)})
+}
+
+// Run verifies a node. It returns an error only if it could not ask the node;
+// damage is in the report. Stores repair the damaged copies that they find.
+func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Report, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ledgers := chain.Range{First: max(options.From, 1), Last: cmp.Or(options.To, status.Watermark)}
+	switch {
+	case status.Watermark == 0 || status.Identity.SegmentSize == 0:
+		return nil, errors.New("the node has no stitched ledger")
+	case ledgers.Count() == 0 || ledgers.Last > status.Watermark:
+		return nil, fmt.Errorf("%w: ledgers %s are not within the stitched ledgers 1..%d", ErrInvalidRange, ledgers, status.Watermark)
+	case options.TrustedHash != nil && !ledgers.Contains(options.TrustedHash.Ledger):
+		return nil, fmt.Errorf("%w: trusted ledger %d is outside the verified ledgers %s", ErrInvalidRange, options.TrustedHash.Ledger, ledgers)
+	}
+	checks, err := collectChecks(ctx, *client, ledgers, status, options.Progress)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Range: ledgers, Watermark: status.Watermark, CopiesChecked: len(checks.Copies), DamagedRanges: []Damage{}, Problems: checks.Problems}
+	checkCopies(report, checks.Copies, max(status.Replicas, 1))
+	receipts := linkReceipts(report, checks.Copies)
+	// These need the node to serve the range, and would only repeat its damage.
+	if receipts != nil {
+		if err := checkReportedHashes(ctx, client, report, receipts, status); err != nil {
+			return nil, err
+		}
+		if err := checkTrustedHash(ctx, client, report, options.TrustedHash); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(report.DamagedRanges, func(a, b Damage) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	return report, nil
+}
+
+// collectChecks has the stores check ledgers and their derived files.
+func collectChecks(ctx context.Context, client nodeclient.Client, ledgers chain.Range, status *protocol.Status, reportProgress func(uint64, uint64)) (*verifyapi.Reply, error) {
+	client.StallTimeout += verifyapi.RequestTimeout // A reply starts only when its check ends.
+	all := &verifyapi.Reply{Problems: []protocol.Problem{}}
+	var mutex sync.Mutex
+	var doneCount uint64
+	addReply := func(reply *verifyapi.Reply, ledgerCount int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		all.Copies = append(all.Copies, reply.Copies...)
+		for _, problem := range reply.Problems {
+			if !slices.ContainsFunc(all.Problems, func(known protocol.Problem) bool {
+				return known.Source == problem.Source && known.Message == problem.Message
+			}) {
+				all.Problems = append(all.Problems, problem)
+			}
+		}
+		if doneCount += uint64(ledgerCount); reportProgress != nil {
+			reportProgress(doneCount, uint64(ledgers.Count()))
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(requestConcurrency)
+	group.Go(func() error {
+		var reply verifyapi.Reply
+		err := client.GetJSON(ctx, verifyapi.DerivedFilesPath, &reply)
+		addReply(&reply, 0)
+		return err
+	})
+	segmentSize := status.Identity.SegmentSize
+	batchSize := segmentSize * max(min(requestSegments, verifyapi.MaxRequestLedgers/segmentSize), 1)
+	// The tip goes first, while its segments still end at the watermark.
+	for index := batchSize.Index(ledgers.Last); index >= batchSize.Index(ledgers.First); index-- {
+		batch := intersectRanges(batchSize.Range(index), ledgers)
+		group.Go(func() error {
+			reply, err := requestSegmentChecks(ctx, &client, batch, max(status.Replicas, 1))
+			addReply(&reply, batch.Count())
+			return err
+		})
+	}
+	return all, group.Wait()
+}
+
+// requestSegmentChecks asks a second time if copies are absent and nothing else
+// is wrong. A store omits the short segments that a longer one replaces during a check.
+func requestSegmentChecks(ctx context.Context, client *nodeclient.Client, ledgers chain.Range, replicaCount int) (verifyapi.Reply, error) {
+	path := fmt.Sprintf("%s?from=%d&to=%d", verifyapi.SegmentsPath, ledgers.First, ledgers.Last)
+	var first, second verifyapi.Reply
+	if err := client.GetJSON(ctx, path, &first); err != nil {
+		return verifyapi.Reply{}, err
+	}
+	partial := Report{Range: ledgers}
+	checkCopies(&partial, first.Copies, replicaCount)
+	if partial.IsIntact() || len(first.Problems) > 0 || slices.ContainsFunc(first.Copies, func(current verifyapi.Copy) bool { return current.Receipt == nil }) {
+		return first, nil
+	}
+	err := client.GetJSON(ctx, path, &second)
+	return second, err
+}
+
+// checkReportedHashes compares the node's hash and content digest with those
+// recomputed from receipts, a chain that covers the report's range.
+func checkReportedHashes(ctx context.Context, client *nodeclient.Client, report *Report, receipts []*chain.Receipt, status *protocol.Status) error {
+	base, err := client.GetHeader(ctx, (receipts[0].Range.First - 1).LastCheckpoint())
+	if err != nil {
+		return err
+	}
+	last, digest := computeContentDigest(base.ContentDigest, receipts, status.Watermark)
+	if last == 0 {
+		return nil // The only segment ends beyond the watermark and before a checkpoint.
+	}
+	header, err := client.GetHeader(ctx, last)
+	if err != nil {
+		return err
+	}
+	compareHashes := func(name string, recomputed, reported chain.Hash) {
+		if recomputed != reported {
+			report.addDamage(report.Range, "%s of ledger %d: recomputed %s, but the node reports %s", name, last, recomputed, reported)
+		}
+	}
+	compareHashes("content digest", digest, header.ContentDigest)
+	if final := receipts[len(receipts)-1]; final.Range.Last == last {
+		compareHashes("header hash", final.End.HeaderHash, header.Hash)
+	}
+	if last == status.Watermark {
+		compareHashes("content digest in the status", digest, status.ContentDigest)
+		compareHashes("header hash in the status", header.Hash, status.HeaderHash)
+		compareHashes("state hash in the status", header.StateHash, status.StateHash)
+	}
+	return nil
+}
+
+func checkTrustedHash(ctx context.Context, client *nodeclient.Client, report *Report, trusted *chain.Anchor) error {
+	if trusted == nil {
+		return nil
+	}
+	header, err := client.GetHeader(ctx, trusted.Ledger)
+	if err != nil {
+		return err
+	}
+	if header.Hash == trusted.Hash {
+		report.AnchoredAt = trusted.Ledger
+	} else {
+		report.addDamage(chain.Range{First: report.Range.First, Last: trusted.Ledger},
+			"ledger %d has hash %s, but the trusted hash is %s", trusted.Ledger, header.Hash, trusted.Hash)
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"ledgersync/internal/wire/transport"
+)
+
+// maxUnfinishedStarts is the number of consecutive processes that may die while
+// they load a directory before it counts as damaged. It ends a crash loop whose
+// cause no check detects.
+const maxUnfinishedStarts = 3
+
+// directory is the path of a member's files.
+type directory string
+
+func (d directory) getDataPath() string        { return filepath.Join(string(d), "etcd") }
+func (d directory) getCertificatePath() string { return filepath.Join(string(d), "peer.crt") }
+func (d directory) getKeyPath() string         { return filepath.Join(string(d), "peer.key") }
+
+// getStartCountPath returns the file whose size is the number of unfinished starts.
+func (d directory) getStartCountPath() string { return filepath.Join(string(d), "unfinished-starts") }
+
+// prepare creates the directory and writes credentials, which etcd reads only from files.
+func (d directory) prepare(credentials *transport.Credentials) error {
+	err := os.MkdirAll(string(d), 0o700)
+	if err == nil {
+		err = errors.Join(
+			os.WriteFile(d.getCertificatePath(), credentials.CertificatePEM, 0o600),
+			os.WriteFile(d.getKeyPath(), credentials.KeyPEM, 0o600))
+	}
+	if err != nil {
+		return fmt.Errorf("prepare the catalog directory: %w", err)
+	}
+	return nil
+}
+
+func (d directory) removeCredentials() {
+	_ = os.Remove(d.getCertificatePath())
+	_ = os.Remove(d.getKeyPath())
+}
+
+func (d directory) getStartCount() int {
+	content, _ := os.ReadFile(d.getStartCountPath())
+	return len(content)
+}
+
+func (d directory) incrementStartCount() {
+	_ = os.WriteFile(d.getStartCountPath(), make([]byte, d.getStartCount()+1), 0o600)
+}
+
+func (d directory) resetStartCount() { _ = os.Remove(d.getStartCountPath()) }
+
+// removeData deletes etcd's files. The rename makes the deletion atomic.
+func (d directory) removeData() error {
+	discardedPath := d.getDataPath() + ".discarded"
+	if err := os.RemoveAll(discardedPath); err != nil {
+		return err
+	}
+	if err := os.Rename(d.getDataPath(), discardedPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.resetStartCount()
+	return os.RemoveAll(discardedPath)
+}
+
+// readAppliedIndex returns the raft index of the database, at least 1, or 0 if
+// there is no log. It visits every page, so that a damaged one fails here and
+// not on one of etcd's goroutines.
+func (d directory) readAppliedIndex() (index uint64, err error) {
+	if !wal.Exist(datadir.ToWALDir(d.getDataPath())) {
+		return 0, nil
+	}
+	if count := d.getStartCount(); count >= maxUnfinishedStarts {
+		return 0, fmt.Errorf("%d consecutive starts did not finish", count)
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("read the database: %v", value)
+		}
+	}()
+	database, err := bolt.Open(datadir.ToBackendFileName(d.getDataPath()), 0o600, &bolt.Options{ReadOnly: true, Timeout: electionTimeout})
+	if err != nil {
+		return 0, err
+	}
+	defer database.Close()
+	err = database.View(func(transaction *bolt.Tx) error {
+		if meta := transaction.Bucket(schema.Meta.Name()); meta != nil {
+			for _, digit := range meta.Get(schema.MetaConsistentIndexKeyName) {
+				index = index<<8 | uint64(digit)
+			}
+		}
+		return transaction.ForEach(func(_ []byte, bucket *bolt.Bucket) error {
+			return bucket.ForEach(func(_, _ []byte) error { return nil })
+		})
+	})
+	return max(index, 1), err
+}
+
+// inspectDirectory sets storedIndex, and discards a damaged directory.
+func (m *member) inspectDirectory() error {
+	index, err := m.directory.readAppliedIndex()
+	if err != nil {
+		slog.Warn("discarding the damaged catalog directory", "directory", m.directory, "error", err)
+		return m.discardDirectory()
+	}
+	m.storedIndex.Store(index)
+	return nil
+}
+
+func (m *member) discardDirectory() error {
+	m.storedIndex.Store(0)
+	m.sawLeadership.Store(false)
+	if err := m.directory.removeData(); err != nil {
+		return fmt.Errorf("discard the catalog directory: %w", err)
+	}
+	return nil
+}
+
+// isDiskFull matches text because etcd reports fatal errors through its logger.
+func isDiskFull(err error) bool {
+	return strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
+}

@@ -1,0 +1,240 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/transport"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is the lower bound of raft's randomized timeout; the upper bound is twice as long.
+	electionTimeout = 800 * time.Millisecond
+	// noQuota leaves the disk as the only limit. An exceeded quota would raise a
+	// persistent alarm that refuses every write, the start of a term included.
+	noQuota = -1
+	// retainedRevisions survive each periodic compaction. Nothing reads an old revision.
+	retainedRevisions = 1000
+)
+
+// server is one run of etcd under one member ID.
+type server struct {
+	etcd        *etcdserver.EtcdServer
+	peerHandler http.Handler
+	crash       *crashHook
+	startTime   time.Time
+	// mayLeadAlone is true if the operator re-formed the catalog.
+	mayLeadAlone bool
+	// isCatchingUp is true from a join until the log is applied. Meanwhile etcd lists every member as a voter.
+	isCatchingUp atomic.Bool
+	// quorumTime is when this member last was a follower, or a leader that a
+	// quorum answered, in nanoseconds since startTime.
+	quorumTime atomic.Int64
+}
+
+// bootstrap is how etcd treats the directory.
+type bootstrap struct {
+	// peers is the membership for an empty directory. With isJoining false it is this member alone.
+	peers     []Peer
+	isJoining bool
+	// isReforming drops every other member from the stored membership.
+	isReforming bool
+}
+
+func makePeerURL(address string) url.URL { return url.URL{Scheme: "https", Host: address} }
+
+func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerConfig {
+	logger := newLogger(hook)
+	peerURLs := types.URLsMap{}
+	for _, peer := range how.peers {
+		peerURLs[peer.Name] = types.URLs{makePeerURL(peer.Address)}
+	}
+	return config.ServerConfig{
+		Name:                m.options.Name,
+		DataDir:             m.directory.getDataPath(),
+		PeerURLs:            types.URLs{makePeerURL(m.address)},
+		InitialPeerURLsMap:  peerURLs,
+		InitialClusterToken: rand.Text(),
+		NewCluster:          !how.isJoining,
+		ForceNewCluster:     how.isReforming,
+		MaxLearners:         len(m.options.Peers) + 2,
+		PeerTLSInfo: etcdtransport.TLSInfo{
+			CertFile: m.directory.getCertificatePath(), KeyFile: m.directory.getKeyPath(),
+			TrustedCAFile: m.directory.getCertificatePath(), ServerName: transport.ServerName,
+			MinVersion: tls.VersionTLS13, Logger: logger,
+		},
+		TickMs:                      uint(heartbeatInterval.Milliseconds()),
+		ElectionTicks:               int(electionTimeout / heartbeatInterval),
+		PreVote:                     true,
+		SnapshotCount:               2048,
+		SnapshotCatchUpEntries:      256,
+		MaxSnapFiles:                2,
+		MaxWALFiles:                 2,
+		AutoCompactionMode:          v3compactor.ModeRevision,
+		AutoCompactionRetention:     retainedRevisions,
+		QuotaBackendBytes:           noQuota,
+		BackendFreelistType:         bolt.FreelistMapType,
+		MaxRequestBytes:             MaxSaveBytes + 1<<20,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+		BcryptCost:                  10,
+		Logger:                      logger,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.options.Name, logger),
+	}
+}
+
+// newServer loads the directory and starts etcd. It returns etcd's panics and
+// fatal errors during the load as errors.
+func (m *member) newServer(how bootstrap) (*server, error) {
+	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now()}
+	s.isCatchingUp.Store(how.isJoining)
+	loaded := make(chan struct{})
+	go func() {
+		defer func() {
+			if value := recover(); value != nil {
+				s.crash.recordCrash(fmt.Errorf("etcd panicked: %v", value))
+			}
+		}()
+		var err error
+		if s.etcd, err = etcdserver.NewServer(m.newServerConfig(how, s.crash)); err != nil {
+			s.crash.recordCrash(err)
+			return
+		}
+		close(loaded)
+	}()
+	select {
+	case <-s.crash.done:
+		return nil, s.crash.err
+	case <-loaded:
+	}
+	if len(m.options.Peers) > 1 && len(how.peers) == 0 && !how.isReforming {
+		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.
+		s.etcd.ForceSnapshot()
+	}
+	s.etcd.Start()
+	s.peerHandler = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
+	return s, nil
+}
+
+// stop stops etcd, or returns the fatal error that prevents that.
+func (s *server) stop() error {
+	go s.etcd.HardStop()
+	select {
+	case <-s.etcd.StopNotify():
+		return nil
+	case <-s.crash.done:
+		return s.crash.err
+	}
+}
+
+func (s *server) isRaftLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+// isLeading reports whether this member leads and a quorum has answered it recently.
+func (s *server) isLeading() bool {
+	return s.isRaftLeader() && time.Since(s.startTime)-time.Duration(s.quorumTime.Load()) < electionTimeout
+}
+
+// isVoter is false for a learner, and for a member that has not yet applied its own addition.
+func (s *server) isVoter() bool {
+	self := s.etcd.Cluster().Member(s.etcd.MemberID())
+	return self != nil && !self.IsLearner && !s.isCatchingUp.Load()
+}
+
+func (s *server) countVoters() int {
+	count := 0
+	for _, other := range s.etcd.Cluster().Members() {
+		if !other.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
+// findRaftNode returns the field r.Node of the struct that etcd points to, which no exported
+// method reaches. It returns nil if an upgrade of etcd has renamed the field or changed its type.
+func findRaftNode(etcd any) raft.Node {
+	field := reflect.ValueOf(etcd).Elem()
+	for _, name := range []string{"r", "Node"} {
+		if field.Kind() != reflect.Struct {
+			return nil
+		}
+		field = field.FieldByName(name)
+	}
+	if !field.IsValid() || field.Type() != reflect.TypeFor[raft.Node]() {
+		return nil
+	}
+	return *(*raft.Node)(field.Addr().UnsafePointer())
+}
+
+// isLogApplied reports whether raft counts every committed entry as applied. etcd's
+// own applied index runs ahead of raft's.
+func (s *server) isLogApplied(ctx context.Context) bool {
+	node, result := findRaftNode(s.etcd), make(chan raft.Status, 1)
+	if node == nil {
+		return false // elections wait for raft's timeout
+	}
+	go func() { result <- node.Status() }() // blocks forever after a crash of raft
+	select {
+	case status := <-result:
+		return status.Applied >= status.GetCommit()
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// startElection campaigns without waiting for the election timeout, and reports whether it did.
+// It does not while raft counts committed entries as unapplied: etcd may have applied and
+// compacted them already, and raft would panic when it scans them for membership changes.
+func (s *server) startElection(ctx context.Context) bool {
+	if !s.isLogApplied(ctx) {
+		return false
+	}
+	id := uint64(s.etcd.MemberID())
+	_ = s.etcd.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // the timeout is the fallback
+	return true
+}
+
+// confirmQuorumPeriodically maintains quorumTime until ctx ends.
+func (s *server) confirmQuorumPeriodically(ctx context.Context) {
+	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatInterval) {
+		if !s.isRaftLeader() || s.etcd.LinearizableReadNotify(ctx) == nil {
+			s.quorumTime.Store(int64(time.Since(s.startTime)))
+		}
+	}
+}
+
+// promoteWhenCaughtUp makes a learner a voter. A linearizable read proves that
+// it has applied everything that was committed before it joined.
+func (s *server) promoteWhenCaughtUp(ctx context.Context) {
+	for !s.isVoter() && wait.Sleep(ctx, pollInterval) {
+		if s.etcd.Leader() == 0 {
+			continue
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, electionTimeout)
+		if s.etcd.LinearizableReadNotify(attemptContext) == nil {
+			s.isCatchingUp.Store(false)
+			_, _ = s.etcd.PromoteMember(attemptContext, uint64(s.etcd.MemberID())) // repeated until it has taken effect
+		}
+		cancel()
+	}
+}

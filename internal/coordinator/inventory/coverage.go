@@ -1,0 +1,144 @@
+package inventory
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Requirement is what a segment's copies must satisfy to count.
+type Requirement int
+
+// Requirements, from weakest to strongest.
+const (
+	// Existing is one copy on a store that is not lost.
+	Existing Requirement = iota
+	// Readable is one copy on a connected store.
+	Readable
+	// Durable is Readable, with all replicas on stores that are not lost.
+	Durable
+	// Replicated is all replicas on connected stores that are not draining.
+	Replicated
+)
+
+type copyCounts struct {
+	existing, readable int
+	// retained counts the existing copies, and replicated the readable ones, on stores that are not draining.
+	retained, replicated int
+}
+
+func (s *Segment) countCopies() copyCounts {
+	var counts copyCounts
+	for _, store := range s.holders {
+		if store.Condition == Lost {
+			continue
+		}
+		counts.existing++
+		if !store.Draining {
+			counts.retained++
+		}
+		if store.Condition == Connected {
+			counts.readable++
+			if !store.Draining {
+				counts.replicated++
+			}
+		}
+	}
+	return counts
+}
+
+func (t *Table) meetsRequirement(segment *Segment, requirement Requirement) bool {
+	counts := segment.countCopies()
+	switch requirement {
+	case Existing:
+		return counts.existing > 0
+	case Readable:
+		return counts.readable > 0
+	case Durable:
+		return counts.readable > 0 && counts.existing >= t.replicas
+	default:
+		return counts.replicated >= t.replicas
+	}
+}
+
+// FindChain returns adjacent segments that meet requirement and reach as far as
+// possible from the start of the aligned range with the given index. Among
+// equally long chains it prefers long segments, so a full segment supersedes
+// short ones.
+func (t *Table) FindChain(index int, requirement Requirement) []*Segment {
+	return t.findChain(index, func(segment *Segment) bool { return t.meetsRequirement(segment, requirement) })
+}
+
+// FindStitchableChain is FindChain with the requirement Durable above watermark and Readable up
+// to it. The segments up to it were durable once, and a replica may be on an Unknown store.
+func (t *Table) FindStitchableChain(index int, watermark chain.Sequence) []*Segment {
+	return t.findChain(index, func(segment *Segment) bool {
+		return t.meetsRequirement(segment, Durable) || segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
+	})
+}
+
+func (t *Table) findChain(index int, isEligible func(*Segment) bool) []*Segment {
+	segments := t.getSegments(index)
+	aligned := t.size.Range(index)
+	if position, found := t.findSegment(aligned); found && isEligible(segments[position]) {
+		return segments[position : position+1 : position+1]
+	}
+	endingAt := map[chain.Sequence]*Segment{}
+	last := aligned.First - 1
+	for _, segment := range segments {
+		connected := segment.Range.First == aligned.First || endingAt[segment.Range.First-1] != nil
+		if connected && endingAt[segment.Range.Last] == nil && isEligible(segment) {
+			endingAt[segment.Range.Last] = segment
+			last = max(last, segment.Range.Last)
+		}
+	}
+	var path []*Segment
+	for ; last >= aligned.First; last = endingAt[last].Range.First - 1 {
+		path = append(path, endingAt[last])
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// GetCoverage returns the last ledger of FindChain, or the ledger before the
+// aligned range, and whether the chain is one full segment.
+func (t *Table) GetCoverage(index int, requirement Requirement) (last chain.Sequence, full bool) {
+	path := t.FindChain(index, requirement)
+	if len(path) == 0 {
+		return t.size.Range(index).First - 1, false
+	}
+	return path[len(path)-1].Range.Last, t.size.IsFull(path[0].Range)
+}
+
+// CountUnderReplicated returns the number of aligned ranges whose existing
+// ledgers lack a connected replica.
+func (t *Table) CountUnderReplicated() int {
+	count := 0
+	for index := range roaring.Values(t.unsettled) {
+		if !t.isReplicated(int(index)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Table) isReplicated(index int) bool {
+	existing, _ := t.GetCoverage(index, Existing)
+	replicated, _ := t.GetCoverage(index, Replicated)
+	return replicated >= existing
+}
+
+// IsDispensable reports whether every range of which store has a copy has all
+// its replicas on other stores.
+func (t *Table) IsDispensable(store *Store) bool {
+	for index, segments := range t.ranges {
+		for _, segment := range segments {
+			if (store.Condition != Connected || slices.Contains(segment.holders, store)) && !t.isReplicated(index) {
+				return false
+			}
+		}
+	}
+	return true
+}

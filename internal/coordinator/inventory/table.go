@@ -1,0 +1,246 @@
+// Package inventory tracks which store holds which segment, and plans the
+// copies and deletions that keep each ledger in one segment with the required
+// replicas. It does no I/O and is not safe for concurrent use.
+package inventory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// Condition is how far the copies on a store can be relied on.
+type Condition int
+
+// Store conditions.
+const (
+	// Unknown is a member that has not reported its inventory to this leader.
+	Unknown Condition = iota
+	// Connected is a store whose copies can be read.
+	Connected
+	// Absent is a disconnected store that is expected back. Its copies count as durable.
+	Absent
+	// Lost is a store that has been absent for too long. Its copies do not count.
+	Lost
+)
+
+// Store is one member. Change its fields only through Table.
+type Store struct {
+	protocol.Member
+	Condition    Condition
+	Draining     bool
+	DiskFull     bool
+	SegmentCount int
+
+	copiesInFlight map[chain.Range]time.Time // by start time
+}
+
+// Segment is one range that at least one store holds.
+type Segment struct {
+	Range chain.Range
+	// Receipt is nil for a stitched full segment that stores reported by range only.
+	Receipt *chain.Receipt
+
+	holders   []*Store
+	addedTime time.Time
+}
+
+// Table holds the segments of all stores.
+type Table struct {
+	size     chain.SegmentSize
+	replicas int
+	stores   []*Store
+	ranges   [][]*Segment // by index of the aligned range; ascending by first, then last ledger
+
+	changed    *roaring.Bitmap // indexes for TakeChanged
+	unsettled  *roaring.Bitmap // indexes that Plan must examine
+	uploading  *roaring.Bitmap // see SetUploading
+	planCursor uint32
+	deletions  []Action
+}
+
+// NewTable returns an empty table in which each segment needs replicas copies.
+func NewTable(size chain.SegmentSize, replicas int) *Table {
+	return &Table{size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New()}
+}
+
+// SetUploading replaces the set of ranges that workers are still uploading. Plan
+// copies none of them: a copy would only compete with the slow upload.
+func (t *Table) SetUploading(uploads []chain.Range) {
+	t.uploading.Clear()
+	for _, ledgers := range uploads {
+		t.uploading.AddRange(uint64(t.size.Index(ledgers.First)), uint64(t.size.Index(ledgers.Last))+1)
+	}
+}
+
+// AddStore adds a member in the Unknown condition.
+func (t *Table) AddStore(member protocol.Member) *Store {
+	store := &Store{Member: member, copiesInFlight: map[chain.Range]time.Time{}}
+	t.stores = append(t.stores, store)
+	return store
+}
+
+// RemoveStore removes a member and its copies.
+func (t *Table) RemoveStore(store *Store) {
+	t.ClearStore(store)
+	t.stores = slices.DeleteFunc(t.stores, func(other *Store) bool { return other == store })
+}
+
+// SetCondition sets the condition of store.
+func (t *Table) SetCondition(store *Store, condition Condition) {
+	if store.Condition != condition {
+		store.Condition = condition
+		clear(store.copiesInFlight)
+		t.markAll()
+	}
+}
+
+// SetUsage sets whether store is being drained and whether its disk is full.
+func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
+	if store.Draining != draining || store.DiskFull != diskFull {
+		store.Draining, store.DiskFull = draining, diskFull
+		t.markAll()
+	}
+}
+
+// ListStores returns the members as other processes see them.
+func (t *Table) ListStores() []protocol.StoreInfo {
+	list := make([]protocol.StoreInfo, len(t.stores))
+	for i, store := range t.stores {
+		connected := store.Condition == Connected
+		list[i] = protocol.StoreInfo{Member: store.Member, Connected: connected, Writable: connected && !store.Draining && !store.DiskFull}
+	}
+	return list
+}
+
+// HasUnknownStore reports whether a member may hold copies that the table lacks.
+func (t *Table) HasUnknownStore() bool {
+	return slices.ContainsFunc(t.stores, func(store *Store) bool { return store.Condition == Unknown })
+}
+
+// ListCopies returns the ranges of the segments that store holds, in ascending order.
+func (t *Table) ListCopies(store *Store) []chain.Range {
+	copies := make([]chain.Range, 0, store.SegmentCount)
+	for index := 0; len(copies) < store.SegmentCount; index++ {
+		for _, segment := range t.ranges[index] {
+			if slices.Contains(segment.holders, store) {
+				copies = append(copies, segment.Range)
+			}
+		}
+	}
+	return copies
+}
+
+// HasCopy reports whether store holds the segment of ledgers.
+func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
+	position, found := t.findSegment(ledgers)
+	return found && slices.Contains(t.ranges[t.size.Index(ledgers.First)][position].holders, store)
+}
+
+// ClearStore removes every copy on store, before its new inventory is added.
+func (t *Table) ClearStore(store *Store) {
+	for index := 0; index < len(t.ranges) && store.SegmentCount > 0; index++ {
+		for _, segment := range slices.Backward(t.ranges[index]) {
+			t.RemoveCopy(store, segment.Range)
+		}
+	}
+}
+
+// AddCopy records that store holds the segment of ledgers. receipt may be nil.
+// It returns false, and records nothing, if the table has another receipt for
+// the same range.
+func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receipt *chain.Receipt) bool {
+	index := t.size.Index(ledgers.First)
+	if missing := index + 1 - len(t.ranges); missing > 0 {
+		t.ranges = append(t.ranges, make([][]*Segment, missing)...)
+	}
+	position, found := t.findSegment(ledgers)
+	if !found {
+		t.ranges[index] = slices.Insert(t.ranges[index], position, &Segment{Range: ledgers, addedTime: now})
+	}
+	segment := t.ranges[index][position]
+	if segment.Receipt == nil {
+		segment.Receipt = receipt
+	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
+		return false
+	}
+	delete(store.copiesInFlight, ledgers)
+	if !slices.Contains(segment.holders, store) {
+		segment.holders = append(segment.holders, store)
+		store.SegmentCount++
+		t.markChanged(index)
+	}
+	return true
+}
+
+// RemoveCopy records that store does not hold the segment of ledgers.
+func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
+	position, found := t.findSegment(ledgers)
+	if !found {
+		return
+	}
+	index := t.size.Index(ledgers.First)
+	segment := t.ranges[index][position]
+	holder := slices.Index(segment.holders, store)
+	if holder < 0 {
+		return
+	}
+	segment.holders = slices.Delete(segment.holders, holder, holder+1)
+	store.SegmentCount--
+	if len(segment.holders) == 0 {
+		t.ranges[index] = slices.Delete(t.ranges[index], position, position+1)
+	}
+	t.markChanged(index)
+}
+
+// DeleteCopy removes a copy and queues its deletion for the next Plan.
+func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
+	t.RemoveCopy(store, ledgers)
+	t.deletions = append(t.deletions, Action{Store: store, Range: ledgers})
+}
+
+// DeleteSegment removes every copy of a segment and queues their deletion. A
+// disconnected store reports its copy again when it returns.
+func (t *Table) DeleteSegment(ledgers chain.Range) {
+	if position, found := t.findSegment(ledgers); found {
+		for _, store := range slices.Clone(t.ranges[t.size.Index(ledgers.First)][position].holders) {
+			t.DeleteCopy(store, ledgers)
+		}
+	}
+}
+
+// TakeChanged returns the indexes of the aligned ranges whose coverage may have
+// changed since the last call.
+func (t *Table) TakeChanged() []uint32 {
+	changed := t.changed.ToArray()
+	t.changed.Clear()
+	return changed
+}
+
+func (t *Table) getSegments(index int) []*Segment {
+	if index >= len(t.ranges) {
+		return nil
+	}
+	return t.ranges[index]
+}
+
+func (t *Table) findSegment(ledgers chain.Range) (int, bool) {
+	return slices.BinarySearchFunc(t.getSegments(t.size.Index(ledgers.First)), ledgers, func(segment *Segment, ledgers chain.Range) int {
+		return cmp.Or(cmp.Compare(segment.Range.First, ledgers.First), cmp.Compare(segment.Range.Last, ledgers.Last))
+	})
+}
+
+func (t *Table) markChanged(index int) {
+	t.changed.AddInt(index)
+	t.unsettled.AddInt(index)
+}
+
+func (t *Table) markAll() {
+	t.changed.AddRange(0, uint64(len(t.ranges)))
+	t.unsettled.AddRange(0, uint64(len(t.ranges)))
+}

@@ -1,0 +1,143 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// rateInterval is the shortest time over which a lease's rate is measured.
+	rateInterval = 400 * time.Millisecond
+	// maxWorkerBackoff limits the pause of a worker that keeps failing by itself.
+	maxWorkerBackoff = 8 * time.Second
+)
+
+// ApplyReport records a report of the named worker. A report with a Hello
+// connects the worker and replaces its leases by those that it lists. The error
+// is a trust.ConflictError.
+func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.WorkerReport) error {
+	position, found := s.findWorker(name)
+	if !found {
+		s.workers = slices.Insert(s.workers, position, &worker{name: name})
+	}
+	w := s.workers[position]
+	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
+	w.exitsWhenIdle = report.ExitsWhenIdle
+	w.hasNetworkError, w.hasUploadError = hasProblem(report, protocol.PartyTrust), hasProblem(report, protocol.PartyCluster)
+	for i := range report.Results {
+		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
+			return err
+		}
+	}
+	if report.Hello != nil {
+		s.adoptLeases(now, w, report.Leases)
+	}
+	for _, progress := range report.Leases {
+		if l := w.findLease(progress.ID); l != nil {
+			s.applyProgress(now, l, progress)
+		}
+	}
+	return nil
+}
+
+func hasProblem(report *protocol.WorkerReport, party protocol.Party) bool {
+	return slices.ContainsFunc(report.Problems, func(problem protocol.Problem) bool { return problem.Party == party })
+}
+
+// DisconnectWorker records the end of the named worker's session.
+func (s *Scheduler) DisconnectWorker(now time.Time, name string) {
+	if position, found := s.findWorker(name); found {
+		s.workers[position].connected, s.workers[position].disconnectTime = false, now
+	}
+}
+
+func (w *worker) findLease(id protocol.LeaseID) *lease {
+	for _, l := range w.leases {
+		if l.ID == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// adoptLeases makes the leases of a new session the worker's. Schedule then
+// resolves their overlaps with leases that were given out meanwhile.
+func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.LeaseProgress) {
+	for _, l := range slices.Backward(w.leases) {
+		if !slices.ContainsFunc(reported, func(progress protocol.LeaseProgress) bool { return progress.ID == l.ID }) {
+			s.loseLease(now, l)
+		}
+	}
+	for _, progress := range reported {
+		if l := w.findLease(progress.ID); l == nil {
+			w.addLease(now, progress)
+		} else if l.Range.Last < progress.Range.Last || l.Kind != progress.Kind {
+			s.restateLease(l) // the previous session lost the message
+		}
+	}
+}
+
+func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.LeaseProgress) {
+	if progress.Activity != l.Activity || progress.Replayed != l.Replayed {
+		l.activityTime = now
+	}
+	if progress.Replayed != l.Replayed || progress.Uploaded != l.Uploaded {
+		l.progressTime, l.isHung = now, false
+	}
+	if l.Loading && !progress.Loading {
+		if l.loadsSnapshot {
+			s.recordLoadTime(s.size.Index(l.Range.First), now.Sub(l.startTime).Seconds())
+		}
+		l.rateLedger, l.rateTime = progress.Replayed, now
+	}
+	if now.Sub(l.settlingTime) >= reportGrace {
+		l.settled, l.settling, l.settlingTime = l.settling, progress.Uploaded, now
+	}
+	progress.Kind, progress.Range = l.Kind, l.Range
+	l.LeaseProgress = progress
+	if elapsed := now.Sub(l.rateTime); l.Kind == protocol.LeaseReplay && !l.Loading && elapsed >= rateInterval && l.Replayed > l.rateLedger {
+		estimate := s.estimate
+		rate := (estimate.GetWorkThrough(l.Replayed) - estimate.GetWorkThrough(l.rateLedger)) / elapsed.Seconds()
+		// A sample weighs by its share of the last tenth of the lease's age, so
+		// that a long lease is not split because of one slow merge.
+		weight := min(1, elapsed.Seconds()/max(1, now.Sub(l.startTime).Seconds()/10))
+		if l.rate == 0 {
+			weight = 1
+		}
+		l.rate += (rate - l.rate) * weight
+		l.rateLedger, l.rateTime = l.Replayed, now
+		s.workRate += (l.rate*float64(l.worker.countChunks()) - s.workRate) / 8
+	}
+}
+
+func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.LeaseResult) error {
+	l := w.findLease(result.ID)
+	if l == nil {
+		l = w.addLease(now, result.LeaseProgress) // it ended while the worker had no session
+	}
+	s.applyProgress(now, l, result.LeaseProgress)
+	if result.Outcome == protocol.OutcomeLocalError {
+		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), maxWorkerBackoff))
+		w.failureCount++
+		s.loseLease(now, l)
+		return nil
+	}
+	w.failureCount = 0
+	if result.File != nil {
+		result.File.VerifiedCheckpoint = l.verifiedCheckpoint
+	}
+	s.releaseLease(now, l)
+	switch {
+	case result.Kind == protocol.LeaseWalk:
+		return s.walker.ApplyResult(now, result)
+	case l.Kind == protocol.LeaseStandby:
+		s.standbyRetryTime = now.Add(standbyRetryInterval)
+	case result.Outcome == protocol.OutcomeBadSnapshot:
+		s.markBadStart(now, s.size.Index(result.Range.First))
+	case result.Outcome != protocol.OutcomeDone:
+		s.addBlock(now, result)
+	}
+	return nil
+}

@@ -1,0 +1,290 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	testSize    = chain.DefaultSegmentSize
+	stepTime    = 50 * time.Millisecond
+	testLoadAge = 200 * time.Millisecond
+
+	testTransientTimeout = 5 * time.Minute
+)
+
+func computeTestHash(ledger chain.Sequence) (hash chain.Hash) {
+	binary.BigEndian.PutUint32(hash[:], uint32(ledger))
+	return hash
+}
+
+type fakeLease struct {
+	protocol.LeaseProgress
+	retryCheckpoint chain.Sequence
+	anchors         []chain.Anchor
+	readyTime       time.Time
+	failureTime     time.Time // when its wait for harness.transientFile ends
+}
+
+type fakeWorker struct {
+	leases         []*fakeLease
+	ledgersPerStep chain.Sequence
+	retainedLedger chain.Sequence
+	needsHello     bool
+	exitsWhenIdle  bool
+	isSilent       bool // it has no session
+	lacksNetwork   bool // its follow and standby leases receive no ledgers
+	lacksStores    bool // its uploads fail
+	isHung         bool // its leases report activity but do not advance
+	hasHungUploads bool // its uploads neither end nor fail
+}
+
+// harness runs a Scheduler against workers that replay at a fixed rate.
+type harness struct {
+	*Scheduler
+	now     time.Time
+	target  chain.Sequence
+	anchors *trust.Anchors
+	workers map[string]*fakeWorker
+	covered map[int]chain.Sequence
+	// replayCount is the number of ledgers replayed, repeats included.
+	replayCount int
+	badInput    map[chain.Sequence]bool // by checkpoint
+	badHeaders  map[chain.Sequence]bool // by checkpoint
+	isBadStart  func(first chain.Sequence) bool
+	loadTime    time.Duration
+	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
+	transientFile archive.File
+}
+
+// newHarness trusts every checkpoint, or with trusted only those ledgers.
+func newHarness(target chain.Sequence, workerCount int, trusted ...chain.Sequence) *harness {
+	h := &harness{
+		now: time.Unix(1e9, 0), target: target, anchors: new(trust.Anchors), workers: map[string]*fakeWorker{}, covered: map[int]chain.Sequence{},
+		badInput: map[chain.Sequence]bool{}, badHeaders: map[chain.Sequence]bool{}, isBadStart: func(chain.Sequence) bool { return false },
+		loadTime: testLoadAge,
+	}
+	if len(trusted) == 0 {
+		for ledger := chain.Sequence(63); ledger < target; ledger += 64 {
+			trusted = append(trusted, ledger)
+		}
+	}
+	for _, ledger := range append(trusted, target) {
+		if err := h.anchors.Add(chain.Anchor{Ledger: ledger, Hash: computeTestHash(ledger)}); err != nil {
+			panic(err)
+		}
+	}
+	for i := range workerCount {
+		h.workers[fmt.Sprintf("worker-%02d", i)] = &fakeWorker{ledgersPerStep: 128}
+	}
+	h.failOver()
+	return h
+}
+
+// failOver replaces the scheduler by one that knows only the stores' segments.
+func (h *harness) failOver() {
+	h.Scheduler = New(Config{SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
+	for index, covered := range h.covered {
+		h.SetCoverage(index, covered, covered == testSize.Range(index).Last)
+	}
+	for _, w := range h.workers {
+		w.needsHello = true
+	}
+}
+
+func (h *harness) killWorker(name string) {
+	h.workers[name] = &fakeWorker{ledgersPerStep: 128, isSilent: true, needsHello: true}
+	h.DisconnectWorker(h.now, name)
+}
+
+func (h *harness) getWatermark() chain.Sequence {
+	for index := 0; ; index++ {
+		if aligned := testSize.Range(index); h.covered[index] != aligned.Last {
+			return max(h.covered[index], aligned.First-1)
+		}
+	}
+}
+
+// runUntil steps until condition holds, and returns the time taken, or -1 after timeout.
+func (h *harness) runUntil(timeout time.Duration, condition func() bool) time.Duration {
+	for start := h.now; h.now.Sub(start) <= timeout; h.step() {
+		if condition() {
+			return h.now.Sub(start)
+		}
+	}
+	return -1
+}
+
+func (h *harness) isSynced() bool { return h.getWatermark() >= h.target }
+
+func (h *harness) step() {
+	h.now = h.now.Add(stepTime)
+	for _, name := range slices.Sorted(maps.Keys(h.workers)) {
+		w := h.workers[name]
+		if w.isSilent {
+			continue
+		}
+		report := &protocol.WorkerReport{ExitsWhenIdle: w.exitsWhenIdle}
+		if w.lacksNetwork {
+			report.Problems = []protocol.Problem{{Party: protocol.PartyTrust}}
+		}
+		if w.lacksStores {
+			report.Problems = []protocol.Problem{{Party: protocol.PartyCluster}}
+		}
+		if w.needsHello {
+			report.Hello, w.needsHello = &protocol.Hello{}, false
+		}
+		w.leases = slices.DeleteFunc(w.leases, func(l *fakeLease) bool {
+			result := h.advanceLease(w, l)
+			if result == nil {
+				report.Leases = append(report.Leases, l.LeaseProgress)
+				return false
+			}
+			result.LeaseProgress = l.LeaseProgress
+			report.Results = append(report.Results, *result)
+			return true
+		})
+		report.RetainedLedger = w.retainedLedger
+		if err := h.ApplyReport(h.now, name, report); err != nil {
+			panic(err)
+		}
+	}
+	for _, action := range h.Schedule(h.now) {
+		w, message := h.workers[action.Worker], action.Lease
+		position := slices.IndexFunc(w.leases, func(l *fakeLease) bool { return l.ID == message.ID })
+		switch {
+		case w.isSilent:
+		case action.Cancel:
+			w.leases = slices.Delete(w.leases, position, position+1)
+		case position >= 0:
+			w.leases[position].Kind, w.leases[position].Range.Last = message.Kind, message.Range.Last
+		default:
+			before := message.Range.First - 1
+			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
+			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
+			l.Loading = before == 0 || before != w.retainedLedger
+			w.leases, w.retainedLedger = append(w.leases, l), 0
+		}
+	}
+}
+
+func newFileFailure(checkpoint chain.Sequence) *protocol.LeaseResult {
+	return &protocol.LeaseResult{Outcome: protocol.OutcomeNoGoodCopy, File: &protocol.FileFailure{Range: checkpoint.CheckpointRange()}}
+}
+
+func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResult {
+	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
+		return nil
+	}
+	if !l.failureTime.IsZero() {
+		return h.waitForTransientFile(l)
+	}
+	l.Activity++
+	switch {
+	case w.isHung:
+		return nil
+	case h.needsTransientFile(l):
+		l.failureTime = h.now.Add(testTransientTimeout)
+		return nil
+	case l.Kind == protocol.LeaseWalk:
+		return h.walkHeaders(l)
+	case h.badInput[l.retryCheckpoint]:
+		return newFileFailure(l.retryCheckpoint)
+	case l.Loading && l.Range.First > 1 && h.isBadStart(l.Range.First):
+		return &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot}
+	case l.Loading && h.now.Before(l.readyTime):
+		return nil
+	}
+	l.Loading = false
+	last := l.Range.Last
+	if l.Kind.IsOpenEnded() {
+		last = h.target
+	}
+	upload := func() {
+		if w.lacksStores || w.hasHungUploads {
+			return
+		}
+		index := testSize.Index(l.Replayed)
+		l.Uploaded, h.covered[index] = l.Replayed, max(h.covered[index], l.Replayed)
+		h.SetCoverage(index, h.covered[index], h.covered[index] == testSize.Range(index).Last)
+	}
+	for range max(1, w.ledgersPerStep/chain.Sequence(len(w.leases))) {
+		if l.Replayed >= last || h.needsTransientFile(l) {
+			break
+		}
+		if checkpoint := (l.Replayed + 1).Checkpoint(); h.badInput[checkpoint] {
+			if l.Replayed > l.Uploaded {
+				upload()
+			}
+			return newFileFailure(checkpoint)
+		}
+		l.Replayed++
+		h.replayCount++
+		if l.Replayed == last && l.Kind != protocol.LeaseStandby || (l.Replayed+1)%chain.Sequence(testSize) == 0 {
+			upload()
+		}
+	}
+	if l.Kind == protocol.LeaseFollow && l.Replayed == last && l.Uploaded < last {
+		upload() // it was a standby
+	}
+	if l.Kind.IsOpenEnded() || l.Replayed < last {
+		return nil
+	}
+	w.retainedLedger = l.Replayed
+	return &protocol.LeaseResult{Outcome: protocol.OutcomeDone}
+}
+
+func (h *harness) walkHeaders(l *fakeLease) *protocol.LeaseResult {
+	result, walk := &protocol.LeaseResult{Outcome: protocol.OutcomeDone}, &protocol.WalkResult{First: l.Range.Last + 1}
+	for last := l.Range.Last; last >= l.Range.First; last = walk.First - 1 {
+		if h.badHeaders[last.Checkpoint()] || h.transientFile == (archive.File{Category: archive.CategoryLedger, Checkpoint: last}) {
+			result = newFileFailure(last)
+			break
+		}
+		walk.First = last.CheckpointRange().First
+		walk.Hashes = slices.Insert(walk.Hashes, 0, chain.Anchor{Ledger: last, Hash: computeTestHash(last)})
+	}
+	walk.PreviousHash = computeTestHash(walk.First - 1)
+	result.Walk = walk
+	return result
+}
+
+func (h *harness) needsTransientFile(l *fakeLease) bool {
+	checkpoint, isHeaderFile := h.transientFile.Checkpoint, h.transientFile.Category == archive.CategoryLedger
+	switch {
+	case checkpoint == 0:
+		return false
+	case l.Kind == protocol.LeaseWalk:
+		return isHeaderFile && l.Range.Contains(checkpoint)
+	case l.Loading:
+		return l.retryCheckpoint == checkpoint || isHeaderFile && l.Range.First-1 == checkpoint
+	default:
+		return l.Replayed < l.Range.Last && (l.Replayed+1).Checkpoint() == checkpoint
+	}
+}
+
+func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
+	if h.now.Before(l.failureTime) {
+		return nil
+	}
+	result := newFileFailure(h.transientFile.Checkpoint)
+	switch {
+	case l.Kind == protocol.LeaseWalk:
+		result = h.walkHeaders(l)
+	case l.Loading && l.retryCheckpoint == 0:
+		result.Outcome = protocol.OutcomeBadSnapshot
+	case l.Replayed > l.Uploaded:
+		l.Uploaded, h.covered[testSize.Index(l.Replayed)] = l.Replayed, l.Replayed
+		h.SetCoverage(testSize.Index(l.Replayed), l.Replayed, false)
+	}
+	result.File.Path, result.File.Answers = h.transientFile.Path(), []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+	return result
+}

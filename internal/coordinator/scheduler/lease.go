@@ -1,0 +1,213 @@
+package scheduler
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// lease is a running lease as last reported.
+type lease struct {
+	protocol.LeaseProgress
+	worker *worker
+	// isRetry is true if the lease only tries a blocked range again.
+	isRetry bool
+	// loadsSnapshot is true if the load time says how long snapshots take.
+	loadsSnapshot bool
+	// verifiedCheckpoint is the Scheduler's at the start of the lease, or 0 for an adopted one.
+	verifiedCheckpoint chain.Sequence
+	startTime          time.Time
+	activityTime       time.Time
+	// progressTime is when Replayed or Uploaded last changed, or startTime.
+	progressTime time.Time
+	// isHung makes a chunk count as stalled, whatever its activity, until it advances.
+	isHung bool
+	// disconnectedTime is since when Scheduler.isDisconnected has held, or zero.
+	disconnectedTime time.Time
+
+	// Uploaded was settled at least reportGrace ago, and settling at settlingTime.
+	settled, settling chain.Sequence
+	settlingTime      time.Time
+
+	rate       float64 // operations a second, smoothed; 0 until measured
+	rateLedger chain.Sequence
+	rateTime   time.Time
+}
+
+func (l *lease) isStalled(now time.Time) bool {
+	return !l.Kind.IsOpenEnded() && (l.isHung || now.Sub(l.activityTime) > stallTimeout)
+}
+
+func (l *lease) isAdvancing(now time.Time) bool { return now.Sub(l.progressTime) <= stallTimeout }
+
+// getRemaining returns the ledgers that the lease has not replayed.
+func (l *lease) getRemaining() chain.Range {
+	return chain.Range{First: l.Replayed + 1, Last: l.Range.Last}
+}
+
+// iterateLeases yields the leases of one kind. The loop body may remove the yielded lease.
+func (s *Scheduler) iterateLeases(kind protocol.LeaseKind) iter.Seq[*lease] {
+	return func(yield func(*lease) bool) {
+		for _, w := range s.workers {
+			for _, l := range slices.Backward(w.leases) {
+				if l.Kind == kind && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findAvailableLease returns a lease of the given kind whose worker is available, or nil.
+func (s *Scheduler) findAvailableLease(now time.Time, kind protocol.LeaseKind) *lease {
+	for l := range s.iterateLeases(kind) {
+		if l.worker.isAvailable(now) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease {
+	l := &lease{
+		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, progressTime: now,
+		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
+		rateLedger: progress.Replayed, rateTime: now,
+	}
+	w.leases = append(w.leases, l)
+	return l
+}
+
+func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease) *lease {
+	s.counters.Leases++
+	message.ID = s.config.FirstLeaseID + protocol.LeaseID(s.counters.Leases)
+	if message.Kind == protocol.LeaseReplay {
+		message.Anchors = s.config.Anchors.List(message.Range)
+	}
+	before := message.Range.First - 1
+	l := w.addLease(now, protocol.LeaseProgress{
+		ID: message.ID, Kind: message.Kind, Range: message.Range, Loading: true, Replayed: before, Uploaded: before,
+	})
+	l.verifiedCheckpoint = s.verifiedCheckpoint
+	l.loadsSnapshot = message.Kind == protocol.LeaseReplay && before != w.retainedLedger && before > 0
+	if message.Kind != protocol.LeaseWalk {
+		w.retainedLedger = 0
+	}
+	s.actions = append(s.actions, Action{Worker: w.name, Lease: message})
+	return l
+}
+
+func (s *Scheduler) shortenLease(l *lease, last chain.Sequence) {
+	if last < l.Range.First {
+		s.cancelLease(l)
+		return
+	}
+	l.Range.Last = last
+	s.restateLease(l)
+}
+
+// restateLease tells the worker the present kind and end of a lease that it runs.
+func (s *Scheduler) restateLease(l *lease) {
+	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID, Kind: l.Kind, Range: l.Range}})
+}
+
+func (s *Scheduler) cancelLease(l *lease) {
+	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
+	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID}, Cancel: true})
+}
+
+// releaseLease forgets a lease. What it uploaded last is held until the stores can have reported it.
+func (s *Scheduler) releaseLease(now time.Time, l *lease) {
+	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
+	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
+		return
+	}
+	l.worker.cachedLedger = l.Replayed
+	last := s.size.Index(l.Uploaded+1) - 1
+	if l.Kind == protocol.LeaseFollow {
+		s.followedIndex = last + 1
+	} else if l.Uploaded >= l.Range.Last {
+		last = s.size.Index(l.Uploaded)
+	}
+	s.holds = append(s.holds, hold{first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace)})
+}
+
+// loseLease releases a lease whose worker cannot finish it.
+func (s *Scheduler) loseLease(now time.Time, l *lease) {
+	s.releaseLease(now, l)
+	if !l.worker.leaving { // a lease that is handed back is not a failure
+		s.counters.LeasesLost++
+	}
+	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
+		return
+	}
+	started := l.Replayed // ledgers are reported by the batch, so a chunk has also begun the next one
+	if l.Kind == protocol.LeaseReplay && !l.Loading {
+		started = min(started+1, l.Range.Last)
+	}
+	for index := s.size.Index(l.Uploaded + 1); started > l.Uploaded && index <= s.size.Index(started); index++ {
+		if index < len(s.segments) && !s.segments[index].full {
+			s.counters.SegmentsRedone++
+		}
+	}
+	if l.Kind == protocol.LeaseReplay {
+		s.orphans = append(s.orphans, hold{first: s.size.Index(l.Uploaded + 1), last: s.size.Index(l.Range.Last), until: now.Add(orphanDelay)})
+	}
+}
+
+// expireState drops disconnected workers and everything else that has timed out.
+func (s *Scheduler) expireState(now time.Time) {
+	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
+		if w.connected || (!w.leaving && now.Sub(w.disconnectTime) < reconnectGrace) {
+			return false
+		}
+		for _, l := range slices.Backward(w.leases) {
+			s.loseLease(now, l)
+		}
+		return true
+	})
+	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) })
+	s.expireBadStarts(now)
+}
+
+// reviseLeases shortens or cancels replay leases whose ledgers are committed, are
+// replayed by a lease that is further ahead, or lie above a ledger that the
+// engine cannot close or a file that has failed. Overlaps arise when a stalled or cut-off worker resumes.
+func (s *Scheduler) reviseLeases(now time.Time) {
+	stop := s.getStopIndex()
+	leases := slices.SortedFunc(s.iterateLeases(protocol.LeaseReplay), func(a, b *lease) int {
+		return cmp.Or(cmp.Compare(b.Replayed, a.Replayed), b.startTime.Compare(a.startTime))
+	})
+	nextIndex := stop + 1 // position of the nearest active lease ahead
+	for _, l := range leases {
+		current, last := s.size.Index(l.Replayed+1), s.size.Index(l.Range.Last)
+		stalled := l.isStalled(now)
+		if l.Replayed >= l.Range.Last {
+			if stalled && !s.isNeeded(last) {
+				s.cancelLease(l)
+			}
+			continue
+		}
+		newLast := min(last, nextIndex-1)
+		if stalled {
+			newLast = min(last, stop) // its range is lent, not taken
+		}
+		for newLast >= current && !s.isNeeded(newLast) {
+			newLast--
+		}
+		switch {
+		case newLast < current && (stalled || l.Loading || l.Uploaded >= l.Replayed), stalled && s.repeatsFailure(l):
+			s.cancelLease(l)
+			continue
+		case max(newLast, current) < last:
+			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
+		}
+		if !stalled && newLast >= current {
+			nextIndex = current
+		}
+	}
+}

@@ -1,0 +1,258 @@
+// Package scheduler decides which worker replays which ledgers. It is a pure
+// state machine: callers feed it events with the time, and execute the actions
+// that Schedule returns. It is not safe for concurrent use.
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// reconnectGrace is how long a disconnected worker keeps its leases.
+	reconnectGrace = 300 * time.Millisecond
+	// reportGrace is how long the stores may take to report an uploaded segment.
+	reportGrace = 2 * time.Second
+	// stallTimeout is how long a lease may show no activity before its range is offered again.
+	stallTimeout = 6 * time.Second
+	// joinTimeout is how long work is held back for expected workers that have not connected.
+	joinTimeout = 3 * time.Second
+)
+
+// Config is fixed for the life of a Scheduler.
+type Config struct {
+	SegmentSize chain.SegmentSize
+	// FirstLeaseID keeps lease IDs distinct from those of other leaderships.
+	FirstLeaseID protocol.LeaseID
+	// ExpectedWorkers is the number of workers about to connect, or 0 if unknown.
+	ExpectedWorkers int
+	// WholeCheckpoints is true if the engine closes only whole checkpoints.
+	WholeCheckpoints bool
+	Anchors          *trust.Anchors
+}
+
+// Action is a message for one worker: Lease starts or shortens a lease, unless Cancel is set.
+type Action struct {
+	Worker string
+	Lease  protocol.Lease
+	Cancel bool
+}
+
+// segment is the state of one aligned range.
+type segment struct {
+	covered  chain.Sequence // last ledger that stores hold without a gap from the start
+	anchored chain.Sequence // last ledger that can be replayed; a cache of the anchors
+	full     bool           // stores hold the full segment
+}
+
+type worker struct {
+	name           string
+	connected      bool
+	leaving        bool
+	exitsWhenIdle  bool
+	disconnectTime time.Time
+	leases         []*lease
+	retainedLedger chain.Sequence
+	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
+	failureCount   int            // consecutive local errors
+	retryTime      time.Time      // end of the backoff after the last of them
+	// These are true while the worker reports that the network does not answer it, or that no store accepts its uploads.
+	hasNetworkError, hasUploadError bool
+	// revocationTime is when it last lost a follow or standby lease for one of these errors, or because it hung.
+	revocationTime time.Time
+}
+
+// hold keeps aligned ranges from being leased until a time.
+type hold struct {
+	first, last int
+	until       time.Time
+}
+
+// Scheduler holds the leases and the progress of every aligned range.
+type Scheduler struct {
+	config   Config
+	size     chain.SegmentSize
+	walker   *trust.Walker
+	estimate Estimate
+
+	segments    []segment
+	firstNeeded int            // every segment below it is full
+	heldThrough chain.Sequence // see HoldThrough
+	tip         chain.Sequence // of the network; 0 if there is none to follow
+
+	workers []*worker // ascending by name
+	holds   []hold
+	orphans []hold // ranges of lost leases; until is when a busy worker takes them
+	blocks  map[int]*Block
+	starts  map[int]*badStart
+
+	followStart        int // first index that the follower owns; beyond all segments without one
+	followedIndex      int // where the last follower stopped, or -1
+	isNetworkDown      bool
+	verifiedCheckpoint chain.Sequence
+	writableStoreCount int
+	standbyRetryTime   time.Time
+
+	chunkTimer, followerTimer, standbyTimer progressTimer
+
+	startTime time.Time // of the first Schedule
+	workRate  float64   // operations a second of one worker, smoothed
+	loads     loadAverage
+	limit     chunkLimit
+	counters  Counters
+	actions   []Action
+}
+
+// Counters counts events since the Scheduler was created.
+type Counters struct {
+	Leases, Splits, LeasesLost, SegmentsRedone int
+}
+
+// New returns a Scheduler without workers in which no segment is committed.
+func New(config Config) *Scheduler {
+	return &Scheduler{
+		config:        config,
+		size:          config.SegmentSize,
+		walker:        trust.NewWalker(config.Anchors),
+		blocks:        map[int]*Block{},
+		starts:        map[int]*badStart{},
+		followedIndex: -1,
+		workRate:      initialWorkRate,
+		loads:         loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
+	}
+}
+
+// GetWalker returns the walker that extends Config.Anchors.
+func (s *Scheduler) GetWalker() *trust.Walker { return s.walker }
+
+// SetCoverage records what the stores hold of the aligned range with the given
+// index: the ledgers from its start through covered, as one full segment or not.
+func (s *Scheduler) SetCoverage(index int, covered chain.Sequence, full bool) {
+	s.growSegments(index)
+	s.segments[index].covered, s.segments[index].full = covered, full
+	if !full {
+		s.firstNeeded = min(s.firstNeeded, index)
+	}
+	if block := s.blocks[index]; block != nil && covered > block.Boundary {
+		delete(s.blocks, index)
+	}
+}
+
+// SetEstimate sets the work of the chain.
+func (s *Scheduler) SetEstimate(estimate Estimate) { s.estimate = estimate }
+
+// SetTip sets the network's latest ledger, and so makes the Scheduler keep a follower.
+func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
+
+// SetNetworkDown records whether the network endpoint has stopped answering. The follower
+// then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
+func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
+
+// SetWritableStoreCount records how many stores are connected to the coordinator and accept uploads.
+func (s *Scheduler) SetWritableStoreCount(storeCount int) { s.writableStoreCount = storeCount }
+
+// SetVerifiedCheckpoint records the highest checkpoint that a mirror has published.
+func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
+	s.verifiedCheckpoint = checkpoint
+}
+
+// HoldThrough keeps the aligned ranges that end at or below ledger from being
+// replayed, because a store that has not reported may hold them.
+func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger }
+
+// Schedule returns the actions that the events so far and the time call for.
+// Call it after events, and about ten times a second without any.
+func (s *Scheduler) Schedule(now time.Time) []Action {
+	if s.startTime.IsZero() {
+		s.startTime = now
+	}
+	s.growSegments(s.size.Index(max(s.config.Anchors.GetHighest(), s.tip)))
+	for s.firstNeeded < len(s.segments) && s.segments[s.firstNeeded].full {
+		s.firstNeeded++
+	}
+	s.expireState(now)
+	s.markHungChunk(now)
+	s.reviseLeases(now)
+	s.assignFollower(now)
+	if s.isNetworkDown {
+		s.followStart = len(s.segments)
+	}
+	if !s.assignWalks(now) {
+		s.assignChunks(now)
+	}
+	actions := s.actions
+	s.actions = nil
+	return actions
+}
+
+func (s *Scheduler) growSegments(index int) {
+	for len(s.segments) <= index {
+		before := s.size.Range(len(s.segments)).First - 1
+		s.segments = append(s.segments, segment{covered: before, anchored: before})
+	}
+}
+
+// getAnchored returns the last ledger of the aligned range that can be replayed.
+func (s *Scheduler) getAnchored(index int) chain.Sequence {
+	state, aligned := &s.segments[index], s.size.Range(index)
+	if state.anchored != aligned.Last {
+		state.anchored = s.config.Anchors.GetAnchoredThrough(aligned)
+		if s.config.WholeCheckpoints {
+			state.anchored = state.anchored.LastCheckpoint()
+		}
+	}
+	return state.anchored
+}
+
+// isNeeded reports whether a replay of the aligned range would add to what the stores hold.
+func (s *Scheduler) isNeeded(index int) bool {
+	if index >= len(s.segments) || s.segments[index].full {
+		return false
+	}
+	anchored, last := s.getAnchored(index), s.size.Range(index).Last
+	return last > s.heldThrough && (anchored == last || anchored > s.segments[index].covered)
+}
+
+func (s *Scheduler) findWorker(name string) (int, bool) {
+	return slices.BinarySearchFunc(s.workers, name, func(w *worker, name string) int { return cmp.Compare(w.name, name) })
+}
+
+func (w *worker) isAvailable(now time.Time) bool {
+	return w.connected && !w.leaving && !now.Before(w.retryTime)
+}
+
+// countChunks returns the number of the worker's leases that do not follow the tip.
+func (w *worker) countChunks() int {
+	count := 0
+	for _, lease := range w.leases {
+		if !lease.Kind.IsOpenEnded() {
+			count++
+		}
+	}
+	return count
+}
+
+// listIdleWorkers returns the workers that can take a chunk, the follower last.
+func (s *Scheduler) listIdleWorkers(now time.Time) []*worker {
+	var idle []*worker
+	for _, w := range s.workers {
+		if w.isAvailable(now) && w.countChunks() == 0 {
+			idle = append(idle, w)
+		}
+	}
+	slices.SortStableFunc(idle, func(a, b *worker) int { return len(a.leases) - len(b.leases) })
+	return idle
+}
+
+// countJoiningWorkers returns how many expected workers may still connect.
+func (s *Scheduler) countJoiningWorkers(now time.Time) int {
+	if now.Sub(s.startTime) > joinTimeout {
+		return 0
+	}
+	return max(0, s.config.ExpectedWorkers-len(s.workers))
+}

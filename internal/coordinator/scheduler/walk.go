@@ -1,0 +1,57 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// assignWalks gives header walks to idle workers. It returns true while walks
+// make progress on more than a tenth of the chain: chunks cut from the anchored
+// rest would be too small to repay their snapshots.
+func (s *Scheduler) assignWalks(now time.Time) bool {
+	var running []chain.Range
+	failures := s.walker.ListFailures()
+	for l := range s.iterateLeases(protocol.LeaseWalk) {
+		isCopy := slices.ContainsFunc(running, func(other chain.Range) bool { return other.Last == l.Range.Last })
+		switch {
+		case !l.isStalled(now), isRetryWalk(l, failures) && !isCopy:
+			running = append(running, l.Range)
+		case slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return l.Range.Contains(failure.File.Range.First) }),
+			s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last:
+			s.cancelLease(l)
+		}
+	}
+	idle := s.listIdleWorkers(now)
+	if len(idle) > 0 && s.lacksLedgers() {
+		// Ranges before a bad snapshot are anchored too, so that it can be replayed through.
+		lowest := s.firstNeeded
+		for lowest > 0 && s.starts[lowest] != nil {
+			lowest--
+		}
+		workerCount := len(s.workers) + s.countJoiningWorkers(now)
+		for position, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
+			s.startLease(now, idle[position], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
+			running = append(running, walk.Range)
+		}
+	}
+	anchors := s.config.Anchors
+	return len(running) > 0 && len(failures) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
+
+// isRetryWalk reports whether the walk l begins with a file among failures.
+func isRetryWalk(l *lease, failures []*trust.FailedWalk) bool {
+	return slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return failure.File.Range.Contains(l.Range.Last) })
+}
+
+// lacksLedgers reports whether the stores lack a full segment, or a ledger up to the highest anchor.
+func (s *Scheduler) lacksLedgers() bool {
+	if s.firstNeeded == len(s.segments) {
+		return false
+	}
+	highest := s.config.Anchors.GetHighest()
+	return s.segments[s.firstNeeded].covered < highest || s.size.Range(s.firstNeeded).Last <= highest
+}

@@ -1,0 +1,193 @@
+package statuspage_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/query/statuspage"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/browser"
+	"ledgersync/internal/wire/protocol"
+)
+
+// markup would add an element, run a script and make a request if it were parsed.
+const markup = `</td><img id="injected" src="/injected" onerror="document.title='injected'"><script>document.title='injected'</script>`
+
+// fakeNode serves the page under a path prefix, as a proxy would.
+type fakeNode struct {
+	url    string
+	status atomic.Pointer[protocol.Status] // nil without a quorum
+}
+
+func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
+	node, mux := new(fakeNode), http.NewServeMux()
+	node.status.Store(status)
+	handleJSON := func(path string, getReply func() any) {
+		mux.HandleFunc("GET /prefix/v1/"+path, func(writer http.ResponseWriter, _ *http.Request) {
+			reply := getReply()
+			if node.status.Load() == nil {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				reply = map[string]string{"message": "no quorum " + markup}
+			}
+			_ = json.NewEncoder(writer).Encode(reply)
+		})
+	}
+	mux.HandleFunc("GET /prefix/{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
+	handleJSON("status", func() any { return node.status.Load() })
+	handleJSON("timeline", func() any {
+		var timeline protocol.Timeline
+		for index := range 360 {
+			fraction := float64(index) / 359
+			timeline.Samples = append(timeline.Samples, protocol.TimelineSample{
+				Time: time.Unix(int64(20*index), 0), Target: status.Target, Watermark: chain.Sequence(fraction * float64(status.Watermark)),
+				LedgersCommitted: uint64(fraction * float64(status.Progress.LedgersCommitted)), LedgersPerSecond: status.Progress.LedgersPerSecond,
+			})
+		}
+		return timeline
+	})
+	handleJSON("accounts/{id}", func() any {
+		return map[string]any{"id": markup, "balances": []map[string]string{{"asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5"}}}
+	})
+	handleJSON("accounts/{id}/transactions", func() any { return map[string]any{"transactions": []string{}} })
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	node.url = server.URL + "/prefix/"
+	return node
+}
+
+// newLargeStatus returns a sync of 187,500 segments by 256 workers, with one blocked segment.
+func newLargeStatus() *protocol.Status {
+	const size, segmentCount, stitchedCount, workerCount = chain.DefaultSegmentSize, 187_500, 59_500, 256
+	getRange := func(index, count int) chain.Range {
+		return chain.Range{First: size.Range(index).First, Last: size.Range(index + count - 1).Last}
+	}
+	status := &protocol.Status{
+		State: protocol.StateSyncing, Watermark: size.Range(stitchedCount - 1).Last, Target: size.Range(segmentCount - 1).Last,
+		Identity: protocol.Identity{Engine: "replay", Passphrase: "Test network", SegmentSize: size}, Replicas: 2, Leader: "coordinator-1", Epoch: 2, Following: true,
+		Progress:          protocol.Progress{Fraction: 0.42, LedgersCommitted: 29_000_000, LedgersAnchored: 47_999_999, LedgersPerSecond: 2150, SecondsLeft: 8400},
+		UnavailableRanges: []chain.Range{}, Errors: []protocol.Problem{},
+		Ranges: []protocol.RangeStatus{{Range: getRange(0, stitchedCount), State: protocol.RangeStitched}},
+	}
+	for worker := range workerCount {
+		const chunkSegments = (segmentCount - stitchedCount) / workerCount
+		first, doneCount := stitchedCount+worker*chunkSegments, 100+worker*37%200
+		last := protocol.RangeStatus{Range: getRange(first+chunkSegments-1, 1), State: protocol.RangeWaiting}
+		if worker == 100 {
+			last.State = protocol.RangeBlocked
+		}
+		running := getRange(first+doneCount, chunkSegments-doneCount-1)
+		status.Ranges = append(status.Ranges, protocol.RangeStatus{Range: getRange(first, doneCount), State: protocol.RangeCommitted},
+			protocol.RangeStatus{Range: running, State: protocol.RangeRunning}, last)
+		status.Workers = append(status.Workers, protocol.WorkerStatus{Name: fmt.Sprintf("ledgersync-worker-7c9f8d6b5-%03d", worker), Leases: []protocol.LeaseStatus{
+			{Kind: protocol.LeaseReplay, Range: getRange(first, chunkSegments-1), Replayed: running.First, Loading: worker%41 == 7},
+		}})
+	}
+	for index := range 6 {
+		status.Mirrors = append(status.Mirrors, protocol.MirrorStatus{
+			MirrorStats: protocol.MirrorStats{URL: fmt.Sprintf("https://archive-%d.example/core", index), BytesFetched: 7e11, Requests: 150_000}, BytesPerSecond: 2e7 * float64(index),
+		})
+	}
+	for index := range 16 {
+		status.Stores = append(status.Stores, protocol.StoreStatus{Name: fmt.Sprintf("store-%d", index), Connected: true, Segments: 14_000, StoredBytes: 2e12, FreeBytes: 6e12})
+	}
+	return status
+}
+
+func requireNoHorizontalOverflow(t *testing.T, page *browser.Page) {
+	t.Helper()
+	if actual := browser.Evaluate[int](page, "document.documentElement.scrollWidth - innerWidth"); actual > 0 {
+		t.Errorf("expected the page to fit the window, actual %d pixels more", actual)
+	}
+}
+
+func TestPageIsReadableAtFullScale(t *testing.T) {
+	t.Parallel()
+	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url)
+	page.WaitForText("#figures", "15,231,999", "of 47,999,999 ledgers", "42.0%", "2.15K", "2 h 20 min")
+	page.WaitForText("#worker-legend", "running 249", "loading 7")
+	page.SaveScreenshot("full-scale")
+	for selector, expected := range map[string]int{"#worker-grid .meter": 256, "#map .position": 256, "#map .blocked": 1, "#watermark-chart polyline": 3, "#stores tbody tr": 16} {
+		if actual := page.CountElements(selector); actual != expected {
+			t.Errorf("%s: expected %d elements, actual %d", selector, expected, actual)
+		}
+	}
+	for _, condition := range []string{
+		`document.querySelector("#map .blocked").getBoundingClientRect().width >= 5`,
+		`[...document.querySelectorAll("#map rect")].every((shape) => shape.width.baseVal.value >= 1)`,
+		`document.getElementById("worker-grid").scrollHeight <= document.getElementById("worker-grid").clientHeight`,
+		`document.documentElement.scrollHeight < 1600`,
+	} {
+		if !browser.Evaluate[bool](page, condition) {
+			t.Errorf("expected %s", condition)
+		}
+	}
+	page.Click("#map .blocked")
+	page.WaitForText("#map-readout", "Ledgers 28,159,744 to 28,159,999: blocked")
+	requireNoHorizontalOverflow(t, page)
+	page.Resize(390, 800)
+	requireNoHorizontalOverflow(t, page)
+}
+
+func TestOutsideTextStaysText(t *testing.T) {
+	t.Parallel()
+	status := newLargeStatus()
+	status.State, status.Identity.Passphrase, status.Leader = protocol.StateHalted, "passphrase"+markup, "reversed\u202etext"
+	status.Halt = &protocol.Halt{Cause: protocol.OutcomeNoGoodCopy, Message: "message" + markup, Boundary: status.Watermark, File: &protocol.FileFailure{
+		Path: "path" + markup, Answers: []protocol.MirrorAnswer{{URL: "url" + markup, Kind: protocol.AnswerInvalid, Reason: "reason" + markup}},
+	}}
+	status.UnavailableRanges = []chain.Range{{First: 256, Last: 511}}
+	status.Errors = []protocol.Problem{{Party: protocol.PartyMirror, Message: "problem" + markup + strings.Repeat("x", 2000)}}
+	status.Mirrors[0].MirrorStats = protocol.MirrorStats{
+		URL: "javascript:" + markup, LastError: "error" + markup, RejectedCount: 1, RejectedFiles: []protocol.RejectedFile{{Path: "path" + markup, Reason: "reason" + markup}},
+	}
+	status.Workers, status.Stores[0].Name = []protocol.WorkerStatus{{Name: "worker" + markup, Leases: []protocol.LeaseStatus{}}}, "store"+markup
+	node := startFakeNode(t, status)
+
+	page := browser.Open(t, node.url)
+	page.WaitForText("#identity", "passphrase"+markup, "reversed\uFFFDtext")
+	page.WaitForText("#halt", "path"+markup, "url"+markup, "reason"+markup, "ledgersync mirror add")
+	page.WaitForText("#repair", "ledgers 256 to 511")
+	page.WaitForText("#errors", "problem"+markup)
+	page.WaitForText("#mirrors", "javascript:"+markup, "error"+markup)
+	page.WaitForText("#worker-grid", "worker"+markup)
+	page.WaitForText("#stores", "store"+markup)
+	page.Click("#rejected-details summary")
+	page.WaitForText("#rejected", "path"+markup, "reason"+markup)
+	page.Submit("#lookup-input", `<b id="injected">`)
+	page.WaitForText("#lookup", `<b id="injected">" is not a ledger number`)
+	page.Submit("#lookup-input", "G"+strings.Repeat("A", 55))
+	page.WaitForText("#lookup", "code"+markup)
+	page.SaveScreenshot("markup")
+	requireNoHorizontalOverflow(t, page)
+
+	node.status.Store(nil)
+	page.WaitForText("#connection", "no quorum "+markup)
+	page.WaitForText("#state", "unavailable")
+	unsupported := *status
+	unsupported.Halt = &protocol.Halt{Cause: protocol.OutcomeUnsupported, Message: "message" + markup}
+	node.status.Store(&unsupported)
+	page.WaitForText("#halt", "message"+markup, "--engine none")
+
+	if count, title := page.CountElements("#injected, img, a, body script:not(:last-child)"), browser.Evaluate[string](page, "document.title"); count != 0 || title != "halted · ledgersync" {
+		t.Errorf("expected no injected element and an unchanged title, actual %d and %q", count, title)
+	}
+	for _, url := range page.ListRequestedURLs() {
+		if url != node.url && !strings.HasPrefix(url, node.url+"v1/") && !strings.HasPrefix(url, "data:") {
+			t.Errorf("expected only requests under %s, actual %s", node.url, url)
+		}
+	}
+}
+
+func TestPolicyAllowsOnlyThePageItself(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	statuspage.WritePage(recorder, http.StatusOK)
+	if policy := recorder.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'; script-src 'sha256-") || strings.Contains(policy, "unsafe") {
+		t.Errorf("expected a policy that allows scripts by hash only, actual %q", policy)
+	}
+}

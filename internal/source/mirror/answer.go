@@ -1,0 +1,222 @@
+package mirror
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
+)
+
+// minTransientFailures keeps time spent in the queue from exhausting the transient timeout.
+const minTransientFailures = 3
+
+// answerState is the latest failure of one mirror within one fetch.
+type answerState struct {
+	kind         protocol.AnswerKind // empty if the mirror has not failed
+	reason       string
+	failureCount int
+	retryAt      time.Time
+	failureTime  time.Time
+	// needsRevalidation marks a 404 that may come from a cache. It is requested
+	// once more, past caches, if no other mirror has the file.
+	needsRevalidation bool
+	wasAbandoned      bool
+}
+
+func (f *fetch) includesMirror(m *mirror) bool {
+	if f.piece != nil {
+		return m.servesPieces() && f.piece.stripe.excluded[m] == ""
+	}
+	return f.only == nil || f.only == m
+}
+
+func (f *fetch) getTransientTimeout() time.Duration {
+	if f.IsOptional {
+		return 0
+	}
+	if f.piece != nil {
+		return min(f.pool.transientTimeout, pieceTimeout)
+	}
+	return f.pool.transientTimeout
+}
+
+// isSettled reports whether f may fail without asking the mirror that gave answer again.
+func (f *fetch) isSettled(answer answerState, now time.Time) bool {
+	switch {
+	case answer.kind != protocol.AnswerTransient:
+		return answer.kind != "" && !answer.needsRevalidation
+	case f.IsOptional: // A mirror that was only slow gets a second attempt.
+		return !answer.wasAbandoned || answer.failureCount > 1
+	default:
+		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.getTransientTimeout()
+	}
+}
+
+// needsRecheck reports whether the mirror that gave the settled answer is asked again, because it may have been
+// repaired while f waits for one that fails transiently. Buckets are too large for that, and can be recomputed.
+func (f *fetch) needsRecheck(answer answerState, now time.Time) bool {
+	if f.File.Checkpoint == 0 || len(f.running) > 0 || now.Sub(answer.failureTime) < trust.RetryInterval || now.Sub(f.start) >= f.getTransientTimeout() {
+		return false
+	}
+	return slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool {
+		other := f.answers[m]
+		return f.includesMirror(m) && !f.isSettled(other, now) && (other.kind == protocol.AnswerTransient || now.Before(m.blockedUntil))
+	})
+}
+
+// checkExhausted returns a *NoGoodCopyError if no mirror remains to be asked. It requires Pool.mutex.
+func (f *fetch) checkExhausted(now time.Time) error {
+	failure := protocol.FileFailure{Path: f.path}
+	for _, m := range f.pool.mirrors {
+		if !f.includesMirror(m) {
+			continue
+		}
+		answer := f.answers[m]
+		if !f.isSettled(answer, now) {
+			if !now.Before(m.blockedUntil) {
+				return nil
+			}
+			// A mirror that has answered nothing for the whole timeout need not fail for each file.
+			if timeout := f.getTransientTimeout(); now.Sub(f.start) < timeout || m.getOutageDuration(now) < timeout {
+				return nil
+			}
+			if answer.kind == "" {
+				answer.kind, answer.reason = protocol.AnswerTransient, "in backoff after "+m.stats.LastError
+			}
+		}
+		failure.Answers = append(failure.Answers, protocol.MirrorAnswer{URL: m.name, Kind: answer.kind, Reason: answer.reason})
+	}
+	if f.File.Checkpoint != 0 {
+		failure.Range = f.File.Checkpoint.CheckpointRange()
+	}
+	return &NoGoodCopyError{Failure: failure}
+}
+
+// finishTransfer records the outcome of t: err is nil, or the error of the transfer or its verification.
+func (f *fetch) finishTransfer(t *transfer, err error) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	defer f.removeTransfer(t) // Last, so that the slot is granted in the light of this outcome.
+	if err == nil {
+		f.recordSuccess(t)
+		return
+	}
+	if t.hasFailed() {
+		err = t.err
+	}
+	now, m := time.Now(), t.mirror
+	answer := f.answers[m]
+	kind, reason := classifyFailure(t, err, answer), t.location.describeError(err)
+	if f.piece != nil && kind != protocol.AnswerTransient {
+		f.piece.stripe.excluded[m] = kind
+	}
+	isBlamed := kind != protocol.AnswerInvalid || !f.IsUnproven && f.piece == nil
+	if isBlamed {
+		m.recordFailure(f.File.Category)
+	}
+	if t.progress.response != nil || t.ctx.Err() != nil { // Quick refusals say nothing about speed.
+		t.recordTiming()
+	}
+	switch kind {
+	case protocol.AnswerMissing:
+		m.consecutiveFailures = 0
+		if answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
+			f.pool.recordMissingFile(m, f.File, reason)
+		}
+	case protocol.AnswerInvalid:
+		m.consecutiveFailures = 0
+		if isBlamed && f.path != archive.RootStatePath {
+			m.recordRejection(protocol.RejectedFile{Path: f.path, Reason: reason})
+		}
+	case protocol.AnswerTransient:
+		m.recordTransientError(f.path, reason)
+		if errors.Is(err, errTooSlow) {
+			answer.wasAbandoned = true
+			f.pool.duplicateBytes += t.progress.receivedBytes
+		} else {
+			m.applyBackoff(err, t.start, now)
+		}
+		answer.failureCount++
+		answer.retryAt = now.Add(m.limitBackoff(err, computeBackoff(answer.failureCount), now))
+		if f.failingSince.IsZero() {
+			f.failingSince = now
+		}
+	}
+	answer.failureTime = now
+	// A definite answer stands, whatever a later transient error.
+	isDefinite := answer.kind == protocol.AnswerMissing || answer.kind == protocol.AnswerInvalid
+	answer.needsRevalidation = kind == protocol.AnswerMissing && !isDefinite && t.location.base != nil
+	if !isDefinite || kind == protocol.AnswerInvalid {
+		answer.kind, answer.reason = kind, reason
+	}
+	if f.answers == nil {
+		f.answers = make(map[*mirror]answerState)
+	}
+	f.answers[m] = answer
+}
+
+func classifyFailure(t *transfer, err error, previous answerState) protocol.AnswerKind {
+	if _, ok := errors.AsType[*missingError](err); ok {
+		return protocol.AnswerMissing
+	}
+	switch {
+	case errors.Is(err, archive.ErrLimitExceeded), errors.Is(err, errOtherCopy):
+		return protocol.AnswerInvalid
+	case t.hasFailed():
+		return protocol.AnswerTransient
+	case t.progress.response.isCloseDelimited && errors.Is(err, io.ErrUnexpectedEOF):
+		return protocol.AnswerTransient // Truncation cannot be told from a lost connection.
+	case t.wasResumed && previous.failureCount == 0:
+		return protocol.AnswerTransient // The file may have been replaced between the requests.
+	default:
+		return protocol.AnswerInvalid
+	}
+}
+
+func (f *fetch) recordSuccess(winner *transfer) {
+	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
+	winner.recordTiming()
+	if f.statedBytes != nil {
+		return // nothing was verified
+	}
+	winner.mirror.recordSuccess(category, time.Now())
+	if f.piece == nil {
+		winner.mirror.stats.FilesVerified++
+	} else if winner.mirror != f.piece.stripe.head {
+		f.piece.stripe.isMixed = true
+	}
+	winner.mirror.publication.recordServed(f.File.Checkpoint)
+	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)
+	pool.typicalBytes[category] = updateAverage(pool.typicalBytes[category], float64(size))
+	pool.verifiedBytes += size
+	for _, loser := range f.running {
+		if loser == winner {
+			continue
+		}
+		// The mirror may have sent bytes that were not read yet.
+		current := loser.getProgress()
+		pool.duplicateBytes += current.receivedBytes + min(max(size-current.receivedBytes, 0), windowBytes)/4
+		if loser.monitor.slowCount > 0 && loser.start.Before(winner.start) {
+			// The speed of a stalled transfer is an outlier that would delay later hedges.
+			if loser.mirror != winner.mirror {
+				loser.mirror.recordLatency(current.waited)
+			}
+			loser.mirror.recordFailure(category)
+			loser.mirror.recordTransientError(f.path, "stalled; a later request finished first")
+		}
+	}
+}
+
+// recordTiming adds the sample of t, once.
+func (t *transfer) recordTiming() {
+	if t.isSampled {
+		return
+	}
+	t.isSampled = true
+	current := t.getProgress()
+	t.mirror.recordTiming(current.latency, current.waited-current.latency+current.throttled, current.receivedBytes)
+}

@@ -1,0 +1,32 @@
+package mirror
+
+import (
+	"bufio"
+	"io"
+
+	"ledgersync/internal/stellar/archive"
+)
+
+const gzipMagic = "\x1f\x8b"
+
+// readContent calls f.verify with the uncompressed form of content, the body of reply.
+//
+// Content-Encoding: gzip on an .xdr.gz file may label the file's own
+// compression or add a second layer. No record stream starts with the gzip
+// magic number, so the inflated bytes tell which.
+func (f *fetch) readContent(content io.Reader, reply *response) error {
+	isCompressed := f.File.Category != archive.CategoryHistory
+	if reply.isGzipEncoded {
+		decoder := archive.NewDecompressor(content)
+		defer decoder.Close()
+		decoded := bufio.NewReader(decoder)
+		magic, _ := decoded.Peek(len(gzipMagic)) // The decoder's errors are sticky, so verify sees them.
+		content, isCompressed = decoded, isCompressed && string(magic) == gzipMagic
+	}
+	if isCompressed {
+		decompressor := archive.NewDecompressor(content)
+		defer decompressor.Close()
+		content = decompressor
+	}
+	return f.verify(content)
+}

@@ -1,0 +1,110 @@
+package mirror_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startServer(t testing.TB, handler http.HandlerFunc) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server.URL
+}
+
+func newConfig(urls ...string) mirror.Config {
+	var config mirror.Config
+	for _, url := range urls {
+		config.Mirrors = append(config.Mirrors, protocol.MirrorConfig{URL: url})
+	}
+	return config
+}
+
+func newPool(t testing.TB, config mirror.Config) *mirror.Pool {
+	t.Helper()
+	pool, err := mirror.NewPool(config)
+	requireNoError(t, err)
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func requireNoGoodCopy(t *testing.T, err error, expected ...protocol.AnswerKind) protocol.FileFailure {
+	t.Helper()
+	failure, ok := errors.AsType[*mirror.NoGoodCopyError](err)
+	if !ok || len(failure.Failure.Answers) != len(expected) {
+		t.Fatalf("expected no good copy with answers %v, actual %v", expected, err)
+	}
+	for index, answer := range failure.Failure.Answers {
+		if answer.Kind != expected[index] || answer.Reason == "" {
+			t.Errorf("answer %d: expected %s with a reason, actual %+v", index, expected[index], answer)
+		}
+	}
+	return failure.Failure
+}
+
+// testBucket is an incompressible bucket.
+type testBucket struct {
+	hash    chain.Hash
+	content []byte
+	file    []byte
+}
+
+func newTestBucket(t testing.TB, sizeBytes int) *testBucket {
+	record := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(record)
+	content := archive.AppendRecord(nil, record)
+	return &testBucket{sha256.Sum256(content), content, compressBytes(t, content)}
+}
+
+func compressBytes(t testing.TB, content []byte) []byte {
+	var file bytes.Buffer
+	requireNoError(t, archive.WriteBucketFile(&file, bytes.NewReader(content)))
+	return file.Bytes()
+}
+
+func (b *testBucket) serve(writer http.ResponseWriter, request *http.Request) {
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(b.file))
+}
+
+// fetch gets the bucket and checks its content.
+func (b *testBucket) fetch(t *testing.T, pool *mirror.Pool) error {
+	var actual []byte
+	err := pool.GetBucket(t.Context(), b.hash, func(content io.Reader) (err error) {
+		actual, err = io.ReadAll(content)
+		return err
+	})
+	if err == nil && !bytes.Equal(actual, b.content) {
+		t.Errorf("bucket content: expected %d bytes, actual %d different ones", len(b.content), len(actual))
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+// Package mirror fetches archive files from untrusted mirrors. A [Pool]
+// balances requests by measured speed, verifies each file, fails over, hedges
+// stalled requests and resumes interrupted transfers.
+//
+// Only a 404 or a failed verification is a definite answer. Every other failure
+// is transient and is retried until the transient timeout. Credentials in
+// mirror URLs appear in no error or statistic.
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// Defaults for zero values in the configuration.
+const (
+	DefaultTransientTimeout = 5 * time.Minute
+	DefaultMaxConcurrency   = 64
+)
+
+// Config is the part of a pool that can change while it runs.
+type Config struct {
+	// Mirrors are http, https or file URLs, or directory paths. Of several
+	// with the same URL apart from credentials, the first is used.
+	Mirrors []protocol.MirrorConfig
+	// TransientTimeout is how long a file may fail without a definite answer.
+	TransientTimeout time.Duration
+}
+
+// Pool fetches files from a set of mirrors. It is safe for concurrent use and
+// implements engine.Source. Callers provide the concurrency; requests beyond
+// the mirrors' caps wait in arrival order.
+type Pool struct {
+	client         *http.Client
+	readAheadSlots *semaphore.Weighted
+	progressBytes  atomic.Uint64
+
+	// lifetime bounds the background reads of root state files.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	// mutex guards the fields below, every mirror, and the answers of every fetch.
+	mutex            sync.Mutex
+	mirrors          []*mirror
+	transientTimeout time.Duration
+	queue            []*fetch // waiting for a connection slot
+	typicalBytes     map[archive.Category]float64
+	highestVerified  chain.Sequence // checkpoint, from any mirror
+	verifiedBytes    int64
+	duplicateBytes   int64 // spent on hedged and abandoned transfers
+}
+
+// NewPool returns a pool. It sends no request.
+func NewPool(config Config) (*Pool, error) {
+	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(maxReadAheadPieces), typicalBytes: make(map[archive.Category]float64)}
+	if err := pool.Configure(config); err != nil {
+		return nil, err
+	}
+	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
+	return pool, nil
+}
+
+// Configure replaces the configuration, for waiting fetches too. Mirrors that
+// remain keep their statistics. On error nothing changes.
+func (p *Pool) Configure(config Config) error {
+	locations := make([]*location, len(config.Mirrors))
+	for index, mirrorConfig := range config.Mirrors {
+		location, err := parseLocation(mirrorConfig.URL)
+		if err != nil {
+			return err
+		}
+		if mirrorConfig.MaxConcurrency < 0 || !(mirrorConfig.MaxMbitPerSecond >= 0) {
+			return fmt.Errorf("mirror %s: max_concurrency=%d and max_mbit_s=%g must not be negative",
+				location.name, mirrorConfig.MaxConcurrency, mirrorConfig.MaxMbitPerSecond)
+		}
+		locations[index] = location
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var mirrors []*mirror
+	for index, location := range locations {
+		hasName := func(m *mirror) bool { return m.name == location.name }
+		if slices.ContainsFunc(mirrors, hasName) {
+			continue
+		}
+		if existing := slices.IndexFunc(p.mirrors, hasName); existing >= 0 {
+			mirrors = append(mirrors, p.mirrors[existing])
+		} else {
+			mirrors = append(mirrors, newMirror(location.name))
+		}
+		mirrors[len(mirrors)-1].configure(location, config.Mirrors[index])
+	}
+	p.mirrors = mirrors
+	if p.transientTimeout = config.TransientTimeout; p.transientTimeout <= 0 {
+		p.transientTimeout = DefaultTransientTimeout
+	}
+	p.dispatchQueue()
+	return nil
+}
+
+// Close closes idle connections and ends background requests. Fetches end with their own contexts.
+func (p *Pool) Close() {
+	p.cancel()
+	p.client.CloseIdleConnections()
+}
+
+// GetStats returns the cumulative statistics of the configured mirrors, in configuration order.
+func (p *Pool) GetStats() []protocol.MirrorStats {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stats := make([]protocol.MirrorStats, len(p.mirrors))
+	for index, m := range p.mirrors {
+		stats[index] = m.stats
+		stats[index].Requests, stats[index].BytesFetched = m.requestCount.Load(), m.bytesFetched.Load()
+		stats[index].RejectedFiles = slices.Clone(m.stats.RejectedFiles)
+	}
+	return stats
+}
+
+// GetProgressBytes returns the bytes received from all mirrors, except those of files that a fetch
+// requested again after a definite answer. A fetch that only repeats such requests is stalled.
+func (p *Pool) GetProgressBytes() uint64 { return p.progressBytes.Load() }

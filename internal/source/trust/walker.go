@@ -1,0 +1,209 @@
+package trust
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	minWalkFiles = 16
+	maxWalkFiles = 2048
+	// RetryInterval is the time between two attempts at a file without a good copy.
+	RetryInterval = 5 * time.Second
+)
+
+// Walk is a run of header files for one worker.
+type Walk struct {
+	Range chain.Range
+	// Anchors holds the hash of Range.Last if that is known.
+	Anchors      []chain.Anchor
+	AvoidMirrors []string
+}
+
+// FailedWalk is an anchored header file without a good copy.
+type FailedWalk struct {
+	File    *protocol.FileFailure
+	Message string
+	Since   time.Time
+}
+
+// Walker fills the gaps of an anchor set. Each gap is cut into walks that run in
+// parallel. Only the top one starts from a proven hash; the result of each other
+// walk is held until the walk above it proves or refutes its last hash.
+type Walker struct {
+	anchors   *Anchors
+	unproven  map[chain.Sequence]*protocol.WalkResult // by last ledger
+	retryTime map[chain.Sequence]time.Time            // by last ledger of a failed file
+	failed    map[chain.Sequence]*FailedWalk
+	refuted   map[string]bool // mirrors that served a refuted chain
+	proven    [][]chain.Anchor
+}
+
+// NewWalker returns a Walker that adds to anchors.
+func NewWalker(anchors *Anchors) *Walker {
+	return &Walker{
+		anchors:   anchors,
+		unproven:  map[chain.Sequence]*protocol.WalkResult{},
+		retryTime: map[chain.Sequence]time.Time{},
+		failed:    map[chain.Sequence]*FailedWalk{},
+		refuted:   map[string]bool{},
+	}
+}
+
+// PlanWalks returns at most limit walks that anchor checkpoints from ledger
+// lowest on, highest first. running holds the walks in progress, and
+// workerCount is the number of workers that share the job.
+func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain.Range, workerCount, limit int) []Walk {
+	// The header file with index i proves the hash of checkpoint i-1.
+	top := w.anchors.GetHighest().CheckpointIndex()
+	bottom := lowest.CheckpointIndex() + 1
+	unknownCount := 0
+	for file := bottom; file <= top; file++ {
+		if w.isFileUseful(file) {
+			unknownCount++
+		}
+	}
+	if unknownCount == 0 {
+		return nil
+	}
+	taken := make([]bool, top+1)
+	markTaken := func(ledgers chain.Range) {
+		for file := ledgers.First.CheckpointIndex(); file <= min(top, ledgers.Last.CheckpointIndex()); file++ {
+			taken[file] = true
+		}
+	}
+	for _, ledgers := range running {
+		markTaken(ledgers)
+	}
+	for last, result := range w.unproven {
+		markTaken(chain.Range{First: result.First, Last: last})
+	}
+	for last, retryTime := range w.retryTime {
+		if now.Before(retryTime) {
+			markTaken(chain.Range{First: last, Last: last})
+		}
+	}
+	walkFiles := min(max((unknownCount+workerCount-1)/max(workerCount, 1), minWalkFiles), maxWalkFiles)
+	var walks []Walk
+	for file := top; file >= bottom && len(walks) < limit; file-- {
+		if taken[file] || !w.isFileUseful(file) {
+			continue
+		}
+		walk := Walk{Range: getFileRange(file), AvoidMirrors: slices.Sorted(maps.Keys(w.refuted))}
+		if anchor, found := w.anchors.GetHighestInCheckpoint(walk.Range.Last); found {
+			walk.Range.Last, walk.Anchors = anchor.Ledger, []chain.Anchor{anchor}
+		}
+		for count := 1; count < walkFiles && file > bottom && !taken[file-1] && w.isFileUseful(file-1); count++ {
+			if _, anchored := w.anchors.GetHighestInCheckpoint(getFileRange(file - 1).Last); anchored {
+				break // an anchored file starts its own walk, which a bad file above cannot stop
+			}
+			file--
+		}
+		walk.Range.First = getFileRange(file).First
+		walks = append(walks, walk)
+	}
+	return walks
+}
+
+// isFileUseful reports whether the header file with the given index can prove
+// an unknown checkpoint hash: its own, by way of the file above, or the one below.
+func (w *Walker) isFileUseful(file int) bool {
+	_, known := w.anchors.GetHash(getFileRange(file - 1).Last)
+	return !known
+}
+
+func getFileRange(index int) chain.Range {
+	return chain.SegmentSize(chain.CheckpointLedgers).Range(index)
+}
+
+// ApplyResult records the end of a walk and links what it can. The error is a
+// ConflictError if proven hashes contradict a trusted one.
+func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error {
+	failedLast := result.Range.Last
+	if walk := result.Walk; walk != nil && len(walk.Hashes) > 0 {
+		w.unproven[result.Range.Last] = walk
+		failedLast = walk.First - 1
+	}
+	err := w.linkResults()
+	if result.Outcome == protocol.OutcomeNoGoodCopy && result.File != nil {
+		w.retryTime[failedLast] = now.Add(RetryInterval)
+		// A walk along a fork may fail at a file of which the true chain has a good copy.
+		if hash, anchored := w.anchors.GetHash(failedLast); anchored && (failedLast == result.Range.Last || result.Walk.PreviousHash == hash) {
+			failure := &FailedWalk{File: result.File, Message: result.Message, Since: now}
+			if previous := w.failed[failedLast]; previous != nil {
+				failure.Since = previous.Since
+			}
+			w.failed[failedLast] = failure
+		}
+	}
+	return err
+}
+
+func (w *Walker) linkResults() error {
+	for _, last := range slices.Backward(slices.Sorted(maps.Keys(w.unproven))) {
+		result := w.unproven[last]
+		expected, known := w.anchors.GetHash(last)
+		if result == nil || !known {
+			continue
+		}
+		if getLastHash(result) != expected {
+			w.refuteChain(last)
+			continue
+		}
+		delete(w.unproven, last)
+		anchors := append([]chain.Anchor{{Ledger: result.First - 1, Hash: result.PreviousHash}}, result.Hashes...)
+		if err := w.anchors.Add(anchors...); err != nil {
+			return err
+		}
+		w.proven = append(w.proven, anchors)
+		delete(w.retryTime, result.First-1) // it can now be tried with an anchor
+	}
+	for last := range w.failed {
+		if !w.isFileUseful(last.CheckpointIndex()) {
+			delete(w.failed, last)
+			delete(w.retryTime, last)
+		}
+	}
+	return nil
+}
+
+// refuteChain discards the result that ends at last and those that link to it,
+// so that a fork is walked again in parallel and not one walk at a time.
+func (w *Walker) refuteChain(last chain.Sequence) {
+	for _, url := range w.unproven[last].Mirrors {
+		w.refuted[url] = true
+	}
+	for {
+		result := w.unproven[last]
+		delete(w.unproven, last)
+		last = result.First - 1
+		below := w.unproven[last]
+		if below == nil || getLastHash(below) != result.PreviousHash {
+			return
+		}
+	}
+}
+
+func getLastHash(result *protocol.WalkResult) chain.Hash {
+	return result.Hashes[len(result.Hashes)-1].Hash
+}
+
+// TakeProven returns the anchors that walks have proven since the last call.
+func (w *Walker) TakeProven() [][]chain.Anchor {
+	proven := w.proven
+	w.proven = nil
+	return proven
+}
+
+// ListFailures returns the header files without a good copy, in ascending order.
+func (w *Walker) ListFailures() []*FailedWalk {
+	var failures []*FailedWalk
+	for _, last := range slices.Sorted(maps.Keys(w.failed)) {
+		failures = append(failures, w.failed[last])
+	}
+	return failures
+}

@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// typicalHeaderRecordBytes is the size of a header record with a signed value.
+const typicalHeaderRecordBytes = 464
+
+// Header holds the fields of a ledger header that do not depend on transaction semantics.
+type Header struct {
+	Version            uint32
+	Sequence           chain.Sequence
+	PreviousHash       chain.Hash
+	TransactionSetHash chain.Hash
+	ResultSetHash      chain.Hash
+	StateHash          chain.Hash // bucketListHash
+	CloseTime          int64      // Unix seconds
+	FeePool            int64      // stroops
+	BaseFee            uint32     // stroops
+	// XDR is the encoded LedgerHeader, whose SHA-256 is the ledger hash. It aliases the parsed record.
+	XDR []byte
+}
+
+// ParseHeader reads a LedgerHeaderHistoryEntry, such as [chain.Ledger.Header],
+// without allocating or hashing.
+func ParseHeader(record []byte) (Header, error) {
+	if len(record) < sha256.Size {
+		return Header{}, fmt.Errorf("parse header record of %d bytes: %w", len(record), io.ErrUnexpectedEOF)
+	}
+	fields, err := xdr.LedgerHeaderView(record[sha256.Size:]).Fields()
+	if err != nil {
+		return Header{}, fmt.Errorf("parse header record: %w", err)
+	}
+	if extension := record[sha256.Size+len(fields.View):]; string(extension) != emptyExtension {
+		return Header{}, fmt.Errorf("parse header record: %d bytes after the header are not an empty extension", len(extension))
+	}
+	return Header{
+		Version:            binary.BigEndian.Uint32(fields.LedgerVersion),
+		Sequence:           chain.Sequence(binary.BigEndian.Uint32(fields.LedgerSeq)),
+		PreviousHash:       chain.Hash(fields.PreviousLedgerHash),
+		TransactionSetHash: chain.Hash(fields.ScpValue[:sha256.Size]),
+		ResultSetHash:      chain.Hash(fields.TxSetResultHash),
+		StateHash:          chain.Hash(fields.BucketListHash),
+		CloseTime:          int64(binary.BigEndian.Uint64(fields.ScpValue[sha256.Size:])),
+		FeePool:            int64(binary.BigEndian.Uint64(fields.FeePool)),
+		BaseFee:            binary.BigEndian.Uint32(fields.BaseFee),
+		XDR:                fields.View,
+	}, nil
+}
+
+// NewLedger returns the ledger of a LedgerHeaderHistoryEntry, with only the
+// header fields set. It retains record, and rejects it if its stored hash
+// differs from the recomputed one.
+func NewLedger(record []byte) (chain.Ledger, error) {
+	header, err := ParseHeader(record)
+	if err != nil {
+		return chain.Ledger{}, err
+	}
+	hash := chain.Hash(sha256.Sum256(header.XDR))
+	if stored := chain.Hash(record); stored != hash {
+		return chain.Ledger{}, newMismatchError("header", header.Sequence, stored, hash)
+	}
+	return chain.Ledger{
+		Sequence: header.Sequence, Hash: hash, PreviousHash: header.PreviousHash, StateHash: header.StateHash, Header: record,
+	}, nil
+}
+
+// EncodeHeaderRecord returns the LedgerHeaderHistoryEntry of an encoded LedgerHeader.
+func EncodeHeaderRecord(header []byte) []byte {
+	hash := sha256.Sum256(header)
+	record := make([]byte, 0, len(hash)+len(header)+len(emptyExtension))
+	return append(append(append(record, hash[:]...), header...), emptyExtension...)
+}
+
+// AnchorMismatchError reports a self-consistent header file that contradicts its anchor. It matches [ErrHashMismatch].
+type AnchorMismatchError struct {
+	Actual chain.Hash // of the anchor's ledger in the file
+	cause  error
+}
+
+func (e *AnchorMismatchError) Error() string { return e.cause.Error() }
+func (e *AnchorMismatchError) Unwrap() error { return e.cause }
+
+// ReadHeaders reads the uncompressed header file of a checkpoint and checks
+// that it is complete and forms a hash chain.
+//
+// With an anchor, which may be at any ledger of the checkpoint, the result
+// ends at the anchor and is proven. With a nil anchor it holds the whole
+// checkpoint and is only self-consistent.
+func ReadHeaders(content io.Reader, checkpoint chain.Sequence, anchor *chain.Anchor) ([]chain.Ledger, error) {
+	expected := checkpoint.CheckpointRange()
+	if anchor != nil && !expected.Contains(anchor.Ledger) {
+		return nil, fmt.Errorf("anchor at ledger %d is outside checkpoint %s", anchor.Ledger, expected)
+	}
+	reader := NewRecordReader(content, MaxHeaderRecordBytes)
+	ledgers := make([]chain.Ledger, 0, expected.Count())
+	buffer := make([]byte, 0, expected.Count()*typicalHeaderRecordBytes)
+	for {
+		record, err := reader.AppendNext(buffer)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		buffer = record[len(record):]
+		if len(ledgers) == expected.Count() {
+			return nil, fmt.Errorf("header file has a record after ledger %d", expected.Last)
+		}
+		ledger, err := NewLedger(record[:len(record):len(record)])
+		if err != nil {
+			return nil, err
+		}
+		if sequence := expected.First + chain.Sequence(len(ledgers)); ledger.Sequence != sequence {
+			return nil, fmt.Errorf("header file has ledger %d, expected %d", ledger.Sequence, sequence)
+		}
+		if count := len(ledgers); count > 0 && ledger.PreviousHash != ledgers[count-1].Hash {
+			return nil, newMismatchError("header", ledger.Sequence-1, ledger.PreviousHash, ledgers[count-1].Hash)
+		}
+		ledgers = append(ledgers, ledger)
+	}
+	if len(ledgers) != expected.Count() {
+		return nil, fmt.Errorf("header file has %d records, expected %d", len(ledgers), expected.Count())
+	}
+	if anchor == nil {
+		return ledgers, nil
+	}
+	ledgers = ledgers[:anchor.Ledger-expected.First+1]
+	if actual := ledgers[len(ledgers)-1].Hash; actual != anchor.Hash {
+		return nil, &AnchorMismatchError{Actual: actual, cause: newMismatchError("anchored header", anchor.Ledger, anchor.Hash, actual)}
+	}
+	return ledgers, nil
+}

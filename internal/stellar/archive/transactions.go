@@ -1,0 +1,312 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Layout of a TransactionHistoryEntry: ledgerSeq, previousLedgerHash, the
+// envelope count and the envelopes of the legacy set, then the extension. A
+// generalized set is in extension 1, after an empty legacy set.
+const (
+	previousHashOffset   = 4
+	envelopeCountOffset  = previousHashOffset + sha256.Size
+	envelopesOffset      = envelopeCountOffset + 4
+	generalizedSetOffset = envelopesOffset + 4
+)
+
+// EncodeLegacyRecord returns the canonical TransactionHistoryEntry of a ledger
+// before protocol 20 and its set hash. envelopes may be in any order. The
+// record is nil if there are none.
+func EncodeLegacyRecord(sequence chain.Sequence, previousLedgerHash chain.Hash, envelopes [][]byte) ([]byte, chain.Hash) {
+	if len(envelopes) == 0 {
+		return nil, ComputeLegacySetHash(previousLedgerHash)
+	}
+	type hashedEnvelope struct {
+		hash chain.Hash
+		data []byte
+	}
+	sorted := make([]hashedEnvelope, len(envelopes))
+	size := envelopesOffset + len(emptyExtension)
+	for index, envelope := range envelopes {
+		sorted[index] = hashedEnvelope{sha256.Sum256(envelope), envelope}
+		size += len(envelope)
+	}
+	slices.SortFunc(sorted, func(left, right hashedEnvelope) int { return compareHashes(left.hash, right.hash) })
+	record := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(sequence))
+	record = binary.BigEndian.AppendUint32(append(record, previousLedgerHash[:]...), uint32(len(envelopes)))
+	for index := range sorted {
+		record = append(record, sorted[index].data...)
+	}
+	return append(record, emptyExtension...), ComputeLegacySetHash(previousLedgerHash, record[envelopesOffset:])
+}
+
+// EncodeGeneralizedRecord returns the canonical TransactionHistoryEntry of an
+// encoded GeneralizedTransactionSet.
+func EncodeGeneralizedRecord(sequence chain.Sequence, set []byte) []byte {
+	record := make([]byte, envelopesOffset, generalizedSetOffset+len(set))
+	binary.BigEndian.PutUint32(record, uint32(sequence))
+	return append(append(record, xdrOne...), set...)
+}
+
+// AppendEnvelopes appends the envelopes of a TransactionHistoryEntry of either
+// format, in stored order, which is not apply order. They alias record. A nil
+// record has none.
+func AppendEnvelopes(envelopes [][]byte, record []byte) ([][]byte, error) {
+	if record == nil {
+		return envelopes, nil
+	}
+	if len(record) < generalizedSetOffset {
+		return nil, fmt.Errorf("parse transactions record of %d bytes: %w", len(record), io.ErrUnexpectedEOF)
+	}
+	parser := setParser{rest: record[envelopeCountOffset:], envelopes: envelopes}
+	parser.readEnvelopes()
+	if parser.readDiscriminant(1) == 1 {
+		parser.readGeneralizedSet()
+	}
+	if parser.err == nil && len(parser.rest) > 0 {
+		parser.err = fmt.Errorf("%d trailing bytes", len(parser.rest))
+	}
+	if parser.err != nil {
+		return nil, fmt.Errorf("parse transactions record of ledger %d: %w", binary.BigEndian.Uint32(record), parser.err)
+	}
+	return parser.envelopes, nil
+}
+
+// setParser walks a transaction set in one pass; nested views would traverse
+// each envelope once per nesting level. After an error every read returns zero.
+type setParser struct {
+	rest      []byte
+	envelopes [][]byte
+	err       error
+}
+
+func (p *setParser) readUint32() uint32 {
+	data := p.rest
+	if p.skipBytes(4); p.err != nil {
+		return 0
+	}
+	return binary.BigEndian.Uint32(data)
+}
+
+func (p *setParser) skipBytes(count int) {
+	if p.err == nil && len(p.rest) < count {
+		p.err = io.ErrUnexpectedEOF
+	}
+	if p.err == nil {
+		p.rest = p.rest[count:]
+	}
+}
+
+func (p *setParser) readDiscriminant(maximum uint32) uint32 {
+	value := p.readUint32()
+	if value > maximum {
+		p.err = fmt.Errorf("unknown union discriminant %d", value)
+		return 0
+	}
+	return value
+}
+
+func (p *setParser) readArray(readElement func()) {
+	for count := p.readUint32(); count > 0 && p.err == nil; count-- {
+		readElement()
+	}
+}
+
+func (p *setParser) readEnvelopes() {
+	p.readArray(func() {
+		var envelope []byte
+		if envelope, p.err = xdr.TransactionEnvelopeView(p.rest).Raw(); p.err == nil {
+			p.envelopes, p.rest = append(p.envelopes, envelope), p.rest[len(envelope):]
+		}
+	})
+}
+
+func (p *setParser) readGeneralizedSet() {
+	skipBaseFee := func() { p.skipBytes(8 * int(p.readDiscriminant(1))) }
+	p.readDiscriminant(1)
+	p.skipBytes(sha256.Size)
+	p.readArray(func() {
+		if p.readDiscriminant(1) == 1 { // A parallel phase has stages of clusters.
+			skipBaseFee()
+			p.readArray(func() { p.readArray(p.readEnvelopes) })
+			return
+		}
+		p.readArray(func() { // A sequential phase has components.
+			p.readDiscriminant(0)
+			skipBaseFee()
+			p.readEnvelopes()
+		})
+	})
+}
+
+// VerifyTransactionsRecord checks a TransactionHistoryEntry, or nil for an
+// absent one, against header. It returns the canonical record, which may alias
+// record and is nil for a ledger without transactions.
+func VerifyTransactionsRecord(header *Header, record []byte) ([]byte, error) {
+	if record == nil {
+		if header.HasTransactions() {
+			return nil, fmt.Errorf("transaction set of ledger %d: %w: the record is missing", header.Sequence, ErrHashMismatch)
+		}
+		return nil, nil
+	}
+	if err := checkRecordSequence(header, record, generalizedSetOffset); err != nil {
+		return nil, err
+	}
+	verify := verifyLegacySet
+	if string(record[envelopeCountOffset:generalizedSetOffset]) == xdrZero+xdrOne {
+		verify = verifyGeneralizedSet
+	}
+	record, err := verify(header, record)
+	if err != nil || !header.HasTransactions() {
+		return nil, err
+	}
+	return record, nil
+}
+
+func verifyGeneralizedSet(header *Header, record []byte) ([]byte, error) {
+	set := record[generalizedSetOffset:]
+	if actual := chain.Hash(sha256.Sum256(set)); actual != header.TransactionSetHash {
+		return nil, newMismatchError("transaction set", header.Sequence, header.TransactionSetHash, actual)
+	}
+	// The preimage of a legacy hash also matches, but it starts with the previous hash.
+	if bytes.HasPrefix(set, header.PreviousHash[:]) {
+		return nil, fmt.Errorf("transaction set of ledger %d is a legacy set in a generalized record", header.Sequence)
+	}
+	if !chain.Hash(record[previousHashOffset:]).IsZero() {
+		return EncodeGeneralizedRecord(header.Sequence, set), nil
+	}
+	return record, nil
+}
+
+func verifyLegacySet(header *Header, record []byte) ([]byte, error) {
+	if actual := chain.Hash(record[previousHashOffset:]); actual != header.PreviousHash {
+		return nil, newMismatchError("previous hash in the transaction set", header.Sequence, header.PreviousHash, actual)
+	}
+	// The envelope count is not hashed, so the envelopes must be traversed.
+	array, err := xdr.TransactionSetTxsView(record[envelopeCountOffset:]).Raw()
+	if err != nil {
+		return nil, fmt.Errorf("parse transactions record of ledger %d: %w", header.Sequence, err)
+	}
+	if string(record[envelopeCountOffset+len(array):]) != emptyExtension {
+		return nil, fmt.Errorf("transactions record of ledger %d does not end with an empty extension", header.Sequence)
+	}
+	if ComputeLegacySetHash(header.PreviousHash, array[4:]) == header.TransactionSetHash {
+		return record, nil
+	}
+	// The stored order is not hashed either.
+	envelopes, err := AppendEnvelopes(nil, record)
+	if err != nil {
+		return nil, err
+	}
+	record, actual := EncodeLegacyRecord(header.Sequence, header.PreviousHash, envelopes)
+	if actual != header.TransactionSetHash {
+		return nil, newMismatchError("transaction set", header.Sequence, header.TransactionSetHash, actual)
+	}
+	return record, nil
+}
+
+// ReadTransactions reads an uncompressed transactions file and sets
+// Transactions in ledgers, which are consecutive ledgers of its checkpoint.
+// Records of the checkpoint's other ledgers are ignored. On error, ledgers is unchanged.
+func ReadTransactions(content io.Reader, ledgers []chain.Ledger) error {
+	records, err := readVerifiedRecords(content, ledgers, VerifyTransactionsRecord)
+	for index, record := range records {
+		ledgers[index].Transactions = record
+	}
+	return err
+}
+
+// readVerifiedRecords returns the canonical record of each ledger. It verifies
+// each record as it arrives, so a bad file is abandoned at its first bad record.
+func readVerifiedRecords(content io.Reader, ledgers []chain.Ledger, verify func(*Header, []byte) ([]byte, error)) ([][]byte, error) {
+	if len(ledgers) == 0 {
+		return nil, errors.New("read checkpoint file: no ledgers to verify")
+	}
+	stream := sequencedReader{
+		reader:     RecordReader{source: content, maxBytes: MaxRecordBytes},
+		checkpoint: ledgers[0].Sequence.CheckpointRange(),
+	}
+	records := make([][]byte, len(ledgers))
+	var header Header
+	for index := range ledgers {
+		record, err := stream.findRecord(ledgers[index].Sequence)
+		if err != nil {
+			return nil, err
+		}
+		if header, err = ParseHeader(ledgers[index].Header); err != nil {
+			return nil, err
+		}
+		if records[index], err = verify(&header, record); err != nil {
+			return nil, err
+		}
+	}
+	for !stream.isExhausted {
+		if err := stream.readRecord(); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// sequencedReader reads records that start with strictly ascending ledger
+// sequences of one checkpoint.
+type sequencedReader struct {
+	reader      RecordReader
+	checkpoint  chain.Range
+	record      []byte
+	sequence    chain.Sequence // of record
+	isExhausted bool
+}
+
+// findRecord skips to the record of sequence. It returns nil if there is none.
+func (s *sequencedReader) findRecord(sequence chain.Sequence) ([]byte, error) {
+	for !s.isExhausted && s.sequence < sequence {
+		if err := s.readRecord(); err != nil {
+			return nil, err
+		}
+	}
+	if s.sequence != sequence {
+		return nil, nil
+	}
+	return s.record, nil
+}
+
+func (s *sequencedReader) readRecord() error {
+	record, err := s.reader.AppendNext(nil)
+	if errors.Is(err, io.EOF) {
+		s.isExhausted = true
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	sequence := chain.Sequence(binary.BigEndian.Uint32(record))
+	if !s.checkpoint.Contains(sequence) {
+		return fmt.Errorf("record of ledger %d is outside checkpoint %s", sequence, s.checkpoint)
+	}
+	if sequence <= s.sequence {
+		return fmt.Errorf("record of ledger %d follows the record of ledger %d", sequence, s.sequence)
+	}
+	s.record, s.sequence = record, sequence
+	return nil
+}
+
+func checkRecordSequence(header *Header, record []byte, minimumBytes int) error {
+	if len(record) < minimumBytes {
+		return fmt.Errorf("record of ledger %d has %d bytes, expected at least %d", header.Sequence, len(record), minimumBytes)
+	}
+	if actual := chain.Sequence(binary.BigEndian.Uint32(record)); actual != header.Sequence {
+		return fmt.Errorf("record has ledger %d, expected %d", actual, header.Sequence)
+	}
+	return nil
+}

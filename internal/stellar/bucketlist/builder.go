@@ -1,0 +1,182 @@
+package bucketlist
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// blockSizeBytes is the unit of file reads and writes. It fits the L2 cache.
+const blockSizeBytes = 256 << 10
+
+// builder assembles a bucket from records in key order, in memory or in a file.
+type builder struct {
+	version uint32
+	buffer  []byte // pooled backing of data, slots and, in memory, the filter
+	data    []byte
+	slots   []slot
+
+	// These are used only for a file, for which data and slots hold one block.
+	writer       *fileWriter
+	hasher       hash.Hash
+	flushedBytes int
+}
+
+func alignOffset(offset int) int { return (offset + slotSizeBytes - 1) &^ (slotSizeBytes - 1) }
+
+// newMemoryBuilder returns a builder for at most recordCount records of sizeBytes in all.
+func newMemoryBuilder(version uint32, sizeBytes, recordCount int) builder {
+	slotsOffset := alignOffset(sizeBytes + maxMetadataSizeBytes)
+	filterOffset := slotsOffset + (recordCount+1)*slotSizeBytes
+	buffer := buffers.get(filterOffset + 8*((recordCount+3)/4))
+	return builder{
+		version: version,
+		buffer:  buffer,
+		data:    appendMetadata(buffer[:0:slotsOffset], version),
+		slots:   castSlice[slot](buffer[slotsOffset:filterOffset])[:0],
+	}
+}
+
+// newFileBuilder is like newMemoryBuilder, for a bucket in directory.
+func newFileBuilder(directory *Directory, version uint32, sizeBytes, recordCount int) (builder, error) {
+	if sizeBytes += maxMetadataSizeBytes; sizeBytes > maxBucketSizeBytes {
+		return builder{}, fmt.Errorf("merge input of %d bytes exceeds the bucket size limit of %d", sizeBytes, maxBucketSizeBytes)
+	}
+	writer, err := directory.createMergeFile()
+	if err != nil {
+		return builder{}, err
+	}
+	writer.startIndex(sizeBytes, recordCount)
+	output := newMemoryBuilder(version, 2*blockSizeBytes, blockSizeBytes/slotSizeBytes)
+	output.writer, output.hasher = writer, sha256.New()
+	return output, nil
+}
+
+// appendRun appends the records of source from position start up to end.
+func (b *builder) appendRun(source *bucket, start, end int) {
+	first, last := source.slots[start], source.slots[end]
+	shift := uint32((b.flushedBytes+len(b.data))/4) - first.offsetWords
+	b.data = append(b.data, source.data[first.getOffset():last.getOffset()]...)
+	for _, current := range source.slots[start:end] {
+		current.offsetWords += shift
+		b.slots = append(b.slots, current)
+	}
+}
+
+// appendRecord appends one record. The offset in recordSlot is ignored.
+func (b *builder) appendRecord(kind Kind, payload []byte, recordSlot slot) {
+	recordSlot.offsetWords = uint32((b.flushedBytes + len(b.data)) / 4)
+	b.slots = append(b.slots, recordSlot)
+	b.data = append(appendRecordHeader(b.data, kind, len(payload)), payload...)
+}
+
+func (b *builder) isBlockFull() bool { return b.writer != nil && len(b.data) >= blockSizeBytes }
+
+func (b *builder) flushBlock() error {
+	b.hasher.Write(b.data)
+	b.writer.writeContent(b.data)
+	b.writer.writeSlots(b.slots)
+	b.flushedBytes += len(b.data)
+	b.data, b.slots = b.data[:0], b.slots[:0]
+	return b.writer.err
+}
+
+// finishRecords returns a bucket in memory that has no hash and no filter yet.
+func (b *builder) finishRecords() *bucket {
+	if len(b.data) == 0 {
+		return nil
+	}
+	result := &bucket{version: b.version, data: b.data, buffer: b.buffer}
+	b.slots = append(b.slots, slot{offsetWords: uint32(len(b.data) / 4)})
+	result.slots = b.slots
+	b.buffer = nil
+	return result.retain()
+}
+
+// seal completes the result of finishRecords.
+func (b *bucket) seal() *bucket {
+	if b == nil {
+		return nil
+	}
+	b.hash = sha256.Sum256(b.data)
+	count := b.getRecordCount()
+	b.filter = castSlice[uint64](b.buffer[len(b.buffer)-8*getFilterWordCount(count):])
+	clear(b.filter)
+	b.filter.addSlots(b.slots[:count])
+	b.computeTypeStarts()
+	return b
+}
+
+func (b *builder) finish() (*bucket, error) {
+	if b.writer == nil {
+		return b.finishRecords().seal(), nil
+	}
+	if err := b.flushBlock(); err != nil || b.flushedBytes == 0 {
+		return nil, err
+	}
+	b.writer.writeSlots([]slot{{offsetWords: uint32(b.flushedBytes / 4)}})
+	return b.writer.publish(chain.Hash(b.hasher.Sum(nil)))
+}
+
+// close frees whatever was not handed to a bucket.
+func (b *builder) close() {
+	buffers.put(b.buffer)
+	if b.writer != nil {
+		b.writer.close()
+	}
+}
+
+// sortedChange refers to a Change by its index.
+type sortedChange struct {
+	tag   tag
+	index int
+}
+
+// buildFreshBucket returns the unsealed bucket of one ledger's changes.
+func buildFreshBucket(version uint32, changes []Change) (*bucket, error) {
+	if version < versionWithMetadata {
+		version = 0
+	}
+	scratch := buffers.get(slotSizeBytes * len(changes))
+	defer buffers.put(scratch)
+	order := castSlice[sortedChange](scratch)[:len(changes)]
+	sizeBytes := 0
+	for index, change := range changes {
+		parsed, err := parsePayloadKey(change.Kind, change.Data)
+		if err != nil {
+			return nil, fmt.Errorf("change %d: %w", index, err)
+		}
+		if len(change.Data)%4 != 0 {
+			return nil, fmt.Errorf("change %d has %d bytes, expected a multiple of 4", index, len(change.Data))
+		}
+		order[index] = sortedChange{parsed.computeTag(), index}
+		sizeBytes += recordHeaderSizeBytes + len(change.Data)
+	}
+	compareChanges := func(a, b sortedChange) int {
+		if difference := int64(a.tag.getPrefix() - b.tag.getPrefix()); difference != 0 {
+			return int(difference>>63) | 1
+		}
+		first, _ := parsePayloadKey(changes[a.index].Kind, changes[a.index].Data) // parsed above
+		second, _ := parsePayloadKey(changes[b.index].Kind, changes[b.index].Data)
+		return first.compare(second)
+	}
+	slices.SortFunc(order, compareChanges)
+
+	output := newMemoryBuilder(version, sizeBytes, len(changes))
+	defer output.close()
+	for position, current := range order {
+		if position > 0 && order[position-1].tag == current.tag && compareChanges(order[position-1], current) == 0 {
+			return nil, fmt.Errorf("changes %d and %d have the same key", order[position-1].index, current.index)
+		}
+		change := changes[current.index]
+		if change.Kind == Init && version < versionWithMetadata {
+			change.Kind = Live
+		}
+		output.appendRecord(change.Kind, change.Data, slot{tag: current.tag, checksum: crc32.Checksum(change.Data, checksumTable)})
+	}
+	return output.finishRecords(), nil
+}

@@ -1,0 +1,281 @@
+package bucketlist
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	bucketExtension    = ".bucket"
+	temporaryExtension = ".partial"
+
+	defaultMaxUnreferencedBytes = 2 << 30
+	defaultMaxMemoryBucketBytes = 16 << 20
+	defaultStallTimeout         = 3 * time.Second
+	downloadPollInterval        = 5 * time.Millisecond
+	// A process may exceed MaxUnreferencedBytes by one step before it evicts.
+	evictionStepCount = 128
+)
+
+// ownFileName matches the stem of every file that a Directory creates. No other file is deleted.
+var ownFileName = regexp.MustCompile(`^([0-9a-f]{64}(-[0-9]+)?|merge-[A-Z2-7]+)\.`)
+
+// DirectoryOptions configures a Directory. A zero field selects its default.
+type DirectoryOptions struct {
+	// MaxUnreferencedBytes bounds the files that no process uses. Files in use
+	// are never evicted. The default is 2 GiB.
+	MaxUnreferencedBytes int64
+	// MaxMemoryBucketBytes is the largest merge input whose output stays in
+	// memory. A list holds up to about five times this. The default is 16 MiB.
+	MaxMemoryBucketBytes int
+	// StallTimeout is how long another process with a download may be paused
+	// before this process fetches the bucket itself. The default is 3 s.
+	StallTimeout time.Duration
+	// ReportDamage, if set, is called for each cached file that fails
+	// verification when opened and is fetched again. Calls may be concurrent.
+	ReportDamage func(error)
+}
+
+// Directory is a cache of indexed bucket files that the processes of one host
+// may share. It is safe for concurrent use and needs no closing. Its files may be
+// deleted at any time.
+type Directory struct {
+	path    string
+	options DirectoryOptions
+	// closedBytes is the size of the files that this process has closed since its last eviction.
+	closedBytes atomic.Int64
+}
+
+// OpenDirectory opens the directory at path, and creates it if necessary.
+func OpenDirectory(path string, options DirectoryOptions) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, newDiskError(path, err)
+	}
+	options.MaxUnreferencedBytes = cmp.Or(options.MaxUnreferencedBytes, defaultMaxUnreferencedBytes)
+	options.MaxMemoryBucketBytes = cmp.Or(options.MaxMemoryBucketBytes, defaultMaxMemoryBucketBytes)
+	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
+	directory := &Directory{path: path, options: options}
+	directory.evictFiles(options.MaxUnreferencedBytes)
+	return directory, nil
+}
+
+func (d *Directory) getBucketPath(hash chain.Hash) string {
+	return filepath.Join(d.path, hash.String()+bucketExtension)
+}
+
+// loadBucket returns a cached bucket. If there is none, one process of the host fetches it.
+func (d *Directory) loadBucket(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*bucket, error) {
+	for {
+		if cached, err := d.openBucket(hash); cached != nil || err != nil {
+			return cached, err
+		}
+		writer, err := d.claimDownload(hash)
+		if err != nil {
+			return nil, err
+		}
+		if writer != nil {
+			return d.downloadBucket(ctx, writer, hash, fetch)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(downloadPollInterval):
+		}
+	}
+}
+
+// openBucket returns nil and no error if the file is absent or damaged.
+func (d *Directory) openBucket(hash chain.Hash) (*bucket, error) {
+	path := d.getBucketPath(hash)
+	handle, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, newDiskError(path, err)
+	}
+	_ = tryLock(handle, syscall.LOCK_SH) // a file that is being evicted stays readable
+	file := &bucketFile{directory: d, handle: handle, footer: fileFooter{Hash: hash}}
+	if err = file.readFooter(); err == nil {
+		err = file.verify()
+	}
+	if err != nil {
+		handle.Close()
+		if d.options.ReportDamage != nil {
+			d.options.ReportDamage(err)
+		}
+		return nil, nil
+	}
+	_ = os.Chtimes(path, time.Time{}, time.Now()) // affects only the eviction order
+	result, err := file.mapBucket()
+	if err != nil {
+		handle.Close()
+	}
+	return result, err
+}
+
+// claimDownload returns a writer, or nil if another download of hash is making progress.
+// The lock of a killed process is free at once; a stalled one is bypassed under the next name.
+func (d *Directory) claimDownload(hash chain.Hash) (*fileWriter, error) {
+	for attempt := 0; ; attempt++ {
+		name := fmt.Sprintf("%s-%d", hash, attempt)
+		if writer, err := d.lockTemporaryFile(name); writer != nil || err != nil {
+			return writer, err
+		}
+		info, err := os.Stat(d.getTemporaryPath(name))
+		if err != nil || time.Since(info.ModTime()).Abs() < d.options.StallTimeout {
+			return nil, nil
+		}
+	}
+}
+
+func (d *Directory) downloadBucket(ctx context.Context, writer *fileWriter, hash chain.Hash, fetch FetchFunc) (*bucket, error) {
+	defer writer.close()
+	// Another process may have finished between the last check and the claim.
+	if cached, err := d.openBucket(hash); cached != nil || err != nil {
+		return cached, err
+	}
+	defer writer.keepClaim()()
+	if err := fetch(ctx, hash, writer.receiveContent); err != nil {
+		return nil, err
+	}
+	if err := writer.indexContent(); err != nil {
+		return nil, err
+	}
+	return writer.publish(hash)
+}
+
+func (d *Directory) createMergeFile() (*fileWriter, error) {
+	for {
+		// Eviction may remove the new file before it is locked.
+		writer, err := d.lockTemporaryFile("merge-" + rand.Text())
+		if err != nil {
+			return nil, err
+		}
+		if writer != nil {
+			writer.isMergeOutput = true
+			return writer, nil
+		}
+	}
+}
+
+func (d *Directory) getTemporaryPath(name string) string {
+	return filepath.Join(d.path, name+temporaryExtension)
+}
+
+// lockTemporaryFile returns nil and no error if another process holds or has just moved the file.
+func (d *Directory) lockTemporaryFile(name string) (*fileWriter, error) {
+	path := d.getTemporaryPath(name)
+	var handle *os.File
+	err := d.retryIfFull(func() (err error) {
+		if err = os.MkdirAll(d.path, 0o755); err == nil {
+			handle, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, newDiskError(path, err)
+	}
+	err = tryLock(handle, syscall.LOCK_EX)
+	if err == nil && isSameFile(path, handle) {
+		_ = os.Chtimes(path, time.Time{}, time.Now()) // an abandoned file would appear stalled
+		return &fileWriter{directory: d, handle: handle}, nil
+	}
+	handle.Close()
+	if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, newDiskError(path, fmt.Errorf("lock: %w", err))
+	}
+	return nil, nil
+}
+
+// retryIfFull repeats an operation once, after evicting every unreferenced file, if the disk is full.
+func (d *Directory) retryIfFull(operation func() error) error {
+	err := operation()
+	if err != nil && errors.Is(newDiskError(d.path, err), ErrDiskFull) {
+		d.evictFiles(0)
+		return operation()
+	}
+	return err
+}
+
+// noteUnreferenced evicts files once enough have been closed. Eviction opens
+// every file of the host, and most buckets of a snapshot are small.
+func (d *Directory) noteUnreferenced(sizeBytes int64) {
+	if d.closedBytes.Add(sizeBytes) >= d.options.MaxUnreferencedBytes/evictionStepCount {
+		d.closedBytes.Store(0)
+		d.evictFiles(d.options.MaxUnreferencedBytes)
+	}
+}
+
+// evictFiles removes abandoned temporary files, and the least recently opened
+// unreferenced buckets beyond limitBytes. A failure only delays eviction.
+func (d *Directory) evictFiles(limitBytes int64) {
+	entries, _ := os.ReadDir(d.path)
+	var files []os.FileInfo
+	var totalBytes int64
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil || !ownFileName.MatchString(entry.Name()) {
+			continue
+		}
+		switch filepath.Ext(info.Name()) {
+		case temporaryExtension:
+			d.visitIfUnlocked(info.Name(), func() bool { return true })
+		case bucketExtension:
+			files = append(files, info)
+			totalBytes += info.Size()
+		}
+	}
+	if totalBytes <= limitBytes {
+		return
+	}
+	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range files {
+		d.visitIfUnlocked(info.Name(), func() bool {
+			limitBytes -= info.Size()
+			return limitBytes < 0
+		})
+	}
+}
+
+// visitIfUnlocked calls shouldRemove if no process uses the file, and acts on its result.
+func (d *Directory) visitIfUnlocked(name string, shouldRemove func() bool) {
+	path := filepath.Join(d.path, name)
+	handle, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer handle.Close()
+	if tryLock(handle, syscall.LOCK_EX) == nil && shouldRemove() {
+		removeIfSameFile(path, handle)
+	}
+}
+
+// tryLock never waits, so a paused process cannot block another.
+func tryLock(handle *os.File, mode int) error {
+	return syscall.Flock(int(handle.Fd()), mode|syscall.LOCK_NB)
+}
+
+func isSameFile(path string, handle *os.File) bool {
+	named, namedErr := os.Stat(path)
+	opened, openedErr := handle.Stat()
+	return namedErr == nil && openedErr == nil && os.SameFile(named, opened)
+}
+
+func removeIfSameFile(path string, handle *os.File) {
+	if isSameFile(path, handle) {
+		os.Remove(path)
+	}
+}

@@ -1,0 +1,164 @@
+package bucketlist
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// fileMagic identifies the format, its version and the host's byte order.
+const fileMagic = 0x4c53_4255_434b_0002
+
+// fileFooter ends a bucket file. The file is a cache of one host, in its byte order:
+//
+//	0             content: the uncompressed bucket, ContentSize bytes
+//	              unused bytes, normally a hole
+//	IndexOffset   SlotCount slots, then FilterWordCount filter words
+//	              fileFooter, then the CRC-32C of fileFooter
+type fileFooter struct {
+	Magic           uint64
+	Hash            chain.Hash
+	ContentSize     int64
+	IndexOffset     int64
+	SlotCount       int64
+	FilterWordCount int64
+	ContentChecksum uint32 // CRC-32C
+	IndexChecksum   uint32 // CRC-32C of the slots and the filter
+}
+
+var footerSizeBytes = int64(binary.Size(fileFooter{}) + 4)
+
+func (f *fileFooter) getFilterOffset() int64 { return f.IndexOffset + f.SlotCount*int64(slotSizeBytes) }
+
+func (f *fileFooter) getFooterOffset() int64 { return f.getFilterOffset() + 8*f.FilterWordCount }
+
+func (f *fileFooter) encode() []byte {
+	encoded, _ := binary.Append(nil, binary.NativeEndian, f) // cannot fail for a fixed-size type
+	return binary.NativeEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
+}
+
+// bucketFile is an open, mapped bucket file. It holds a shared lock, which prevents eviction.
+type bucketFile struct {
+	directory *Directory
+	handle    *os.File
+	footer    fileFooter
+	mapping   []byte
+	// A merge output is removed once it is superseded and unreferenced, which
+	// usually happens before the kernel has written it to the disk.
+	isMergeOutput bool
+	superseded    atomic.Bool
+}
+
+func (f *bucketFile) getPath() string { return f.directory.getBucketPath(f.footer.Hash) }
+
+// readFooter reads and checks the footer of the file for f.footer.Hash.
+func (f *bucketFile) readFooter() error {
+	info, err := f.handle.Stat()
+	if err != nil {
+		return f.discard(err)
+	}
+	encoded := make([]byte, footerSizeBytes)
+	if _, err := f.handle.ReadAt(encoded, info.Size()-footerSizeBytes); err != nil {
+		return f.discard(err)
+	}
+	var footer fileFooter
+	if _, err := binary.Decode(encoded, binary.NativeEndian, &footer); err != nil {
+		return f.discard(err)
+	}
+	if !bytes.Equal(footer.encode(), encoded) || footer.Magic != fileMagic || footer.Hash != f.footer.Hash ||
+		footer.getFooterOffset()+footerSizeBytes != info.Size() {
+		return f.discard(errors.New("invalid footer"))
+	}
+	f.footer = footer
+	return nil
+}
+
+// verify checks the content and the index against their checksums.
+func (f *bucketFile) verify() error {
+	if _, err := f.writeContent(io.Discard); err != nil {
+		return err
+	}
+	_, err := f.copyRegion(io.Discard, f.footer.IndexOffset, f.footer.getFooterOffset(), f.footer.IndexChecksum)
+	return err
+}
+
+// writeContent writes the bucket. If it is damaged, the error follows the data.
+func (f *bucketFile) writeContent(writer io.Writer) (int64, error) {
+	return f.copyRegion(writer, 0, f.footer.ContentSize, f.footer.ContentChecksum)
+}
+
+// copyRegion does not use the mapping, so that writer cannot be hit by a memory fault.
+func (f *bucketFile) copyRegion(writer io.Writer, start, end int64, expected uint32) (written int64, err error) {
+	buffer := buffers.get(int(min(end-start, blockSizeBytes)))
+	defer buffers.put(buffer)
+	var actual uint32
+	for start+written < end {
+		block := buffer[:min(int64(len(buffer)), end-start-written)]
+		if _, err := f.handle.ReadAt(block, start+written); err != nil {
+			return written, f.discard(err)
+		}
+		actual = crc32.Update(actual, checksumTable, block)
+		count, err := writer.Write(block)
+		if written += int64(count); err != nil {
+			return written, err
+		}
+	}
+	if actual != expected {
+		return written, f.discard(fmt.Errorf("checksum of bytes %d to %d: expected %08x, actual %08x", start, end, expected, actual))
+	}
+	return written, nil
+}
+
+// discard removes the damaged file from the directory and returns the error to report.
+func (f *bucketFile) discard(cause error) error {
+	removeIfSameFile(f.getPath(), f.handle)
+	// The cause may be io.EOF, which must not match the returned error.
+	return &DiskError{Path: f.getPath(), Err: fmt.Errorf("%w: %s", ErrDamaged, cause.Error())}
+}
+
+// mapBucket returns the bucket in f, which then owns f.handle.
+func (f *bucketFile) mapBucket() (result *bucket, err error) {
+	if f.mapping, err = mapFile(f.handle, f.footer.getFooterOffset()); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			_ = syscall.Munmap(f.mapping)
+		}
+	}()
+	defer recoverFault(debug.SetPanicOnFault(true), &err, f.verify)
+	mapped := &bucket{hash: f.footer.Hash, data: f.mapping[:f.footer.ContentSize], file: f}
+	mapped.version, _ = parseMetadata(mapped.data)
+	mapped.slots = castSlice[slot](f.mapping[f.footer.IndexOffset:f.footer.getFilterOffset()])
+	mapped.filter = castSlice[uint64](f.mapping[f.footer.getFilterOffset():])
+	mapped.computeTypeStarts()
+	return mapped.retain(), nil
+}
+
+func (f *bucketFile) close() {
+	_ = syscall.Munmap(f.mapping) // fails only for an invalid mapping
+	if f.isMergeOutput && f.superseded.Load() && tryLock(f.handle, syscall.LOCK_EX) == nil {
+		removeIfSameFile(f.getPath(), f.handle)
+		f.handle.Close()
+		return
+	}
+	f.handle.Close()
+	f.directory.noteUnreferenced(f.footer.getFooterOffset())
+}
+
+func mapFile(handle *os.File, size int64) ([]byte, error) {
+	mapping, err := syscall.Mmap(int(handle.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, newDiskError(handle.Name(), fmt.Errorf("map %d bytes: %w", size, err))
+	}
+	return mapping, nil
+}

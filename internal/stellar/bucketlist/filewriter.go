@@ -1,0 +1,186 @@
+package bucketlist
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// fileWriter writes a bucket file under a temporary name, on which it holds an
+// exclusive lock. It never syncs: readers detect a torn file by its checksums.
+type fileWriter struct {
+	directory     *Directory
+	handle        *os.File // nil once published
+	isMergeOutput bool
+	footer        fileFooter
+	filter        filter
+	err           error // the first write error; later writes are skipped
+}
+
+func (w *fileWriter) writeAt(data []byte, offset int64) {
+	if w.err != nil {
+		return
+	}
+	err := w.directory.retryIfFull(func() error {
+		_, err := w.handle.WriteAt(data, offset)
+		return err
+	})
+	if err != nil {
+		w.err = newDiskError(w.handle.Name(), err)
+	}
+}
+
+func (w *fileWriter) writeContent(data []byte) {
+	w.writeAt(data, w.footer.ContentSize)
+	w.footer.ContentSize += int64(len(data))
+	w.footer.ContentChecksum = crc32.Update(w.footer.ContentChecksum, checksumTable, data)
+}
+
+// Write appends to the content.
+func (w *fileWriter) Write(data []byte) (int, error) {
+	if w.writeContent(data); w.err != nil {
+		return 0, w.err
+	}
+	return len(data), nil
+}
+
+// startIndex locates and sizes the index from upper bounds of the content.
+func (w *fileWriter) startIndex(maxSizeBytes, maxRecordCount int) {
+	w.footer.IndexOffset = int64(alignOffset(maxSizeBytes))
+	w.filter = make(filter, getFilterWordCount(maxRecordCount))
+}
+
+func (w *fileWriter) writeIndex(data []byte) {
+	w.writeAt(data, w.footer.getFooterOffset())
+	w.footer.IndexChecksum = crc32.Update(w.footer.IndexChecksum, checksumTable, data)
+}
+
+func (w *fileWriter) writeSlots(slots []slot) {
+	w.filter.addSlots(slots)
+	w.writeIndex(castSlice[byte](slots))
+	w.footer.SlotCount += int64(len(slots))
+}
+
+// keepClaim updates the modification time until stop is called. A slow mirror
+// may send nothing for longer than the stall timeout, and a second download would only slow it further.
+func (w *fileWriter) keepClaim() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	path, ticks := w.handle.Name(), time.Tick(w.directory.options.StallTimeout/8)
+	go func() {
+		for {
+			select {
+			case <-ticks:
+				_ = os.Chtimes(path, time.Time{}, time.Now()) // a failure costs a second download
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return cancel
+}
+
+// receiveContent replaces the content with that of reader.
+func (w *fileWriter) receiveContent(reader io.Reader) error {
+	w.footer, w.err = fileFooter{}, nil
+	// ext4 writes a truncated file to the disk when it is closed, even if it was empty.
+	// That would compete with the stores, for a file that is usually evicted soon.
+	info, err := w.handle.Stat()
+	if err == nil && info.Size() > 0 {
+		err = w.handle.Truncate(0)
+	}
+	if err != nil {
+		return newDiskError(w.handle.Name(), err)
+	}
+	return copyContent(w, reader)
+}
+
+// indexContent writes the slots of received content.
+func (w *fileWriter) indexContent() (err error) {
+	data, err := mapFile(w.handle, w.footer.ContentSize)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = syscall.Munmap(data) }()
+	defer recoverFault(debug.SetPanicOnFault(true), &err, func() error { return nil })
+	const typicalRecordSizeBytes = 128 // only sizes the filter
+	w.startIndex(len(data), len(data)/typicalRecordSizeBytes+1)
+	buffer := buffers.get(blockSizeBytes)
+	defer buffers.put(buffer)
+	slots := castSlice[slot](buffer)[:0]
+	scanErr := scanRecords(data, func(current slot) {
+		if slots = append(slots, current); len(slots) == cap(slots) {
+			w.writeSlots(slots)
+			slots = slots[:0]
+		}
+	})
+	w.writeSlots(slots)
+	// The slots' checksums must describe the verified content, not a copy that has changed since.
+	if crc32.Checksum(data, checksumTable) != w.footer.ContentChecksum {
+		return &DiskError{Path: w.handle.Name(), Err: fmt.Errorf("%w: content changed before it was indexed", ErrDamaged)}
+	}
+	return scanErr
+}
+
+// publish completes the file, renames it into place and returns its bucket.
+func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
+	w.writeIndex(castSlice[byte](w.filter))
+	w.footer.Magic, w.footer.Hash, w.footer.FilterWordCount = fileMagic, hash, int64(len(w.filter))
+	w.writeAt(w.footer.encode(), w.footer.getFooterOffset())
+	if w.err != nil {
+		return nil, w.err
+	}
+	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer, isMergeOutput: w.isMergeOutput}
+	// If the temporary file was deleted, the open handle still serves this process.
+	if isSameFile(w.handle.Name(), w.handle) {
+		// A merge often gives a bucket that another process has fetched. Replacing that
+		// file by the rename would make ext4 write this one to the disk.
+		_ = os.Remove(file.getPath())
+		if err := os.Rename(w.handle.Name(), file.getPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, newDiskError(file.getPath(), err)
+		}
+	}
+	_ = tryLock(w.handle, syscall.LOCK_SH) // without the lock the file is merely evictable
+	result, err := file.mapBucket()
+	if err == nil {
+		w.handle = nil
+	}
+	return result, err
+}
+
+// close removes the file unless it was published.
+func (w *fileWriter) close() {
+	if w.handle != nil {
+		removeIfSameFile(w.handle.Name(), w.handle)
+		w.handle.Close()
+	}
+}
+
+// copyContent copies a bucket in whole blocks, and refuses one above the size limit.
+func copyContent(writer io.Writer, reader io.Reader) error {
+	block := buffers.get(blockSizeBytes)
+	defer buffers.put(block)
+	var total int64
+	for filled := 0; ; {
+		count, readErr := reader.Read(block[filled:])
+		if readErr != nil && readErr != io.EOF { // A wrapped io.EOF is a truncation.
+			return readErr
+		}
+		if total += int64(count); total > maxBucketSizeBytes {
+			return fmt.Errorf("bucket exceeds the size limit of %d bytes", maxBucketSizeBytes)
+		}
+		if filled += count; filled == len(block) || readErr != nil {
+			if _, err := writer.Write(block[:filled]); err != nil || readErr != nil {
+				return err
+			}
+			filled = 0
+		}
+	}
+}

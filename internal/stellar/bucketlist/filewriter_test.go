@@ -1,0 +1,25 @@
+package bucketlist
+
+import (
+	"context"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestDownloadWithoutDataKeepsItsClaim(t *testing.T) {
+	directory, hash := openTestDirectory(t, DirectoryOptions{StallTimeout: 80 * time.Millisecond}), chain.Hash{1}
+	_, _ = directory.loadBucket(t.Context(), hash, func(context.Context, chain.Hash, func(io.Reader) error) error {
+		path, start := directory.getTemporaryPath(hash.String()+"-0"), time.Now()
+		for ; time.Since(start) < time.Minute; time.Sleep(time.Millisecond) {
+			if info, err := os.Stat(path); err == nil && info.ModTime().Sub(start) > directory.options.StallTimeout {
+				return context.Canceled
+			}
+		}
+		t.Errorf("expected a new modification time of %s", path)
+		return context.Canceled
+	})
+}

@@ -1,0 +1,185 @@
+package bucketlist
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// ErrMergeNotRestartable reports a snapshot below protocol 12 that lacks the
+// output of a pending merge. Such a merge depends on buckets of an earlier
+// ledger, so the caller must replay from an earlier checkpoint.
+var ErrMergeNotRestartable = errors.New("pending merge depends on shadow buckets and its output is not known")
+
+// Level is one level as a history archive state lists it.
+type Level struct {
+	Curr, Snap chain.Hash
+	// Next is the output of the pending merge if HasNext is set (state 1), which
+	// archives require below protocol 12. It may be the zero hash.
+	Next    chain.Hash
+	HasNext bool
+}
+
+// FetchFunc has the contract of engine.Source.GetBucket: it calls consume,
+// possibly several times, with a reader that returns io.EOF only after the
+// uncompressed content matched hash. It must be safe for concurrent use.
+type FetchFunc func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
+
+// Restore returns the list after ledger from its levels. Buckets that directory
+// lacks are fetched in parallel. Pending merges are restarted; Level.Next, which
+// no hash proves, is used only where a merge cannot be. The caller compares
+// Hash with the ledger's header. ctx bounds only the call.
+func Restore(ctx context.Context, directory *Directory, ledger chain.Sequence, levels [LevelCount]Level, fetch FetchFunc) (*List, error) {
+	list := &List{directory: directory, ledger: ledger}
+	if err := list.restoreLevels(ctx, &levels, fetch); err != nil {
+		list.Close()
+		return nil, fmt.Errorf("restore the bucket list of ledger %d: %w", ledger, err)
+	}
+	list.updateHash(LevelCount, true)
+	return list, nil
+}
+
+func (l *List) restoreLevels(ctx context.Context, levels *[LevelCount]Level, fetch FetchFunc) error {
+	loaded := bucketSet{}
+	defer loaded.release()
+	var hashes []chain.Hash
+	for _, current := range levels {
+		hashes = append(hashes, current.Curr, current.Snap)
+	}
+	if err := loaded.load(ctx, l.directory, hashes, fetch); err != nil {
+		return err
+	}
+	for index, current := range levels {
+		l.levels[index] = level{curr: loaded[current.Curr].retain(), snap: loaded[current.Snap].retain()}
+	}
+	// A merge is pending into each level whose upper neighbor has spilled. Level 1 has no shadows.
+	for index := 1; index < LevelCount && l.ledger >= getSpillInterval(index-1); index++ {
+		description := l.describeMerge(index)
+		if index > 1 && description.newer.getVersion() < versionWithoutShadows {
+			switch next := levels[index].Next; {
+			case levels[index].HasNext:
+				if err := loaded.load(ctx, l.directory, []chain.Hash{next}, fetch); err != nil {
+					return err
+				}
+				description = merge{newer: loaded[next]}
+			case description.getInputSizeBytes() > 0 || l.levels[0].curr.getVersion() >= versionWithMetadata:
+				// Even with empty inputs, a shadow of version 11 gives the output a METAENTRY.
+				return fmt.Errorf("level %d: %w", index, ErrMergeNotRestartable)
+			}
+		}
+		l.levels[index].next = newPendingMerge(description)
+	}
+	return nil
+}
+
+// bucketSet holds one reference to each of its buckets.
+type bucketSet map[chain.Hash]*bucket
+
+// load adds the missing buckets among hashes in parallel.
+func (s bucketSet) load(ctx context.Context, directory *Directory, hashes []chain.Hash, fetch FetchFunc) error {
+	results := make([]*bucket, len(hashes))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, hash := range hashes {
+		if hash.IsZero() || s[hash] != nil || slices.Contains(hashes[:index], hash) {
+			continue
+		}
+		group.Go(func() (err error) {
+			if directory == nil {
+				results[index], err = fetchIntoMemory(ctx, hash, fetch)
+			} else {
+				results[index], err = directory.loadBucket(ctx, hash, fetch)
+			}
+			if err != nil {
+				return fmt.Errorf("load bucket %s: %w", hash, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for _, result := range results {
+		if result != nil {
+			s[result.hash] = result
+		}
+	}
+	return err
+}
+
+func (s bucketSet) release() {
+	for _, member := range s {
+		member.Release()
+	}
+}
+
+func fetchIntoMemory(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*bucket, error) {
+	result := &bucket{hash: hash}
+	err := fetch(ctx, hash, func(reader io.Reader) error {
+		var content bytes.Buffer
+		err := copyContent(&content, reader)
+		result.data = content.Bytes()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := scanRecords(result.data, func(current slot) { result.slots = append(result.slots, current) }); err != nil {
+		return nil, err
+	}
+	result.version, _ = parseMetadata(result.data)
+	result.filter = make(filter, getFilterWordCount(result.getRecordCount()))
+	result.filter.addSlots(result.slots[:result.getRecordCount()])
+	result.computeTypeStarts()
+	return result.retain(), nil
+}
+
+// GetSnapshot returns what the archive publishes for l.Ledger(), normally a
+// checkpoint ledger: the levels, and the buckets for chain.Snapshot.NewBuckets,
+// which the caller must release. Both are the same whether the list was restored
+// or replayed from genesis, except that directly after Restore all buckets are new.
+func (l *List) GetSnapshot() (levels [LevelCount]Level, newBuckets []chain.Bucket, err error) {
+	levels, referenced, err := l.getReferencedBuckets()
+	if err != nil {
+		return levels, nil, fmt.Errorf("take the bucket list snapshot of ledger %d: %w", l.ledger, err)
+	}
+	for _, candidate := range referenced {
+		if !slices.Contains(l.previousHashes, candidate.hash) {
+			newBuckets = append(newBuckets, candidate.retain())
+		}
+	}
+	return levels, newBuckets, nil
+}
+
+func (l *List) recordCheckpoint() error {
+	_, referenced, err := l.getReferencedBuckets()
+	l.previousHashes = make([]chain.Hash, len(referenced))
+	for index, current := range referenced {
+		l.previousHashes[index] = current.hash
+	}
+	return err
+}
+
+// getReferencedBuckets returns the levels and their distinct non-empty buckets in hash order.
+func (l *List) getReferencedBuckets() (levels [LevelCount]Level, referenced []*bucket, err error) {
+	referenced = make([]*bucket, 0, 3*LevelCount)
+	for index, current := range l.levels {
+		levels[index] = Level{Curr: current.curr.Hash(), Snap: current.snap.Hash()}
+		referenced = append(referenced, current.curr, current.snap)
+		if current.next != nil && l.levels[index-1].snap.getVersion() < versionWithoutShadows {
+			output, err := current.next.getOutput(l.directory)
+			if err != nil {
+				return levels, nil, fmt.Errorf("merge into level %d: %w", index, err)
+			}
+			levels[index].Next, levels[index].HasNext = output.Hash(), true
+			referenced = append(referenced, output)
+		}
+	}
+	referenced = slices.DeleteFunc(referenced, func(candidate *bucket) bool { return candidate == nil })
+	slices.SortFunc(referenced, func(a, b *bucket) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	return levels, slices.CompactFunc(referenced, func(a, b *bucket) bool { return a.hash == b.hash }), nil
+}

@@ -1,0 +1,163 @@
+package ledgerview
+
+import (
+	"fmt"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// Transaction is one transaction of a ledger, as XDR.
+type Transaction struct {
+	Index     int // zero-based, in apply order
+	Hash      chain.Hash
+	InnerHash chain.Hash // zero unless Result holds the inner result of a fee bump
+
+	Envelope   []byte // TransactionEnvelope
+	Result     []byte // TransactionResult
+	FeeChanges []byte // LedgerEntryChanges; nil if the ledger has no meta
+	Meta       []byte // TransactionMeta; nil if the ledger has no meta
+}
+
+// HasHash reports whether hash is the transaction's own or its inner hash.
+func (t *Transaction) HasHash(hash chain.Hash) bool {
+	return t.Hash == hash || (t.InnerHash == hash && !hash.IsZero())
+}
+
+// walkResults visits the pairs of a TransactionHistoryResultEntry, which may be
+// nil, until visit returns false. It sets Index, the hashes and Result.
+func walkResults(record []byte, visit func(Transaction) bool) error {
+	if record == nil {
+		return nil
+	}
+	err := xdr.TryVoid(func() {
+		remaining := cursor(record)
+		remaining.readUint32() // ledgerSeq
+		for index := range int(remaining.readUint32()) {
+			transaction := Transaction{Index: index, Hash: chain.Hash(remaining.advance(xdr.HashView(remaining).MustRaw()))}
+			transaction.Result = remaining.advance(xdr.TransactionResultView(remaining).MustRaw())
+			result := xdr.TransactionResultView(transaction.Result).MustResult()
+			if code := result.MustCode(); code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed {
+				transaction.InnerHash = chain.Hash(result.MustInnerResultPair().MustTransactionHash().MustRaw())
+			}
+			if !visit(transaction) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("read TransactionHistoryResultEntry: %w", err)
+	}
+	return nil
+}
+
+// VisitHashes calls visit with each hash under which FindTransaction finds a
+// transaction of results, a TransactionHistoryResultEntry or nil.
+func VisitHashes(results []byte, visit func(chain.Hash)) error {
+	return walkResults(results, func(transaction Transaction) bool {
+		visit(transaction.Hash)
+		if !transaction.InnerHash.IsZero() {
+			visit(transaction.InnerHash)
+		}
+		return true
+	})
+}
+
+// FindTransaction returns the transaction of ledger with the given hash, which
+// may be the inner hash of a fee bump. If several match, as when one transaction
+// is wrapped twice, it returns the first in apply order.
+func FindTransaction(ledger *chain.Ledger, networkID, hash chain.Hash) (Transaction, bool, error) {
+	var found []Transaction
+	err := walkResults(ledger.Results, func(transaction Transaction) bool {
+		if transaction.HasHash(hash) {
+			found = append(found, transaction)
+		}
+		return found == nil
+	})
+	if err == nil && found != nil {
+		err = completeTransactions(ledger, networkID, found)
+	}
+	if err != nil {
+		return Transaction{}, false, fmt.Errorf("find transaction %s in ledger %d: %w", hash, ledger.Sequence, err)
+	}
+	if found == nil {
+		return Transaction{}, false, nil
+	}
+	return found[0], true, nil
+}
+
+// GetTransactions returns the transactions of ledger in apply order.
+func GetTransactions(ledger *chain.Ledger, networkID chain.Hash) ([]Transaction, error) {
+	transactions := make([]Transaction, 0, min(archive.CountResults(ledger.Results), len(ledger.Results)/len(chain.Hash{})))
+	err := walkResults(ledger.Results, func(transaction Transaction) bool {
+		transactions = append(transactions, transaction)
+		return true
+	})
+	if err == nil && len(transactions) > 0 {
+		err = completeTransactions(ledger, networkID, transactions)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read transactions of ledger %d: %w", ledger.Sequence, err)
+	}
+	return transactions, nil
+}
+
+// completeTransactions sets the envelopes and meta of transactions, which are
+// consecutive in apply order.
+func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactions []Transaction) error {
+	if err := setEnvelopes(ledger.Transactions, networkID, transactions); err != nil {
+		return err
+	}
+	if ledger.Meta == nil {
+		return nil
+	}
+	position := -transactions[0].Index
+	walker := metaWalker{cursor: ledger.Meta, visitTransaction: func(feeChanges, meta []byte) bool {
+		if position >= 0 {
+			transactions[position].FeeChanges, transactions[position].Meta = feeChanges, meta
+		}
+		position++
+		return position < len(transactions)
+	}}
+	if err := xdr.TryVoid(walker.walkLedger); err != nil {
+		return fmt.Errorf("read LedgerCloseMeta: %w", err)
+	}
+	if position < len(transactions) {
+		return fmt.Errorf("LedgerCloseMeta has no transaction with index %d", transactions[0].Index+position)
+	}
+	return nil
+}
+
+// setEnvelopes matches envelopes to results by hash, because a transaction set
+// is not stored in apply order.
+func setEnvelopes(record []byte, networkID chain.Hash, transactions []Transaction) error {
+	envelopes, err := archive.AppendEnvelopes(nil, record)
+	if err != nil {
+		return err
+	}
+	byHash := make(map[chain.Hash][]byte, len(transactions))
+	for i := range transactions {
+		byHash[transactions[i].Hash] = nil
+	}
+	remainingCount := len(byHash)
+	for _, envelope := range envelopes {
+		hash, err := archive.ComputeTransactionHash(networkID, envelope)
+		if err != nil {
+			return err
+		}
+		if previous, isRequested := byHash[hash]; isRequested && previous == nil {
+			byHash[hash] = envelope
+			if remainingCount--; remainingCount == 0 {
+				break
+			}
+		}
+	}
+	for i := range transactions {
+		if transactions[i].Envelope = byHash[transactions[i].Hash]; transactions[i].Envelope == nil {
+			return fmt.Errorf("no envelope has hash %s with network ID %s", transactions[i].Hash, networkID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package index
+
+import (
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+)
+
+// Builder collects the entries of one segment and writes them as a run. The run
+// depends only on the set of entries. A Builder is not safe for concurrent use.
+type Builder struct {
+	entries, sorted []Entry
+	counts          []int
+	writer          runWriter
+	envelopes       [][]byte
+	// The ledger keys already added for the current ledger. An account changes
+	// at least twice for each transaction, and comparing is cheaper than hashing.
+	recentKeys [64][]byte
+}
+
+var builderPool = sync.Pool{New: func() any { return new(Builder) }}
+
+// NewBuilder returns an empty Builder.
+func NewBuilder() *Builder { return builderPool.Get().(*Builder) }
+
+// AddLedger adds the transaction hashes, participants and changed entries of ledger.
+func (b *Builder) AddLedger(ledger *chain.Ledger) error {
+	add := func(key Key) { b.entries = append(b.entries, Entry{Key: key, Ledger: ledger.Sequence}) }
+	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { add(NewTransactionKey(hash)) })
+	if err == nil {
+		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)
+	}
+	for i := 0; err == nil && i < len(b.envelopes); i++ {
+		err = ledgerview.VisitParticipants(b.envelopes[i], func(account [32]byte) { add(NewAccountKey(account)) })
+	}
+	clear(b.envelopes)
+	if err == nil && ledger.Meta != nil {
+		entryCount := len(b.entries)
+		err = ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) {
+			if b.recordKey(key) {
+				add(NewEntryKey(key))
+			}
+		})
+		if len(b.entries) > entryCount {
+			clear(b.recentKeys[:])
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("index ledger %d: %w", ledger.Sequence, err)
+	}
+	return nil
+}
+
+// recordKey returns false if ledgerKey is known to be a repetition.
+func (b *Builder) recordKey(ledgerKey []byte) bool {
+	const accountOffset = 8
+	slot := &b.recentKeys[int(ledgerKey[min(accountOffset, len(ledgerKey)-1)]^ledgerKey[3])%len(b.recentKeys)]
+	if string(*slot) == string(ledgerKey) {
+		return false
+	}
+	*slot = ledgerKey
+	return true
+}
+
+// AddBucket adds a bucket that is new at checkpoint.
+func (b *Builder) AddBucket(hash chain.Hash, checkpoint chain.Sequence) {
+	b.entries = append(b.entries, Entry{Key: NewBucketKey(hash), Ledger: checkpoint})
+}
+
+// Finish writes the run to output. The Builder must not be used afterwards.
+func (b *Builder) Finish(output io.Writer) error {
+	b.sortEntries()
+	b.writer = runWriter{output: output, buffer: b.writer.buffer[:0], prefixes: b.writer.prefixes[:0]}
+	for i := range b.sorted {
+		b.writer.addEntry(&b.sorted[i])
+	}
+	err := b.writer.finish(nil)
+	b.entries, b.writer.output = b.entries[:0], nil
+	builderPool.Put(b)
+	return err
+}
+
+// sortEntries fills b.sorted. Prefixes are uniform within a kind, so a stable
+// counting sort on their high bits leaves only short or already sorted slices.
+func (b *Builder) sortEntries() {
+	radixBits := min(bits.Len(uint(len(b.entries))), 18)
+	shift := 64 - radixBits
+	b.sorted = slices.Grow(b.sorted[:0], len(b.entries))[:len(b.entries)]
+	b.counts = slices.Grow(b.counts[:0], 1<<radixBits)[:1<<radixBits]
+	clear(b.counts)
+	for i := range b.entries {
+		b.counts[b.entries[i].Key.Prefix>>shift]++
+	}
+	start := 0
+	for digit, count := range b.counts {
+		b.counts[digit] = start
+		start += count
+	}
+	for i := range b.entries {
+		position := &b.counts[b.entries[i].Key.Prefix>>shift]
+		b.sorted[*position] = b.entries[i]
+		*position++
+	}
+	start = 0
+	for _, end := range b.counts {
+		if end-start > 1 {
+			slices.SortFunc(b.sorted[start:end], compareEntries)
+		}
+		start = end
+	}
+}

@@ -1,0 +1,51 @@
+package index_test
+
+import (
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+)
+
+func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 200, MaxTransactions: 20})
+	reader := source.OpenSegment(t, source.GetRange())
+	merged, err := index.Open(index.Options{
+		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.ReadIndexRun() },
+	}, []index.SegmentID{index.NewSegmentID(&reader.Info().Receipt)})
+	segmenttest.RequireNoError(t, err)
+	defer merged.Close()
+
+	expected := map[index.Key][]chain.Sequence{}
+	for _, ledger := range source.Ledgers {
+		addKey := func(key index.Key) { expected[key] = slices.Compact(append(expected[key], ledger.Sequence)) }
+		transactions, err := ledgerview.GetTransactions(&ledger, source.NetworkID)
+		segmenttest.RequireNoError(t, err)
+		for _, transaction := range transactions {
+			addKey(index.NewTransactionKey(transaction.Hash))
+			segmenttest.RequireNoError(t, ledgerview.VisitParticipants(transaction.Envelope, func(account [32]byte) { addKey(index.NewAccountKey(account)) }))
+		}
+		segmenttest.RequireNoError(t, ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) { addKey(index.NewEntryKey(key)) }))
+		if snapshot := source.Snapshots[ledger.Sequence]; snapshot != nil {
+			for _, bucket := range snapshot.NewBuckets {
+				addKey(index.NewBucketKey(bucket.Hash()))
+			}
+		}
+	}
+	snapshot := merged.Acquire()
+	defer snapshot.Release()
+	for key, ledgers := range expected {
+		var actual []chain.Sequence
+		for ledger, err := range snapshot.Search(key, source.GetRange(), index.Ascending) {
+			segmenttest.RequireNoError(t, err)
+			actual = append(actual, ledger)
+		}
+		if !slices.Equal(actual, ledgers) {
+			t.Fatalf("key %x: expected ledgers %v, actual %v", key, ledgers, actual)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+)
+
+const runFileSuffix = ".run"
+
+// run is a run of an Index, in memory or in a file.
+type run struct {
+	*runReader
+	file     io.Closer // nil in memory
+	path     string
+	segments []SegmentID
+	span     chain.Range // contains every segment
+
+	referenceCount atomic.Int64
+	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex
+}
+
+func newRun(reader *runReader, segments []SegmentID) *run {
+	created := &run{runReader: reader, segments: segments, span: chain.Range{First: math.MaxUint32}}
+	for _, id := range segments {
+		created.span = chain.Range{First: min(created.span.First, id.Range.First), Last: max(created.span.Last, id.Range.Last)}
+	}
+	created.referenceCount.Store(1)
+	return created
+}
+
+func (r *run) release() {
+	if r.referenceCount.Add(-1) == 0 && r.file != nil {
+		_ = r.file.Close() // opened for reading
+	}
+}
+
+func (r *run) String() string {
+	if r.file == nil {
+		return fmt.Sprintf("index run of segment %s", r.span)
+	}
+	return "index file " + r.path
+}
+
+// openFiles assigns each segment to the newest file that lists it, and deletes
+// the other files. A merge's output is newer than its inputs, so this completes
+// a merge that was interrupted before it deleted them.
+func (x *Index) openFiles() error {
+	if err := x.options.FS.MkdirAll(x.options.Directory); err != nil {
+		return err
+	}
+	names, err := x.options.FS.List(x.options.Directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	var covered []SegmentID
+	for _, name := range slices.Backward(names) {
+		path := filepath.Join(x.options.Directory, name)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, runFileSuffix), 16, 64)
+		if err != nil {
+			if strings.HasSuffix(name, vfs.TemporarySuffix) {
+				x.removeFile(path)
+			}
+			continue
+		}
+		x.nextFileNumber = max(x.nextFileNumber, number+1)
+		opened, err := x.openFile(path)
+		if err != nil {
+			x.reportDamage(fmt.Errorf("open index file %s: %w", path, err))
+			x.removeFile(path)
+			continue
+		}
+		for _, id := range opened.segments {
+			if owner, isMember := x.segments[id]; isMember && owner == nil {
+				x.segments[id] = opened
+				opened.liveCount++
+				covered = append(covered, id)
+			}
+		}
+		if opened.liveCount == 0 {
+			opened.release()
+			x.removeFile(path)
+			continue
+		}
+		x.runs = append(x.runs, opened)
+	}
+	x.coverage = newCoverage(covered)
+	return nil
+}
+
+func (x *Index) openFile(path string) (*run, error) {
+	file, err := x.options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, segments, err := openRun(file, sizeBytes)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	opened := newRun(reader, segments)
+	opened.file, opened.path = file, path
+	return opened, nil
+}
+
+// createFile durably publishes the run that write produces. Only then may the
+// caller delete the files that it replaces.
+func (x *Index) createFile(number uint64, write func(io.Writer) error) (created *run, err error) {
+	path := filepath.Join(x.options.Directory, fmt.Sprintf("%016x%s", number, runFileSuffix))
+	if err = x.options.FS.MkdirAll(x.options.Directory); err == nil {
+		err = vfs.Publish(x.options.FS, path, write)
+	}
+	if err == nil {
+		created, err = x.openFile(path)
+	}
+	if err != nil {
+		x.removeFile(path)
+	}
+	return created, err
+}
+
+// removeFile only logs a failure: the next Open deletes a file that covers nothing.
+func (x *Index) removeFile(path string) {
+	if err := x.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		x.options.Logger.Warn("remove index file", "path", path, "error", err)
+	}
+}

@@ -1,0 +1,203 @@
+// Package index maps transaction hashes, bucket hashes, accounts and ledger keys
+// to the ledgers in which they occur.
+//
+// A Builder writes the sorted run that each segment contains. An Index combines
+// the runs of a store's segments: a new run is searchable from memory at once,
+// and background merges keep the number of runs logarithmic in the data size.
+// Index files are derived data. A missing or damaged file is rebuilt from the
+// segments, and until then a Snapshot's coverage excludes them.
+package index
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+)
+
+// Add blocks while the runs in memory exceed either limit.
+const (
+	maxMemoryBytes    = 256 << 20
+	maxMemoryRunCount = 1024
+)
+
+// ErrClosed is returned by operations on a closed Index.
+var ErrClosed = errors.New("index is closed")
+
+// SegmentID identifies the content of a segment.
+type SegmentID struct {
+	Range  chain.Range
+	Digest uint64
+}
+
+// NewSegmentID returns the ID of the segment with the given receipt.
+func NewSegmentID(receipt *chain.Receipt) SegmentID {
+	id := SegmentID{Range: receipt.Range}
+	for i := range receipt.CheckpointDigests {
+		id.Digest ^= binary.BigEndian.Uint64(receipt.CheckpointDigests[i][:])
+	}
+	return id
+}
+
+// Options configures an Index.
+type Options struct {
+	FS vfs.FS
+	// Directory holds only the files of this Index. Open creates it.
+	Directory string
+	// LoadRun returns the run of a segment. It is called concurrently, without
+	// locks held, for segments that no intact index file covers. After an error
+	// it is called again every second until the segment is added or removed.
+	LoadRun func(SegmentID) ([]byte, error)
+	// ReportDamage, if not nil, receives the cause whenever a run is discarded.
+	ReportDamage func(error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Index is the merged index of a set of segments. It is safe for concurrent use.
+type Index struct {
+	options    Options
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mutex   sync.Mutex
+	changed *sync.Cond // signals the end of a merge
+	// segments maps each segment to the run that covers it, or to nil while it awaits LoadRun.
+	segments       map[SegmentID]*run
+	coverage       coverage // of the segments that have a run
+	runs           []*run
+	snapshot       *Snapshot // nil after a change
+	mergingTiers   map[int]bool
+	flushError     error // of the latest merge of memory runs
+	nextFileNumber uint64
+	isReloading    bool
+}
+
+// Open opens the index of segments. It calls LoadRun only for those that the
+// files in options.Directory do not cover, and returns when each was tried once.
+func Open(options Options, segments []SegmentID) (*Index, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments)), mergingTiers: map[int]bool{}}
+	x.changed = sync.NewCond(&x.mutex)
+	x.ctx, x.cancel = context.WithCancel(context.Background())
+	for _, id := range segments {
+		x.segments[id] = nil
+	}
+	if err := x.openFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open index %s: %w", options.Directory, err), x.Close())
+	}
+	x.loadUncoveredSegments()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.startReload(true)
+	x.startMerges()
+	return x, nil
+}
+
+// Add makes a segment searchable. It retains runBytes, the segment's run, and
+// does nothing if the segment is covered already. Segments may overlap. It
+// blocks while merges are far behind, and fails if they also cannot write.
+func (x *Index) Add(id SegmentID, runBytes []byte) error { return x.addRun(id, runBytes, false) }
+
+func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
+	reader, _, err := openRun(bytes.NewReader(runBytes), int64(len(runBytes)))
+	if err != nil {
+		return fmt.Errorf("index segment %s: %w", id.Range, err)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for x.ctx.Err() == nil && x.isMemoryFull() {
+		if x.flushError != nil {
+			return fmt.Errorf("index segment %s: %w", id.Range, x.flushError)
+		}
+		x.changed.Wait()
+	}
+	if x.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if owner, isMember := x.segments[id]; owner != nil || (isReload && !isMember) {
+		return nil
+	}
+	added := newRun(reader, []SegmentID{id})
+	x.segments[id], added.liveCount = added, 1
+	x.coverage.add(id.Range)
+	x.runs = append(x.runs, added)
+	x.invalidateSnapshot()
+	x.startMerges()
+	return nil
+}
+
+func (x *Index) isMemoryFull() bool {
+	var count int
+	var sizeBytes int64
+	for _, current := range x.runs {
+		if current.file == nil {
+			count++
+			sizeBytes += current.sizeBytes
+		}
+	}
+	return count >= maxMemoryRunCount || sizeBytes >= maxMemoryBytes
+}
+
+// Remove excludes a segment from later snapshots. Merges drop its entries.
+func (x *Index) Remove(id SegmentID) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	owner := x.segments[id]
+	delete(x.segments, id)
+	if owner == nil || x.ctx.Err() != nil {
+		return
+	}
+	x.coverage.remove(id.Range)
+	x.invalidateSnapshot()
+	if owner.liveCount--; owner.liveCount == 0 {
+		x.retireRun(owner)
+	}
+}
+
+// retireRun removes a run that covers no segment and deletes its file.
+// Snapshots and merges that hold it keep reading from the open file.
+func (x *Index) retireRun(retired *run) {
+	position := slices.Index(x.runs, retired)
+	if position < 0 {
+		return
+	}
+	x.runs = slices.Delete(x.runs, position, position+1)
+	x.invalidateSnapshot()
+	x.changed.Broadcast()
+	if retired.file != nil {
+		x.background.Go(func() {
+			x.removeFile(retired.path)
+			retired.release()
+		})
+	}
+}
+
+// Close stops merges and closes the files that no snapshot holds. Runs that are
+// only in memory are loaded again by the next Open.
+func (x *Index) Close() error {
+	x.mutex.Lock()
+	x.cancel()
+	x.changed.Broadcast()
+	x.mutex.Unlock()
+	x.background.Wait()
+
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.invalidateSnapshot()
+	for _, current := range x.runs {
+		current.release()
+	}
+	x.runs, x.coverage = nil, coverage{}
+	return nil
+}

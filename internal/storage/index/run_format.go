@@ -1,0 +1,157 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// A run is an immutable sorted set of entries. Segments and merged index files
+// use the same layout (docs/format.md), with little-endian integers:
+//
+//	run       = partition* directory trailer
+//	partition = data block{1,128} fence block, filter line*
+//
+// Every block, filter line, directory and trailer ends with a CRC32C that is
+// seeded with its offset, so each can be read and verified alone.
+const (
+	runMagic   = "LSIX"
+	runVersion = 1
+
+	checksumBytes = 4
+	// Either limit ends a data block, which a lookup decodes whole. The entries of
+	// a frequent key take one byte each, so they reach maxBlockEntries first.
+	maxBlockEntries    = 256
+	targetBlockBytes   = 2048
+	maxBlockBytes      = targetBlockBytes + 64
+	blocksPerPartition = 128
+
+	fixedEntryBytes   = 8 + 16 + 4              // prefix, suffix, ledger
+	fenceBytes        = fixedEntryBytes + 4     // first entry, block size
+	partitionRowBytes = fixedEntryBytes + 8 + 8 // first entry, fence offset, block count, filter line count
+	segmentRowBytes   = 4 + 4 + 8               // first ledger, last ledger, digest
+	trailerBytes      = 4 + 4 + 4 + 4 + checksumBytes
+
+	filterLineBytes   = 64
+	filterLineBits    = (filterLineBytes - checksumBytes) * 8
+	filterKeysPerLine = 40 // 12 bits a key
+	filterProbeCount  = 6
+)
+
+// ErrCorrupt reports a run that is truncated, malformed or fails a checksum.
+var ErrCorrupt = errors.New("index run is corrupt")
+
+var (
+	byteOrder       = binary.LittleEndian
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func newCorruptionError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+}
+
+func computeChecksum(payload []byte, offset int64) uint32 {
+	return crc32.Update(uint32(offset)^uint32(offset>>32), castagnoliTable, payload)
+}
+
+// verifyBlock returns the payload of block, which was read at offset.
+func verifyBlock(block []byte, offset int64) ([]byte, error) {
+	payload := block[:len(block)-checksumBytes]
+	if expected, actual := byteOrder.Uint32(block[len(payload):]), computeChecksum(payload, offset); expected != actual {
+		return nil, newCorruptionError("checksum at offset %d: expected %08x, actual %08x", offset, expected, actual)
+	}
+	return payload, nil
+}
+
+func appendFixedEntry(buffer []byte, entry *Entry) []byte {
+	buffer = byteOrder.AppendUint64(buffer, entry.Key.Prefix)
+	buffer = byteOrder.AppendUint64(buffer, entry.Key.Suffix[0])
+	buffer = byteOrder.AppendUint64(buffer, entry.Key.Suffix[1])
+	return byteOrder.AppendUint32(buffer, uint32(entry.Ledger))
+}
+
+func parseFixedEntry(row []byte) Entry {
+	return Entry{
+		Key:    Key{Prefix: byteOrder.Uint64(row), Suffix: [2]uint64{byteOrder.Uint64(row[8:]), byteOrder.Uint64(row[16:])}},
+		Ledger: chain.Sequence(byteOrder.Uint32(row[24:])),
+	}
+}
+
+// A data block is a sequence of groups, one for each key:
+//
+//	group = prefix u64, [suffix 2×u64], ledger u32, (ledger delta uvarint > 0)*, 0x00
+//
+// appendBlockEntries decodes payload and appends its entries to entries.
+func appendBlockEntries(entries []Entry, payload []byte) ([]Entry, error) {
+	for len(payload) > 0 {
+		var entry Entry
+		headerBytes := 8 + 4
+		if len(payload) > headerBytes {
+			entry.Key.Prefix = byteOrder.Uint64(payload)
+			if entry.Key.hasSuffix() {
+				headerBytes = fixedEntryBytes
+			}
+		}
+		if len(payload) <= headerBytes {
+			return nil, newCorruptionError("data block ends inside a group header")
+		}
+		if headerBytes == fixedEntryBytes {
+			entry = parseFixedEntry(payload)
+		} else {
+			entry.Ledger = chain.Sequence(byteOrder.Uint32(payload[8:]))
+		}
+		payload = payload[headerBytes:]
+		for {
+			entries = append(entries, entry)
+			delta, size := binary.Uvarint(payload)
+			if size <= 0 {
+				return nil, newCorruptionError("data block has an invalid ledger delta")
+			}
+			payload = payload[size:]
+			if delta == 0 {
+				break
+			}
+			entry.Ledger += chain.Sequence(delta)
+		}
+	}
+	return entries, nil
+}
+
+// filterProbe selects one line of a blocked Bloom filter and bits within it.
+// The filter holds prefixes, so it also answers for all trust lines of an account.
+type filterProbe uint64
+
+// getLine uses the low bits of the prefix: a partition's keys share the high bits.
+func (p filterProbe) getLine(lineCount int) int {
+	return int(uint64(uint32(p)) * uint64(lineCount) >> 32)
+}
+
+// getNextBit returns a bit position and the state for the following one.
+func getNextBit(state uint64) (position, next uint64) { return bits.Mul64(state, filterLineBits) }
+
+func (p filterProbe) getState() uint64 { return uint64(p) * 0x9e3779b97f4a7c15 }
+
+func (p filterProbe) setBits(line []byte) {
+	var position uint64
+	state := p.getState()
+	for range filterProbeCount {
+		position, state = getNextBit(state)
+		line[position/8] |= 1 << (position % 8)
+	}
+}
+
+func (p filterProbe) hasBits(line []byte) bool {
+	var position uint64
+	state := p.getState()
+	for range filterProbeCount {
+		position, state = getNextBit(state)
+		if line[position/8]&(1<<(position%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,139 @@
+package index
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sort"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// partition is a row of a run's directory, the only part that stays in memory.
+type partition struct {
+	first           Entry
+	dataOffset      int64
+	fenceOffset     int64
+	blockCount      int32
+	filterLineCount int32
+}
+
+func (p *partition) getFenceBytes() int { return int(p.blockCount)*fenceBytes + checksumBytes }
+
+func (p *partition) getFilterOffset() int64 { return p.fenceOffset + int64(p.getFenceBytes()) }
+
+// runReader reads a run. It is safe for concurrent use.
+type runReader struct {
+	source     io.ReaderAt
+	sizeBytes  int64
+	partitions []partition
+}
+
+// openRun reads the directory of a run and returns the segments that it lists.
+func openRun(source io.ReaderAt, sizeBytes int64) (*runReader, []SegmentID, error) {
+	reader := &runReader{source: source, sizeBytes: sizeBytes}
+	var buffer []byte
+	trailer, err := reader.readBlock(&buffer, sizeBytes-trailerBytes, trailerBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	if magic, version := string(trailer[:4]), byteOrder.Uint32(trailer[4:]); magic != runMagic || version != runVersion {
+		return nil, nil, newCorruptionError("magic %q and version %d, expected %q and %d", magic, version, runMagic, runVersion)
+	}
+	partitionCount, segmentCount := int(byteOrder.Uint32(trailer[8:])), int(byteOrder.Uint32(trailer[12:]))
+	directoryBytes := partitionCount*partitionRowBytes + segmentCount*segmentRowBytes + checksumBytes
+	directoryOffset := sizeBytes - trailerBytes - int64(directoryBytes)
+	directory, err := reader.readBlock(&buffer, directoryOffset, directoryBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	reader.partitions = make([]partition, partitionCount)
+	var offset int64
+	for i := range reader.partitions {
+		row := directory[i*partitionRowBytes:]
+		current := partition{
+			first:           parseFixedEntry(row),
+			dataOffset:      offset,
+			fenceOffset:     int64(byteOrder.Uint64(row[fixedEntryBytes:])),
+			blockCount:      int32(byteOrder.Uint32(row[fixedEntryBytes+8:])),
+			filterLineCount: int32(byteOrder.Uint32(row[fixedEntryBytes+12:])),
+		}
+		if current.blockCount < 1 || current.blockCount > blocksPerPartition || current.filterLineCount < 1 ||
+			current.fenceOffset <= offset || current.fenceOffset > directoryOffset {
+			return nil, nil, newCorruptionError("partition %d has invalid fields %+v", i, current)
+		}
+		reader.partitions[i] = current
+		offset = current.getFilterOffset() + int64(current.filterLineCount)*filterLineBytes
+	}
+	if offset != directoryOffset {
+		return nil, nil, newCorruptionError("partitions end at offset %d, expected %d", offset, directoryOffset)
+	}
+	segments := make([]SegmentID, segmentCount)
+	for i := range segments {
+		row := directory[partitionCount*partitionRowBytes+i*segmentRowBytes:]
+		ledgers := chain.Range{First: chain.Sequence(byteOrder.Uint32(row)), Last: chain.Sequence(byteOrder.Uint32(row[4:]))}
+		segments[i] = SegmentID{Range: ledgers, Digest: byteOrder.Uint64(row[8:])}
+	}
+	return reader, segments, nil
+}
+
+// readBytes reads into *buffer, which it grows as needed.
+func (r *runReader) readBytes(buffer *[]byte, offset int64, sizeBytes int) ([]byte, error) {
+	if offset < 0 || int64(sizeBytes) > r.sizeBytes-offset {
+		return nil, newCorruptionError("%d bytes at offset %d exceed the size %d", sizeBytes, offset, r.sizeBytes)
+	}
+	*buffer = slices.Grow((*buffer)[:0], sizeBytes)[:sizeBytes]
+	count, err := r.source.ReadAt(*buffer, offset)
+	switch {
+	case count == sizeBytes:
+		return *buffer, nil
+	case errors.Is(err, io.EOF):
+		return nil, newCorruptionError("truncated at offset %d, expected size %d", offset+int64(count), r.sizeBytes)
+	default:
+		return nil, err
+	}
+}
+
+// readBlock returns the verified payload of a block; sizeBytes includes the checksum.
+func (r *runReader) readBlock(buffer *[]byte, offset int64, sizeBytes int) ([]byte, error) {
+	block, err := r.readBytes(buffer, offset, sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	return verifyBlock(block, offset)
+}
+
+// findPartition returns the last partition whose first entry is at most target, or -1.
+func (r *runReader) findPartition(target *Entry) int {
+	return sort.Search(len(r.partitions), func(i int) bool { return target.isLess(&r.partitions[i].first) }) - 1
+}
+
+// mayContain returns false only if no key of the run has the given prefix.
+func (r *runReader) mayContain(buffer *[]byte, prefix uint64) (bool, error) {
+	// If any partition holds the prefix, the last one that starts at or below it does.
+	index := sort.Search(len(r.partitions), func(i int) bool { return prefix < r.partitions[i].first.Key.Prefix }) - 1
+	if index < 0 {
+		return false, nil
+	}
+	current, probe := &r.partitions[index], filterProbe(prefix)
+	offset := current.getFilterOffset() + int64(probe.getLine(int(current.filterLineCount)))*filterLineBytes
+	line, err := r.readBlock(buffer, offset, filterLineBytes)
+	return err == nil && probe.hasBits(line), err
+}
+
+// verifyFilters checks the blocks that a scan of the entries does not read.
+func (r *runReader) verifyFilters(sink io.Writer) error {
+	var buffer []byte
+	for i := range r.partitions {
+		offset := r.partitions[i].getFilterOffset()
+		filter, err := r.readBytes(&buffer, offset, int(r.partitions[i].filterLineCount)*filterLineBytes)
+		for start := 0; err == nil && start < len(filter); start += filterLineBytes {
+			_, err = verifyBlock(filter[start:start+filterLineBytes], offset+int64(start))
+		}
+		if err != nil {
+			return err
+		}
+		_, _ = sink.Write(filter)
+	}
+	return nil
+}

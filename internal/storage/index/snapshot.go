@@ -1,0 +1,188 @@
+package index
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Order is the direction of a search.
+type Order uint8
+
+// The orders, by ledger sequence.
+const (
+	Ascending Order = iota
+	Descending
+)
+
+// Snapshot is an immutable view of an Index. It is safe for concurrent use.
+//
+// A search that cannot read a run returns an error and starts the rebuild of
+// that run; the caller may retry with a new Snapshot.
+type Snapshot struct {
+	index          *Index
+	runs           []*run
+	covered        rangeSet
+	referenceCount atomic.Int64
+}
+
+// Acquire returns a view that includes every Add and Remove that has returned.
+// The caller calls Release exactly once.
+func (x *Index) Acquire() *Snapshot {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.snapshot == nil {
+		x.snapshot = &Snapshot{index: x, runs: slices.Clone(x.runs), covered: x.coverage.computeUnion()}
+		x.snapshot.referenceCount.Store(1)
+		for _, current := range x.runs {
+			current.referenceCount.Add(1)
+		}
+	}
+	x.snapshot.referenceCount.Add(1)
+	return x.snapshot
+}
+
+func (x *Index) invalidateSnapshot() {
+	if x.snapshot != nil {
+		x.snapshot.Release()
+		x.snapshot = nil
+	}
+}
+
+// Release drops the caller's reference.
+func (s *Snapshot) Release() {
+	if s.referenceCount.Add(-1) == 0 {
+		for _, current := range s.runs {
+			current.release()
+		}
+	}
+}
+
+// Coverage returns exactly the ledgers that the searches of s cover, as
+// ascending ranges that neither overlap nor touch. The caller must not modify it.
+func (s *Snapshot) Coverage() []chain.Range { return s.covered }
+
+// selectRuns returns the runs that may have an entry with prefix within a range.
+func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error) {
+	var selected []*run
+	var buffer []byte
+	for _, current := range s.runs {
+		if current.span.Last < within.First || within.Last < current.span.First {
+			continue
+		}
+		isCandidate, err := current.mayContain(&buffer, prefix)
+		if err != nil {
+			return nil, s.index.discardRun(current, err)
+		}
+		if isCandidate {
+			selected = append(selected, current)
+		}
+	}
+	return selected, nil
+}
+
+// Search yields, once each, the covered ledgers within a range that have an
+// entry for key. It reads lazily, and ends after yielding an error. Unrelated
+// values can share a key, so the caller confirms each hit against the ledger.
+func (s *Snapshot) Search(key Key, within chain.Range, order Order) iter.Seq2[chain.Sequence, error] {
+	return func(yield func(chain.Sequence, error) bool) {
+		if err := s.search(key, within, order, func(ledger chain.Sequence) bool { return yield(ledger, nil) }); err != nil {
+			yield(0, err)
+		}
+	}
+}
+
+func (s *Snapshot) search(key Key, within chain.Range, order Order, visit func(chain.Sequence) bool) error {
+	runs, err := s.selectRuns(key.Prefix, within)
+	if err != nil {
+		return err
+	}
+	start, seek, move := Entry{Key: key, Ledger: within.First}, (*cursor).seekAtOrAbove, (*cursor).moveNext
+	if order == Descending {
+		start.Ledger, seek, move = within.Last, (*cursor).seekAtOrBelow, (*cursor).movePrevious
+	}
+	// heads[i] is the next ledger of runs[i], or 0 when it has no more.
+	cursors, heads := make([]*cursor, len(runs)), make([]chain.Sequence, len(runs))
+	updateHead := func(i int, isValid bool) error {
+		heads[i] = 0
+		if cursors[i].err != nil {
+			return s.index.discardRun(runs[i], cursors[i].err)
+		}
+		if isValid && cursors[i].getEntry().Key == key && within.Contains(cursors[i].getEntry().Ledger) {
+			heads[i] = cursors[i].getEntry().Ledger
+		}
+		return nil
+	}
+	for i, current := range runs {
+		cursors[i] = newCursor(current.runReader, false)
+		defer cursors[i].release()
+		if err := updateHead(i, seek(cursors[i], &start)); err != nil {
+			return err
+		}
+	}
+	for {
+		var next chain.Sequence
+		for _, head := range heads {
+			if head != 0 && (next == 0 || (head < next) == (order == Ascending)) {
+				next = head
+			}
+		}
+		if next == 0 || (s.covered.contains(next) && !visit(next)) {
+			return nil
+		}
+		for i, head := range heads {
+			if head == next {
+				if err := updateHead(i, move(cursors[i])); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// SearchTrustLines returns, for each trust line that account has had, the newest
+// covered ledger at or below asOf that created, modified or removed it, in key
+// order. Its cost depends on the number of trust lines, not on their changes.
+func (s *Snapshot) SearchTrustLines(account [32]byte, asOf chain.Sequence) ([]Entry, error) {
+	prefix := getTrustLinePrefix(account)
+	runs, err := s.selectRuns(prefix, chain.Range{First: 1, Last: asOf})
+	if err != nil {
+		return nil, err
+	}
+	newest := map[Key]chain.Sequence{}
+	for _, current := range runs {
+		if err := s.collectNewest(current, prefix, asOf, newest); err != nil {
+			return nil, s.index.discardRun(current, err)
+		}
+	}
+	entries := make([]Entry, 0, len(newest))
+	for key, ledger := range newest {
+		entries = append(entries, Entry{Key: key, Ledger: ledger})
+	}
+	slices.SortFunc(entries, compareEntries)
+	return entries, nil
+}
+
+// collectNewest scans the keys with prefix backward and seeks over the entries
+// of each key that are above asOf or below its newest change.
+func (s *Snapshot) collectNewest(current *run, prefix uint64, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
+	scan := newCursor(current.runReader, false)
+	defer scan.release()
+	target := Entry{Key: Key{Prefix: prefix, Suffix: [2]uint64{math.MaxUint64, math.MaxUint64}}, Ledger: asOf}
+	for isValid := scan.seekAtOrBelow(&target); isValid && scan.getEntry().Key.Prefix == prefix; {
+		entry := *scan.getEntry()
+		switch {
+		case entry.Ledger > asOf:
+			isValid = scan.seekAtOrBelow(&Entry{Key: entry.Key, Ledger: asOf})
+		case !s.covered.contains(entry.Ledger):
+			isValid = scan.movePrevious()
+		default:
+			newest[entry.Key] = max(newest[entry.Key], entry.Ledger)
+			isValid = scan.seekAtOrBelow(&Entry{Key: entry.Key})
+		}
+	}
+	return scan.err
+}

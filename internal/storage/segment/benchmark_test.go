@@ -1,0 +1,71 @@
+package segment_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+)
+
+func BenchmarkSegment(b *testing.B) {
+	for _, load := range []struct {
+		name                  string
+		transactionsPerLedger float64
+	}{{"empty", 0}, {"mean=13", 13}, {"mean=300", 300}} {
+		source := newReplayedChain(b, 255, load.transactionsPerLedger)
+		file, reader := source.WriteSegment(b, source.GetRange()), source.OpenSegment(b, source.GetRange())
+		// runPerItem reports time per transaction, or per ledger if there are none.
+		itemCount := float64(max(reader.Info().Receipt.TransactionCount, 255))
+		runPerItem := func(name string, operation func() error) {
+			b.Run(load.name+"/"+name, func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					requireNoError(b, operation())
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/itemCount, "ns/item")
+				b.ReportMetric(float64(len(file))/itemCount, "file-B/item")
+			})
+		}
+		runPerItem("write", func() error {
+			writer, err := segment.NewWriter(io.Discard, source.GetWriterOptions(1))
+			for checkpoint := chain.Sequence(63); err == nil && checkpoint <= 255; checkpoint += 64 {
+				err = writer.Append(source.GetBatch(checkpoint.CheckpointRange()))
+			}
+			if err == nil {
+				_, err = writer.Finish()
+			}
+			return err
+		})
+		runPerItem("index", func() error {
+			builder := index.NewBuilder()
+			for i := range source.Ledgers {
+				requireNoError(b, builder.AddLedger(&source.Ledgers[i]))
+			}
+			return builder.Finish(io.Discard)
+		})
+		runPerItem("validate", func() error {
+			_, _, err := segment.CopyValidated(io.Discard, bytes.NewReader(file))
+			return err
+		})
+		runPerItem("check", func() error { return reader.CheckContent(b.Context()) })
+
+		b.Run(load.name+"/read-transaction", func(b *testing.B) {
+			hashes := make([]chain.Hash, 256)
+			for _, ledger := range source.Ledgers {
+				if transactions, _ := ledgerview.GetTransactions(&ledger, source.NetworkID); len(transactions) > 0 {
+					hashes[ledger.Sequence] = transactions[len(transactions)/2].Hash
+				}
+			}
+			for sequence := chain.Sequence(1); b.Loop(); sequence = sequence%255 + 1 {
+				ledger, err := reader.ReadLedger(sequence)
+				requireNoError(b, err)
+				_, _, err = ledgerview.FindTransaction(&ledger, source.NetworkID, hashes[sequence])
+				requireNoError(b, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// A ledger block is one compressed block of consecutive ledger records:
+//
+//	record = flags u32, sizes of header, transactions, results and meta 4×u32,
+//	         [header, transactions], results, meta
+//
+// With flagInMeta the header and the transactions are omitted, because the meta
+// starts with them. Results are kept, so that a search by hash reads no meta.
+const (
+	recordHeaderBytes = 5 * 4
+	flagInMeta        = 1
+
+	metaVersionBytes = 4
+	// A TransactionHistoryEntry is a ledger sequence, the set and an empty extension.
+	setPrefixBytes, setSuffixBytes = 4, 4
+)
+
+// blockEncoder holds the buffers of writeBlock.
+type blockEncoder struct{ plain, compressed []byte }
+
+var encoderPool = sync.Pool{New: func() any { return new(blockEncoder) }}
+
+// writeBlock compresses ledgers and sets recordOffset in their rows.
+func writeBlock(output io.Writer, ledgers []chain.Ledger, rows []ledgerRow) error {
+	encoder := encoderPool.Get().(*blockEncoder)
+	defer encoderPool.Put(encoder)
+	encoder.plain = encoder.plain[:0]
+	for i := range ledgers {
+		rows[i].recordOffset = uint32(len(encoder.plain))
+		encoder.plain = appendRecord(encoder.plain, &ledgers[i])
+	}
+	if len(encoder.plain) > maxBlockBytes {
+		return fmt.Errorf("block of ledger %d has %d bytes, the limit is %d", ledgers[len(ledgers)-1].Sequence, len(encoder.plain), maxBlockBytes)
+	}
+	var err error
+	if encoder.compressed, err = compressBlock(encoder.compressed, encoder.plain); err == nil {
+		_, err = output.Write(encoder.compressed)
+	}
+	return err
+}
+
+// compressBlock uses S2 for a block above the limit of MinLZ, whose decoder reads both.
+func compressBlock(buffer, plain []byte) ([]byte, error) {
+	if len(plain) > minlz.MaxBlockSize {
+		return s2.Encode(buffer[:cap(buffer)], plain), nil
+	}
+	return minlz.Encode(buffer, plain, minlz.LevelFastest)
+}
+
+func decompressBlock(compressed []byte) ([]byte, error) {
+	sizeBytes, err := minlz.DecodedLen(compressed)
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes > maxBlockBytes {
+		return nil, fmt.Errorf("block claims %d bytes, the limit is %d", sizeBytes, maxBlockBytes)
+	}
+	return minlz.Decode(nil, compressed)
+}
+
+// isInMeta reports whether parseRecord can restore the header and the
+// transactions of ledger from its meta.
+func isInMeta(ledger *chain.Ledger) bool {
+	if len(ledger.Meta) < metaVersionBytes || !bytes.HasPrefix(ledger.Meta[metaVersionBytes:], ledger.Header) {
+		return false
+	}
+	record := ledger.Transactions
+	if record == nil {
+		return true
+	}
+	setEnd := len(record) - setSuffixBytes
+	return setEnd >= setPrefixBytes && binary.BigEndian.Uint32(record) == uint32(ledger.Sequence) &&
+		binary.BigEndian.Uint32(record[setEnd:]) == 0 &&
+		bytes.HasPrefix(ledger.Meta[metaVersionBytes+len(ledger.Header):], record[setPrefixBytes:setEnd])
+}
+
+func appendRecord(block []byte, ledger *chain.Ledger) []byte {
+	fields := [...][]byte{ledger.Header, ledger.Transactions, ledger.Results, ledger.Meta}
+	flags, stored := uint32(0), fields[:]
+	if isInMeta(ledger) {
+		flags, stored = flagInMeta, fields[2:]
+	}
+	block = byteOrder.AppendUint32(block, flags)
+	for _, field := range fields {
+		block = byteOrder.AppendUint32(block, uint32(len(field)))
+	}
+	for _, field := range stored {
+		block = append(block, field...)
+	}
+	return block
+}
+
+// fieldReader splits a byte slice. A field of size 0 is nil.
+type fieldReader struct {
+	remaining   []byte
+	isTruncated bool
+}
+
+func (r *fieldReader) readField(sizeBytes uint32) []byte {
+	if r.isTruncated = r.isTruncated || uint64(sizeBytes) > uint64(len(r.remaining)); r.isTruncated || sizeBytes == 0 {
+		return nil
+	}
+	field := r.remaining[:sizeBytes:sizeBytes]
+	r.remaining = r.remaining[sizeBytes:]
+	return field
+}
+
+// parseRecord returns the ledger at offset in a decompressed block, which it aliases.
+func parseRecord(block []byte, offset uint32, sequence chain.Sequence) (chain.Ledger, error) {
+	reader := fieldReader{remaining: block}
+	reader.readField(offset)
+	sizes := reader.readField(recordHeaderBytes)
+	if reader.isTruncated {
+		return chain.Ledger{}, newCorruptionError("record of ledger %d at offset %d is outside its block", sequence, offset)
+	}
+	flags, headerSize, transactionsSize := byteOrder.Uint32(sizes), byteOrder.Uint32(sizes[4:]), byteOrder.Uint32(sizes[8:])
+	var header, transactions []byte
+	if flags != flagInMeta {
+		header, transactions = reader.readField(headerSize), reader.readField(transactionsSize)
+	}
+	results, meta := reader.readField(byteOrder.Uint32(sizes[12:])), reader.readField(byteOrder.Uint32(sizes[16:]))
+	if flags == flagInMeta {
+		reader.remaining = meta
+		reader.readField(metaVersionBytes)
+		header = reader.readField(headerSize)
+		if transactionsSize > 0 {
+			set := reader.readField(transactionsSize - setPrefixBytes - setSuffixBytes)
+			transactions = binary.BigEndian.AppendUint32(make([]byte, 0, setPrefixBytes+len(set)+setSuffixBytes), uint32(sequence))
+			transactions = binary.BigEndian.AppendUint32(append(transactions, set...), 0)
+		}
+	}
+	if reader.isTruncated || flags > flagInMeta {
+		return chain.Ledger{}, newCorruptionError("record of ledger %d has invalid flags or sizes %x", sequence, sizes)
+	}
+	ledger, err := archive.NewLedger(header)
+	if err != nil {
+		return chain.Ledger{}, newCorruptionError("ledger %d: %w", sequence, err)
+	}
+	if ledger.Sequence != sequence {
+		return chain.Ledger{}, newCorruptionError("record of ledger %d holds ledger %d", sequence, ledger.Sequence)
+	}
+	ledger.Transactions, ledger.Results, ledger.Meta = transactions, results, meta
+	return ledger, nil
+}

@@ -1,0 +1,24 @@
+package segment_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"ledgersync/internal/storage/segment"
+)
+
+// The file holds ledgers 60..80 of a generated chain. It is never regenerated:
+// CheckContent would report every stored segment as damaged if a change to the
+// digests, the index keys or the run layout made this test fail.
+func TestSegmentOfVersion1StillVerifies(t *testing.T) {
+	const expected = "3de3e0a9d7971e0a6c0ec6e239c30b5b2225b6ba93adcd180eb635dfe7c4500f"
+	file, err := os.ReadFile("testdata/version-1.segment")
+	requireNoError(t, err)
+	reader, err := segment.Open(bytes.NewReader(file), int64(len(file)))
+	requireNoError(t, err)
+	requireNoError(t, reader.CheckContent(t.Context()))
+	if actual := reader.Info().Receipt.CheckpointDigests[1].String(); actual != expected {
+		t.Errorf("running digest of the last ledger: expected %s, actual %s", expected, actual)
+	}
+}

@@ -1,0 +1,226 @@
+// Package segment writes and reads segment files. A segment is the immutable
+// database and archive of a ledger range: its ledgers, the archive files and new
+// buckets of the checkpoints that end in it, and an index run.
+//
+// The bytes of a segment depend only on the chain, the range, the engine and the
+// format version. Every byte is covered by a checksum that is verified before
+// the byte is returned. docs/format.md specifies the layout.
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	// FormatVersion is the version that this package writes and reads.
+	FormatVersion = 1
+	// MaxLedgerCount is the largest number of ledgers in a segment. It keeps the
+	// receipt within the last page.
+	MaxLedgerCount = 4096
+
+	magic = "LSEG"
+	// targetBlockBytes ends a ledger block. Reading a ledger decompresses its block.
+	targetBlockBytes = 64 << 10
+	// maxBlockBytes bounds an uncompressed ledger block, far above real ledgers.
+	maxBlockBytes = 1 << 30
+
+	headerBytes     = 12
+	engineNameBytes = 16
+	ledgerRowBytes  = 56
+	fileRowBytes    = 56
+)
+
+var (
+	// ErrCorrupt reports a segment that is truncated, malformed or fails a checksum or hash.
+	ErrCorrupt = errors.New("segment is corrupt")
+	// ErrUnknownVersion reports an intact segment of another format version.
+	ErrUnknownVersion = errors.New("unknown segment format version")
+	// ErrNotFound reports a ledger or file that the segment does not contain.
+	ErrNotFound = errors.New("not in the segment")
+
+	byteOrder   = binary.LittleEndian
+	footerBytes = binary.Size(footer{})
+)
+
+func newCorruptionError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...))
+}
+
+// Info is what a segment states about itself.
+type Info struct {
+	Engine    string
+	NetworkID chain.Hash
+	Receipt   chain.Receipt
+}
+
+// footer ends the content. The receipt's checkpoint digests precede it. Offsets
+// are in the content, which excludes page checksums.
+type footer struct {
+	Engine           [engineNameBytes]byte
+	NetworkID        chain.Hash
+	Start, End       chain.Boundary
+	PreviousDigest   chain.Hash // running digest of ledger First-1; zero at the start of a checkpoint
+	CloseTime        int64
+	TransactionCount uint64
+	IndexOffset      int64 // the index run, which ends at TableOffset
+	TableOffset      int64 // the ledger table, followed by the file table
+	FileCount        uint32
+	Last             chain.Sequence
+	Identity         identity
+}
+
+// identity is both the first and the last headerBytes of the content, in every
+// format version, so that a reader from either end can verify the first page
+// that it sees and recognize the version.
+type identity struct {
+	Magic   [4]byte
+	Version uint32
+	First   chain.Sequence
+}
+
+func newIdentity(first chain.Sequence) identity {
+	return identity{Magic: [4]byte([]byte(magic)), Version: FormatVersion, First: first}
+}
+
+func parseIdentity(data []byte) identity {
+	return identity{Magic: [4]byte(data), Version: byteOrder.Uint32(data[4:]), First: chain.Sequence(byteOrder.Uint32(data[8:]))}
+}
+
+func (i identity) validate() error {
+	if string(i.Magic[:]) != magic {
+		return newCorruptionError("magic %q, expected %q", i.Magic[:], magic)
+	}
+	if i.Version != FormatVersion {
+		return fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, i.Version, FormatVersion)
+	}
+	return nil
+}
+
+func appendStruct(buffer []byte, value any) []byte {
+	buffer, err := binary.Append(buffer, byteOrder, value)
+	if err != nil {
+		panic(err) // value is not of fixed size
+	}
+	return buffer
+}
+
+func (f *footer) getRange() chain.Range { return chain.Range{First: f.Identity.First, Last: f.Last} }
+
+func (f *footer) getFileTableOffset() int64 {
+	return f.TableOffset + int64(f.getRange().Count())*ledgerRowBytes
+}
+
+// parseFooter parses lastPage, the verified payload of the last page of a
+// segment with contentBytes of content.
+func parseFooter(lastPage []byte, contentBytes int64) (parsed footer, info Info, err error) {
+	if len(lastPage) < footerBytes {
+		return parsed, info, newCorruptionError("last page has %d bytes, expected a footer of %d", len(lastPage), footerBytes)
+	}
+	if _, err := binary.Decode(lastPage[len(lastPage)-footerBytes:], byteOrder, &parsed); err != nil {
+		return parsed, info, newCorruptionError("decode footer: %w", err)
+	}
+	if err := parsed.Identity.validate(); err != nil {
+		return parsed, info, err
+	}
+	ledgers := parsed.getRange()
+	if ledgers.First == 0 || ledgers.Count() < 1 || ledgers.Count() > MaxLedgerCount {
+		return parsed, info, newCorruptionError("invalid range %s", ledgers)
+	}
+	digests := make([]chain.Hash, ledgers.Last.CheckpointIndex()-ledgers.First.CheckpointIndex()+1)
+	tailBytes := len(digests)*len(chain.Hash{}) + footerBytes
+	if tailBytes > len(lastPage) || parsed.IndexOffset < headerBytes || parsed.TableOffset < parsed.IndexOffset || parsed.TableOffset > contentBytes ||
+		parsed.getFileTableOffset()+int64(parsed.FileCount)*fileRowBytes+int64(tailBytes) > contentBytes {
+		return parsed, info, newCorruptionError("index offset %d, table offset %d and file count %d do not fit %d bytes",
+			parsed.IndexOffset, parsed.TableOffset, parsed.FileCount, contentBytes)
+	}
+	for i := range digests {
+		digests[i] = chain.Hash(lastPage[len(lastPage)-tailBytes+i*len(chain.Hash{}):])
+	}
+	return parsed, Info{
+		Engine:    string(bytes.TrimRight(parsed.Engine[:], "\x00")),
+		NetworkID: parsed.NetworkID,
+		Receipt: chain.Receipt{
+			Range: ledgers, Start: parsed.Start, End: parsed.End, CheckpointDigests: digests,
+			CloseTime: parsed.CloseTime, TransactionCount: parsed.TransactionCount,
+		},
+	}, nil
+}
+
+// extent is a range of the content.
+type extent struct{ offset, sizeBytes int64 }
+
+// Summary is the part of a ledger that is stored uncompressed.
+type Summary struct {
+	RunningDigest chain.Hash // see chain.ComputeRunningDigest
+	CloseTime     int64      // Unix seconds
+}
+
+// ledgerRow is a row of the ledger table.
+type ledgerRow struct {
+	block        extent
+	recordOffset uint32 // in the decompressed block
+	Summary
+}
+
+func (r *ledgerRow) appendTo(buffer []byte) []byte {
+	buffer = byteOrder.AppendUint64(buffer, uint64(r.block.offset))
+	buffer = byteOrder.AppendUint32(buffer, uint32(r.block.sizeBytes))
+	buffer = byteOrder.AppendUint32(buffer, r.recordOffset)
+	buffer = byteOrder.AppendUint64(buffer, uint64(r.CloseTime))
+	return append(buffer, r.RunningDigest[:]...)
+}
+
+func parseLedgerRow(row []byte) ledgerRow {
+	return ledgerRow{
+		block:        extent{offset: int64(byteOrder.Uint64(row)), sizeBytes: int64(byteOrder.Uint32(row[8:]))},
+		recordOffset: byteOrder.Uint32(row[12:]),
+		Summary:      Summary{CloseTime: int64(byteOrder.Uint64(row[16:])), RunningDigest: chain.Hash(row[24:])},
+	}
+}
+
+// fileKind is the type of an archive file.
+type fileKind uint32
+
+const (
+	kindState fileKind = iota
+	kindHeaders
+	kindTransactions
+	kindResults
+	kindBucket
+)
+
+// fileRow is a row of the file table. A bucket that is new at several
+// checkpoints of a segment has a row for each, with one extent.
+type fileRow struct {
+	kind       fileKind
+	checkpoint chain.Sequence
+	hash       chain.Hash // of a bucket; otherwise zero
+	extent
+}
+
+// isDerived reports whether the file is not stored, but written from the ledger blocks.
+func (r *fileRow) isDerived() bool {
+	return r.sizeBytes == 0 && (r.kind == kindTransactions || r.kind == kindResults)
+}
+
+func (r *fileRow) appendTo(buffer []byte) []byte {
+	buffer = byteOrder.AppendUint32(buffer, uint32(r.kind))
+	buffer = byteOrder.AppendUint32(buffer, uint32(r.checkpoint))
+	buffer = byteOrder.AppendUint64(buffer, uint64(r.offset))
+	buffer = byteOrder.AppendUint64(buffer, uint64(r.sizeBytes))
+	return append(buffer, r.hash[:]...)
+}
+
+func parseFileRow(row []byte) fileRow {
+	return fileRow{
+		kind:       fileKind(byteOrder.Uint32(row)),
+		checkpoint: chain.Sequence(byteOrder.Uint32(row[4:])),
+		extent:     extent{offset: int64(byteOrder.Uint64(row[8:])), sizeBytes: int64(byteOrder.Uint64(row[16:]))},
+		hash:       chain.Hash(row[24:]),
+	}
+}

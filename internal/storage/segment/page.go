@@ -1,0 +1,205 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// A segment file is its content cut into pages, each followed by a CRC32C. Only
+// the last page may be short. The checksum is seeded with the page number and
+// the first ledger, so a page that lands at the wrong place does not verify.
+const (
+	pageBytes        = 4096
+	checksumBytes    = 4
+	pagePayloadBytes = pageBytes - checksumBytes
+
+	transferBytes = 64 * pageBytes
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	transferPool    = sync.Pool{New: func() any { return new([transferBytes]byte) }}
+)
+
+func computePageChecksum(payload []byte, first chain.Sequence, pageNumber int64) uint32 {
+	return crc32.Update(uint32(first)*0x9e3779b1+uint32(pageNumber), castagnoliTable, payload)
+}
+
+// verifyPage returns the payload of page.
+func verifyPage(page []byte, first chain.Sequence, pageNumber int64) ([]byte, error) {
+	if len(page) <= checksumBytes {
+		return nil, newCorruptionError("page %d has only %d bytes", pageNumber, len(page))
+	}
+	payload := page[:len(page)-checksumBytes]
+	if expected, actual := byteOrder.Uint32(page[len(payload):]), computePageChecksum(payload, first, pageNumber); expected != actual {
+		return nil, newCorruptionError("checksum of the page at offset %d: expected %08x, actual %08x", pageNumber*pageBytes, expected, actual)
+	}
+	return payload, nil
+}
+
+// getContentBytes returns the content size of a file.
+func getContentBytes(fileBytes int64) int64 {
+	return fileBytes - (fileBytes+pageBytes-1)/pageBytes*checksumBytes
+}
+
+// pageWriter cuts content into pages. After an error every call returns it.
+type pageWriter struct {
+	output io.Writer
+	first  chain.Sequence
+	buffer []byte // whole pages, then the payload of the open page
+	offset int64  // content bytes written
+	err    error
+}
+
+func newPageWriter(output io.Writer, first chain.Sequence) *pageWriter {
+	return &pageWriter{output: output, first: first, buffer: transferPool.Get().(*[transferBytes]byte)[:0]}
+}
+
+// getFreeBytes returns the space left in the open page.
+func (w *pageWriter) getFreeBytes() int { return pagePayloadBytes - len(w.buffer)%pageBytes }
+
+func (w *pageWriter) Write(content []byte) (int, error) {
+	remaining := content
+	for len(remaining) > 0 && w.err == nil {
+		count := min(len(remaining), w.getFreeBytes())
+		w.buffer = append(w.buffer, remaining[:count]...)
+		w.offset += int64(count)
+		remaining = remaining[count:]
+		if w.getFreeBytes() == 0 {
+			w.finishPage()
+		}
+		if len(w.buffer) == transferBytes {
+			w.flush()
+		}
+	}
+	return len(content) - len(remaining), w.err
+}
+
+func (w *pageWriter) finishPage() {
+	payload := w.buffer[len(w.buffer)-len(w.buffer)%pageBytes:]
+	w.buffer = byteOrder.AppendUint32(w.buffer, computePageChecksum(payload, w.first, (w.offset-1)/pagePayloadBytes))
+}
+
+func (w *pageWriter) flush() {
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.output.Write(w.buffer)
+	}
+	w.buffer = w.buffer[:0]
+}
+
+// finish writes the remaining pages. The pageWriter must not be used afterwards.
+func (w *pageWriter) finish() error {
+	if len(w.buffer)%pageBytes != 0 {
+		w.finishPage()
+	}
+	w.flush()
+	transferPool.Put((*[transferBytes]byte)(w.buffer[:transferBytes]))
+	w.buffer = nil
+	return w.err
+}
+
+// pageReader is an io.ReaderAt of the content that returns only verified bytes.
+type pageReader struct {
+	file      io.ReaderAt
+	fileBytes int64
+	first     chain.Sequence
+}
+
+// readFile fills buffer from the file. A short file is corrupt.
+func (r *pageReader) readFile(buffer []byte, offset int64) error {
+	count, err := r.file.ReadAt(buffer, offset)
+	switch {
+	case count == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return newCorruptionError("truncated at offset %d, expected size %d", offset+int64(count), r.fileBytes)
+	default:
+		return fmt.Errorf("read segment at offset %d: %w", offset, err)
+	}
+}
+
+// ReadAt requires that the range is within the content.
+func (r *pageReader) ReadAt(content []byte, offset int64) (int, error) {
+	buffer := transferPool.Get().(*[transferBytes]byte)
+	defer transferPool.Put(buffer)
+	end := min((offset+int64(len(content))+pagePayloadBytes-1)/pagePayloadBytes*pageBytes, r.fileBytes)
+	count := 0
+	for count < len(content) {
+		pageNumber := offset / pagePayloadBytes
+		pages := buffer[:min(transferBytes, end-pageNumber*pageBytes)]
+		if err := r.readFile(pages, pageNumber*pageBytes); err != nil {
+			return count, err
+		}
+		for start := 0; start < len(pages); start += pageBytes {
+			payload, err := verifyPage(pages[start:min(start+pageBytes, len(pages))], r.first, pageNumber)
+			if err != nil {
+				return count, err
+			}
+			copied := copy(content[count:], payload[offset%pagePayloadBytes:])
+			count += copied
+			offset += int64(copied)
+			pageNumber++
+		}
+	}
+	return count, nil
+}
+
+// CopyValidated copies a segment file from source to destination while it checks
+// every page checksum and the footer, and returns the segment's Info and size.
+// It decompresses nothing. After an error the caller discards what was copied.
+func CopyValidated(destination io.Writer, source io.Reader) (Info, int64, error) {
+	buffer := transferPool.Get().(*[transferBytes]byte)
+	defer transferPool.Put(buffer)
+	var header identity
+	var fileBytes int64
+	lastPage := make([]byte, 0, pagePayloadBytes)
+	for isEnd := false; !isEnd; {
+		count, err := fillBuffer(source, buffer[:])
+		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
+			return Info{}, fileBytes, fmt.Errorf("read segment at offset %d: %w", fileBytes+int64(count), err)
+		}
+		if fileBytes == 0 {
+			if count < headerBytes {
+				return Info{}, 0, newCorruptionError("file has only %d bytes", count)
+			}
+			header = parseIdentity(buffer[:])
+		}
+		var payload []byte
+		for start := 0; start < count; start += pageBytes {
+			if payload, err = verifyPage(buffer[start:min(start+pageBytes, count)], header.First, (fileBytes+int64(start))/pageBytes); err != nil {
+				return Info{}, fileBytes, err
+			}
+		}
+		if err := header.validate(); err != nil {
+			return Info{}, fileBytes, err
+		}
+		if count > 0 {
+			lastPage = append(lastPage[:0], payload...)
+			if _, err := destination.Write(buffer[:count]); err != nil {
+				return Info{}, fileBytes, fmt.Errorf("write segment at offset %d: %w", fileBytes, err)
+			}
+			fileBytes += int64(count)
+		}
+	}
+	if len(lastPage) < headerBytes || parseIdentity(lastPage[len(lastPage)-headerBytes:]) != header {
+		return Info{}, fileBytes, newCorruptionError("file ends at offset %d without a footer", fileBytes)
+	}
+	_, info, err := parseFooter(lastPage, getContentBytes(fileBytes))
+	return info, fileBytes, err
+}
+
+// fillBuffer is io.ReadFull, except that it returns the error of source
+// unchanged: an HTTP body reports a broken connection as io.ErrUnexpectedEOF.
+func fillBuffer(source io.Reader, buffer []byte) (count int, err error) {
+	for count < len(buffer) && err == nil {
+		var readCount int
+		readCount, err = source.Read(buffer[count:])
+		count += readCount
+	}
+	return count, err
+}

@@ -1,0 +1,175 @@
+package segment
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sort"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Reader reads a segment. It caches nothing but the footer and is safe for
+// concurrent use. Damage gives an error that matches ErrCorrupt; other errors
+// of the file are passed on.
+type Reader struct {
+	pages  pageReader
+	footer footer
+	info   Info
+}
+
+// Open reads the last page of a segment file, and nothing else.
+func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
+	r := &Reader{pages: pageReader{file: file, fileBytes: sizeBytes}}
+	pageNumber := (sizeBytes - 1) / pageBytes
+	page := make([]byte, max(sizeBytes-pageNumber*pageBytes, 0))
+	if len(page) < headerBytes+checksumBytes {
+		return nil, newCorruptionError("file of %d bytes has no footer", sizeBytes)
+	}
+	if err := r.pages.readFile(page, pageNumber*pageBytes); err != nil {
+		return nil, err
+	}
+	trailer := parseIdentity(page[len(page)-checksumBytes-headerBytes:])
+	r.pages.first = trailer.First
+	payload, err := verifyPage(page, trailer.First, pageNumber)
+	if err != nil {
+		return nil, err
+	}
+	if err := trailer.validate(); err != nil {
+		return nil, err
+	}
+	if r.footer, r.info, err = parseFooter(payload, getContentBytes(sizeBytes)); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Info describes the segment. The caller must not modify it.
+func (r *Reader) Info() *Info { return &r.info }
+
+func (r *Reader) readExtent(part extent) ([]byte, error) {
+	content := make([]byte, part.sizeBytes)
+	if _, err := r.pages.ReadAt(content, part.offset); err != nil {
+		return nil, err
+	}
+	return content, nil
+}
+
+// checkExtent checks a table's reference to a block or file.
+func (r *Reader) checkExtent(part extent) error {
+	if part.offset < headerBytes || part.sizeBytes < 0 || part.sizeBytes > r.footer.IndexOffset-part.offset {
+		return newCorruptionError("%d bytes at offset %d are outside the data, which ends at %d", part.sizeBytes, part.offset, r.footer.IndexOffset)
+	}
+	return nil
+}
+
+// readLedgerRows returns the encoded table rows of ledgers.
+func (r *Reader) readLedgerRows(ledgers chain.Range) ([]byte, error) {
+	own := r.info.Receipt.Range
+	if ledgers.Count() == 0 || !own.Covers(ledgers) {
+		return nil, fmt.Errorf("ledgers %s are %w %s", ledgers, ErrNotFound, own)
+	}
+	return r.readExtent(extent{
+		offset:    r.footer.TableOffset + int64(ledgers.First-own.First)*ledgerRowBytes,
+		sizeBytes: int64(ledgers.Count()) * ledgerRowBytes,
+	})
+}
+
+// ReadSummary returns the running digest and close time of a ledger without decompressing it.
+func (r *Reader) ReadSummary(sequence chain.Sequence) (Summary, error) {
+	row, err := r.readLedgerRows(chain.Range{First: sequence, Last: sequence})
+	if err != nil {
+		return Summary{}, err
+	}
+	return parseLedgerRow(row).Summary, nil
+}
+
+// FindLedgerByTime returns the last ledger of the segment that closed at or
+// before unixSeconds, or 0 if there is none.
+func (r *Reader) FindLedgerByTime(unixSeconds int64) (chain.Sequence, error) {
+	ledgers := r.info.Receipt.Range
+	rows, err := r.readLedgerRows(ledgers)
+	if err != nil {
+		return 0, err
+	}
+	count := sort.Search(ledgers.Count(), func(i int) bool { return parseLedgerRow(rows[i*ledgerRowBytes:]).CloseTime > unixSeconds })
+	if count == 0 {
+		return 0, nil
+	}
+	return ledgers.First + chain.Sequence(count-1), nil
+}
+
+// ReadLedger returns one ledger. Its byte slices keep its whole block alive:
+// 64 KiB, or more if the ledger is larger.
+func (r *Reader) ReadLedger(sequence chain.Sequence) (ledger chain.Ledger, err error) {
+	err = r.visitLedgers(chain.Range{First: sequence, Last: sequence}, func(current chain.Ledger, _ Summary) bool {
+		ledger = current
+		return true
+	})
+	return ledger, err
+}
+
+// ReadLedgers yields ledgers in ascending order and decompresses each block
+// once. It ends after yielding an error.
+func (r *Reader) ReadLedgers(ledgers chain.Range) iter.Seq2[chain.Ledger, error] {
+	return func(yield func(chain.Ledger, error) bool) {
+		if err := r.visitLedgers(ledgers, func(ledger chain.Ledger, _ Summary) bool { return yield(ledger, nil) }); err != nil {
+			yield(chain.Ledger{}, err)
+		}
+	}
+}
+
+func (r *Reader) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summary) bool) error {
+	rows, err := r.readLedgerRows(ledgers)
+	if err != nil {
+		return err
+	}
+	return visitRows(ledgers.First, rows, r.readBlock, visit)
+}
+
+// visitRows calls loadBlock for the decompressed content of each distinct block of rows, in order.
+func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte, error), visit func(chain.Ledger, Summary) bool) (err error) {
+	var loaded extent
+	var block []byte
+	for i := range len(rows) / ledgerRowBytes {
+		row := parseLedgerRow(rows[i*ledgerRowBytes:])
+		if row.block != loaded {
+			if block, err = loadBlock(row.block); err != nil {
+				return err
+			}
+			loaded = row.block
+		}
+		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i))
+		if err != nil || !visit(ledger, row.Summary) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) readBlock(part extent) ([]byte, error) {
+	if err := r.checkExtent(part); err != nil {
+		return nil, err
+	}
+	buffer := transferPool.Get().(*[transferBytes]byte)
+	defer transferPool.Put(buffer)
+	compressed := slices.Grow(buffer[:0], int(part.sizeBytes))[:part.sizeBytes]
+	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
+		return nil, err
+	}
+	return decodeBlock(compressed, part)
+}
+
+func decodeBlock(compressed []byte, part extent) ([]byte, error) {
+	block, err := decompressBlock(compressed)
+	if err != nil {
+		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
+	}
+	return block, nil
+}
+
+// ReadIndexRun returns the segment's run, for index.Index.Add.
+func (r *Reader) ReadIndexRun() ([]byte, error) {
+	return r.readExtent(extent{offset: r.footer.IndexOffset, sizeBytes: r.footer.TableOffset - r.footer.IndexOffset})
+}

@@ -1,0 +1,308 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+)
+
+var errFinished = errors.New("segment writer is finished")
+
+// checkpointCategories maps the kinds below kindBucket to their categories.
+var checkpointCategories = [...]archive.Category{
+	kindState:        archive.CategoryHistory,
+	kindHeaders:      archive.CategoryLedger,
+	kindTransactions: archive.CategoryTransactions,
+	kindResults:      archive.CategoryResults,
+}
+
+// WriterOptions describes the segment to write.
+type WriterOptions struct {
+	Engine    string
+	NetworkID chain.Hash
+	First     chain.Sequence
+	// Start is the boundary after ledger First-1, or zero for genesis.
+	Start chain.Boundary
+	// Earlier holds the closed ledgers of First's checkpoint before First. They
+	// enter the running digest and the checkpoint's files.
+	Earlier []chain.Ledger
+	// Concurrency is the number of goroutines that hash, index and compress within
+	// one Append; below 2, the caller's goroutine does. It does not affect the bytes.
+	Concurrency int
+}
+
+// Writer streams one segment. It retains the ledgers of one checkpoint, the
+// index entries and the tables. It is not safe for concurrent use. After an
+// error, every call returns that error. An abandoned Writer needs no cleanup.
+type Writer struct {
+	concurrency int
+	pages       *pageWriter
+	indexer     *index.Builder
+	footer      footer // End and Last describe the newest ledger
+	err         error
+
+	checkpoint []chain.Ledger // the open checkpoint, from its first ledger
+	// The last blockLedgerCount ledgers of checkpoint are not written yet.
+	blockLedgerCount, blockBytes int
+
+	runningDigest chain.Hash
+	ledgerRows    []ledgerRow
+	fileRows      []fileRow
+}
+
+// NewWriter returns a Writer that writes to output in pieces of 256 KiB.
+func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
+	if options.First == 0 || len(options.Engine) > engineNameBytes {
+		return nil, fmt.Errorf("create segment: invalid first ledger %d or engine %q", options.First, options.Engine)
+	}
+	checkpointStart := options.First.CheckpointRange().First
+	if expected := int(options.First - checkpointStart); len(options.Earlier) != expected {
+		return nil, fmt.Errorf("create segment at ledger %d: it has %d earlier ledgers, expected %d", options.First, len(options.Earlier), expected)
+	}
+	var digest chain.Hash
+	for i := range options.Earlier {
+		ledger, nextPreviousHash := &options.Earlier[i], options.Start.HeaderHash
+		if i+1 < len(options.Earlier) {
+			nextPreviousHash = options.Earlier[i+1].PreviousHash
+		}
+		if ledger.Sequence != checkpointStart+chain.Sequence(i) || ledger.Hash != nextPreviousHash {
+			return nil, fmt.Errorf("create segment at ledger %d: earlier ledger %d does not lead to the start boundary", options.First, ledger.Sequence)
+		}
+		digest = chain.ComputeRunningDigest(digest, ledger)
+	}
+	w := &Writer{
+		concurrency:   options.Concurrency,
+		pages:         newPageWriter(output, options.First),
+		indexer:       index.NewBuilder(),
+		checkpoint:    slices.Clone(options.Earlier),
+		runningDigest: digest,
+		footer: footer{
+			NetworkID: options.NetworkID, Start: options.Start, End: options.Start, PreviousDigest: digest,
+			Last: options.First - 1, Identity: newIdentity(options.First),
+		},
+	}
+	copy(w.footer.Engine[:], options.Engine)
+	_, err := w.pages.Write(appendStruct(nil, w.footer.Identity))
+	return w, err
+}
+
+// SetConcurrency replaces WriterOptions.Concurrency for the following calls.
+func (w *Writer) SetConcurrency(concurrency int) { w.concurrency = concurrency }
+
+// Append writes the next ledgers. It has read the buckets of batch when it
+// returns, and does not release them. How ledgers are divided into batches does
+// not affect the bytes.
+func (w *Writer) Append(batch chain.Batch) error {
+	if w.err == nil && len(batch.Ledgers) > 0 {
+		if err := w.appendBatch(batch); err != nil {
+			w.err = fmt.Errorf("write ledgers %d..%d to segment: %w", batch.Ledgers[0].Sequence, batch.Ledgers[len(batch.Ledgers)-1].Sequence, err)
+		}
+	}
+	return w.err
+}
+
+func (w *Writer) appendBatch(batch chain.Batch) error {
+	ledgers := batch.Ledgers
+	last := ledgers[len(ledgers)-1].Sequence
+	switch {
+	case ledgers[0].Sequence.Checkpoint() != last.Checkpoint():
+		return errors.New("batch spans checkpoints")
+	case last.IsCheckpoint() != (batch.Snapshot != nil):
+		return errors.New("batch must have a snapshot exactly if it ends a checkpoint")
+	case len(w.ledgerRows)+len(ledgers) > MaxLedgerCount:
+		return fmt.Errorf("segment exceeds the limit of %d ledgers", MaxLedgerCount)
+	}
+	// Tasks hold slices of both, so neither may be reallocated below.
+	w.ledgerRows, w.checkpoint = slices.Grow(w.ledgerRows, len(ledgers)), slices.Grow(w.checkpoint, len(ledgers))
+	rows := w.ledgerRows[len(w.ledgerRows):][:len(ledgers)]
+	tasks := []task{
+		{write: func(io.Writer) error { return w.indexBatch(batch) }},
+		{write: func(io.Writer) error {
+			for i := range ledgers {
+				w.runningDigest = chain.ComputeRunningDigest(w.runningDigest, &ledgers[i])
+				rows[i].RunningDigest = w.runningDigest
+			}
+			return nil
+		}},
+	}
+	for i := range ledgers {
+		if err := w.addLedger(&ledgers[i]); err != nil {
+			return err
+		}
+		if w.blockBytes >= targetBlockBytes || ledgers[i].Sequence.IsCheckpoint() {
+			tasks = append(tasks, w.finishBlock())
+		}
+	}
+	if batch.Snapshot != nil {
+		tasks = w.appendFileTasks(tasks, batch.Snapshot)
+	}
+	err := runTasks(w.pages, tasks, w.concurrency)
+	for i := range len(w.checkpoint) - w.blockLedgerCount {
+		w.checkpoint[i].Meta = nil // The checkpoint's files do not need it, and it is most of a ledger.
+	}
+	if batch.Snapshot != nil {
+		clear(w.checkpoint)
+		w.checkpoint = w.checkpoint[:0]
+	}
+	return err
+}
+
+func (w *Writer) addLedger(ledger *chain.Ledger) error {
+	if ledger.Sequence != w.footer.Last+1 || ledger.PreviousHash != w.footer.End.HeaderHash {
+		return fmt.Errorf("ledger %d with previous hash %s does not follow ledger %d with hash %s",
+			ledger.Sequence, ledger.PreviousHash, w.footer.Last, w.footer.End.HeaderHash)
+	}
+	header, err := archive.ParseHeader(ledger.Header)
+	if err != nil {
+		return fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
+	}
+	w.footer.Last, w.footer.CloseTime = ledger.Sequence, header.CloseTime
+	w.footer.End = chain.Boundary{HeaderHash: ledger.Hash, StateHash: ledger.StateHash}
+	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
+	w.ledgerRows = append(w.ledgerRows, ledgerRow{Summary: Summary{CloseTime: header.CloseTime}})
+	w.checkpoint = append(w.checkpoint, *ledger)
+	w.blockLedgerCount++
+	w.blockBytes += len(ledger.Results) + max(len(ledger.Meta), len(ledger.Header)+len(ledger.Transactions))
+	return nil
+}
+
+func (w *Writer) indexBatch(batch chain.Batch) error {
+	for i := range batch.Ledgers {
+		if err := w.indexer.AddLedger(&batch.Ledgers[i]); err != nil {
+			return err
+		}
+	}
+	if batch.Snapshot != nil {
+		for _, bucket := range batch.Snapshot.NewBuckets {
+			w.indexer.AddBucket(bucket.Hash(), batch.Ledgers[len(batch.Ledgers)-1].Sequence)
+		}
+	}
+	return nil
+}
+
+// finishBlock returns the task that writes the unwritten ledgers as one block.
+func (w *Writer) finishBlock() task {
+	ledgers := w.checkpoint[len(w.checkpoint)-w.blockLedgerCount:]
+	rows := w.ledgerRows[len(w.ledgerRows)-w.blockLedgerCount:]
+	w.blockLedgerCount, w.blockBytes = 0, 0
+	return task{
+		write: func(output io.Writer) error { return writeBlock(output, ledgers, rows) },
+		setExtent: func(block extent) {
+			for i := range rows {
+				rows[i].block = block
+			}
+		},
+	}
+}
+
+// appendFileTasks adds the files of the checkpoint that the newest ledger ends.
+func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task {
+	addFile := func(kind fileKind, hash chain.Hash, write func(io.Writer) error) {
+		position := len(w.fileRows)
+		w.fileRows = append(w.fileRows, fileRow{kind: kind, checkpoint: w.footer.Last, hash: hash})
+		tasks = append(tasks, task{write: write, setExtent: func(file extent) { w.fileRows[position].extent = file }})
+	}
+	earlierRows := w.fileRows
+	addFile(kindState, chain.Hash{}, func(output io.Writer) error {
+		_, err := output.Write(snapshot.State)
+		return err
+	})
+	// The blocks have the headers too, but a header walk should not read the meta.
+	addFile(kindHeaders, chain.Hash{}, func(output io.Writer) error { return writeHeaders(output, w.checkpoint) })
+	for kind := kindTransactions; kind <= kindResults; kind++ {
+		addFile(kind, chain.Hash{}, func(output io.Writer) error {
+			if w.isDerivable(kind) {
+				return nil
+			}
+			return archive.WriteCheckpointFile(output, checkpointCategories[kind], w.checkpoint)
+		})
+	}
+	for _, bucket := range snapshot.NewBuckets {
+		hash := bucket.Hash()
+		if position := slices.IndexFunc(earlierRows, func(row fileRow) bool { return row.hash == hash }); position >= 0 {
+			w.fileRows = append(w.fileRows, fileRow{kind: kindBucket, checkpoint: w.footer.Last, hash: hash, extent: earlierRows[position].extent})
+			continue
+		}
+		addFile(kindBucket, hash, func(output io.Writer) error {
+			if err := writeBucket(output, bucket); err != nil {
+				return fmt.Errorf("bucket %s: %w", hash, err)
+			}
+			return nil
+		})
+	}
+	return tasks
+}
+
+// isDerivable reports whether a file of the open checkpoint is left to Reader.OpenFile,
+// which writes it from the ledger blocks.
+func (w *Writer) isDerivable(kind fileKind) bool {
+	if w.checkpoint[0].Sequence < w.footer.Identity.First {
+		return false
+	}
+	var sizeBytes int64
+	for i := range w.checkpoint {
+		sizeBytes += int64(len(archive.GetRecord(&w.checkpoint[i], checkpointCategories[kind])))
+	}
+	return sizeBytes <= maxDeferredBytes
+}
+
+// Finish ends the segment at the last appended ledger and returns its receipt.
+func (w *Writer) Finish() (chain.Receipt, error) {
+	if w.err != nil {
+		return chain.Receipt{}, w.err
+	}
+	receipt, err := w.writeTail()
+	if err != nil {
+		w.err = fmt.Errorf("finish segment %s: %w", w.footer.getRange(), err)
+		return chain.Receipt{}, w.err
+	}
+	w.err = errFinished
+	return receipt, nil
+}
+
+func (w *Writer) writeTail() (chain.Receipt, error) {
+	if len(w.ledgerRows) == 0 {
+		return chain.Receipt{}, errors.New("no ledger was appended")
+	}
+	var tasks []task
+	if w.blockLedgerCount > 0 {
+		tasks = append(tasks, w.finishBlock())
+	}
+	tasks = append(tasks, task{write: w.indexer.Finish, setExtent: func(run extent) {
+		w.footer.IndexOffset, w.footer.TableOffset = run.offset, run.offset+run.sizeBytes
+	}})
+	if err := runTasks(w.pages, tasks, 1); err != nil {
+		return chain.Receipt{}, err
+	}
+	w.footer.FileCount = uint32(len(w.fileRows))
+
+	tables := make([]byte, 0, len(w.ledgerRows)*ledgerRowBytes+len(w.fileRows)*fileRowBytes)
+	var tail []byte
+	for i := range w.ledgerRows {
+		tables = w.ledgerRows[i].appendTo(tables)
+		if sequence := w.footer.Identity.First + chain.Sequence(i); sequence.IsCheckpoint() || sequence == w.footer.Last {
+			tail = append(tail, w.ledgerRows[i].RunningDigest[:]...)
+		}
+	}
+	for i := range w.fileRows {
+		tables = w.fileRows[i].appendTo(tables)
+	}
+	tail = appendStruct(tail, &w.footer)
+
+	// Write errors are sticky, and finish returns them.
+	_, _ = w.pages.Write(tables)
+	if freeBytes := w.pages.getFreeBytes(); freeBytes < len(tail) {
+		_, _ = w.pages.Write(make([]byte, freeBytes)) // The tail must lie within the last page.
+	}
+	_, _ = w.pages.Write(tail)
+	if err := w.pages.finish(); err != nil {
+		return chain.Receipt{}, err
+	}
+	_, info, err := parseFooter(tail, w.pages.offset)
+	return info.Receipt, err
+}

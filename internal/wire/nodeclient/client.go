@@ -1,0 +1,188 @@
+// Package nodeclient reads from the public HTTP port of a node.
+package nodeclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// DefaultRetryTimeout outlasts a coordinator failover or the restart of a store.
+	DefaultRetryTimeout = 30 * time.Second
+	// DefaultStallTimeout is the default of Client.StallTimeout.
+	DefaultStallTimeout = time.Minute
+
+	maxReplyBytes = 512 << 20
+	maxErrorBytes = 4 << 10
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// Client is a node's client. It is safe for concurrent use. A copy shares the
+// connections and may have other timeouts.
+type Client struct {
+	// RetryTimeout is how long after its first failure a request is repeated, if
+	// it fails with a network error or a status of 429, 502, 503 or 504.
+	RetryTimeout time.Duration
+	// StallTimeout fails an attempt that receives nothing for this long.
+	StallTimeout time.Duration
+
+	baseURL *url.URL
+	token   string
+	http    *http.Client
+}
+
+// New returns the client of the node at an http or https URL, which may have a
+// path prefix. token is the bearer token, or empty.
+func New(nodeURL, token string) (*Client, error) {
+	baseURL, err := url.Parse(nodeURL)
+	if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" || baseURL.RawQuery != "" || baseURL.Fragment != "" {
+		withoutCredentials := nodeURL[strings.LastIndex(nodeURL, "@")+1:]
+		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", withoutCredentials)
+	}
+	transport := httpclient.NewTransport()
+	transport.ReadBufferSize = 64 << 10
+	return &Client{
+		RetryTimeout: DefaultRetryTimeout, StallTimeout: DefaultStallTimeout,
+		baseURL: baseURL, token: token, http: &http.Client{Transport: transport, CheckRedirect: httpclient.ConfineCredentials},
+	}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// StatusError is a reply with a status other than 200.
+type StatusError struct {
+	StatusCode int    `json:"-"`
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+}
+
+func (e *StatusError) Error() string {
+	if e.Message == "" {
+		return fmt.Sprintf("HTTP status %d", e.StatusCode)
+	}
+	return fmt.Sprintf("HTTP status %d: %q", e.StatusCode, e.Message)
+}
+
+// Get calls consume with the body of a successful reply to path, which may have
+// a query. If the body breaks off, it calls consume again with a new one. Any
+// other error of consume ends the call.
+func (c *Client) Get(ctx context.Context, path string, consume func(body io.Reader) error) error {
+	path, query, _ := strings.Cut(path, "?")
+	target := c.baseURL.JoinPath(path)
+	target.RawQuery = query
+	var deadline time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		isTransient, err := c.attemptGet(ctx, target.String(), consume)
+		if err == nil {
+			return nil
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(c.RetryTimeout)
+		}
+		if !isTransient || !time.Now().Before(deadline) {
+			return fmt.Errorf("GET %s: %w", target.Redacted(), err)
+		}
+		if !wait.Sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *Client) attemptGet(ctx context.Context, target string, consume func(io.Reader) error) (isTransient bool, err error) {
+	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
+	defer stall.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return false, err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return true, errors.Unwrap(err) // without url.Error's copy of the URL
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		failure := &StatusError{StatusCode: response.StatusCode}
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body is not JSON.
+		switch response.StatusCode {
+		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+			return true, failure
+		default:
+			return false, failure
+		}
+	}
+	body := stall.MonitorBody(response.Body)
+	if err = consume(body); err != nil && body.Err != nil {
+		return true, body.Err
+	}
+	return false, err
+}
+
+// GetJSON decodes the reply to path into reply.
+func (c *Client) GetJSON(ctx context.Context, path string, reply any) error {
+	return c.Get(ctx, path, func(body io.Reader) error {
+		content, err := io.ReadAll(io.LimitReader(body, maxReplyBytes))
+		if err == nil {
+			err = json.Unmarshal(content, reply)
+		}
+		if err != nil {
+			return fmt.Errorf("reply is not the expected JSON: %w", err)
+		}
+		return nil
+	})
+}
+
+// GetStatus returns the node's status.
+func (c *Client) GetStatus(ctx context.Context) (*protocol.Status, error) {
+	status := new(protocol.Status)
+	if err := c.GetJSON(ctx, "/v1/status", status); err != nil {
+		return nil, err
+	}
+	return status, nil
+}
+
+// Header is a ledger with only its header fields, and the content digest as of it.
+type Header struct {
+	chain.Ledger
+	ContentDigest chain.Hash
+}
+
+// GetHeader returns a stitched ledger's header, with its hash recomputed. For
+// sequence 0 it returns the zero Header, which precedes genesis.
+func (c *Client) GetHeader(ctx context.Context, sequence chain.Sequence) (Header, error) {
+	if sequence == 0 {
+		return Header{}, nil
+	}
+	var reply struct {
+		Header        []byte     `json:"header_xdr"`
+		ContentDigest chain.Hash `json:"content_digest"`
+	}
+	if err := c.GetJSON(ctx, fmt.Sprintf("/v1/ledgers/%d", sequence), &reply); err != nil {
+		return Header{}, err
+	}
+	ledger, err := archive.NewLedger(reply.Header)
+	if err == nil && ledger.Sequence != sequence {
+		err = fmt.Errorf("expected ledger %d, actual %d", sequence, ledger.Sequence)
+	}
+	if err != nil {
+		return Header{}, fmt.Errorf("header of ledger %d from the node: %w", sequence, err)
+	}
+	return Header{Ledger: ledger, ContentDigest: reply.ContentDigest}, nil
+}

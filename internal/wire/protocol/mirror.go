@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// MirrorConfig is one archive mirror. A zero cap means the default.
+type MirrorConfig struct {
+	URL string `toml:"url"` // may contain credentials
+	// MaxConcurrency caps the requests in flight from one process.
+	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	// MaxMbitPerSecond caps the bandwidth: of the cluster in configuration, and
+	// of the receiving process in Settings.
+	MaxMbitPerSecond float64 `toml:"max_mbit_s,omitempty"`
+}
+
+// MirrorStats counts the use of one mirror since the process started.
+type MirrorStats struct {
+	URL             string `json:"url"` // without credentials
+	Requests        uint64 `json:"requests"`
+	BytesFetched    uint64 `json:"bytes_fetched"`
+	FilesVerified   uint64 `json:"files_verified"`
+	TransientErrors uint64 `json:"transient_errors"`
+	RejectedCount   uint64 `json:"rejected_count"` // files that were missing or failed verification
+	// RejectedFiles holds the most recent of them, at most MaxRejectedFiles.
+	RejectedFiles []RejectedFile `json:"rejected_files"`
+	LastError     string         `json:"last_error,omitempty"` // of the latest transient error
+}
+
+// MaxRejectedFiles limits MirrorStats.RejectedFiles.
+const MaxRejectedFiles = 100
+
+// RejectedFile is a file that a mirror lacks or serves with wrong content.
+type RejectedFile struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// AnswerKind classifies a mirror's failure to supply a file.
+type AnswerKind string
+
+// Only AnswerMissing and AnswerInvalid are definite.
+const (
+	AnswerMissing   AnswerKind = "missing"
+	AnswerInvalid   AnswerKind = "invalid"
+	AnswerTransient AnswerKind = "transient"
+)
+
+// MirrorAnswer is why one mirror did not supply a good copy.
+type MirrorAnswer struct {
+	URL    string     `json:"url"` // without credentials
+	Kind   AnswerKind `json:"kind"`
+	Reason string     `json:"reason"`
+}
+
+// FileFailure describes a file of which no mirror has a good copy.
+type FileFailure struct {
+	Path string `json:"path"` // relative to the archive root
+	// Range is the file's checkpoint. It is zero for a bucket.
+	Range   chain.Range    `json:"range"`
+	Answers []MirrorAnswer `json:"mirrors"`
+	// VerifiedCheckpoint is the highest checkpoint that was known to be published before the
+	// mirrors were asked. The scheduler sets it.
+	VerifiedCheckpoint chain.Sequence `json:"-"`
+}
+
+// HasAnswer reports whether some mirror gave an answer of kind.
+func (f *FileFailure) HasAnswer(kind AnswerKind) bool {
+	return slices.ContainsFunc(f.Answers, func(answer MirrorAnswer) bool { return answer.Kind == kind })
+}

@@ -1,0 +1,137 @@
+// Package protocol defines the control messages between roles. Workers and
+// stores each hold one stream to the leading coordinator; the coordinator dials
+// neither. A stream is a session: its end tells the coordinator that the
+// process is gone, and its first message restates the process's soft state.
+// docs/architecture.md describes the message flows.
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	// Version is the version of these messages. Processes must agree on it.
+	Version = 1
+	// FormatVersion is the version of the on-disk format.
+	FormatVersion = 1
+
+	// HeartbeatInterval is the longest time between two messages on a stream,
+	// in either direction. An empty message is a heartbeat.
+	HeartbeatInterval = 250 * time.Millisecond
+	// MaxBatchItems limits the receipts, ranges or digests in one message.
+	MaxBatchItems = 16384
+)
+
+// Procedures that the leading coordinator serves.
+const (
+	WorkerSessionProcedure = "/ledgersync.Coordinator/RunWorkerSession" // stream: WorkerReport, WorkerCommand
+	StoreSessionProcedure  = "/ledgersync.Coordinator/RunStoreSession"  // stream: StoreReport, StoreCommand
+	GetWatermarkProcedure  = "/ledgersync.Coordinator/GetWatermark"     // Empty to WatermarkReply, linearizable
+	GetStatusProcedure     = "/ledgersync.Coordinator/GetStatus"        // Empty to Status, linearizable
+	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to Empty
+)
+
+// Empty is a request or reply without fields.
+type Empty struct{}
+
+// Identity is fixed when a node is created. Data and processes of different
+// identities never mix.
+type Identity struct {
+	FormatVersion int               `json:"format_version"`
+	Engine        string            `json:"engine"`
+	Passphrase    string            `json:"network_passphrase"`
+	SegmentSize   chain.SegmentSize `json:"segment_ledgers"`
+}
+
+// CheckMatch returns an error that names the first field in which other differs from i.
+func (i Identity) CheckMatch(other Identity) error {
+	switch {
+	case i.FormatVersion != other.FormatVersion:
+		return fmt.Errorf("format version is %d, expected %d", other.FormatVersion, i.FormatVersion)
+	case i.Passphrase != other.Passphrase:
+		return fmt.Errorf("another chain: network passphrase is %q, expected %q", other.Passphrase, i.Passphrase)
+	case i.Engine != other.Engine:
+		return fmt.Errorf("engine is %q, expected %q", other.Engine, i.Engine)
+	case i.SegmentSize != other.SegmentSize:
+		return fmt.Errorf("segment size is %d ledgers, expected %d", other.SegmentSize, i.SegmentSize)
+	}
+	return nil
+}
+
+// Hello opens a session.
+type Hello struct {
+	Version       int
+	FormatVersion int
+	// Name is unique within a role. A new session replaces the one of the same name.
+	Name string
+	// Identity is that of the data that the process holds, or nil if it holds none.
+	Identity *Identity
+}
+
+// Settings is the cluster-wide configuration that the coordinator distributes.
+type Settings struct {
+	Identity Identity
+	Replicas int
+	Mirrors  []MirrorConfig
+	// NetworkURL is the trusted Stellar RPC endpoint, or empty.
+	NetworkURL string
+	// TransientTimeout is how long a file may fail without a definite answer
+	// before it counts as having no good copy.
+	TransientTimeout time.Duration
+	// ReadThrough makes stores fetch the snapshot buckets that no segment holds.
+	// It is false when all workers share one host and its bucket directory.
+	ReadThrough bool
+}
+
+// Member is a store of the cluster.
+type Member struct {
+	Name    string
+	Address string // host:port of its internal endpoint
+}
+
+// StoreInfo is a member and its present condition.
+type StoreInfo struct {
+	Member
+	Connected bool // it has a session with the leader
+	Writable  bool // connected, not draining and not out of disk space
+	Congested bool // more uploads queue at it than at the others
+}
+
+// WatermarkReply is the reported watermark and the condition of the node.
+type WatermarkReply struct {
+	Watermark chain.Watermark
+	State     NodeState
+	Target    chain.Sequence
+	Following bool // the node has a trusted network endpoint
+}
+
+// AdminRequest changes a running cluster. Exactly one field is set.
+type AdminRequest struct {
+	SetMirror    *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
+	RemoveMirror string        // URL
+	DrainStore   string        // name; the store leaves the membership once its segments are copied
+}
+
+// Party is who is responsible for an error.
+type Party string
+
+// Responsible parties.
+const (
+	PartyMirror    Party = "mirror"
+	PartyLocalDisk Party = "local_disk"
+	PartyReplay    Party = "replay"
+	PartyTrust     Party = "trust_source"
+	PartyCluster   Party = "cluster"
+)
+
+// Problem is an error that status lists.
+type Problem struct {
+	Party   Party        `json:"party"`
+	Source  string       `json:"source,omitempty"` // the process that reported it
+	Message string       `json:"message"`
+	Range   *chain.Range `json:"range,omitempty"`
+	Time    time.Time    `json:"time"`
+}

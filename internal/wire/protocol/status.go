@@ -1,0 +1,126 @@
+package protocol
+
+import "ledgersync/internal/stellar/chain"
+
+// NodeState is the condition of the node as a whole.
+type NodeState string
+
+// Node states.
+const (
+	StateStarting  NodeState = "starting"
+	StateSyncing   NodeState = "syncing"
+	StateSynced    NodeState = "synced"
+	StateRepairing NodeState = "repairing"
+	StateHalted    NodeState = "halted"
+)
+
+// Status is the reply of GET /v1/status. The hashes refer to the watermark.
+type Status struct {
+	State             NodeState      `json:"state"`
+	Watermark         chain.Sequence `json:"watermark"`
+	Target            chain.Sequence `json:"target"`
+	TipAgeSeconds     float64        `json:"tip_age_seconds"` // since the close time of the watermark ledger
+	UnavailableRanges []chain.Range  `json:"unavailable_ranges"`
+	HeaderHash        chain.Hash     `json:"header_hash"`
+	StateHash         chain.Hash     `json:"state_hash"`
+	ContentDigest     chain.Hash     `json:"content_digest"`
+	Errors            []Problem      `json:"errors"`
+	Mirrors           []MirrorStatus `json:"mirrors"`
+	Workers           []WorkerStatus `json:"workers"`
+
+	Stores    []StoreStatus `json:"stores"`
+	Identity  Identity      `json:"identity"`
+	Replicas  int           `json:"replicas"`
+	Leader    string        `json:"leader"`
+	Epoch     uint64        `json:"epoch"`
+	Following bool          `json:"following"`
+	Progress  Progress      `json:"progress"`
+	// Ranges covers ledgers 1 to Target in ascending order, in at most MaxStatusRanges elements.
+	Ranges []RangeStatus `json:"ranges"`
+	// Halt is the lowest point that the watermark cannot pass, if there is one.
+	Halt *Halt `json:"halt,omitempty"`
+}
+
+// Progress measures the sync. The counters start with the present leadership.
+type Progress struct {
+	// Fraction is the estimated share of the work up to the target that is committed.
+	Fraction         float64        `json:"fraction"`
+	LedgersCommitted uint64         `json:"ledgers_committed"`
+	LedgersAnchored  chain.Sequence `json:"ledgers_anchored"`
+	LedgersPerSecond float64        `json:"ledgers_per_second"`
+	SecondsLeft      float64        `json:"seconds_left"` // 0 if unknown
+	Transactions     uint64         `json:"transactions"` // in the stitched prefix
+	Leases           int            `json:"leases"`
+	Splits           int            `json:"splits"`
+	LeasesLost       int            `json:"leases_lost"` // to dead, stalled or failing workers
+	// SegmentsRedone counts the segments that were in flight when their lease was lost.
+	SegmentsRedone int `json:"segments_redone"`
+	// SegmentsUnderReplicated counts segments with fewer connected copies than Replicas.
+	SegmentsUnderReplicated int `json:"segments_under_replicated"`
+}
+
+// MirrorStatus sums the use of one mirror over all processes.
+type MirrorStatus struct {
+	MirrorStats
+	BytesPerSecond float64 `json:"bytes_per_second"`
+}
+
+// WorkerStatus is one connected worker.
+type WorkerStatus struct {
+	Name   string        `json:"name"`
+	Leases []LeaseStatus `json:"leases"` // empty if the worker is idle
+}
+
+// LeaseStatus is one running lease.
+type LeaseStatus struct {
+	Kind     LeaseKind      `json:"kind"`
+	Range    chain.Range    `json:"range"` // last is 0 for the follower
+	Loading  bool           `json:"loading"`
+	Replayed chain.Sequence `json:"replayed"`
+	Uploaded chain.Sequence `json:"uploaded"`
+}
+
+// StoreStatus is one member store.
+type StoreStatus struct {
+	Name        string `json:"name"`
+	Address     string `json:"address"`
+	Connected   bool   `json:"connected"`
+	Draining    bool   `json:"draining"`
+	DiskFull    bool   `json:"disk_full"`
+	Segments    int    `json:"segments"`
+	StoredBytes uint64 `json:"stored_bytes"`
+	FreeBytes   uint64 `json:"free_bytes"`
+}
+
+// RangeState is the stage that a range of ledgers has reached.
+type RangeState string
+
+// Range states.
+const (
+	RangeStitched  RangeState = "stitched"
+	RangeCommitted RangeState = "committed"
+	RangeRunning   RangeState = "running" // assigned to a worker
+	RangeWaiting   RangeState = "waiting"
+	RangeBlocked   RangeState = "blocked"
+)
+
+// MaxStatusRanges limits Status.Ranges.
+const MaxStatusRanges = 2048
+
+// RangeStatus is a run of ledgers in one state.
+type RangeStatus struct {
+	chain.Range
+	State RangeState `json:"state"`
+}
+
+// Halt describes why the watermark cannot advance.
+type Halt struct {
+	// Cause is OutcomeNoGoodCopy, OutcomeUnsupported or OutcomeDiverged.
+	Cause   Outcome      `json:"cause"`
+	Message string       `json:"message"`
+	File    *FileFailure `json:"file,omitempty"`
+	// Boundary is the ledger at which the watermark stops.
+	Boundary chain.Sequence `json:"boundary"`
+	// Settled is true once the watermark is at Boundary and no other work remains.
+	Settled bool `json:"settled"`
+}

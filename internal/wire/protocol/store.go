@@ -1,0 +1,98 @@
+package protocol
+
+import "ledgersync/internal/stellar/chain"
+
+// Record is the state that each store persists as the backstop of the catalog.
+type Record struct {
+	// Epoch grows with each leadership. A store obeys no lower epoch than it has persisted.
+	Epoch uint64
+	// Watermark never decreases on a store, whatever the epoch.
+	Watermark chain.Watermark
+	// Members is the set whose majority persists a watermark before it is reported.
+	Members []Member
+}
+
+// StoreHello opens a store's session.
+type StoreHello struct {
+	Hello
+	Address string // host:port at which other processes reach its internal endpoint
+}
+
+// StoreReport is a message from a store to the coordinator. It is sent at
+// least every HeartbeatInterval, and at once when a segment or Record changes.
+type StoreReport struct {
+	Hello *StoreHello // in the first message of a session
+	// Record is the durable record: in the first message (zero on an empty
+	// disk), and after each StoreCommand.Publish is durable.
+	Record *Record
+	// DigestCount is the number of checkpoint digests that the store holds.
+	DigestCount int
+
+	// Held and Changes answer StoreCommand.Inventory, in as many messages as
+	// needed; InventoryComplete marks the last. Afterwards Changes reports each
+	// segment as soon as it is durable and searchable, or gone, in order.
+	Held              []chain.Range // runs of full segments that end below Inventory.ReceiptsFrom
+	Changes           []SegmentChange
+	InventoryComplete bool
+
+	FreeBytes   uint64
+	StoredBytes uint64
+	UploadCount int           // large uploads in progress
+	DiskFull    bool          // the store refuses uploads
+	Mirrors     []MirrorStats // of read-through fetches; sent when changed
+	Problems    []Problem     // errors that persist or are recent
+	// Conflicts reports uploads that were refused because the store holds
+	// different content for the same range.
+	Conflicts []chain.Range
+}
+
+// SegmentChange adds the segment of Receipt, or with a nil Receipt removes that of Removed.
+type SegmentChange struct {
+	Receipt *chain.Receipt
+	Removed chain.Range
+}
+
+// StoreCommand is a message from the coordinator to a store. The store applies
+// the fields in the order in which they are declared.
+type StoreCommand struct {
+	// Epoch is zero until the leader has chosen it. The store ends the session
+	// if Epoch is not zero and is below its own.
+	Epoch uint64
+	// Settings and Stores are sent before Inventory and when they change. A
+	// store without an identity persists that of Settings.
+	Settings *Settings
+	Stores   []StoreInfo
+	// Inventory is sent once in a session.
+	Inventory *InventoryRequest
+	// Digests[i] is the content digest at the checkpoint with index
+	// DigestStart+i. DigestStart is at most the store's DigestCount. Digests need
+	// no fsync but must be checksummed; the coordinator resends what is lost.
+	DigestStart int
+	Digests     []chain.Hash
+	// Publish is persisted and then acknowledged by StoreReport.Record.
+	Publish *Record
+	// Reported is a ledger that the leader has reported as stitched. A store
+	// serves no ledger above the highest that it knows from here or from
+	// GetWatermark, and persists that lazily so that it can serve after a
+	// restart without a quorum.
+	Reported chain.Sequence
+	// Copy fetches segments from other stores; a failed copy is sent again.
+	Copy []CopyRequest
+	// Delete removes the segments with exactly these ranges.
+	Delete []chain.Range
+	// Drained tells the store that it has left the membership and may be stopped.
+	Drained bool
+}
+
+// InventoryRequest asks a store for all its segments.
+type InventoryRequest struct {
+	// ReceiptsFrom starts an aligned range. Full segments below it are reported
+	// in Held; all other segments are reported with their receipts.
+	ReceiptsFrom chain.Sequence
+}
+
+// CopyRequest tells a store to fetch a segment from one of Sources.
+type CopyRequest struct {
+	Range   chain.Range
+	Sources []Member
+}

@@ -1,0 +1,140 @@
+package protocol
+
+import "ledgersync/internal/stellar/chain"
+
+// LeaseKind is the job that a lease assigns.
+type LeaseKind string
+
+// A worker runs all its leases at once: at most one LeaseFollow or LeaseStandby, and two others.
+const (
+	// LeaseReplay closes Range and uploads its segments. Range.First starts an
+	// aligned range. If Range.Last does not end one, the last segment is short.
+	LeaseReplay LeaseKind = "replay"
+	// LeaseFollow is the open-ended chunk: Range.First starts an aligned range,
+	// Range.Last is zero, and the worker anchors ledgers to the network itself.
+	LeaseFollow LeaseKind = "follow"
+	// LeaseStandby is a LeaseFollow that uploads only full segments. A message
+	// with its ID and the kind LeaseFollow makes it the follower.
+	LeaseStandby LeaseKind = "standby"
+	// LeaseWalk reads the header files of Range and returns their hashes.
+	LeaseWalk LeaseKind = "walk"
+)
+
+// IsOpenEnded reports whether a lease of kind k follows the tip.
+func (k LeaseKind) IsOpenEnded() bool { return k == LeaseFollow || k == LeaseStandby }
+
+// LeaseID is unique across epochs.
+type LeaseID uint64
+
+// Lease assigns a range to a worker. Leases are soft state: overlapping leases
+// waste work but never change the result.
+type Lease struct {
+	ID    LeaseID
+	Kind  LeaseKind
+	Range chain.Range
+	// Anchors is in ascending order. For LeaseReplay it holds Range.First-1
+	// (unless that is 0), each checkpoint ledger in Range, and Range.Last. For
+	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
+	// empty. Only the message that starts the lease has anchors.
+	Anchors []chain.Anchor
+	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
+	// uses only if no other mirror answers.
+	AvoidMirrors []string
+	// RetryCheckpoint, if not zero, is a checkpoint that had no good copy. The
+	// worker fetches its input first and fails before it loads a snapshot.
+	RetryCheckpoint chain.Sequence
+}
+
+// WorkerCommand is a message from the coordinator to a worker.
+type WorkerCommand struct {
+	// Settings and Stores are sent before the first lease and when they change.
+	Settings *Settings
+	Stores   []StoreInfo
+	// Leases starts each lease with a new ID and lowers Range.Last of the others.
+	// A worker that has passed the new end stops at its next segment boundary.
+	Leases []Lease
+	// Cancel lists leases to abandon at once, without a Result.
+	Cancel []LeaseID
+	// NoWorkLeft is true while nothing remains to replay but the tip and
+	// retries, and enough other workers stay. The worker may then exit.
+	NoWorkLeft bool
+}
+
+// WorkerReport is a message from a worker to the coordinator. It is sent at
+// least every HeartbeatInterval, and at once when a lease ends.
+type WorkerReport struct {
+	Hello *Hello // in the first message of a session
+	// Leases has an element for each lease that the worker holds.
+	Leases []LeaseProgress
+	// Results reports each ended lease once.
+	Results []LeaseResult
+	// RetainedLedger is the last ledger of an engine session that the worker
+	// keeps open without a lease, or 0. A lease that starts at the next ledger
+	// continues that session and needs no snapshot.
+	RetainedLedger chain.Sequence
+	// Mirrors is sent when it has changed, at most once a second and with every Result.
+	Mirrors []MirrorStats
+	// VerifiedCheckpoint is the highest checkpoint whose header file the worker has verified.
+	VerifiedCheckpoint chain.Sequence
+	// Problems lists the errors that persist, such as a full disk.
+	Problems []Problem
+	// Leaving is true after SIGTERM: the worker takes no more leases.
+	Leaving bool
+	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.
+	ExitsWhenIdle bool
+}
+
+// LeaseProgress is the state of a running lease.
+type LeaseProgress struct {
+	ID    LeaseID
+	Kind  LeaseKind
+	Range chain.Range
+	// Loading is true until the start snapshot is loaded.
+	Loading bool
+	// Replayed is the last closed ledger and Uploaded the last one up to which
+	// every segment of the lease is on a store. Both start at Range.First-1.
+	Replayed chain.Sequence
+	Uploaded chain.Sequence
+	// Activity grows whenever the lease fetches, closes, merges or uploads
+	// anything. The coordinator detects stalls by it, never by elapsed time.
+	Activity uint64
+}
+
+// Outcome is how a lease ended.
+type Outcome string
+
+// Lease outcomes. Before any failure is reported, the ledgers closed so far are
+// uploaded, as a short segment if need be.
+const (
+	OutcomeDone        Outcome = "done"
+	OutcomeNoGoodCopy  Outcome = "no_good_copy" // input that cannot be recomputed; File is set
+	OutcomeBadSnapshot Outcome = "bad_snapshot" // the start snapshot or its header; File is set unless it is unsupported
+	OutcomeUnsupported Outcome = "unsupported"  // engine.UnsupportedError; Ledger is set
+	OutcomeDiverged    Outcome = "diverged"     // engine.DivergenceError with intact local files; Ledger is set
+	OutcomeLocalError  Outcome = "local_error"  // the worker's own disk, or any other fault of this worker
+)
+
+// LeaseResult reports the end of a lease.
+type LeaseResult struct {
+	LeaseProgress
+	Outcome Outcome
+	Message string
+	Ledger  chain.Sequence // the first ledger that could not be closed
+	File    *FileFailure
+	Walk    *WalkResult // for LeaseWalk, also after a failure
+}
+
+// WalkResult is a chain of headers, linked from Range.Last of the lease down to
+// First. It is proven only if its last hash is.
+type WalkResult struct {
+	// First is the lowest linked ledger: Range.First of the lease unless a file
+	// had no good copy.
+	First chain.Sequence
+	// PreviousHash is the hash of ledger First-1.
+	PreviousHash chain.Hash
+	// Hashes holds each checkpoint ledger from First on and the lease's last
+	// ledger, in ascending order.
+	Hashes []chain.Anchor
+	// Mirrors lists the URLs, without credentials, that served the files.
+	Mirrors []string
+}

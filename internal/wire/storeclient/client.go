@@ -1,0 +1,135 @@
+// Package storeclient is the client side of a store's bulk endpoints: segment
+// uploads, segment copies and snapshot files.
+//
+// No request has a deadline. A request fails with ErrStalled when the store
+// neither moves bytes nor sends "102 Processing" for the stall timeout, so a
+// large transfer may take any time while a paused store is detected quickly.
+// While other requests to the same store advance, its link is congested rather
+// than lost, and a retry would only add load. The timeout is then longer.
+package storeclient
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"ledgersync/internal/wire/transport"
+)
+
+// Paths of a store's internal endpoint.
+const (
+	// SegmentsPath takes a PUT of a segment, and a GET of SegmentsPath+"/FIRST/LAST".
+	SegmentsPath = "/store/segments"
+	// ForwardParameter, in such a PUT, names a store to which the asked one sends the segment as it
+	// arrives. The response has ForwardedHeader if that store has acknowledged it too.
+	ForwardParameter = "forward"
+	ForwardedHeader  = "Ledgersync-Forwarded"
+	// BucketsPath takes a GET of BucketsPath+"/HASH".
+	BucketsPath = "/store/buckets"
+	// RouteParameter, repeated in such a GET, names the asked store and then those
+	// through which it copies the bucket. The last one fetches it from the mirrors.
+	RouteParameter = "route"
+	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
+	CompleteParameter = "complete"
+	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
+	StatesPath = "/store/states"
+)
+
+const (
+	// KeepAliveInterval is how often a busy store sends "102 Processing".
+	KeepAliveInterval = 500 * time.Millisecond
+	// DefaultStallTimeout is the default of Client.StallTimeout.
+	DefaultStallTimeout = 3 * time.Second
+
+	// LargeUploadBytes is the size from which an upload takes a notable share of a link.
+	LargeUploadBytes = 256 << 10
+
+	// congestedTimeoutFactor multiplies the stall timeout while other requests to the store advance.
+	congestedTimeoutFactor = 5
+
+	maxErrorBytes = 4096
+)
+
+// Errors of a store, matched by errors.Is. Any other error is transient.
+var (
+	// ErrDiskFull reports a store without space. Another store, or a later attempt, may succeed.
+	ErrDiskFull = errors.New("store disk is full")
+	// ErrConflict reports that the store holds different content for the same range.
+	ErrConflict = errors.New("store holds different content for the range")
+	// ErrOtherIdentity reports a segment of another chain, engine, format version or segment size.
+	ErrOtherIdentity = errors.New("segment has another identity than the store")
+	// ErrInvalidSegment reports a segment that failed validation: the uploaded copy is damaged.
+	ErrInvalidSegment = errors.New("segment is damaged")
+	// ErrNotFound reports a file that the stores cannot supply.
+	ErrNotFound = errors.New("not found on the stores")
+	// ErrStalled reports a store that made no progress for the stall timeout.
+	ErrStalled = errors.New("store made no progress")
+)
+
+var errorsByStatus = map[int]error{
+	http.StatusInsufficientStorage: ErrDiskFull,
+	http.StatusConflict:            ErrConflict,
+	http.StatusPreconditionFailed:  ErrOtherIdentity,
+	http.StatusUnprocessableEntity: ErrInvalidSegment,
+	http.StatusNotFound:            ErrNotFound,
+}
+
+// WriteError writes the response from which a Client recovers err.
+func WriteError(response http.ResponseWriter, err error) {
+	statusCode := http.StatusServiceUnavailable
+	for candidate, sentinel := range errorsByStatus {
+		if errors.Is(err, sentinel) {
+			statusCode = candidate
+		}
+	}
+	http.Error(response, err.Error(), statusCode)
+}
+
+// remoteError has the store's message and the sentinel of its status code, if any.
+type remoteError struct {
+	message  string
+	sentinel error
+}
+
+func (e *remoteError) Error() string { return e.message }
+func (e *remoteError) Unwrap() error { return e.sentinel }
+
+// Client calls stores. It is safe for concurrent use.
+type Client struct {
+	// StallTimeout may be changed before the first request.
+	StallTimeout time.Duration
+
+	httpClient *http.Client
+	// responseTimes holds the time.Time at which each address last sent something.
+	responseTimes sync.Map
+}
+
+// New returns a client that authenticates with credentials.
+func New(credentials *transport.Credentials) *Client {
+	return &Client{StallTimeout: DefaultStallTimeout, httpClient: transport.NewBulkClient(credentials)}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// send returns a 2xx response, whose body the caller closes, or an error.
+func (c *Client) send(request *http.Request, w *watchdog) (*http.Response, error) {
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, w.resolveCause(err)
+	}
+	w.noteResponse()
+	if response.StatusCode/100 == 2 {
+		return response, nil
+	}
+	defer response.Body.Close()
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // the status code is the answer
+	return nil, &remoteError{
+		message:  fmt.Sprintf("%s (HTTP %d)", strings.TrimSpace(string(message)), response.StatusCode),
+		sentinel: errorsByStatus[response.StatusCode],
+	}
+}

@@ -1,0 +1,181 @@
+package storeclient
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// FetchBucket calls consume with a bucket for segment.DecodeFile, from the first of
+// stores in rendezvous order that answers. That store finds the bucket in any
+// store's segment or, with Settings.ReadThrough, fetches it from the mirrors.
+// A broken transfer is resumed with a Range request.
+//
+// consume must verify the hash. If it fails, it is called again with the copy
+// of the next store, so it must start from nothing each time. After any error,
+// ErrNotFound included, the caller falls back to the mirrors. onProgress, if not
+// nil, is called while a store is still fetching the bucket.
+func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, onProgress func(), consume func(compressed io.Reader) error) error {
+	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), onProgress, consume)
+}
+
+// GetBucketKey returns the key of a bucket for protocol.RankStores.
+func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// GetRoutePath returns the path and query at which route[0] serves a bucket that it copies
+// through the other stores of route. Only their names are used.
+func GetRoutePath(hash chain.Hash, route []protocol.Member, isCompleteOnly bool) string {
+	query := url.Values{}
+	for _, store := range route {
+		query.Add(RouteParameter, store.Name)
+	}
+	if isCompleteOnly {
+		query.Set(CompleteParameter, "")
+	}
+	return fmt.Sprintf("%s/%s?%s", BucketsPath, hash, query.Encode())
+}
+
+// FetchRoutedBucket calls consume, at most twice, with the file of a bucket from
+// route[0]. The file ends without an error only if the last of route has verified it.
+func (c *Client) FetchRoutedBucket(ctx context.Context, route []protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	return c.fetch(ctx, route[0].Address, GetRoutePath(hash, route, false), nil, func(transfer *download) error { return consume(transfer) })
+}
+
+// FetchState returns the state file of checkpoint from a segment of any store,
+// stitched or not, or ErrNotFound. The caller verifies it against the header.
+func (c *Client) FetchState(ctx context.Context, stores []protocol.StoreInfo, checkpoint chain.Sequence) (state []byte, err error) {
+	err = c.fetchFromAny(ctx, stores, uint64(checkpoint), fmt.Sprintf("%s/%d", StatesPath, checkpoint), nil, func(content io.Reader) (err error) {
+		state, err = io.ReadAll(io.LimitReader(content, archive.MaxStateBytes))
+		return err
+	})
+	return state, err
+}
+
+// FetchSegment calls consume with the segment of exactly ledgers that the store at address holds.
+func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain.Range, consume func(content io.Reader, sizeBytes int64) error) error {
+	return c.fetch(ctx, address, fmt.Sprintf("%s/%d/%d", SegmentsPath, ledgers.First, ledgers.Last), nil, func(transfer *download) error {
+		return consume(transfer, transfer.sizeBytes)
+	})
+}
+
+// maxStoreAttempts bounds the time that a caller loses before it falls back to the mirrors.
+const maxStoreAttempts = 3
+
+func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, onProgress func(), consume func(io.Reader) error) error {
+	readable := make([]protocol.StoreInfo, len(stores))
+	for i, store := range stores {
+		readable[i] = protocol.StoreInfo{Member: store.Member, Writable: store.Connected || store.Writable}
+	}
+	ranked := protocol.RankStores(readable, key)
+	err := fmt.Errorf("fetch %s: no store is connected: %w", path, ErrNotFound)
+	for _, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
+		err = c.fetch(ctx, store.Address, path, onProgress, func(transfer *download) error { return consume(transfer) })
+		if err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) fetch(ctx context.Context, address, path string, onProgress func(), consume func(*download) error) error {
+	transfer := &download{ctx: ctx, client: c, url: "https://" + address + path, onProgress: onProgress}
+	defer transfer.close()
+	err := transfer.open()
+	if err == nil {
+		err = consume(transfer)
+	}
+	// A response without a length passes on a mirror's copy before it is verified.
+	// If it fails, the same store soon has a better one.
+	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && ctx.Err() == nil {
+		separator := "?"
+		if strings.Contains(path, "?") {
+			separator = "&"
+		}
+		transfer.close()
+		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter, onProgress: onProgress}
+		if err = transfer.open(); err == nil {
+			err = consume(transfer)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("fetch %s from store %s: %w", path, address, err)
+	}
+	return nil
+}
+
+// download is a response body that resumes after a broken connection, as long
+// as each request makes progress and the entity tag stays the same.
+type download struct {
+	ctx        context.Context
+	client     *Client
+	url        string
+	onProgress func()
+
+	entityTag           string
+	offset, startOffset int64
+	sizeBytes           int64
+	watchdog            *watchdog
+	body                io.ReadCloser
+	err                 error // sticky
+}
+
+func (d *download) open() error {
+	d.close()
+	d.watchdog, d.startOffset = d.client.startWatchdog(d.ctx, d.onProgress), d.offset
+	request, err := http.NewRequestWithContext(d.watchdog.ctx, http.MethodGet, d.url, nil)
+	if err != nil {
+		return err
+	}
+	if d.offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+		request.Header.Set("If-Range", d.entityTag)
+	}
+	response, err := d.client.send(request, d.watchdog) //nolint:bodyclose // closed by d.close
+	if err != nil {
+		return err
+	}
+	d.watchdog.pause()
+	d.body, d.entityTag = response.Body, response.Header.Get("ETag")
+	d.sizeBytes = d.offset + response.ContentLength
+	if d.offset > 0 && response.StatusCode != http.StatusPartialContent {
+		return fmt.Errorf("resume at offset %d: the file has changed", d.offset)
+	}
+	return nil
+}
+
+func (d *download) Read(buffer []byte) (byteCount int, _ error) {
+	for byteCount == 0 && d.err == nil && len(buffer) > 0 {
+		// The watchdog runs only inside Read, so a slow consumer is not a stall.
+		d.watchdog.reset()
+		byteCount, d.err = d.body.Read(buffer)
+		d.watchdog.pause()
+		if d.offset += int64(byteCount); byteCount > 0 {
+			d.watchdog.noteResponse()
+		}
+		d.err = d.watchdog.resolveCause(d.err)
+		isBroken := d.err != nil && !errors.Is(d.err, io.EOF) && d.watchdog.ctx.Err() == nil
+		if isBroken && d.offset > d.startOffset && d.entityTag != "" {
+			d.err = d.open()
+		}
+	}
+	return byteCount, d.err
+}
+
+func (d *download) close() {
+	if d.body != nil {
+		_ = d.body.Close()
+	}
+	if d.watchdog != nil {
+		d.watchdog.stop()
+	}
+	d.body, d.watchdog = nil, nil
+}
