@@ -13,8 +13,17 @@ import (
 // Engine names, as given to --engine.
 const (
 	NameReplay = "replay"
+	NameMeta   = "meta"
 	NameNone   = "none"
 )
+
+// GetCapabilities returns what the segments of the named engine can answer.
+func GetCapabilities(name string) chain.Capabilities {
+	if name == NameNone {
+		return 0
+	}
+	return chain.CapabilityMeta
+}
 
 // Source supplies archive data that is proven against anchored headers. It
 // retries and fails over by itself and is safe for concurrent use. Engines

@@ -14,6 +14,8 @@ type Ledger struct {
 	Transactions []byte // TransactionHistoryEntry; nil if the archive has no record
 	Results      []byte // TransactionHistoryResultEntry; nil if the archive has no record
 	Meta         []byte // LedgerCloseMeta; nil if the engine computes none
+
+	Method Method // set by the engine that closed the ledger
 }
 
 // Bucket is the immutable content of one bucket. It is safe for concurrent use.

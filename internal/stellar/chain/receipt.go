@@ -12,8 +12,8 @@ type Boundary struct {
 	StateHash  Hash `json:"state_hash"`
 }
 
-// Receipt describes a segment. It depends only on the segment's uncompressed
-// content, so equal receipts mean equal content.
+// Receipt describes a segment. Apart from Provenance it depends only on the
+// segment's uncompressed content, so equal receipts mean equal content.
 type Receipt struct {
 	Range Range    `json:"range"`
 	Start Boundary `json:"start"` // after ledger Range.First-1
@@ -23,6 +23,8 @@ type Receipt struct {
 	CheckpointDigests []Hash `json:"checkpoint_digests"`
 	CloseTime         int64  `json:"close_time"` // of Range.Last, in Unix seconds
 	TransactionCount  uint64 `json:"transaction_count"`
+	// Provenance covers Range in ascending order. It is not content, and Equal ignores it.
+	Provenance []Provenance `json:"provenance,omitempty"`
 }
 
 // Equal reports whether r and other describe the same content.
