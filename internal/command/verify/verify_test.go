@@ -141,7 +141,7 @@ func TestRun(t *testing.T) {
 
 func getStatusCode(handler http.Handler, method, path string) int {
 	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, httptest.NewRequest(method, verify.PathPrefix+path, nil))
+	handler.ServeHTTP(recorder, httptest.NewRequest(method, verifyapi.PathPrefix+path, nil))
 	return recorder.Code
 }
 
