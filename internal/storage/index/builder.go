@@ -15,6 +15,7 @@ import (
 // Builder collects the entries of one segment and writes them as a run. The run
 // depends only on the set of entries. A Builder is not safe for concurrent use.
 type Builder struct {
+	networkID       chain.Hash
 	entries, sorted []Entry
 	counts          []int
 	writer          runWriter
@@ -26,8 +27,12 @@ type Builder struct {
 
 var builderPool = sync.Pool{New: func() any { return new(Builder) }}
 
-// NewBuilder returns an empty Builder.
-func NewBuilder() *Builder { return builderPool.Get().(*Builder) }
+// NewBuilder returns an empty Builder for the ledgers of one network.
+func NewBuilder(networkID chain.Hash) *Builder {
+	b := builderPool.Get().(*Builder)
+	b.networkID = networkID
+	return b
+}
 
 // AddLedger adds the transaction hashes, participants and changed entries of ledger.
 func (b *Builder) AddLedger(ledger *chain.Ledger) error {

@@ -63,7 +63,7 @@ func listTestKeys(ledger chain.Sequence) []Key {
 }
 
 func encodeRun(entries []Entry) []byte {
-	builder := NewBuilder()
+	builder := NewBuilder(chain.Hash{})
 	builder.entries = append(builder.entries, entries...)
 	var run bytes.Buffer
 	if err := builder.Finish(&run); err != nil {

@@ -10,6 +10,10 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
+// KeyRulesVersion identifies the keys that Builder derives from a ledger. A run
+// that was built under another version is rebuilt.
+const KeyRulesVersion = 2
+
 // Key is a search key. Prefix is 3 bits of kind and 61 bits of a SHA-256
 // digest, so a hit is a candidate that the caller confirms against the ledger.
 // Suffix is zero except for trust lines, where it is 128 bits of the digest of

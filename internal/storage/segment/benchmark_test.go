@@ -41,7 +41,7 @@ func BenchmarkSegment(b *testing.B) {
 			return err
 		})
 		runPerItem("index", func() error {
-			builder := index.NewBuilder()
+			builder := index.NewBuilder(source.NetworkID)
 			for i := range source.Ledgers {
 				requireNoError(b, builder.AddLedger(&source.Ledgers[i]))
 			}

@@ -50,7 +50,7 @@ func (r *Reader) checkContent(ctx context.Context) error {
 	}
 	expected := &r.info.Receipt
 	c := contentChecker{
-		ctx: ctx, reader: r, files: files, indexer: index.NewBuilder(), runningDigest: r.footer.PreviousDigest,
+		ctx: ctx, reader: r, files: files, indexer: index.NewBuilder(r.footer.NetworkID), runningDigest: r.footer.PreviousDigest,
 		receipt: chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start},
 	}
 	var checkErr error

@@ -78,7 +78,7 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 	w := &Writer{
 		concurrency:   options.Concurrency,
 		pages:         newPageWriter(output, options.First),
-		indexer:       index.NewBuilder(),
+		indexer:       index.NewBuilder(options.NetworkID),
 		checkpoint:    slices.Clone(options.Earlier),
 		runningDigest: digest,
 		footer: footer{
