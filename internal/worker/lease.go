@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/pendingmerge"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -118,7 +119,7 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 		l.worker.problems.raiseProblem(problemDiskFull, err)
 	case isDiskError: // also a divergence after which a bucket file failed verification
 		l.worker.problems.raiseProblem(problemDamage, err)
-	case isSnapshot && (file != nil || isUnsupported || errors.Is(err, bucketlist.ErrMergeNotRestartable)):
+	case isSnapshot && (file != nil || isUnsupported || errors.Is(err, pendingmerge.ErrUnproven)):
 		result.Outcome, result.File = protocol.OutcomeBadSnapshot, file
 	case file != nil:
 		result.Outcome, result.File = protocol.OutcomeNoGoodCopy, file

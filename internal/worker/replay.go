@@ -19,6 +19,8 @@ type replayer struct {
 	boundary chain.Boundary // after ledger
 	// lease is the lease that it serves.
 	lease atomic.Pointer[lease]
+	// provisional is set while the session's snapshot has pending merges that are not checked.
+	provisional *provisionalStart
 }
 
 // close closes the session. A nil r is allowed.
@@ -42,8 +44,7 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 	startTime := time.Now()
 	l.isInEngine.Store(true)
 	defer l.isInEngine.Store(false)
-	var err error
-	if r.session, err = opener.Open(l.ctx, start); err != nil {
+	if err := r.openSession(opener, start); err != nil {
 		return nil, snapshotError{fmt.Errorf("load the snapshot of ledger %d: %w", r.ledger, err)}
 	}
 	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
@@ -83,19 +84,20 @@ func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequenc
 }
 
 // advanceSession makes one call to the engine. Several inputs require an engine.GroupAdvancer.
-func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) (err error) {
+func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	l := r.lease.Load()
 	if first := &inputs[0][0]; first.Sequence != r.ledger+1 || first.PreviousHash != r.boundary.HeaderHash {
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
 			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
 	l.isInEngine.Store(true)
-	batches := make([]chain.Batch, 1)
-	if len(inputs) > 1 {
-		batches, err = r.session.(engine.GroupAdvancer).AdvanceGroup(l.ctx, inputs, horizon)
-	} else {
-		batches[0], err = r.session.Advance(l.ctx, inputs[0], horizon)
-	}
+	batches, err := r.advanceProvisionally(func() ([]chain.Batch, error) {
+		if len(inputs) > 1 {
+			return r.session.(engine.GroupAdvancer).AdvanceGroup(l.ctx, inputs, horizon)
+		}
+		batch, err := r.session.Advance(l.ctx, inputs[0], horizon)
+		return []chain.Batch{batch}, err
+	})
 	l.isInEngine.Store(false)
 	for _, batch := range batches {
 		if len(batch.Ledgers) > 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -87,6 +88,9 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	message.ID = s.config.FirstLeaseID + protocol.LeaseID(s.counters.Leases)
 	if message.Kind == protocol.LeaseReplay {
 		message.Anchors = s.config.Anchors.List(message.Range)
+	}
+	if message.Kind != protocol.LeaseWalk {
+		message.MergeAnchors = s.config.Anchors.Select(bucketlist.ListProofCheckpoints(message.Range.First - 1))
 	}
 	before := message.Range.First - 1
 	l := w.addLease(now, protocol.LeaseProgress{

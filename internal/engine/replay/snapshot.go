@@ -19,13 +19,7 @@ func restoreList(ctx context.Context, directory *bucketlist.Directory, source en
 	if err != nil {
 		return nil, err
 	}
-	var levels [bucketlist.LevelCount]bucketlist.Level
-	for index, level := range published.Levels {
-		levels[index] = bucketlist.Level{
-			Curr: level.Curr, Snap: level.Snap, Next: level.Next.Output, HasNext: level.Next.State == archive.NextOutput,
-		}
-	}
-	return bucketlist.Restore(ctx, directory, start.Sequence, levels, source.GetBucket)
+	return bucketlist.RestoreState(ctx, directory, published, source)
 }
 
 // getSnapshot returns the snapshot of the last closed ledger, or nil if that is not a checkpoint ledger.
@@ -37,12 +31,6 @@ func (c *closer) getSnapshot() (*chain.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	published := archive.State{CurrentLedger: c.previous.sequence, NetworkPassphrase: c.options.Passphrase}
-	for index, level := range levels {
-		published.Levels[index] = archive.Level{Curr: level.Curr, Snap: level.Snap}
-		if level.HasNext {
-			published.Levels[index].Next = archive.Next{State: archive.NextOutput, Output: level.Next}
-		}
-	}
+	published := archive.State{CurrentLedger: c.previous.sequence, NetworkPassphrase: c.options.Passphrase, Levels: bucketlist.ConvertLevels(&levels)}
 	return &chain.Snapshot{State: published.Encode(), NewBuckets: newBuckets}, nil
 }

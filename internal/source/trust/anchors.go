@@ -136,6 +136,16 @@ func (a *Anchors) List(ledgers chain.Range) []chain.Anchor {
 	}
 }
 
+// Select returns the anchors of those ledgers that have one.
+func (a *Anchors) Select(ledgers []chain.Sequence) (anchors []chain.Anchor) {
+	for _, ledger := range ledgers {
+		if hash, isKnown := a.GetHash(ledger); isKnown {
+			anchors = append(anchors, chain.Anchor{Ledger: ledger, Hash: hash})
+		}
+	}
+	return anchors
+}
+
 func (a *Anchors) findOther(ledger chain.Sequence) (int, bool) {
 	return slices.BinarySearchFunc(a.others, ledger, func(anchor chain.Anchor, ledger chain.Sequence) int {
 		return cmp.Compare(anchor.Ledger, ledger)

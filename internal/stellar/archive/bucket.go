@@ -18,6 +18,14 @@ func NewBucketReader(content io.Reader, expected chain.Hash) io.Reader {
 	return &bucketReader{content: content, expected: expected, hasher: sha256.New()}
 }
 
+// CheckBucketSize returns an error that matches [ErrLimitExceeded] if sizeBytes exceeds [MaxBucketBytes].
+func CheckBucketSize(sizeBytes int64) error {
+	if sizeBytes > MaxBucketBytes {
+		return fmt.Errorf("%w: bucket has more than %d bytes", ErrLimitExceeded, int64(MaxBucketBytes))
+	}
+	return nil
+}
+
 type bucketReader struct {
 	content   io.Reader
 	expected  chain.Hash
@@ -49,8 +57,9 @@ func (r *bucketReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *bucketReader) checkFraming(data []byte) error {
-	if r.sizeBytes += int64(len(data)); r.sizeBytes > MaxBucketBytes {
-		return fmt.Errorf("%w: bucket has more than %d bytes", ErrLimitExceeded, int64(MaxBucketBytes))
+	r.sizeBytes += int64(len(data))
+	if err := CheckBucketSize(r.sizeBytes); err != nil {
+		return err
 	}
 	for len(data) > r.recordRemaining {
 		data = data[r.recordRemaining:]

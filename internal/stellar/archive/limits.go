@@ -12,8 +12,8 @@ const (
 	MaxRecordBytes = 64 << 20
 	// MaxCheckpointFileBytes bounds a transactions or results file, compressed or not.
 	MaxCheckpointFileBytes = 2 << 30
-	// MaxBucketBytes bounds a bucket, compressed or not.
-	MaxBucketBytes = 64 << 30
+	// MaxBucketBytes bounds a bucket, compressed or not, as stellar-core does.
+	MaxBucketBytes = 100 << 30
 	// MaxCompressionRatio bounds inflated over compressed bytes, and the
 	// inverse, for the part of a gzip stream beyond RatioAllowanceBytes. Real buckets have 2 to 5.
 	MaxCompressionRatio = 32

@@ -27,6 +27,22 @@ const (
 type Next struct {
 	State  int        `json:"state"`
 	Output chain.Hash `json:"output"`
+	// Shadows, padded with zero hashes, is set for NextInputs. The other inputs follow from the levels.
+	Shadows [2 * (LevelCount - 2)]chain.Hash `json:"shadow"`
+}
+
+// IsUsable reports whether n gives the output or the shadows of the merge.
+func (n *Next) IsUsable() bool { return n.State == NextOutput || n.State == NextInputs }
+
+// ListBuckets returns the output or the shadows that n gives, without empty buckets.
+func (n *Next) ListBuckets() (hashes []chain.Hash) {
+	switch n.State {
+	case NextOutput:
+		hashes = append(hashes, n.Output)
+	case NextInputs:
+		hashes = append(hashes, n.Shadows[:]...)
+	}
+	return slices.DeleteFunc(hashes, chain.Hash.IsZero)
 }
 
 // Level is one level of a bucket list. The zero hash is the empty bucket.

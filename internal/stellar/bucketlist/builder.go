@@ -4,9 +4,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
-	"hash/crc32"
 	"slices"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -43,14 +43,11 @@ func newMemoryBuilder(version uint32, sizeBytes, recordCount int) builder {
 
 // newFileBuilder is like newMemoryBuilder, for a bucket in directory.
 func newFileBuilder(directory *Directory, version uint32, sizeBytes, recordCount int) (builder, error) {
-	if sizeBytes += maxMetadataSizeBytes; sizeBytes > maxBucketSizeBytes {
-		return builder{}, fmt.Errorf("merge input of %d bytes exceeds the bucket size limit of %d", sizeBytes, maxBucketSizeBytes)
-	}
 	writer, err := directory.createMergeFile()
 	if err != nil {
 		return builder{}, err
 	}
-	writer.startIndex(sizeBytes, recordCount)
+	writer.startIndex(sizeBytes+maxMetadataSizeBytes, recordCount)
 	output := newMemoryBuilder(version, 2*blockSizeBytes, blockSizeBytes/slotSizeBytes)
 	output.writer, output.hasher = writer, sha256.New()
 	return output, nil
@@ -59,24 +56,26 @@ func newFileBuilder(directory *Directory, version uint32, sizeBytes, recordCount
 // appendRun appends the records of source from position start up to end.
 func (b *builder) appendRun(source *bucket, start, end int) {
 	first, last := source.slots[start], source.slots[end]
-	shift := uint32((b.flushedBytes+len(b.data))/4) - first.offsetWords
+	shift := uint64((b.flushedBytes+len(b.data)-first.getOffset())/4) << checksumBits
 	b.data = append(b.data, source.data[first.getOffset():last.getOffset()]...)
 	for _, current := range source.slots[start:end] {
-		current.offsetWords += shift
+		current.location += shift
 		b.slots = append(b.slots, current)
 	}
 }
 
 // appendRecord appends one record. The offset in recordSlot is ignored.
 func (b *builder) appendRecord(kind Kind, payload []byte, recordSlot slot) {
-	recordSlot.offsetWords = uint32((b.flushedBytes + len(b.data)) / 4)
-	b.slots = append(b.slots, recordSlot)
+	b.slots = append(b.slots, recordSlot.moveTo(b.flushedBytes+len(b.data)))
 	b.data = append(appendRecordHeader(b.data, kind, len(payload)), payload...)
 }
 
 func (b *builder) isBlockFull() bool { return b.writer != nil && len(b.data) >= blockSizeBytes }
 
 func (b *builder) flushBlock() error {
+	if err := archive.CheckBucketSize(int64(b.flushedBytes + len(b.data))); err != nil {
+		return err
+	}
 	b.hasher.Write(b.data)
 	b.writer.writeContent(b.data)
 	b.writer.writeSlots(b.slots)
@@ -91,7 +90,7 @@ func (b *builder) finishRecords() *bucket {
 		return nil
 	}
 	result := &bucket{version: b.version, data: b.data, buffer: b.buffer}
-	b.slots = append(b.slots, slot{offsetWords: uint32(len(b.data) / 4)})
+	b.slots = append(b.slots, slot{}.moveTo(len(b.data)))
 	result.slots = b.slots
 	b.buffer = nil
 	return result.retain()
@@ -118,7 +117,7 @@ func (b *builder) finish() (*bucket, error) {
 	if err := b.flushBlock(); err != nil || b.flushedBytes == 0 {
 		return nil, err
 	}
-	b.writer.writeSlots([]slot{{offsetWords: uint32(b.flushedBytes / 4)}})
+	b.writer.writeSlots([]slot{slot{}.moveTo(b.flushedBytes)})
 	return b.writer.publish(chain.Hash(b.hasher.Sum(nil)))
 }
 
@@ -176,7 +175,7 @@ func buildFreshBucket(version uint32, changes []Change) (*bucket, error) {
 		if change.Kind == Init && version < versionWithMetadata {
 			change.Kind = Live
 		}
-		output.appendRecord(change.Kind, change.Data, slot{tag: current.tag, checksum: crc32.Checksum(change.Data, checksumTable)})
+		output.appendRecord(change.Kind, change.Data, newSlot(current.tag, change.Data))
 	}
 	return output.finishRecords(), nil
 }

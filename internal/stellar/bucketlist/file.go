@@ -16,7 +16,7 @@ import (
 )
 
 // fileMagic identifies the format, its version and the host's byte order.
-const fileMagic = 0x4c53_4255_434b_0002
+const fileMagic = 0x4c53_4255_434b_0003
 
 // fileFooter ends a bucket file. The file is a cache of one host, in its byte order:
 //

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -173,8 +174,9 @@ func copyContent(writer io.Writer, reader io.Reader) error {
 		if readErr != nil && readErr != io.EOF { // A wrapped io.EOF is a truncation.
 			return readErr
 		}
-		if total += int64(count); total > maxBucketSizeBytes {
-			return fmt.Errorf("bucket exceeds the size limit of %d bytes", maxBucketSizeBytes)
+		total += int64(count)
+		if err := archive.CheckBucketSize(total); err != nil {
+			return err
 		}
 		if filled += count; filled == len(block) || readErr != nil {
 			if _, err := writer.Write(block[:filled]); err != nil || readErr != nil {

@@ -11,15 +11,16 @@ import (
 // slot is the index entry of one record. Merges copy slots, so that a key is
 // parsed and a checksum is computed only when its record enters the list.
 type slot struct {
-	tag         tag
-	offsetWords uint32 // offset of the record in units of 4 bytes
-	checksum    uint32 // CRC-32C of the record's payload
+	tag tag
+	// location holds the offset of the record in units of 4 bytes, above checksumBits of the CRC-32C of its payload.
+	location uint64
 }
 
 const (
 	slotSizeBytes = int(unsafe.Sizeof(slot{}))
-	// maxBucketSizeBytes follows from the width of slot.offsetWords.
-	maxBucketSizeBytes = 4 * (1<<32 - 1)
+	// checksumBits leaves room for offsets up to 128 GiB, which exceeds archive.MaxBucketBytes.
+	checksumBits = 29
+	checksumMask = 1<<checksumBits - 1
 	// A filter is built in anonymous memory, so a bucket with more records has none.
 	maxFilteredRecordCount = 16 << 20
 	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
@@ -27,7 +28,19 @@ const (
 	entryTypeCount             = 16
 )
 
-func (s slot) getOffset() int { return 4 * int(s.offsetWords) }
+// newSlot returns the slot of a record at offset 0.
+func newSlot(keyTag tag, payload []byte) slot { return slot{keyTag, computeChecksum(payload)} }
+
+func computeChecksum(payload []byte) uint64 {
+	return uint64(crc32.Checksum(payload, checksumTable)) & checksumMask
+}
+
+func (s slot) getOffset() int { return 4 * int(s.location>>checksumBits) }
+
+// moveTo returns s with another offset.
+func (s slot) moveTo(offset int) slot {
+	return slot{s.tag, uint64(offset/4)<<checksumBits | s.location&checksumMask}
+}
 
 // index locates the records of one bucket.
 type index struct {
@@ -153,7 +166,7 @@ func (b *bucket) searchRecords(start, end int, target key) record {
 // getCheckedRecord returns a record, and panics if its file no longer matches the slot's checksum.
 func (b *bucket) getCheckedRecord(position int) record {
 	found := b.getRecord(position)
-	if b.file != nil && crc32.Checksum(found.getPayload(), checksumTable) != b.slots[position].checksum {
+	if b.file != nil && computeChecksum(found.getPayload()) != b.slots[position].location&checksumMask {
 		panic(fmt.Errorf("record %d of bucket %s does not match its checksum", position, b.hash))
 	}
 	return found
@@ -171,10 +184,10 @@ func scanRecords(data []byte, emit func(slot)) error {
 		if err != nil {
 			return fmt.Errorf("offset %d: %w", offset, err)
 		}
-		emit(slot{parsed.computeTag(), uint32(offset / 4), crc32.Checksum(current.getPayload(), checksumTable)})
+		emit(newSlot(parsed.computeTag(), current.getPayload()).moveTo(offset))
 		offset += len(current)
 	}
-	emit(slot{offsetWords: uint32(offset / 4)})
+	emit(slot{}.moveTo(offset))
 	return nil
 }
 

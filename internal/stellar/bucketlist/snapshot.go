@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
-// ErrMergeNotRestartable reports a snapshot below protocol 12 that lacks the
-// output of a pending merge. Such a merge depends on buckets of an earlier
-// ledger, so the caller must replay from an earlier checkpoint.
+// ErrMergeNotRestartable reports a snapshot below protocol 12 that has neither
+// the output nor the shadows of a pending merge.
 var ErrMergeNotRestartable = errors.New("pending merge depends on shadow buckets and its output is not known")
 
 // Level is one level as a history archive state lists it.
@@ -32,13 +32,49 @@ type Level struct {
 // uncompressed content matched hash. It must be safe for concurrent use.
 type FetchFunc func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
 
-// Restore returns the list after ledger from its levels. Buckets that directory
-// lacks are fetched in parallel. Pending merges are restarted; Level.Next, which
-// no hash proves, is used only where a merge cannot be. The caller compares
-// Hash with the ledger's header. ctx bounds only the call.
+// BucketSource supplies buckets, as engine.Source does.
+type BucketSource interface {
+	GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
+}
+
+// MergeResolver is implemented by a BucketSource whose state files may leave out pending merges with shadows.
+type MergeResolver interface {
+	// ResolveMerges sets Next, to an output or to shadows, in the levels with the given indexes.
+	ResolveMerges(ctx context.Context, levels *archive.Levels, indexes []int) error
+}
+
+// RestoreState returns the live list of a state file. Buckets that directory
+// lacks are fetched in parallel. Pending merges are restarted; Next, which no
+// hash proves, is used only for a merge with shadows. The caller has compared
+// the state with the ledger's header. ctx bounds only the call.
+func RestoreState(ctx context.Context, directory *Directory, state *archive.State, source BucketSource) (*List, error) {
+	resolver, _ := source.(MergeResolver)
+	return restoreList(ctx, directory, state.CurrentLedger, state.Levels, source.GetBucket, resolver)
+}
+
+// Restore is RestoreState for the levels that GetSnapshot returned.
 func Restore(ctx context.Context, directory *Directory, ledger chain.Sequence, levels [LevelCount]Level, fetch FetchFunc) (*List, error) {
+	return restoreList(ctx, directory, ledger, ConvertLevels(&levels), fetch, nil)
+}
+
+// ConvertLevels returns levels in the form of a state file.
+func ConvertLevels(levels *[LevelCount]Level) (published archive.Levels) {
+	for index, current := range levels {
+		published[index].Curr, published[index].Snap = current.Curr, current.Snap
+		if current.HasNext {
+			published[index].Next.State, published[index].Next.Output = archive.NextOutput, current.Next
+		}
+	}
+	return published
+}
+
+func restoreList(ctx context.Context, directory *Directory, ledger chain.Sequence, levels archive.Levels, fetch FetchFunc, resolver MergeResolver) (*List, error) {
 	list := &List{directory: directory, ledger: ledger}
-	if err := list.restoreLevels(ctx, &levels, fetch); err != nil {
+	err := list.restoreLevels(ctx, &levels, fetch)
+	if err == nil {
+		err = list.restoreMerges(ctx, &levels, fetch, resolver)
+	}
+	if err != nil {
 		list.Close()
 		return nil, fmt.Errorf("restore the bucket list of ledger %d: %w", ledger, err)
 	}
@@ -46,35 +82,18 @@ func Restore(ctx context.Context, directory *Directory, ledger chain.Sequence, l
 	return list, nil
 }
 
-func (l *List) restoreLevels(ctx context.Context, levels *[LevelCount]Level, fetch FetchFunc) error {
+func (l *List) restoreLevels(ctx context.Context, levels *archive.Levels, fetch FetchFunc) error {
 	loaded := bucketSet{}
 	defer loaded.release()
 	var hashes []chain.Hash
-	for _, current := range levels {
-		hashes = append(hashes, current.Curr, current.Snap)
+	for index := range levels {
+		hashes = append(hashes, levels[index].Curr, levels[index].Snap)
 	}
 	if err := loaded.load(ctx, l.directory, hashes, fetch); err != nil {
 		return err
 	}
-	for index, current := range levels {
-		l.levels[index] = level{curr: loaded[current.Curr].retain(), snap: loaded[current.Snap].retain()}
-	}
-	// A merge is pending into each level whose upper neighbor has spilled. Level 1 has no shadows.
-	for index := 1; index < LevelCount && l.ledger >= getSpillInterval(index-1); index++ {
-		description := l.describeMerge(index)
-		if index > 1 && description.newer.getVersion() < versionWithoutShadows {
-			switch next := levels[index].Next; {
-			case levels[index].HasNext:
-				if err := loaded.load(ctx, l.directory, []chain.Hash{next}, fetch); err != nil {
-					return err
-				}
-				description = merge{newer: loaded[next]}
-			case description.getInputSizeBytes() > 0 || l.levels[0].curr.getVersion() >= versionWithMetadata:
-				// Even with empty inputs, a shadow of version 11 gives the output a METAENTRY.
-				return fmt.Errorf("level %d: %w", index, ErrMergeNotRestartable)
-			}
-		}
-		l.levels[index].next = newPendingMerge(description)
+	for index := range levels {
+		l.levels[index] = level{curr: loaded[levels[index].Curr].retain(), snap: loaded[levels[index].Snap].retain()}
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Lease struct {
 	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
 	// empty. Only the message that starts the lease has anchors.
 	Anchors []chain.Anchor
+	// MergeAnchors holds the anchored ledgers among bucketlist.ListProofCheckpoints(Range.First-1).
+	MergeAnchors []chain.Anchor
 	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
 	// uses only if no other mirror answers.
 	AvoidMirrors []string

@@ -1,0 +1,84 @@
+package bucketlist
+
+import (
+	"context"
+	"fmt"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// FirstProvableLevel is the first level whose merges start and end directly after a checkpoint ledger.
+// A merge that is pending into a smaller level at a checkpoint is committed by the next ledger.
+const FirstProvableLevel = 4
+
+// GetProofCheckpoints returns the two checkpoints that can each prove the merge
+// which is pending into a level, from FirstProvableLevel, after ledger. The
+// levels of before are its shadows, and the level's curr at after is its output.
+func GetProofCheckpoints(ledger chain.Sequence, index int) (before, after chain.Sequence) {
+	commit := getCommitLedger(ledger, index)
+	return commit - getSpillInterval(index-1) - 1, commit.Checkpoint()
+}
+
+// ListProofCheckpoints returns GetProofCheckpoints of each merge that is pending after ledger.
+func ListProofCheckpoints(ledger chain.Sequence) (checkpoints []chain.Sequence) {
+	for index := FirstProvableLevel; hasPendingMerge(ledger, index); index++ {
+		before, after := GetProofCheckpoints(ledger, index)
+		checkpoints = append(checkpoints, before, after)
+	}
+	return checkpoints
+}
+
+// hasPendingMerge reports whether the level above index has spilled by ledger.
+func hasPendingMerge(ledger chain.Sequence, index int) bool {
+	return index < LevelCount && ledger >= getSpillInterval(index-1)
+}
+
+// needsShadows reports whether the output of the merge pending into a level may depend on buckets of an earlier ledger.
+func (l *List) needsShadows(index int) bool {
+	description := l.describeMerge(index)
+	// Even with empty inputs, a shadow of version 11 gives the output a METAENTRY.
+	return index > 1 && description.newer.getVersion() < versionWithoutShadows &&
+		(description.getInputSizeBytes() > 0 || l.levels[0].curr.getVersion() >= versionWithMetadata)
+}
+
+// restoreMerges restarts the pending merges of a list whose buckets are loaded. resolver may be nil.
+func (l *List) restoreMerges(ctx context.Context, levels *archive.Levels, fetch FetchFunc, resolver MergeResolver) error {
+	var unknown []int
+	for index := 1; hasPendingMerge(l.ledger, index); index++ {
+		if !l.needsShadows(index) {
+			levels[index].Next = archive.Next{}
+		} else if !levels[index].Next.IsUsable() {
+			unknown = append(unknown, index)
+		}
+	}
+	if len(unknown) > 0 {
+		if resolver == nil {
+			return fmt.Errorf("level %d: %w", unknown[0], ErrMergeNotRestartable)
+		}
+		if err := resolver.ResolveMerges(ctx, levels, unknown); err != nil {
+			return err
+		}
+	}
+	var hashes []chain.Hash
+	for index := 1; hasPendingMerge(l.ledger, index); index++ {
+		hashes = append(hashes, levels[index].Next.ListBuckets()...)
+	}
+	loaded := bucketSet{}
+	defer loaded.release()
+	if err := loaded.load(ctx, l.directory, hashes, fetch); err != nil {
+		return err
+	}
+	for index := 1; hasPendingMerge(l.ledger, index); index++ {
+		description, next := l.describeMerge(index), &levels[index].Next
+		if next.State == archive.NextOutput {
+			description = merge{newer: loaded[next.Output]}
+		} else {
+			for _, hash := range next.ListBuckets() {
+				description.shadows = append(description.shadows, loaded[hash])
+			}
+		}
+		l.levels[index].next = newPendingMerge(description)
+	}
+	return nil
+}
