@@ -88,7 +88,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 			},
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
 			Replicas: node.Replicas, Stores: node.Stores, Workers: node.Workers,
-			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURL: node.NetworkURL,
+			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
 			ReadThrough: options.readThrough,
 		})

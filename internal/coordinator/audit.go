@@ -34,7 +34,7 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	if firstIncomplete := l.size.Range(len(l.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
 		audit.BoundariesThrough = firstIncomplete.First - 1
 	}
-	if l.options.NetworkURL != "" {
+	if len(l.options.NetworkURLs) > 0 {
 		audit.Trust.NetworkURL = l.survey.network.String()
 	}
 	highest := &audit.Trust.HighestAnchor

@@ -47,7 +47,7 @@ type condition struct {
 func (l *leader) updateCondition(now time.Time) {
 	c := &l.condition
 	target := l.getTarget()
-	isTargetKnown := l.options.NetworkURL == "" || l.network.tip > 0
+	isTargetKnown := len(l.options.NetworkURLs) == 0 || l.network.tip > 0
 	if l.isReady() && isTargetKnown && l.reported.Ledger >= target && l.reported.Ledger > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = l.reported.Ledger, now
 	}

@@ -53,7 +53,7 @@ type Options struct {
 
 	Mirrors       []protocol.MirrorConfig
 	TrustedHashes []chain.Anchor // in ascending order
-	NetworkURL    string
+	NetworkURLs   []string
 	ReadThrough   bool
 
 	// TransientTimeout is how long a file may fail without a definite answer.

@@ -109,7 +109,7 @@ func (l *leader) run() error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { l.end(l.saveCatalog()) })
-	if l.options.NetworkURL != "" {
+	if len(l.options.NetworkURLs) > 0 {
 		background.Go(l.pollNetwork)
 	}
 	ticker := time.NewTicker(tickInterval)
@@ -169,7 +169,7 @@ func isClosed(channel <-chan struct{}) bool {
 // updateSettings replaces settings and storeList if they are out of date, and then wakes every session.
 func (l *leader) updateSettings() {
 	settings := &protocol.Settings{
-		Identity: l.metadata.Identity, Replicas: l.options.Replicas, Mirrors: l.listMirrors(), NetworkURL: l.options.NetworkURL,
+		Identity: l.metadata.Identity, Replicas: l.options.Replicas, Mirrors: l.listMirrors(), NetworkURLs: l.options.NetworkURLs,
 		TransientTimeout: l.options.TransientTimeout, ReadThrough: l.options.ReadThrough,
 	}
 	fetcherCount := max(1, len(l.workers))

@@ -78,7 +78,7 @@ func (l *leader) buildStatus() *protocol.Status {
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
 		Errors: l.listProblems(now), Mirrors: l.mirrorUse.listStatus(l.listMirrors()), Workers: l.scheduler.ListWorkers(),
 		Identity: l.metadata.Identity, Replicas: l.options.Replicas, Leader: l.options.Name, Epoch: l.metadata.Record.Epoch,
-		Following: l.options.NetworkURL != "", Progress: l.condition.progress, Ranges: l.scheduler.ListRanges(l.reported.Ledger, target),
+		Following: len(l.options.NetworkURLs) > 0, Progress: l.condition.progress, Ranges: l.scheduler.ListRanges(l.reported.Ledger, target),
 		Halt: l.condition.halt,
 	}
 	progress := &status.Progress
@@ -112,7 +112,7 @@ func (l *leader) getTipAge(now time.Time) time.Duration {
 		return 0
 	}
 	age := now.Sub(time.Unix(l.reported.CloseTime, 0))
-	if l.options.NetworkURL != "" && !l.condition.caughtUpTime.IsZero() {
+	if len(l.options.NetworkURLs) > 0 && !l.condition.caughtUpTime.IsZero() {
 		age = min(age, now.Sub(l.condition.caughtUpTime))
 	}
 	return max(age, 0)

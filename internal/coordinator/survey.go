@@ -53,8 +53,8 @@ type surveyor struct {
 func newSurveyor(options Options) (*surveyor, error) {
 	s := &surveyor{options: options, passphraseFound: make(chan struct{}), done: make(chan struct{})}
 	err := s.anchors.Add(options.TrustedHashes...)
-	if err == nil && options.NetworkURL != "" {
-		s.network, err = tip.NewClient(options.NetworkURL)
+	if err == nil && len(options.NetworkURLs) > 0 {
+		s.network, err = tip.NewClient(options.NetworkURLs...)
 	}
 	if err == nil {
 		s.pool, err = mirror.NewPool(mirror.Config{Mirrors: options.Mirrors, TransientTimeout: options.TransientTimeout})

@@ -171,5 +171,5 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.state, Target: l.getTarget(), Following: l.options.NetworkURL != ""}, nil
+	return &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.state, Target: l.getTarget(), Following: len(l.options.NetworkURLs) > 0}, nil
 }

@@ -135,7 +135,7 @@ func (l *leader) startScheduling(now time.Time) bool {
 		wait = coldWorkerWait
 	}
 	isAdopting := l.metadata.Record.Epoch > 1 && now.Sub(l.startTime) < wait && (l.options.Workers == 0 || len(l.workers) < l.options.Workers)
-	if isAdopting || !isClosed(l.survey.done) || (l.options.NetworkURL != "" && !l.network.wasPolled) {
+	if isAdopting || !isClosed(l.survey.done) || (len(l.options.NetworkURLs) > 0 && !l.network.wasPolled) {
 		return false
 	}
 	l.scheduler.SetEstimate(l.survey.estimate)

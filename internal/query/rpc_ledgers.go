@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"strconv"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -96,14 +97,14 @@ func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequ
 	first := chain.Sequence(request.StartLedger)
 	if cursor != "" {
 		previous, err := strconv.ParseUint(cursor, 10, 32)
-		if err != nil || previous >= uint64(watermark.Ledger) {
-			return nil, newArgumentError("cursor ('%.40s') must be between the oldest ledger: %d and the latest ledger: %d for this rpc instance",
-				cursor, oldestLedger, watermark.Ledger)
+		if err != nil || previous == math.MaxUint32 {
+			return nil, newArgumentError("cursor ('%.40s') must be at or above the oldest ledger: %d for this rpc instance", cursor, oldestLedger)
 		}
 		first = chain.Sequence(previous + 1)
 	}
 	page := &rpcPage{xdrNames: []string{"headerXdr", "metadataXdr"}}
-	for ledger, err := range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: min(first+chain.Sequence(limit.itemCount)-1, watermark.Ledger)}) {
+	last := chain.Sequence(min(uint64(first)+uint64(limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
+	for ledger, err := range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
 		if err != nil {
 			return nil, err
 		}

@@ -212,7 +212,7 @@ func TestRPCErrors(t *testing.T) {
 			{"getLedgers", `{"startLedger":201}`, -32600, "oldest ledger: 1 and the latest ledger: 200"},
 			{"getLedgers", `{"startLedger":1,"pagination":{"limit":201}}`, -32600, "limit must not exceed 200"},
 			{"getLedgers", `{"startLedger":1,"pagination":{"cursor":"5"}}`, -32600, "cannot both be set"},
-			{"getLedgers", `{"pagination":{"cursor":"200"}}`, -32602, "latest ledger: 200"},
+			{"getLedgers", `{"pagination":{"cursor":"4294967295"}}`, -32602, "oldest ledger: 1"},
 			{"getLedgers", `{"startLedger":1,"xdrFormat":"json"}`, -32602, "xdrFormat"},
 			{"getTransactions", `{}`, -32600, "start ledger (0)"},
 			{"getTransactions", `{"pagination":{"cursor":"5"}}`, -32602, "cursor"},

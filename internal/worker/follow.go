@@ -164,7 +164,7 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 		if latest, err := f.node.network.Load().GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
 			break
 		}
-		if !wait.Sleep(f.ctx, idlePollInterval) {
+		if !wait.Sleep(f.ctx, maxPollInterval) {
 			return context.Cause(f.ctx)
 		}
 	}

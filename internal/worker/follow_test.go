@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ func (f *fixture) startNetwork(retentionLedgers int) *network.Network {
 	f.t.Cleanup(live.Close)
 	server := httptest.NewServer(live)
 	f.t.Cleanup(server.Close)
-	f.settings.NetworkURL = server.URL
+	f.settings.NetworkURLs = []string{server.URL}
 	return live
 }
 
@@ -110,17 +111,29 @@ func TestFollowerReportsMissingInputBehindTheWindow(t *testing.T) {
 	requireEqual(t, "segments", makeRanges(128, 191), f.stores[0].listRanges())
 }
 
-func TestPollScheduleIsTightOnlyAroundTheExpectedClose(t *testing.T) {
-	var schedule pollSchedule
-	startTime := time.Unix(0, 0)
-	requireEqual(t, "delay without history", tightPollInterval, schedule.getDelay(startTime.Add(time.Second), startTime))
-	for _, seconds := range []int64{5, 10, 16} {
-		schedule.recordArrival(time.Unix(seconds, 0))
-	}
-	for elapsed, expected := range map[time.Duration]time.Duration{
-		time.Second: idlePollInterval, 4400 * time.Millisecond: 100 * time.Millisecond,
-		5 * time.Second: tightPollInterval, 7 * time.Second: tightPollInterval, time.Minute: idlePollInterval,
+func TestPollScheduleSpendsFewRequestsNearEachClose(t *testing.T) {
+	for name, test := range map[string]struct{ interval, jitter, maxMeanLatency time.Duration }{
+		"steady":   {5 * time.Second, 1, 100 * time.Millisecond},
+		"uneven":   {4500 * time.Millisecond, 2 * time.Second, 300 * time.Millisecond},
+		"frequent": {100 * time.Millisecond, 1, 2 * minPollInterval},
 	} {
-		requireEqual(t, "delay after "+elapsed.String(), expected, schedule.getDelay(time.Unix(16, 0).Add(elapsed), startTime))
+		const closeCount = 200
+		var schedule pollSchedule
+		var latency time.Duration
+		random, pollCount := rand.New(rand.NewPCG(1, 2)), 0
+		now := time.Unix(1, 0)
+		closeTime := now
+		for range closeCount {
+			for closeTime = closeTime.Add(test.interval + time.Duration(random.Int64N(int64(test.jitter)))); now.Before(closeTime); pollCount++ {
+				now = now.Add(schedule.getDelay(now))
+			}
+			schedule.recordArrival(now, 1)
+			latency += now.Sub(closeTime)
+		}
+		if pollCount > 7*closeCount || latency/closeCount > test.maxMeanLatency {
+			t.Errorf("%s: expected at most 7 polls a close and a mean latency of %v, actual %d polls for %d closes and %v",
+				name, test.maxMeanLatency, pollCount, closeCount, latency/closeCount)
+		}
+		requireEqual(t, "delay after the network has stopped", maxPollInterval, schedule.getDelay(now.Add(time.Minute)))
 	}
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"ledgersync/internal/engine"
@@ -21,8 +22,8 @@ type node struct {
 	source    *source
 	engine    engine.Engine
 	// network is nil until a network URL is configured.
-	network    atomic.Pointer[tip.Client]
-	networkURL string
+	network     atomic.Pointer[tip.Client]
+	networkURLs []string
 }
 
 func makeMirrorConfig(settings *protocol.Settings) mirror.Config {
@@ -58,12 +59,13 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 	if err := n.identity.CheckMatch(settings.Identity); err != nil {
 		return err
 	}
-	if settings.NetworkURL != "" && settings.NetworkURL != n.networkURL {
-		client, err := tip.NewClient(settings.NetworkURL)
+	if len(settings.NetworkURLs) > 0 && !slices.Equal(settings.NetworkURLs, n.networkURLs) {
+		client, err := tip.NewClient(settings.NetworkURLs...)
 		if err != nil {
 			return err
 		}
-		n.networkURL = settings.NetworkURL
+		client.RequirePassphrase(n.identity.Passphrase)
+		n.networkURLs = settings.NetworkURLs
 		if previous := n.network.Swap(client); previous != nil {
 			previous.Close()
 		}

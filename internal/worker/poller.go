@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,46 +12,12 @@ import (
 )
 
 const (
-	tightPollInterval = 20 * time.Millisecond
-	idlePollInterval  = 200 * time.Millisecond
-	// assumedCloseInterval stands in until two closes have been seen.
-	assumedCloseInterval = 5 * time.Second
 	// pageBytes is the intended size of a page's transactions. Its meta is some eight times as large.
 	pageBytes          = 512 << 10
 	minPageLedgers     = 2
 	initialPageLedgers = 8
 	maxQueuedPages     = 1024
 )
-
-// pollSchedule polls tightly around the expected close time, and cheaply otherwise.
-type pollSchedule struct {
-	lastArrival time.Time
-	gaps        []time.Duration // the most recent times between arrivals
-}
-
-// recordArrival notes that a ledger arrived that the previous poll did not find.
-func (s *pollSchedule) recordArrival(now time.Time) {
-	const gapCount = 8
-	if !s.lastArrival.IsZero() {
-		s.gaps = append(s.gaps[max(0, len(s.gaps)-gapCount+1):], now.Sub(s.lastArrival))
-	}
-	s.lastArrival = now
-}
-
-// getDelay returns the time until the next poll, for a poller that began at startTime.
-func (s *pollSchedule) getDelay(now, startTime time.Time) time.Duration {
-	earliest, latest, elapsed := time.Duration(0), assumedCloseInterval, now.Sub(startTime)
-	if !s.lastArrival.IsZero() {
-		elapsed = now.Sub(s.lastArrival)
-	}
-	if len(s.gaps) > 0 {
-		earliest, latest = slices.Min(s.gaps)*9/10, slices.Max(s.gaps)
-	}
-	if elapsed > 2*latest+time.Second {
-		return idlePollInterval // the network has stopped
-	}
-	return min(max(earliest-elapsed, tightPollInterval), idlePollInterval)
-}
 
 // ledgerPage is consecutive ledgers from the network.
 type ledgerPage struct {
@@ -79,7 +44,7 @@ func (p *poller) raiseLatest(ledger chain.Sequence) {
 // pollLedgers sends pages from next on, until ctx ends.
 func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 	var schedule pollSchedule
-	startTime, limit, hasWaited, margin := time.Now(), initialPageLedgers, false, chain.Sequence(0)
+	limit, hasWaited, margin := initialPageLedgers, false, chain.Sequence(0)
 	for ctx.Err() == nil {
 		network := p.lease.node.network.Load()
 		ledgers, err := network.GetLedgers(ctx, next, limit)
@@ -96,18 +61,15 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			continue
 		case isOutside:
 			hasWaited = true
-			wait.Sleep(ctx, schedule.getDelay(time.Now(), startTime))
+			wait.Sleep(ctx, schedule.getDelay(time.Now()))
 			continue
-		case hasWaited:
-			schedule.recordArrival(time.Now())
 		}
-		next, hasWaited, margin = ledgers[len(ledgers)-1].Sequence+1, false, 0
-		if len(ledgers) == limit {
-			if latest, err := network.GetLatestAnchor(ctx); err == nil {
-				p.raiseLatest(latest.Ledger)
-			}
+		next, margin = ledgers[len(ledgers)-1].Sequence+1, 0
+		p.raiseLatest(max(next-1, network.GetLatestSeen()))
+		isAtTip := next > p.getLatest()
+		if isAtTip && hasWaited {
+			schedule.recordArrival(time.Now(), len(ledgers))
 		}
-		p.raiseLatest(next - 1)
 		sizeBytes := countBytes(ledgers)
 		limit = max(min(int(pageBytes*int64(len(ledgers))/sizeBytes), 4*limit, tip.MaxPageLedgers), minPageLedgers)
 		page := ledgerPage{ledgers: ledgers, reservedBytes: p.lease.worker.memory.followerInput.reserveBytes(ctx, sizeBytes)}
@@ -115,6 +77,9 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 		case p.pages <- page:
 		case <-ctx.Done():
 			p.releasePage(page)
+		}
+		if hasWaited = hasWaited || isAtTip; isAtTip {
+			wait.Sleep(ctx, schedule.getDelay(time.Now()))
 		}
 	}
 }
@@ -136,6 +101,6 @@ func (p *poller) checkAnswer(ctx context.Context, err error) bool {
 	case time.Since(p.failingSince) > problemDelay && ctx.Err() == nil:
 		problems.raiseProblem(problemNetwork, err)
 	}
-	wait.Sleep(ctx, min(max(time.Since(p.failingSince), tightPollInterval), time.Second))
+	wait.Sleep(ctx, min(max(time.Since(p.failingSince), minPollInterval), maxPollInterval))
 	return false
 }

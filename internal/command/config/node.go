@@ -28,7 +28,7 @@ type Node struct {
 	Mirrors           []string // as ParseMirror reads them
 	TrustedHashesFile string
 	TrustedHashes     []string // LEDGER:HASH
-	NetworkURL        string
+	NetworkURLs       []string
 
 	Engine, Passphrase        string
 	SegmentLedgers            int
@@ -45,7 +45,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
 	flags.StringVar(&n.TrustedHashesFile, "trusted-hashes", n.TrustedHashesFile, "`file` of trusted ledger hashes, as written by stellar-core verify-checkpoints")
 	flags.StringArrayVar(&n.TrustedHashes, "trusted-hash", n.TrustedHashes, "trusted ledger hash as `LEDGER:HASH` (repeatable)")
-	flags.StringVar(&n.NetworkURL, "network", n.NetworkURL, "`URL` of a trusted Stellar RPC endpoint whose tip the node follows")
+	flags.StringArrayVar(&n.NetworkURLs, "network", n.NetworkURLs, "`URL` of a trusted Stellar RPC endpoint whose tip the node follows (repeatable)")
 	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes every transaction, none only proves files by hash")
 	flags.StringVar(&n.Passphrase, "network-passphrase", n.Passphrase, "network `passphrase` (default: found from the mirrors and the trust source)")
 	flags.IntVar(&n.SegmentLedgers, "segment-ledgers", n.SegmentLedgers, "ledgers in a segment, a multiple of 64, fixed when the node is created (default 256)")
@@ -76,20 +76,21 @@ func (n *Node) Resolve() (sources Sources, err error) {
 	if sources.Mirrors, err = n.ResolveMirrors(); err != nil {
 		return sources, err
 	}
-	if n.TrustedHashesFile == "" && len(n.TrustedHashes) == 0 && n.NetworkURL == "" {
+	if n.TrustedHashesFile == "" && len(n.TrustedHashes) == 0 && len(n.NetworkURLs) == 0 {
 		return sources, errors.New("no source of trust: give --trusted-hashes FILE, --trusted-hash LEDGER:HASH or --network URL, since mirrors alone prove nothing")
 	}
-	if n.NetworkURL != "" {
-		client, err := tip.NewClient(n.NetworkURL)
+	n.NetworkURLs = slices.DeleteFunc(n.NetworkURLs, func(text string) bool { return text == "" })
+	for _, networkURL := range n.NetworkURLs {
+		client, err := tip.NewClient(networkURL)
 		if err != nil {
-			return sources, fmt.Errorf("--network %.100q: %w", extractHost(n.NetworkURL), err)
+			return sources, fmt.Errorf("--network %.100q: %w", extractHost(networkURL), err)
 		}
 		client.Close()
 	}
 	if sources.Anchors, err = archive.LoadAnchors(n.TrustedHashesFile, n.TrustedHashes); err != nil {
 		return sources, err
 	}
-	if len(sources.Anchors) == 0 && n.NetworkURL == "" {
+	if len(sources.Anchors) == 0 && len(n.NetworkURLs) == 0 {
 		return sources, fmt.Errorf("no source of trust: --trusted-hashes %s has no hashes", n.TrustedHashesFile)
 	}
 	return sources, nil

@@ -69,7 +69,7 @@ func Run(ctx context.Context, options Options) error {
 
 	warnings := make(chan string, len(sources.Mirrors)+3) // one for each mirror, the network, the trusted hash and the disk
 	checks := preflight.Options{
-		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURL: spec.Node.NetworkURL,
+		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
 		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",
 		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: stored.Record.Watermark.Ledger,
 		Warn: func(message string) { warnings <- message },

@@ -32,9 +32,9 @@ const (
 
 // Options describes the sync.
 type Options struct {
-	Mirrors    []protocol.MirrorConfig
-	Anchors    []chain.Anchor // ascending
-	NetworkURL string
+	Mirrors     []protocol.MirrorConfig
+	Anchors     []chain.Anchor // ascending
+	NetworkURLs []string
 	// Passphrase, if not empty, is that of the chain, according to PassphraseSource.
 	Passphrase, PassphraseSource string
 	// IsResuming turns unreachable sources into warnings, since the node can serve what it has.
@@ -90,7 +90,7 @@ func startChecks(ctx context.Context, options Options, background *sync.WaitGrou
 	if len(options.Anchors) > 0 {
 		target = options.Anchors[len(options.Anchors)-1].Ledger
 	}
-	if options.NetworkURL != "" {
+	if len(options.NetworkURLs) > 0 {
 		latest, err := options.checkNetwork(ctx)
 		if err != nil {
 			return err
@@ -149,13 +149,15 @@ func (o *Options) warnOfMirrors(results []probe, pending <-chan probe, pendingCo
 
 // checkNetwork returns the network's latest ledger, or 0 if it is unknown, and adopts its passphrase.
 func (o *Options) checkNetwork(parent context.Context) (chain.Sequence, error) {
-	client, err := tip.NewClient(o.NetworkURL)
+	client, err := tip.NewClient(o.NetworkURLs...)
 	if err != nil {
 		return 0, err
 	}
 	defer client.Close()
-	if parsed, err := url.Parse(o.NetworkURL); err == nil && parsed.Scheme == "http" && !endpoint.IsLoopback(parsed.Hostname()) {
-		o.warnf("--network %s is a source of trust but is not authenticated; use https unless the path to it is trusted", client)
+	for _, networkURL := range o.NetworkURLs {
+		if parsed, err := url.Parse(networkURL); err == nil && parsed.Scheme == "http" && !endpoint.IsLoopback(parsed.Hostname()) {
+			o.warnf("--network http://%s is a source of trust but is not authenticated; use https unless the path to it is trusted", parsed.Host)
+		}
 	}
 	ctx, cancel := context.WithTimeout(parent, startTimeout)
 	defer cancel()

@@ -34,7 +34,7 @@ func TestRunRefusesOnlyWhatCannotWork(t *testing.T) {
 		"the same when resuming":      {mirrors: []string{empty}, options: Options{IsResuming: true}, expectedWarning: empty},
 		"outage":                      {mirrors: []string{outage.URL}, expectedWarning: "503"},
 		"another chain":               {mirrors: []string{good}, options: Options{IsResuming: true, Passphrase: "other"}, expectedError: "another chain"},
-		"network is not RPC":          {mirrors: []string{good}, options: Options{NetworkURL: outage.URL}, expectedError: "--network " + outage.URL},
+		"network is not RPC":          {mirrors: []string{good}, options: Options{NetworkURLs: []string{outage.URL}}, expectedError: "--network " + outage.URL},
 		"small disk": {
 			mirrors: []string{good}, options: Options{Replicas: 4096, Anchors: []chain.Anchor{{Ledger: math.MaxInt32}}}, expectedWarning: "need an estimated",
 		},

@@ -35,7 +35,7 @@ func (o *Options) checkTrustedHash(ctx context.Context) {
 	case !isAnswered || hasAnswer(protocol.AnswerTransient):
 	case hasAnswer(protocol.AnswerInvalid):
 		o.warnf("no mirror matches the trusted hash %d:%s; check that it is a ledger hash of this network: %v", anchor.Ledger, anchor.Hash, err)
-	case o.NetworkURL == "":
+	case len(o.NetworkURLs) == 0:
 		o.warnf("no mirror has published trusted ledger %d; the sync will wait for %s", anchor.Ledger, failure.Failure.Path)
 	}
 }

@@ -86,7 +86,7 @@ func (n *Network) getLedgers(_ context.Context, request rpc.GetLedgersRequest) (
 	if err != nil {
 		return nil, err
 	}
-	page := window[start-oldest.Sequence:]
+	page := window[min(int(start-oldest.Sequence), len(window)):]
 	page = page[:min(limit, len(page))]
 	response := &rpc.GetLedgersResponse{
 		Ledgers:      make([]rpc.LedgerInfo, len(page)),
@@ -109,7 +109,7 @@ func (n *Network) getLedgers(_ context.Context, request rpc.GetLedgersRequest) (
 	return response, nil
 }
 
-// parsePage returns the first ledger of a page, which is within available, and its size limit.
+// parsePage returns the first ledger of a page, which only a cursor puts after available, and its size limit.
 func parsePage(request rpc.GetLedgersRequest, available rpc.LedgerSeqRange) (start chain.Sequence, limit int, err error) {
 	if err := request.Validate(maxPageLedgers, available); err != nil {
 		return 0, 0, &jrpc2.Error{Code: jrpc2.InvalidRequest, Message: err.Error()}
@@ -126,10 +126,9 @@ func parsePage(request rpc.GetLedgersRequest, available rpc.LedgerSeqRange) (sta
 	}
 	if request.Pagination.Cursor != "" {
 		cursor, err := strconv.ParseUint(request.Pagination.Cursor, 10, 32)
-		if err != nil || !rpc.IsLedgerWithinRange(uint32(cursor+1), available) {
+		if err != nil || uint32(cursor)+1 < available.FirstLedger {
 			return 0, 0, &jrpc2.Error{Code: jrpc2.InvalidParams, Message: fmt.Sprintf(
-				"cursor ('%.40s') must be between the oldest ledger: %d and the latest ledger: %d for this rpc instance",
-				request.Pagination.Cursor, available.FirstLedger, available.LastLedger)}
+				"cursor ('%.40s') must be at or above the oldest ledger: %d for this rpc instance", request.Pagination.Cursor, available.FirstLedger)}
 		}
 		start = chain.Sequence(cursor + 1)
 	}

@@ -120,7 +120,10 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
 	spec.Node.Engine, spec.Node.SegmentLedgers = cmp.Or(r.Node.Engine, counts.Engine), cmp.Or(r.Node.SegmentLedgers, counts.SegmentLedgers)
 	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
-	spec.Node.Mirrors, spec.Node.NetworkURL = r.environment.mirrors.urls, r.environment.reference.NetworkURL
+	spec.Node.Mirrors = r.environment.mirrors.urls
+	if networkURL := r.environment.reference.NetworkURL; networkURL != "" {
+		spec.Node.NetworkURLs = []string{networkURL}
+	}
 	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
 		r.report.Figures = "emulated"
 		spec.WorkerCommand = []string{"sim", "worker", "--delay-per-ledger", perLedger.String()}

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	maxRetryAfter = 10 * time.Minute
 	// maxErrorBodyBytes is the largest error body that is read to keep its connection.
 	maxErrorBodyBytes = 16 << 10
 )
@@ -159,7 +158,7 @@ func checkReply(reply *http.Response, request fileRequest) error {
 	case code == http.StatusNotFound:
 		return &missingError{"missing (HTTP status 404)"}
 	default:
-		return &statusError{code: code, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"), time.Now())}
+		return &statusError{code: code, retryAfter: httpclient.ParseRetryAfter(reply.Header.Get("Retry-After"), time.Now())}
 	}
 }
 
@@ -178,16 +177,6 @@ func parseFileBytes(reply *http.Response) int64 {
 func isGzipEncoded(reply *http.Response) bool {
 	encoding := strings.ToLower(reply.Header.Get("Content-Encoding"))
 	return encoding == "gzip" || encoding == "x-gzip"
-}
-
-func parseRetryAfter(value string, now time.Time) time.Duration {
-	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
-		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
-	}
-	if date, err := http.ParseTime(value); err == nil {
-		return max(0, min(date.Sub(now), maxRetryAfter))
-	}
-	return 0
 }
 
 func openLocalFile(path string) (*response, error) {

@@ -1,126 +1,246 @@
-// Package tip is the client of the trusted Stellar RPC endpoint, which supplies
-// the newest ledgers and their hashes. Each call makes one attempt.
+// Package tip is the client of the trusted Stellar RPC endpoints, which supply
+// the newest ledgers and their hashes. A call tries each endpoint once, apart
+// from the repeats that an endpoint's rate limit or page limit asks for.
 package tip
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"net/url"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
-	// maxReplyBytes bounds one reply. A ledger of the public network takes a few MiB.
-	maxReplyBytes = 256 << 20
-	// stallTimeout is how long a call may receive nothing.
-	stallTimeout = 5 * time.Second
-	// maxMessageCharacters bounds the endpoint's text in an error.
-	maxMessageCharacters = 300
+	// staleTimeout is how long the preferred endpoint may report no new ledger before the next one is preferred.
+	staleTimeout = 10 * time.Second
+	// slowAnswerTimeout is how long a call to all endpoints waits for the others after one has answered.
+	slowAnswerTimeout = 500 * time.Millisecond
 )
 
-// Client calls one endpoint. It is safe for concurrent use. Its errors name the
-// endpoint by scheme and host alone, since providers put keys in the path too.
+// Client calls the endpoints of one network. It is safe for concurrent use.
 type Client struct {
-	url        string
-	name       string
-	httpClient *http.Client
-	latest     atomic.Pointer[Latest]
-	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
-	largeReplyAnchor atomic.Pointer[chain.Anchor]
+	endpoints []*endpoint
+	// passphrase is that of the network. With several endpoints, one that reports another is not used.
+	passphrase atomic.Pointer[string]
+
+	mutex          sync.Mutex
+	preferredIndex int
+	latestSeen     chain.Sequence
+	progressTime   time.Time // of the last change of latestSeen or preferredIndex
 }
 
-// NewClient returns a client for an http or https URL, which may contain credentials.
-func NewClient(rawURL string) (*Client, error) {
-	parsed, err := url.Parse(rawURL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, errors.New("the network URL is not of the form http[s]://HOST[:PORT][/PATH]")
+// NewClient returns a client for http or https URLs, which may contain credentials.
+func NewClient(rawURLs ...string) (*Client, error) {
+	if len(rawURLs) == 0 {
+		return nil, errors.New("no network URL is given")
 	}
-	transport := httpclient.NewTransport()
-	transport.DisableCompression = false // base64 shrinks; maxReplyBytes limits the inflated reply
-	httpClient := &http.Client{Transport: transport, CheckRedirect: httpclient.RequireSameOrigin}
-	return &Client{url: rawURL, name: httpclient.GetOrigin(parsed), httpClient: httpClient}, nil
+	c := &Client{progressTime: time.Now()}
+	for _, rawURL := range rawURLs {
+		e, err := newEndpoint(rawURL)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, e)
+	}
+	return c, nil
 }
+
+// RequirePassphrase states the network. Without it, the first endpoint that answers does.
+func (c *Client) RequirePassphrase(passphrase string) { c.passphrase.Store(&passphrase) }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
-
-// String returns the endpoint without credentials.
-func (c *Client) String() string { return c.name }
-
-// rpcError is the error object of a JSON-RPC reply.
-type rpcError struct {
-	Code    int    `json:"code"`
-	Message string `json:"message"`
+func (c *Client) Close() {
+	for _, e := range c.endpoints {
+		e.httpClient.CloseIdleConnections()
+	}
 }
 
-func (e *rpcError) Error() string {
-	return fmt.Sprintf("error %d: %.*q", e.Code, maxMessageCharacters, e.Message)
+// String returns the endpoints without credentials.
+func (c *Client) String() string {
+	names := make([]string, len(c.endpoints))
+	for index, e := range c.endpoints {
+		names[index] = e.name
+	}
+	return strings.Join(names, ", ")
 }
 
-// callMethod decodes the result of a JSON-RPC 2.0 call into result.
-func (c *Client) callMethod(ctx context.Context, method string, parameters, result any) error {
-	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
-	defer stall.Stop()
-	err := c.exchangeMessages(ctx, stall, method, parameters, result)
-	if err == nil {
+// GetLatestSeen returns the newest ledger that any reply has named, without a request.
+func (c *Client) GetLatestSeen() chain.Sequence {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.latestSeen
+}
+
+// GetPassphrase returns the network passphrase. It fails if two endpoints report different ones.
+func (c *Client) GetPassphrase(ctx context.Context) (string, error) {
+	type answer struct{ name, passphrase string }
+	answers, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (answer, error) {
+		passphrase, err := e.getPassphrase(ctx)
+		return answer{e.name, passphrase}, err
+	})
+	if err != nil {
+		return "", err
+	}
+	for _, other := range answers {
+		if other.passphrase != answers[0].passphrase {
+			return "", &MixedNetworksError{other.name, other.passphrase, answers[0].passphrase}
+		}
+	}
+	c.passphrase.CompareAndSwap(nil, &answers[0].passphrase)
+	return answers[0].passphrase, nil
+}
+
+// MixedNetworksError reports an endpoint of another network than the others.
+type MixedNetworksError struct{ Endpoint, Passphrase, ExpectedPassphrase string }
+
+func (e *MixedNetworksError) Error() string {
+	return fmt.Sprintf("network %s has the passphrase %.100q, expected %.100q as at the other endpoints", e.Endpoint, e.Passphrase, e.ExpectedPassphrase)
+}
+
+// GetLatestAnchor returns the newest ledger of any endpoint.
+func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
+	anchors, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (chain.Anchor, error) {
+		if err := c.checkNetwork(ctx, e); err != nil {
+			return chain.Anchor{}, err
+		}
+		return e.getLatestAnchor(ctx)
+	})
+	if err != nil {
+		return chain.Anchor{}, err
+	}
+	return slices.MaxFunc(anchors, func(a, b chain.Anchor) int { return int(a.Ledger) - int(b.Ledger) }), nil
+}
+
+// GetLatest returns the newest ledger and the window of one endpoint. It makes a
+// second request only when the newest ledger has changed. If the endpoint refuses
+// getLedgers, the window is the newest ledger alone.
+func (c *Client) GetLatest(ctx context.Context) (Latest, error) {
+	return callPreferred(ctx, c, func(e *endpoint) (Latest, error) { return e.getLatest(ctx) })
+}
+
+// GetAnchor returns the hash of ledger, or an OutOfWindowError.
+func (c *Client) GetAnchor(ctx context.Context, ledger chain.Sequence) (chain.Anchor, error) {
+	return callPreferred(ctx, c, func(e *endpoint) (chain.Anchor, error) { return e.getAnchor(ctx, ledger) })
+}
+
+// GetLedgers returns between 1 and limit consecutive ledgers from first, or an
+// OutOfWindowError. They are canonical engine input: each has its header and
+// transactions, matches its header's hashes, and links to the one before it.
+func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
+	return callPreferred(ctx, c, func(e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
+}
+
+func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
+	if len(c.endpoints) == 1 {
 		return nil
 	}
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
-	} else if wrapper, ok := errors.AsType[*url.Error](err); ok {
-		err = wrapper.Err // the wrapper quotes the URL
-	}
-	return fmt.Errorf("%s at network %s: %w", method, c.name, err)
-}
-
-func (c *Client) exchangeMessages(ctx context.Context, stall *httpclient.StallTimer, method string, parameters, result any) error {
-	body, err := json.Marshal(struct {
-		Version    string `json:"jsonrpc"`
-		ID         int    `json:"id"`
-		Method     string `json:"method"`
-		Parameters any    `json:"params,omitempty"`
-	}{"2.0", 1, method, parameters})
+	passphrase, err := e.getPassphrase(ctx)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(stall.MonitorBody(response.Body), maxReplyBytes+1))
-	if err != nil {
-		return err
-	}
-	if len(content) > maxReplyBytes {
-		return fmt.Errorf("the reply exceeds %d bytes", maxReplyBytes)
-	}
-	reply := struct {
-		Result any       `json:"result"`
-		Error  *rpcError `json:"error"`
-	}{Result: result}
-	err = json.Unmarshal(content, &reply)
-	switch {
-	case err == nil && reply.Error != nil:
-		return reply.Error
-	case response.StatusCode != http.StatusOK:
-		return fmt.Errorf("HTTP status %d", response.StatusCode)
-	case err != nil:
-		return fmt.Errorf("the reply is not Stellar RPC: %w", err)
+	c.passphrase.CompareAndSwap(nil, &passphrase)
+	if expected := *c.passphrase.Load(); passphrase != expected {
+		return &MixedNetworksError{e.name, passphrase, expected}
 	}
 	return nil
+}
+
+// selectEndpoint returns the index of the endpoint to call first.
+func (c *Client) selectEndpoint() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.progressTime) > staleTimeout {
+		c.preferredIndex, c.progressTime = (c.preferredIndex+1)%len(c.endpoints), time.Now()
+	}
+	for offset := range c.endpoints {
+		if index := (c.preferredIndex + offset) % len(c.endpoints); c.endpoints[index].getRetryDelay() <= 0 {
+			return index
+		}
+	}
+	return c.preferredIndex
+}
+
+// recordAnswer prefers an endpoint that has answered, unless another is known to have a newer ledger.
+func (c *Client) recordAnswer(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latest := chain.Sequence(c.endpoints[index].latestSeen.Load())
+	if latest > c.latestSeen {
+		c.latestSeen, c.progressTime = latest, time.Now()
+	}
+	if latest == c.latestSeen {
+		c.preferredIndex = index
+	}
+}
+
+// callPreferred calls one endpoint after the other until one answers. That a
+// ledger has not closed yet is an answer, unless another endpoint has reported it.
+func callPreferred[Result any](ctx context.Context, c *Client, call func(*endpoint) (Result, error)) (result Result, err error) {
+	var failures []error
+	var widest *OutOfWindowError
+	first := c.selectEndpoint()
+	for offset := range c.endpoints {
+		index := (first + offset) % len(c.endpoints)
+		if err = c.checkNetwork(ctx, c.endpoints[index]); err == nil {
+			result, err = call(c.endpoints[index])
+		}
+		outside, isOutside := errors.AsType[*OutOfWindowError](err)
+		if err == nil || isOutside {
+			c.recordAnswer(index)
+		}
+		switch {
+		case err == nil, ctx.Err() != nil, isOutside && outside.Ledger > max(outside.Window.Last, c.GetLatestSeen()):
+			return result, err
+		case !isOutside:
+			failures = append(failures, err)
+		case widest == nil || outside.Window.First < widest.Window.First:
+			widest = outside
+		}
+	}
+	if widest != nil {
+		return result, widest
+	}
+	return result, joinFailures(failures)
+}
+
+// callAll calls every endpoint at once, and returns at least one result or an error.
+func callAll[Result any](ctx context.Context, c *Client, call func(context.Context, *endpoint) (Result, error)) ([]Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, failures := make([]Result, len(c.endpoints)), make([]error, len(c.endpoints))
+	var group sync.WaitGroup
+	for index, e := range c.endpoints {
+		group.Go(func() {
+			if results[index], failures[index] = call(ctx, e); failures[index] == nil {
+				c.recordAnswer(index)
+				time.AfterFunc(slowAnswerTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	var answers []Result
+	for index, result := range results {
+		if failures[index] == nil {
+			answers = append(answers, result)
+		}
+	}
+	if len(answers) == 0 {
+		return nil, joinFailures(failures)
+	}
+	return answers, nil
+}
+
+// joinFailures is errors.Join with a message of one line.
+func joinFailures(failures []error) error {
+	joined := failures[0]
+	for _, failure := range failures[1:] {
+		joined = fmt.Errorf("%w; %w", joined, failure)
+	}
+	return joined
 }

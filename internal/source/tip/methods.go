@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/stellar/chain"
@@ -35,8 +36,10 @@ func (e *OutOfWindowError) Error() string {
 	return fmt.Sprintf("ledger %d is outside the network's window %s", e.Ledger, e.Window)
 }
 
-// GetPassphrase returns the network passphrase.
-func (c *Client) GetPassphrase(ctx context.Context) (string, error) {
+func (c *endpoint) getPassphrase(ctx context.Context) (string, error) {
+	if known := c.passphrase.Load(); known != nil {
+		return *known, nil
+	}
 	var reply rpc.GetNetworkResponse
 	if err := c.callMethod(ctx, rpc.GetNetworkMethodName, nil, &reply); err != nil {
 		return "", err
@@ -44,13 +47,14 @@ func (c *Client) GetPassphrase(ctx context.Context) (string, error) {
 	if reply.Passphrase == "" {
 		return "", fmt.Errorf("network %s reports no passphrase", c.name)
 	}
+	c.passphrase.Store(&reply.Passphrase)
 	return reply.Passphrase, nil
 }
 
-// GetLatestAnchor returns the newest ledger. Stellar RPC sends that ledger's
+// getLatestAnchor returns the newest ledger. Stellar RPC sends that ledger's
 // whole meta with its hash, so after a large reply the small one of getHealth
 // tells whether there is a newer ledger.
-func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
+func (c *endpoint) getLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 	if known := c.largeReplyAnchor.Load(); known != nil {
 		var health struct {
 			Latest chain.Sequence `json:"latestLedger"`
@@ -59,6 +63,7 @@ func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 		if err := c.callMethod(ctx, rpc.GetHealthMethodName, nil, &health); err == nil && health.Latest == known.Ledger {
 			return *known, nil
 		}
+		c.largeReplyAnchor.Store(nil)
 	}
 	var reply struct {
 		Hash     chain.Hash      `json:"id"`
@@ -72,6 +77,7 @@ func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 		return chain.Anchor{}, fmt.Errorf("network %s reports no latest ledger", c.name)
 	}
 	anchor := chain.Anchor{Ledger: reply.Sequence, Hash: reply.Hash}
+	c.latestSeen.Store(uint32(anchor.Ledger))
 	if len(reply.Meta) >= largeMetaBytes {
 		c.largeReplyAnchor.Store(&anchor)
 	} else {
@@ -80,11 +86,8 @@ func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 	return anchor, nil
 }
 
-// GetLatest returns the newest ledger and the window. It makes a second request
-// only when the newest ledger has changed. If the endpoint refuses getLedgers,
-// the window is the newest ledger alone.
-func (c *Client) GetLatest(ctx context.Context) (Latest, error) {
-	anchor, err := c.GetLatestAnchor(ctx)
+func (c *endpoint) getLatest(ctx context.Context) (Latest, error) {
+	anchor, err := c.getLatestAnchor(ctx)
 	if err != nil {
 		return Latest{}, err
 	}
@@ -104,8 +107,7 @@ func (c *Client) GetLatest(ctx context.Context) (Latest, error) {
 	return latest, nil
 }
 
-// GetAnchor returns the hash of ledger, or an OutOfWindowError.
-func (c *Client) GetAnchor(ctx context.Context, ledger chain.Sequence) (chain.Anchor, error) {
+func (c *endpoint) getAnchor(ctx context.Context, ledger chain.Sequence) (chain.Anchor, error) {
 	ledgers, err := getPage[struct {
 		Hash     chain.Hash     `json:"hash"`
 		Sequence chain.Sequence `json:"sequence"`
@@ -119,14 +121,11 @@ func (c *Client) GetAnchor(ctx context.Context, ledger chain.Sequence) (chain.An
 	return chain.Anchor{Ledger: ledger, Hash: ledgers[0].Hash}, nil
 }
 
-// GetLedgers returns between 1 and limit consecutive ledgers from first, or an
-// OutOfWindowError. They are canonical engine input: each has its header and
-// transactions, matches its header's hashes, and links to the one before it.
-func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
+func (c *endpoint) getLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
 	elements, err := getPage[struct {
 		Hash chain.Hash `json:"hash"`
 		Meta []byte     `json:"metadataXdr"`
-	}](ctx, c, first, min(limit, MaxPageLedgers))
+	}](ctx, c, first, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -163,11 +162,39 @@ func makePageRequest(first chain.Sequence, limit int) rpc.GetLedgersRequest {
 // windowPattern matches Stellar RPC's error for a start ledger outside its window, which has no code of its own.
 var windowPattern = regexp.MustCompile(`oldest ledger: (\d{1,9}) and the latest ledger: (\d{1,9})`)
 
+// limitPattern matches Stellar RPC's error for a page limit above its own.
+var limitPattern = regexp.MustCompile(`limit must not exceed (\d{1,9})`)
+
+// requestPage calls getLedgers. If the endpoint refuses the request for another
+// reason than its window, it repeats it with the limit that the error states,
+// or else with half the limit, and keeps a limit that succeeds.
+func requestPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence, limit int) (reply page[Element], err error) {
+	limit = min(limit, int(c.pageLimit.Load()))
+	for isLowered := false; ; isLowered = true {
+		err = c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, limit), &reply)
+		refusal, isRefused := errors.AsType[*rpcError](err)
+		if err == nil && isLowered {
+			c.pageLimit.Store(int64(limit))
+		}
+		if !isRefused || limit == 1 || refusal.Code == int(jrpc2.InternalError) || windowPattern.MatchString(refusal.Message) {
+			return reply, err
+		}
+		if match := limitPattern.FindStringSubmatch(refusal.Message); match != nil {
+			if stated, _ := strconv.Atoi(match[1]); stated >= 1 && stated < limit {
+				limit = stated
+				c.pageLimit.Store(int64(limit))
+				continue
+			}
+		}
+		limit /= 2
+	}
+}
+
 // getPage returns between 1 and limit elements.
-func getPage[Element any](ctx context.Context, c *Client, first chain.Sequence, limit int) ([]Element, error) {
-	var reply page[Element]
-	err := c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, limit), &reply)
+func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence, limit int) ([]Element, error) {
+	reply, err := requestPage[Element](ctx, c, first, limit)
 	if err == nil && len(reply.Ledgers) > 0 {
+		c.latestSeen.Store(uint32(max(reply.Latest, first+chain.Sequence(min(limit, len(reply.Ledgers)))-1)))
 		return reply.Ledgers[:min(limit, len(reply.Ledgers))], nil
 	}
 	refusal, refused := errors.AsType[*rpcError](err)
@@ -181,11 +208,12 @@ func getPage[Element any](ctx context.Context, c *Client, first chain.Sequence, 
 			oldest, _ := strconv.Atoi(match[1])
 			latest, _ := strconv.Atoi(match[2])
 			reply.Oldest, reply.Latest = chain.Sequence(oldest), chain.Sequence(latest)
-		} else if latest, latestError := c.GetLatest(ctx); latestError == nil {
+		} else if latest, latestError := c.getLatest(ctx); latestError == nil {
 			reply.Oldest, reply.Latest = latest.Oldest, latest.Ledger
 		}
 	}
 	if window := (chain.Range{First: reply.Oldest, Last: reply.Latest}); window.Last != 0 && !window.Contains(first) {
+		c.latestSeen.Store(uint32(window.Last))
 		return nil, &OutOfWindowError{Ledger: first, Window: window}
 	}
 	return nil, err

@@ -76,8 +76,8 @@ type Settings struct {
 	Identity Identity
 	Replicas int
 	Mirrors  []MirrorConfig
-	// NetworkURL is the trusted Stellar RPC endpoint, or empty.
-	NetworkURL string
+	// NetworkURLs lists the trusted Stellar RPC endpoints, if any.
+	NetworkURLs []string
 	// TransientTimeout is how long a file may fail without a definite answer
 	// before it counts as having no good copy.
 	TransientTimeout time.Duration
