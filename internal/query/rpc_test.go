@@ -156,6 +156,9 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 			checkPageSize(len(page.Ledgers), sequence > testWatermark)
 			pagination.Cursor = page.Cursor
 		}
+		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{Pagination: pagination})
+		requireNoError(t, err)
+		requireEqual(t, []any{0, pagination.Cursor}, []any{len(page.Ledgers), page.Cursor})
 	}
 }
 

@@ -66,6 +66,9 @@ func TestRPCServesTheWindow(t *testing.T) {
 		}
 		request = rpc.GetLedgersRequest{Pagination: &rpc.LedgerPaginationOptions{Cursor: page.Cursor}}
 	}
+	if page, err := client.GetLedgers(t.Context(), request); err != nil || len(page.Ledgers) != 0 || page.Cursor != "300" {
+		t.Errorf("getLedgers at the tip: expected an empty page with cursor 300, actual %+v, error %v", page, err)
+	}
 	if tip, found := network.GetClose(300); !found || tip.Hash.String() != previousHash {
 		t.Errorf("GetClose(300): expected hash %s, actual %+v", previousHash, tip)
 	}
@@ -77,7 +80,7 @@ func TestRPCServesTheWindow(t *testing.T) {
 		{rpc.GetLedgersRequest{StartLedger: 301}, jrpc2.InvalidRequest},
 		{rpc.GetLedgersRequest{StartLedger: 300, Pagination: &rpc.LedgerPaginationOptions{Limit: 201}}, jrpc2.InvalidRequest},
 		{rpc.GetLedgersRequest{Pagination: &rpc.LedgerPaginationOptions{Cursor: "x"}}, jrpc2.InvalidParams},
-		{request, jrpc2.InvalidParams},
+		{rpc.GetLedgersRequest{Pagination: &rpc.LedgerPaginationOptions{Cursor: "5"}}, jrpc2.InvalidParams},
 	} {
 		_, err := client.GetLedgers(t.Context(), test.request)
 		if actual, isRPCError := errors.AsType[*jrpc2.Error](err); !isRPCError || actual.Code != test.expected {

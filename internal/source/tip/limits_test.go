@@ -101,3 +101,15 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 		t.Fatalf("ledger 201: expected an OutOfWindowError, actual %v", err)
 	}
 }
+
+func TestHealthIsTheEndpointsOwnStatement(t *testing.T) {
+	for body, isUnhealthy := range map[string]bool{
+		`{"result":{"status":"healthy"}}`:                           false,
+		`{"error":{"code":-32601,"message":"method not found"}}`:    false,
+		`{"error":{"code":-32603,"message":"latency is too high"}}`: true,
+	} {
+		client, _ := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
+		err := client.CheckHealth(t.Context())
+		requireEqual(t, body, []bool{isUnhealthy, isUnhealthy}, []bool{err != nil, errors.As(err, new(*UnhealthyError))})
+	}
+}
