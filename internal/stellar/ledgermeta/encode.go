@@ -1,0 +1,132 @@
+package ledgermeta
+
+import (
+	"encoding/binary"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Canonicalize returns the ledger that meta, a LedgerCloseMeta of any version,
+// describes, with its canonical records and canonical meta. It checks what
+// [Ledger.Verify] checks, so the caller only has to compare the ledger hash. The result does not alias meta.
+func Canonicalize(meta []byte) (chain.Ledger, error) {
+	var parsed Ledger
+	if err := parsed.Parse(meta); err != nil {
+		return chain.Ledger{}, err
+	}
+	ledger, err := parsed.Verify()
+	if err != nil {
+		return chain.Ledger{}, err
+	}
+	ledger.Meta = parsed.Encode()
+	return ledger, nil
+}
+
+// encoder appends XDR.
+type encoder []byte
+
+func (e *encoder) writeBytes(value []byte) { *e = append(*e, value...) }
+
+// writeWords writes lengths and discriminants.
+func (e *encoder) writeWords(values ...int) {
+	for _, value := range values {
+		*e = binary.BigEndian.AppendUint32(*e, uint32(value))
+	}
+}
+
+func (e *encoder) writeChanges(changes []Change) {
+	e.writeWords(len(changes))
+	for index := range changes {
+		change := &changes[index]
+		if e.writeWords(int(change.Type)); change.Entry != nil {
+			e.writeBytes(change.Entry)
+		} else {
+			e.writeBytes(change.Key)
+		}
+	}
+}
+
+// Values of lengths and discriminants.
+const (
+	emptyList      = 0
+	emptyExtension = 0
+	absent         = 0
+	present        = 1
+)
+
+// Encode returns the canonical LedgerCloseMeta. Call Verify first, which
+// puts the set and the events in canonical form.
+func (l *Ledger) Encode() []byte {
+	const maxGrowthBytesPerTransaction = 32 // typical, from TransactionMeta V3 to V4
+	e := make(encoder, 0, l.sizeBytes+maxGrowthBytesPerTransaction*len(l.Transactions))
+	if l.IsGeneralized {
+		e.writeWords(2, emptyExtension)
+	} else {
+		e.writeWords(0)
+	}
+	e.writeBytes(l.Header)
+	e.writeBytes(l.Set)
+	e.writeWords(len(l.Transactions))
+	for index := range l.Transactions {
+		if l.IsGeneralized {
+			e.writeTransactionV4(&l.Transactions[index])
+		} else {
+			e.writeTransactionV2(&l.Transactions[index])
+		}
+	}
+	e.writeWords(len(l.Upgrades))
+	for _, upgrade := range l.Upgrades {
+		e.writeBytes(upgrade.Upgrade)
+		e.writeChanges(upgrade.Changes)
+	}
+	e.writeWords(emptyList) // scpInfo
+	if l.IsGeneralized {
+		e = binary.BigEndian.AppendUint64(e, l.MeanStateSizeBytes)
+		e.writeWords(len(l.EvictedKeys))
+		for _, key := range l.EvictedKeys {
+			e.writeBytes(key)
+		}
+	}
+	return e
+}
+
+func (e *encoder) writeTransactionV2(transaction *Transaction) {
+	e.writeBytes(transaction.Result)
+	e.writeChanges(transaction.Fee)
+	e.writeWords(2)
+	e.writeChanges(transaction.Before)
+	e.writeWords(len(transaction.Operations))
+	for _, changes := range transaction.Operations {
+		e.writeChanges(changes)
+	}
+	e.writeChanges(transaction.After)
+}
+
+func (e *encoder) writeTransactionV4(transaction *Transaction) {
+	e.writeWords(emptyExtension)
+	e.writeBytes(transaction.Result)
+	e.writeChanges(transaction.Fee)
+	e.writeWords(4, emptyExtension)
+	e.writeChanges(transaction.Before)
+	e.writeWords(len(transaction.Operations))
+	for _, changes := range transaction.Operations {
+		e.writeWords(emptyExtension)
+		if e.writeChanges(changes); transaction.Events != nil {
+			e.writeBytes(transaction.Events)
+		} else {
+			e.writeWords(emptyList)
+		}
+	}
+	e.writeChanges(transaction.After)
+	switch {
+	case transaction.ReturnValue != nil:
+		e.writeWords(present, emptyExtension, present)
+		e.writeBytes(transaction.ReturnValue)
+	case transaction.outcome.isSoroban:
+		e.writeWords(present, emptyExtension, absent)
+	default:
+		e.writeWords(absent)
+	}
+	e.writeWords(emptyList, emptyList) // events and diagnosticEvents
+	e.writeChanges(transaction.Refund)
+}

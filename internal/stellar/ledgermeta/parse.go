@@ -1,0 +1,248 @@
+package ledgermeta
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/bucketlist"
+)
+
+const (
+	wordBytes = 4
+	hashBytes = 32
+)
+
+// changeOrder ranks the change types of one key.
+var changeOrder = [...]int{
+	xdr.LedgerEntryChangeTypeLedgerEntryState:    0,
+	xdr.LedgerEntryChangeTypeLedgerEntryRestored: 1,
+	xdr.LedgerEntryChangeTypeLedgerEntryCreated:  2,
+	xdr.LedgerEntryChangeTypeLedgerEntryUpdated:  3,
+	xdr.LedgerEntryChangeTypeLedgerEntryRemoved:  4,
+}
+
+// Parse replaces l with meta, an untrusted LedgerCloseMeta.
+func (l *Ledger) Parse(meta []byte) error {
+	*l = Ledger{
+		Transactions: l.Transactions[:0], Upgrades: l.Upgrades[:0], EvictedKeys: l.EvictedKeys[:0],
+		sizeBytes: len(meta), changes: l.changes[:0], operations: l.operations[:0], keys: l.keys[:0],
+	}
+	err := xdr.ValidateExact(xdr.LedgerCloseMetaView(meta))
+	if err == nil {
+		p := parser{ledger: l, rest: meta}
+		err = cmp.Or(xdr.TryVoid(p.readLedger), p.err)
+	}
+	if err != nil {
+		return fmt.Errorf("parse LedgerCloseMeta: %w", err)
+	}
+	return nil
+}
+
+// parser reads validated XDR in one pass, so it checks no bounds.
+type parser struct {
+	ledger *Ledger
+	rest   []byte
+	err    error
+}
+
+func (p *parser) readBytes(count int) []byte {
+	value := p.rest[:count:count]
+	p.rest = p.rest[count:]
+	return value
+}
+
+func (p *parser) readUint32() uint32 { return binary.BigEndian.Uint32(p.readBytes(wordBytes)) }
+
+// readValue returns the encoding of the next value, whose view type is View.
+func readValue[View interface {
+	~[]byte
+	MustRaw() []byte
+}](p *parser) []byte {
+	return p.readBytes(len(View(p.rest).MustRaw()))
+}
+
+func (p *parser) readLedger() {
+	l := p.ledger
+	version := p.readUint32()
+	if l.IsGeneralized = version > 0; l.IsGeneralized {
+		readValue[xdr.LedgerCloseMetaExtView](p)
+	}
+	l.Header = readValue[xdr.LedgerHeaderHistoryEntryView](p)
+	if l.IsGeneralized {
+		p.readGeneralizedSet()
+	} else {
+		l.Set = readValue[xdr.TransactionSetView](p)
+	}
+	for range p.readUint32() {
+		l.Transactions = append(l.Transactions, p.readTransaction(version))
+	}
+	if l.parallelCount > len(l.Transactions) {
+		p.err = fmt.Errorf("the parallel phase has %d transactions and txProcessing has %d", l.parallelCount, len(l.Transactions))
+	}
+	for range p.readUint32() {
+		l.Upgrades = append(l.Upgrades, Upgrade{readValue[xdr.LedgerUpgradeView](p), p.readChanges()})
+	}
+	if !l.IsGeneralized {
+		return
+	}
+	for range p.readUint32() {
+		readValue[xdr.ScpHistoryEntryView](p)
+	}
+	l.MeanStateSizeBytes = binary.BigEndian.Uint64(p.readBytes(8))
+	for range p.readUint32() {
+		l.EvictedKeys = append(l.EvictedKeys, readValue[xdr.LedgerKeyView](p))
+	}
+	slices.SortFunc(l.EvictedKeys, bucketlist.CompareKeys)
+}
+
+func (p *parser) readGeneralizedSet() {
+	start := p.rest
+	p.readBytes(wordBytes + hashBytes)
+	for range p.readUint32() {
+		if phaseVersion := p.readUint32(); phaseVersion == 0 {
+			for range p.readUint32() {
+				readValue[xdr.TxSetComponentView](p)
+			}
+			continue
+		}
+		p.readBytes(8 * int(p.readUint32())) // optional base fee
+		for range p.readUint32() {           // stages
+			for range p.readUint32() { // clusters
+				for range p.readUint32() {
+					readValue[xdr.TransactionEnvelopeView](p)
+					p.ledger.parallelCount++
+				}
+			}
+		}
+	}
+	p.ledger.Set = start[:len(start)-len(p.rest)]
+}
+
+func (p *parser) readTransaction(ledgerMetaVersion uint32) (transaction Transaction) {
+	if ledgerMetaVersion == 2 {
+		p.readUint32() // ExtensionPoint
+	}
+	transaction.Result = readValue[xdr.TransactionResultPairView](p)
+	transaction.outcome = parseOutcome(transaction.Result)
+	transaction.Fee = p.readChanges()
+	p.readTransactionMeta(&transaction)
+	if ledgerMetaVersion == 2 {
+		transaction.Refund = p.readChanges()
+	}
+	if transaction.outcome.invocationHash == nil {
+		transaction.ReturnValue, transaction.Events = nil, nil
+	}
+	return transaction
+}
+
+func (p *parser) readTransactionMeta(transaction *Transaction) {
+	l := p.ledger
+	version := p.readUint32()
+	if version >= 3 {
+		p.readUint32() // ExtensionPoint
+	}
+	if version >= 1 {
+		transaction.Before = p.readChanges()
+	}
+	first := len(l.operations)
+	for range p.readUint32() {
+		if version == 4 {
+			p.readUint32() // ExtensionPoint
+		}
+		l.operations = append(l.operations, p.readChanges())
+		if version == 4 {
+			transaction.Events = readValue[xdr.OperationMetaV2EventsView](p)
+		}
+	}
+	transaction.Operations = slices.Clip(l.operations[first:])
+	if version >= 2 {
+		transaction.After = p.readChanges()
+	}
+	if version >= 3 && p.readUint32() == 1 {
+		readValue[xdr.SorobanTransactionMetaExtView](p)
+		if version == 3 {
+			transaction.Events = readValue[xdr.OperationMetaV2EventsView](p)
+		}
+		if version == 3 || p.readUint32() == 1 {
+			transaction.ReturnValue = readValue[xdr.ScValView](p)
+		}
+		if version == 3 {
+			readValue[xdr.TransactionMetaV4DiagnosticEventsView](p)
+		}
+	}
+	if version == 4 {
+		readValue[xdr.TransactionMetaV4EventsView](p)
+		readValue[xdr.TransactionMetaV4DiagnosticEventsView](p)
+	}
+}
+
+func (p *parser) readChanges() []Change {
+	l := p.ledger
+	first := len(l.changes)
+	for range p.readUint32() {
+		change := Change{Type: xdr.LedgerEntryChangeType(p.readUint32())}
+		if change.Type == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
+			change.Key = readValue[xdr.LedgerKeyView](p)
+		} else {
+			change.Entry = readValue[xdr.LedgerEntryView](p)
+			keyStart := len(l.keys)
+			var err error
+			if l.keys, err = bucketlist.AppendKey(l.keys, change.Entry); err != nil {
+				p.err = err
+			}
+			change.Key = slices.Clip(l.keys[keyStart:])
+		}
+		l.changes = append(l.changes, change)
+	}
+	changes := slices.Clip(l.changes[first:])
+	slices.SortStableFunc(changes, compareChanges)
+	return changes
+}
+
+func compareChanges(a, b Change) int {
+	if string(a.Key) == string(b.Key) {
+		return changeOrder[a.Type] - changeOrder[b.Type]
+	}
+	return bucketlist.CompareKeys(a.Key, b.Key)
+}
+
+// outcome is what the meta of a transaction must agree with in its result.
+type outcome struct {
+	isSuccess      bool
+	operationCount int // of a successful transaction
+	isSoroban      bool
+	// invocationHash is the hash of the return value and events of a successful InvokeHostFunction.
+	invocationHash []byte
+}
+
+// parseOutcome reads a valid TransactionResultPair.
+func parseOutcome(pair []byte) (result outcome) {
+	const codeOffset = hashBytes + 8 // after the transaction hash and feeCharged
+	p := parser{rest: pair[codeOffset:]}
+	code := xdr.TransactionResultCode(p.readUint32())
+	if code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess {
+		p.readBytes(codeOffset)
+		code = xdr.TransactionResultCode(p.readUint32())
+	}
+	if result.isSuccess = code == xdr.TransactionResultCodeTxSuccess; !result.isSuccess {
+		return result
+	}
+	result.operationCount = int(p.readUint32())
+	if result.operationCount != 1 || xdr.OperationResultCode(p.readUint32()) != xdr.OperationResultCodeOpInner {
+		return result
+	}
+	switch xdr.OperationType(p.readUint32()) {
+	case xdr.OperationTypeInvokeHostFunction:
+		result.isSoroban = true
+		if xdr.InvokeHostFunctionResultCode(p.readUint32()) == xdr.InvokeHostFunctionResultCodeInvokeHostFunctionSuccess {
+			result.invocationHash = p.readBytes(hashBytes)
+		}
+	case xdr.OperationTypeExtendFootprintTtl, xdr.OperationTypeRestoreFootprint:
+		result.isSoroban = true
+	}
+	return result
+}
