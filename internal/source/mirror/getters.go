@@ -69,7 +69,15 @@ func (p *Pool) fetchRecords(ctx context.Context, category archive.Category, ledg
 		return nil
 	}
 	request := Request{File: archive.File{Category: category, Checkpoint: ledgers[0].Sequence.Checkpoint()}}
-	_, err := p.Fetch(ctx, request, func(content io.Reader) error { return read(content, ledgers) })
+	_, err := p.Fetch(ctx, request, func(content io.Reader) error { return excuseUnknownProtocol(read(content, ledgers)) })
+	return err
+}
+
+// excuseUnknownProtocol ends a fetch without blame if anchored data is newer than this build.
+func excuseUnknownProtocol(err error) error {
+	if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); isUnknown {
+		return consumerError{err}
+	}
 	return err
 }
 
@@ -84,7 +92,7 @@ func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []b
 		if err == nil && state.ClearPendingMerges() {
 			data = state.Encode()
 		}
-		return err
+		return excuseUnknownProtocol(err)
 	})
 	if err != nil {
 		return nil, err

@@ -38,10 +38,10 @@ func ParseHeader(record []byte) (Header, error) {
 	}
 	fields, err := xdr.LedgerHeaderView(record[sha256.Size:]).Fields()
 	if err != nil {
-		return Header{}, fmt.Errorf("parse header record: %w", err)
+		return Header{}, explainHeaderError(record, err)
 	}
 	if extension := record[sha256.Size+len(fields.View):]; string(extension) != emptyExtension {
-		return Header{}, fmt.Errorf("parse header record: %d bytes after the header are not an empty extension", len(extension))
+		return Header{}, explainHeaderError(record, fmt.Errorf("%d bytes after the header are not an empty extension", len(extension)))
 	}
 	return Header{
 		Version:            binary.BigEndian.Uint32(fields.LedgerVersion),
@@ -95,7 +95,8 @@ func (e *AnchorMismatchError) Unwrap() error { return e.cause }
 //
 // With an anchor, which may be at any ledger of the checkpoint, the result
 // ends at the anchor and is proven. With a nil anchor it holds the whole
-// checkpoint and is only self-consistent.
+// checkpoint and is only self-consistent. A header of an unknown format is still
+// a link of the chain, so that earlier ledgers can be proven; decoding it gives an [*UnknownProtocolError].
 func ReadHeaders(content io.Reader, checkpoint chain.Sequence, anchor *chain.Anchor) ([]chain.Ledger, error) {
 	expected := checkpoint.CheckpointRange()
 	if anchor != nil && !expected.Contains(anchor.Ledger) {
@@ -116,11 +117,14 @@ func ReadHeaders(content io.Reader, checkpoint chain.Sequence, anchor *chain.Anc
 		if len(ledgers) == expected.Count() {
 			return nil, fmt.Errorf("header file has a record after ledger %d", expected.Last)
 		}
-		ledger, err := NewLedger(record[:len(record):len(record)])
-		if err != nil {
+		record, sequence := record[:len(record):len(record)], expected.First+chain.Sequence(len(ledgers))
+		ledger, err := NewLedger(record)
+		if _, isUnknown := errors.AsType[*UnknownProtocolError](err); isUnknown {
+			ledger = newOpaqueLedger(record, sequence)
+		} else if err != nil {
 			return nil, err
 		}
-		if sequence := expected.First + chain.Sequence(len(ledgers)); ledger.Sequence != sequence {
+		if ledger.Sequence != sequence {
 			return nil, fmt.Errorf("header file has ledger %d, expected %d", ledger.Sequence, sequence)
 		}
 		if count := len(ledgers); count > 0 && ledger.PreviousHash != ledgers[count-1].Hash {

@@ -114,6 +114,11 @@ func ParseState(data []byte) (*State, error) {
 
 // VerifyState parses data and checks that it is the state of checkpoint.
 func VerifyState(data []byte, checkpoint *chain.Ledger) (*State, error) {
+	if checkpoint.StateHash.IsZero() && checkpoint.Header != nil {
+		if _, err := ParseHeader(checkpoint.Header); err != nil {
+			return nil, err
+		}
+	}
 	state, err := ParseState(data)
 	if err != nil {
 		return nil, err

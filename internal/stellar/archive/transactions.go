@@ -182,6 +182,9 @@ func verifyGeneralizedSet(header *Header, record []byte) ([]byte, error) {
 	if bytes.HasPrefix(set, header.PreviousHash[:]) {
 		return nil, fmt.Errorf("transaction set of ledger %d is a legacy set in a generalized record", header.Sequence)
 	}
+	if _, err := AppendEnvelopes(nil, record); err != nil {
+		return nil, &UnknownProtocolError{Version: header.Version, cause: err}
+	}
 	if !chain.Hash(record[previousHashOffset:]).IsZero() {
 		return EncodeGeneralizedRecord(header.Sequence, set), nil
 	}

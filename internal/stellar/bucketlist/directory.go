@@ -6,15 +6,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (
@@ -34,6 +34,8 @@ var ownFileName = regexp.MustCompile(`^([0-9a-f]{64}(-[0-9]+)?|merge-[A-Z2-7]+)\
 
 // DirectoryOptions configures a Directory. A zero field selects its default.
 type DirectoryOptions struct {
+	// FS holds the files. The default is vfs.OS.
+	FS vfs.CacheFS
 	// MaxUnreferencedBytes bounds the files that no process uses. Files in use
 	// are never evicted. The default is 2 GiB.
 	MaxUnreferencedBytes int64
@@ -60,7 +62,10 @@ type Directory struct {
 
 // OpenDirectory opens the directory at path, and creates it if necessary.
 func OpenDirectory(path string, options DirectoryOptions) (*Directory, error) {
-	if err := os.MkdirAll(path, 0o755); err != nil {
+	if options.FS == nil {
+		options.FS = vfs.OS{}
+	}
+	if err := options.FS.MkdirAll(path); err != nil {
 		return nil, newDiskError(path, err)
 	}
 	options.MaxUnreferencedBytes = cmp.Or(options.MaxUnreferencedBytes, defaultMaxUnreferencedBytes)
@@ -99,14 +104,14 @@ func (d *Directory) loadBucket(ctx context.Context, hash chain.Hash, fetch Fetch
 // openBucket returns nil and no error if the file is absent or damaged.
 func (d *Directory) openBucket(hash chain.Hash) (*bucket, error) {
 	path := d.getBucketPath(hash)
-	handle, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
+	handle, err := d.options.FS.OpenCacheFile(path, false)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, newDiskError(path, err)
 	}
-	_ = tryLock(handle, syscall.LOCK_SH) // a file that is being evicted stays readable
+	_ = handle.TryLock(false) // a file that is being evicted stays readable
 	file := &bucketFile{directory: d, handle: handle, footer: fileFooter{Hash: hash}}
 	if err = file.readFooter(); err == nil {
 		err = file.verify()
@@ -118,7 +123,7 @@ func (d *Directory) openBucket(hash chain.Hash) (*bucket, error) {
 		}
 		return nil, nil
 	}
-	_ = os.Chtimes(path, time.Time{}, time.Now()) // affects only the eviction order
+	_ = d.options.FS.Touch(path) // affects only the eviction order
 	result, err := file.mapBucket()
 	if err != nil {
 		handle.Close()
@@ -134,7 +139,7 @@ func (d *Directory) claimDownload(hash chain.Hash) (*fileWriter, error) {
 		if writer, err := d.lockTemporaryFile(name); writer != nil || err != nil {
 			return writer, err
 		}
-		info, err := os.Stat(d.getTemporaryPath(name))
+		info, err := d.options.FS.Stat(d.getTemporaryPath(name))
 		if err != nil || time.Since(info.ModTime()).Abs() < d.options.StallTimeout {
 			return nil, nil
 		}
@@ -178,23 +183,21 @@ func (d *Directory) getTemporaryPath(name string) string {
 // lockTemporaryFile returns nil and no error if another process holds or has just moved the file.
 func (d *Directory) lockTemporaryFile(name string) (*fileWriter, error) {
 	path := d.getTemporaryPath(name)
-	var handle *os.File
+	var handle vfs.CacheFile
 	err := d.retryIfFull(func() (err error) {
-		if err = os.MkdirAll(d.path, 0o755); err == nil {
-			handle, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
-		}
+		handle, err = d.options.FS.OpenCacheFile(path, true)
 		return err
 	})
 	if err != nil {
 		return nil, newDiskError(path, err)
 	}
-	err = tryLock(handle, syscall.LOCK_EX)
-	if err == nil && isSameFile(path, handle) {
-		_ = os.Chtimes(path, time.Time{}, time.Now()) // an abandoned file would appear stalled
+	err = handle.TryLock(true)
+	if err == nil && handle.IsAt(path) {
+		_ = d.options.FS.Touch(path) // an abandoned file would appear stalled
 		return &fileWriter{directory: d, handle: handle}, nil
 	}
 	handle.Close()
-	if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+	if err != nil && !errors.Is(err, vfs.ErrLocked) {
 		return nil, newDiskError(path, fmt.Errorf("lock: %w", err))
 	}
 	return nil, nil
@@ -203,7 +206,7 @@ func (d *Directory) lockTemporaryFile(name string) (*fileWriter, error) {
 // retryIfFull repeats an operation once, after evicting every unreferenced file, if the disk is full.
 func (d *Directory) retryIfFull(operation func() error) error {
 	err := operation()
-	if err != nil && errors.Is(newDiskError(d.path, err), ErrDiskFull) {
+	if vfs.IsDiskFull(err) {
 		d.evictFiles(0)
 		return operation()
 	}
@@ -222,12 +225,12 @@ func (d *Directory) noteUnreferenced(sizeBytes int64) {
 // evictFiles removes abandoned temporary files, and the least recently opened
 // unreferenced buckets beyond limitBytes. A failure only delays eviction.
 func (d *Directory) evictFiles(limitBytes int64) {
-	entries, _ := os.ReadDir(d.path)
-	var files []os.FileInfo
+	names, _ := d.options.FS.List(d.path)
+	var files []fs.FileInfo
 	var totalBytes int64
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil || !ownFileName.MatchString(entry.Name()) {
+	for _, name := range names {
+		info, err := d.options.FS.Stat(filepath.Join(d.path, name))
+		if err != nil || !ownFileName.MatchString(name) {
 			continue
 		}
 		switch filepath.Ext(info.Name()) {
@@ -241,7 +244,7 @@ func (d *Directory) evictFiles(limitBytes int64) {
 	if totalBytes <= limitBytes {
 		return
 	}
-	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
 	for _, info := range files {
 		d.visitIfUnlocked(info.Name(), func() bool {
 			limitBytes -= info.Size()
@@ -253,29 +256,18 @@ func (d *Directory) evictFiles(limitBytes int64) {
 // visitIfUnlocked calls shouldRemove if no process uses the file, and acts on its result.
 func (d *Directory) visitIfUnlocked(name string, shouldRemove func() bool) {
 	path := filepath.Join(d.path, name)
-	handle, err := os.Open(path)
+	handle, err := d.options.FS.OpenCacheFile(path, false)
 	if err != nil {
 		return
 	}
 	defer handle.Close()
-	if tryLock(handle, syscall.LOCK_EX) == nil && shouldRemove() {
-		removeIfSameFile(path, handle)
+	if handle.TryLock(true) == nil && shouldRemove() {
+		d.removeIfSameFile(path, handle)
 	}
 }
 
-// tryLock never waits, so a paused process cannot block another.
-func tryLock(handle *os.File, mode int) error {
-	return syscall.Flock(int(handle.Fd()), mode|syscall.LOCK_NB)
-}
-
-func isSameFile(path string, handle *os.File) bool {
-	named, namedErr := os.Stat(path)
-	opened, openedErr := handle.Stat()
-	return namedErr == nil && openedErr == nil && os.SameFile(named, opened)
-}
-
-func removeIfSameFile(path string, handle *os.File) {
-	if isSameFile(path, handle) {
-		os.Remove(path)
+func (d *Directory) removeIfSameFile(path string, handle vfs.CacheFile) {
+	if handle.IsAt(path) {
+		_ = d.options.FS.Remove(path) // eviction tries again
 	}
 }

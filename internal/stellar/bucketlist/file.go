@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"runtime/debug"
 	"sync/atomic"
-	"syscall"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 // fileMagic identifies the format, its version and the host's byte order.
@@ -49,7 +48,7 @@ func (f *fileFooter) encode() []byte {
 // bucketFile is an open, mapped bucket file. It holds a shared lock, which prevents eviction.
 type bucketFile struct {
 	directory *Directory
-	handle    *os.File
+	handle    vfs.CacheFile
 	footer    fileFooter
 	mapping   []byte
 	// A merge output is removed once it is superseded and unreferenced, which
@@ -62,12 +61,12 @@ func (f *bucketFile) getPath() string { return f.directory.getBucketPath(f.foote
 
 // readFooter reads and checks the footer of the file for f.footer.Hash.
 func (f *bucketFile) readFooter() error {
-	info, err := f.handle.Stat()
+	sizeBytes, err := f.handle.Size()
 	if err != nil {
 		return f.discard(err)
 	}
 	encoded := make([]byte, footerSizeBytes)
-	if _, err := f.handle.ReadAt(encoded, info.Size()-footerSizeBytes); err != nil {
+	if _, err := f.handle.ReadAt(encoded, sizeBytes-footerSizeBytes); err != nil {
 		return f.discard(err)
 	}
 	var footer fileFooter
@@ -75,7 +74,7 @@ func (f *bucketFile) readFooter() error {
 		return f.discard(err)
 	}
 	if !bytes.Equal(footer.encode(), encoded) || footer.Magic != fileMagic || footer.Hash != f.footer.Hash ||
-		footer.getFooterOffset()+footerSizeBytes != info.Size() {
+		footer.getFooterOffset()+footerSizeBytes != sizeBytes {
 		return f.discard(errors.New("invalid footer"))
 	}
 	f.footer = footer
@@ -120,7 +119,7 @@ func (f *bucketFile) copyRegion(writer io.Writer, start, end int64, expected uin
 
 // discard removes the damaged file from the directory and returns the error to report.
 func (f *bucketFile) discard(cause error) error {
-	removeIfSameFile(f.getPath(), f.handle)
+	f.directory.removeIfSameFile(f.getPath(), f.handle)
 	// The cause may be io.EOF, which must not match the returned error.
 	return &DiskError{Path: f.getPath(), Err: fmt.Errorf("%w: %s", ErrDamaged, cause.Error())}
 }
@@ -132,7 +131,7 @@ func (f *bucketFile) mapBucket() (result *bucket, err error) {
 	}
 	defer func() {
 		if err != nil {
-			_ = syscall.Munmap(f.mapping)
+			f.handle.Unmap(f.mapping)
 		}
 	}()
 	defer recoverFault(debug.SetPanicOnFault(true), &err, f.verify)
@@ -145,9 +144,9 @@ func (f *bucketFile) mapBucket() (result *bucket, err error) {
 }
 
 func (f *bucketFile) close() {
-	_ = syscall.Munmap(f.mapping) // fails only for an invalid mapping
-	if f.isMergeOutput && f.superseded.Load() && tryLock(f.handle, syscall.LOCK_EX) == nil {
-		removeIfSameFile(f.getPath(), f.handle)
+	f.handle.Unmap(f.mapping)
+	if f.isMergeOutput && f.superseded.Load() && f.handle.TryLock(true) == nil {
+		f.directory.removeIfSameFile(f.getPath(), f.handle)
 		f.handle.Close()
 		return
 	}
@@ -155,8 +154,8 @@ func (f *bucketFile) close() {
 	f.directory.noteUnreferenced(f.footer.getFooterOffset())
 }
 
-func mapFile(handle *os.File, size int64) ([]byte, error) {
-	mapping, err := syscall.Mmap(int(handle.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
+func mapFile(handle vfs.CacheFile, size int64) ([]byte, error) {
+	mapping, err := handle.Map(size)
 	if err != nil {
 		return nil, newDiskError(handle.Name(), fmt.Errorf("map %d bytes: %w", size, err))
 	}

@@ -6,20 +6,20 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
+	"io/fs"
 	"runtime/debug"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 // fileWriter writes a bucket file under a temporary name, on which it holds an
 // exclusive lock. It never syncs: readers detect a torn file by its checksums.
 type fileWriter struct {
 	directory     *Directory
-	handle        *os.File // nil once published
+	handle        vfs.CacheFile // nil once published
 	isMergeOutput bool
 	footer        fileFooter
 	filter        filter
@@ -79,7 +79,7 @@ func (w *fileWriter) keepClaim() (stop func()) {
 		for {
 			select {
 			case <-ticks:
-				_ = os.Chtimes(path, time.Time{}, time.Now()) // a failure costs a second download
+				_ = w.directory.options.FS.Touch(path) // a failure costs a second download
 			case <-ctx.Done():
 				return
 			}
@@ -93,8 +93,8 @@ func (w *fileWriter) receiveContent(reader io.Reader) error {
 	w.footer, w.err = fileFooter{}, nil
 	// ext4 writes a truncated file to the disk when it is closed, even if it was empty.
 	// That would compete with the stores, for a file that is usually evicted soon.
-	info, err := w.handle.Stat()
-	if err == nil && info.Size() > 0 {
+	sizeBytes, err := w.handle.Size()
+	if err == nil && sizeBytes > 0 {
 		err = w.handle.Truncate(0)
 	}
 	if err != nil {
@@ -109,7 +109,7 @@ func (w *fileWriter) indexContent() (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = syscall.Munmap(data) }()
+	defer w.handle.Unmap(data)
 	defer recoverFault(debug.SetPanicOnFault(true), &err, func() error { return nil })
 	const typicalRecordSizeBytes = 128 // only sizes the filter
 	w.startIndex(len(data), len(data)/typicalRecordSizeBytes+1)
@@ -140,15 +140,15 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 	}
 	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer, isMergeOutput: w.isMergeOutput}
 	// If the temporary file was deleted, the open handle still serves this process.
-	if isSameFile(w.handle.Name(), w.handle) {
+	if w.handle.IsAt(w.handle.Name()) {
 		// A merge often gives a bucket that another process has fetched. Replacing that
 		// file by the rename would make ext4 write this one to the disk.
-		_ = os.Remove(file.getPath())
-		if err := os.Rename(w.handle.Name(), file.getPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		_ = w.directory.options.FS.Remove(file.getPath())
+		if err := w.directory.options.FS.Rename(w.handle.Name(), file.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, newDiskError(file.getPath(), err)
 		}
 	}
-	_ = tryLock(w.handle, syscall.LOCK_SH) // without the lock the file is merely evictable
+	_ = w.handle.TryLock(false) // without the lock the file is merely evictable
 	result, err := file.mapBucket()
 	if err == nil {
 		w.handle = nil
@@ -159,7 +159,7 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 // close removes the file unless it was published.
 func (w *fileWriter) close() {
 	if w.handle != nil {
-		removeIfSameFile(w.handle.Name(), w.handle)
+		w.directory.removeIfSameFile(w.handle.Name(), w.handle)
 		w.handle.Close()
 	}
 }
