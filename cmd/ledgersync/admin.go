@@ -23,10 +23,11 @@ func init() {
 const adminTimeout = 10 * time.Second
 
 func newMirrorAddCommand() *cobra.Command {
-	return newAdminCommand(&cobra.Command{
+	command := newAdminCommand(&cobra.Command{
 		Use:   "add URL",
 		Short: "Add a mirror, or change its caps",
-		Long:  "A path must exist on every machine that runs a worker. It may hold a single file of the archive.",
+		Long: `A mirror that does not answer or holds another chain is refused. A path must exist on
+every machine that runs a worker. It may hold a single file of the archive.`,
 		Example: `  ledgersync mirror add --config ledgersync.toml 'https://archive.example#max_concurrency=8&max_mbit_s=500'
   ledgersync mirror add --data node ./recovered-files`,
 	}, "The mirror is in use.", func(argument string) (protocol.AdminRequest, error) {
@@ -36,6 +37,8 @@ func newMirrorAddCommand() *cobra.Command {
 		}
 		return protocol.AdminRequest{SetMirror: &mirror}, err
 	})
+	command.Flags().Bool("no-check", false, "add the mirror without probing it from this machine")
+	return command
 }
 
 func newMirrorRemoveCommand() *cobra.Command {
@@ -80,6 +83,11 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		}
 		leader := transport.NewLeaderClient(credentials, membership.CoordinatorAddresses)
 		defer leader.Close()
+		if request.SetMirror != nil {
+			if err := checkAddedMirror(command, leader, *request.SetMirror); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 		defer cancel()
 		if _, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](ctx, leader, protocol.AdministerProcedure, &request); err != nil {

@@ -2,21 +2,31 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"ledgersync/internal/command/verify"
+	"ledgersync/internal/wire/protocol"
 )
 
 func init() { rootCommands = append(rootCommands, newAuditCommand) }
 
 func newAuditCommand() *cobra.Command {
 	var node nodeFlags
+	var skipVerification bool
 	command := &cobra.Command{
 		Use:   "audit --node URL",
 		Short: "Print a node's JSON audit report",
 		Long: `The report has the build, the engine, the trust anchors, the state of every range,
 the boundary hashes of every stitched segment, the rejected files, the retries and
-the bytes fetched from each mirror. It is available during a sync and a halt too.`,
+the bytes fetched from each mirror. It is available during a sync and a halt too.
+
+After printing it, audit has the stores reread the stitched ledgers, as verify does.
+
+Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 		Example: "  ledgersync audit --node http://127.0.0.1:8000 > audit.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -33,12 +43,31 @@ the bytes fetched from each mirror. It is available during a sync and a halt too
 				_, err := report.ReadFrom(body)
 				return err
 			})
+			var summary protocol.Audit
+			if err == nil {
+				err = json.Unmarshal(report.Bytes(), &summary)
+			}
 			if err == nil {
 				_, err = report.WriteTo(command.OutOrStdout())
+			}
+			if err != nil {
+				return err
+			}
+			if len(summary.UnavailableRanges) > 0 {
+				return fmt.Errorf("the node has no intact copy of ledgers %v", summary.UnavailableRanges)
+			}
+			if skipVerification || summary.Watermark == 0 {
+				return nil
+			}
+			verification, err := verifyNode(command, client, verify.Options{To: summary.Watermark})
+			if err == nil && !verification.IsIntact() {
+				_, _ = io.WriteString(command.ErrOrStderr(), formatVerifyReport(verification))
+				err = verification.GetError()
 			}
 			return err
 		},
 	}
 	node.register(command)
+	command.Flags().BoolVar(&skipVerification, "no-verify", false, "do not reread the stored data; fail only on ledgers that the node knows to be unavailable")
 	return command
 }

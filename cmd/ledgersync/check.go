@@ -20,7 +20,8 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check --config FILE [--disk DIR]",
 		Short: "Check the mirrors, the source of trust and the disk space before a sync",
-		Long: `Check runs the checks that sync starts with, for a cluster on several machines. It
+		Long: `Check runs the checks that sync starts with, for a cluster on several machines. It also
+compares every trusted hash with the mirrors and samples their history. It
 writes nothing, estimates the space that each store needs, and exits 1 on any problem.`,
 		Example: `  ledgersync check --config ledgersync.toml --disk /var/lib/ledgersync
   ledgersync check --mirror https://archive.example --trusted-hashes hashes.json`,

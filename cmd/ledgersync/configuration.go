@@ -8,7 +8,7 @@ import (
 )
 
 // configurationSections lists the commands that have a section in the configuration file.
-var configurationSections = []string{"coordinator", "store", "worker", "sync"}
+var configurationSections = []string{"coordinator", "store", "worker", config.SyncSection}
 
 // makeConfigurable gives command the --config flag, and fills its other flags
 // from the environment and that file before it runs.
@@ -16,18 +16,12 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 	command.Flags().String(config.FileFlag, "", "TOML `file`, as written by init; flags and LEDGERSYNC_* variables override it")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		schema := config.Schema{}
-		for _, section := range configurationSections {
-			owner, _, err := command.Root().Find([]string{section})
-			if err != nil {
-				return err
-			}
-			schema[section] = pflag.NewFlagSet(section, pflag.ContinueOnError)
-			schema[section].AddFlagSet(owner.Flags())
-			schema[section].AddFlagSet(command.Root().PersistentFlags())
+		section := command.Name()
+		if section == "check" { // it checks what sync and the coordinators would use
+			section = config.SyncSection
 		}
-		if err := config.Apply(command.Flags(), command.Name(), schema); err != nil {
-			return newUsageError("%w", err)
+		if err := applyConfiguration(command, command.Flags(), section); err != nil {
+			return err
 		}
 		if err := configureLogging(command); err != nil {
 			return newUsageError("%w", err)
@@ -35,4 +29,22 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 		return run(command, arguments)
 	}
 	return command
+}
+
+// applyConfiguration fills flags from the environment and from section of the configuration file.
+func applyConfiguration(command *cobra.Command, flags *pflag.FlagSet, section string) error {
+	schema := config.Schema{}
+	for _, section := range configurationSections {
+		owner, _, err := command.Root().Find([]string{section})
+		if err != nil {
+			return err
+		}
+		schema[section] = pflag.NewFlagSet(section, pflag.ContinueOnError)
+		schema[section].AddFlagSet(owner.Flags())
+		schema[section].AddFlagSet(command.Root().PersistentFlags())
+	}
+	if err := config.Apply(flags, section, schema); err != nil {
+		return newUsageError("%w", err)
+	}
+	return nil
 }

@@ -56,7 +56,9 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options) 
 	if err != nil {
 		return fmt.Errorf("export: %w", err)
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Exported ledgers 1..%d to %s: %d files written (%s), %d kept.\n",
-		summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Exported ledgers 1..%d to %s: %d files written (%s), %d kept.\n"+
+		"To restore it, give --trusted-hash %d:%s, which its file %s also holds.\n",
+		summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept,
+		summary.Checkpoint, summary.CheckpointHash, export.TrustedHashesName)
 	return err
 }

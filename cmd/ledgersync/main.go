@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"ledgersync/internal/command/cluster"
@@ -36,7 +37,13 @@ func newUsageError(format string, arguments ...any) error {
 	return &exitError{code: exitUsage, err: fmt.Errorf(format, arguments...)}
 }
 
+// configureCrashExit makes a panic or a fatal error, such as running out of
+// memory, end the process by SIGABRT. By default the runtime exits with the
+// value of exitUsage, which tells a supervisor not to restart it.
+func configureCrashExit() { debug.SetTraceback("crash") }
+
 func main() {
+	configureCrashExit()
 	cluster.ExitWithSupervisor()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts an orderly stop; a second one ends the process at once.

@@ -1,42 +1,74 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/nodeclient"
 )
 
 // nodeFlags selects the node that a client command reads from.
 type nodeFlags struct {
-	url, tokenFile string
+	url, tokenFile, configPath string
+	command                    *cobra.Command
 }
 
 func (f *nodeFlags) register(command *cobra.Command) {
+	f.command = command
 	command.Flags().StringVar(&f.url, "node", "", "`URL` of the node's query endpoint (default $LEDGERSYNC_NODE)")
 	command.Flags().StringVar(&f.tokenFile, "token-file", "", "`file` with the node's bearer token (default: the value of $LEDGERSYNC_TOKEN)")
+	command.Flags().StringVar(&f.configPath, config.FileFlag, "", "the node's TOML `file`, which supplies its address, token and certificate")
+}
+
+// nodeConfiguration is how a configuration file says that its node is reached.
+type nodeConfiguration struct {
+	config.Query
+	config.Membership
+}
+
+// readConfiguration returns the zero value without --config.
+func (f *nodeFlags) readConfiguration() (settings nodeConfiguration, err error) {
+	if f.configPath == "" {
+		return settings, nil
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.String(config.FileFlag, f.configPath, "")
+	settings.Query.AddFlags(flags)
+	settings.Membership.AddFlags(flags)
+	err = applyConfiguration(f.command, flags, config.SyncSection)
+	return settings, err
 }
 
 func (f *nodeFlags) newClient() (*nodeclient.Client, error) {
-	url, token := f.url, os.Getenv("LEDGERSYNC_TOKEN")
-	if url == "" {
-		url = os.Getenv("LEDGERSYNC_NODE")
+	settings, err := f.readConfiguration()
+	if err != nil {
+		return nil, err
 	}
-	if url == "" {
-		return nil, newUsageError("--node is required; set it to the URL of the node's query endpoint")
+	url, token := f.url, strings.TrimSpace(os.Getenv(config.TokenVariable))
+	if url == "" && f.configPath != "" {
+		url = settings.GetLocalURL()
 	}
-	if f.tokenFile != "" {
-		content, err := os.ReadFile(f.tokenFile)
-		if err != nil {
-			return nil, newUsageError("--token-file: %v", err)
+	if url = cmp.Or(url, os.Getenv("LEDGERSYNC_NODE")); url == "" {
+		return nil, newUsageError("--node is required; set it to the URL of the node's query endpoint, or give --config")
+	}
+	if f.tokenFile != "" || token == "" && settings.TokenFile != "" {
+		if token, err = config.ReadToken("--token-file", cmp.Or(f.tokenFile, settings.TokenFile)); err != nil {
+			return nil, newUsageError("%w", err)
 		}
-		token = string(content)
 	}
-	client, err := nodeclient.New(url, strings.TrimSpace(token))
+	client, err := nodeclient.New(url, token)
 	if err != nil {
 		return nil, newUsageError("--node: %v", err)
+	}
+	if f.url == "" && settings.TLSCertificateFile != "" {
+		if err := client.PinCertificate(settings.TLSCertificateFile); err != nil {
+			return nil, newUsageError("tls_certificate: %w", err)
+		}
 	}
 	return client, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
 )
 
@@ -32,8 +34,10 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 	flags := root.PersistentFlags()
 	flags.String("log-format", getEnvironmentValue("LEDGERSYNC_LOG_FORMAT", "text"), "log `format`: text or json")
 	flags.String("log-level", getEnvironmentValue("LEDGERSYNC_LOG_LEVEL", "info"), "lowest `level` to log: debug, info, warn or error")
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return configureLogging(command) }
-	registerCompletions(root)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		return cmp.Or(configureLogging(command), config.CheckFlags(command.Flags()))
+	}
+	prepareFlags(root)
 	return root
 }
 
@@ -44,14 +48,18 @@ var flagValues = map[string][]string{
 	"log-level":  {"debug", "info", "warn", "error"},
 }
 
-// registerCompletions makes the shell complete flagValues for command and its descendants.
-func registerCompletions(command *cobra.Command) {
+// prepareFlags makes the shell complete flagValues for command and its
+// descendants, and keeps a second trusted hash file from replacing the first.
+func prepareFlags(command *cobra.Command) {
+	if flag := command.Flags().Lookup("trusted-hashes"); flag != nil {
+		config.RefuseRepetition(flag)
+	}
 	for name, values := range flagValues {
 		// It fails for a flag that the command lacks, or inherits from one that has registered it.
 		_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp))
 	}
 	for _, child := range command.Commands() {
-		registerCompletions(child)
+		prepareFlags(child)
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,15 +13,17 @@ import (
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 func init() { rootCommands = append(rootCommands, newVerifyCommand) }
 
 type verifyOptions struct {
 	verify.Options
-	node        nodeFlags
-	trustedHash string
-	isJSON      bool
+	node              nodeFlags
+	trustedHashes     []string
+	trustedHashesPath string
+	isJSON            bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -43,7 +46,8 @@ Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 	flags := command.Flags()
 	flags.Uint32Var((*uint32)(&options.From), "from", 1, "first `ledger` to verify")
 	flags.Uint32Var((*uint32)(&options.To), "to", 0, "last `ledger` to verify (default: the watermark)")
-	flags.StringVar(&options.trustedHash, "trusted-hash", "", "`LEDGER:HASH` that proves the ledgers up to it")
+	flags.StringArrayVar(&options.trustedHashes, "trusted-hash", nil, "`LEDGER:HASH` that proves the ledgers up to it (repeatable)")
+	flags.StringVar(&options.trustedHashesPath, "trusted-hashes", "", "`file` written by stellar-core verify-checkpoints; its hashes within the range are checked")
 	flags.BoolVar(&options.isJSON, "json", false, "print the report as JSON")
 	return command
 }
@@ -52,24 +56,19 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	if command.Flags().Changed("to") && options.To < max(options.From, 1) {
 		return newUsageError("--to=%d is below --from=%d", options.To, max(options.From, 1))
 	}
-	if command.Flags().Changed("trusted-hash") {
-		anchor, err := archive.ParseAnchor(options.trustedHash)
-		if err != nil {
-			return newUsageError("--trusted-hash: %v", err)
-		}
-		options.TrustedHash = &anchor
+	var err error
+	if options.TrustedHashes, err = archive.LoadAnchors("", options.trustedHashes); err != nil {
+		return newUsageError("--trusted-hash: %v", err)
+	}
+	if options.TrustedHashList, err = archive.LoadAnchors(options.trustedHashesPath, nil); err != nil {
+		return newUsageError("--trusted-hashes: %v", err)
 	}
 	client, err := options.node.newClient()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	reporter := progress.Start(command.ErrOrStderr(), "verify", "ledgers")
-	options.Progress = func(doneCount, totalCount uint64) {
-		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
-	}
-	report, err := verify.Run(command.Context(), client, options.Options)
-	reporter.Finish()
+	report, err := verifyNode(command, client, options.Options)
 	switch {
 	case errors.Is(err, verify.ErrInvalidRange):
 		return newUsageError("%v; check --from, --to and --trusted-hash", err)
@@ -82,10 +81,16 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	default:
 		_, err = io.WriteString(command.OutOrStdout(), formatVerifyReport(report))
 	}
-	if err == nil && !report.IsIntact() {
-		err = fmt.Errorf("verify failed: damaged ranges: %d, other problems: %d", len(report.DamagedRanges), len(report.Problems))
+	return cmp.Or(err, report.GetError())
+}
+
+func verifyNode(command *cobra.Command, client *nodeclient.Client, options verify.Options) (*verify.Report, error) {
+	reporter := progress.Start(command.ErrOrStderr(), "verify", "ledgers")
+	defer reporter.Finish()
+	options.Progress = func(doneCount, totalCount uint64) {
+		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
 	}
-	return err
+	return verify.Run(command.Context(), client, options)
 }
 
 // formatVerifyReport quotes the text that comes from the node.

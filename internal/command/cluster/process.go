@@ -144,17 +144,19 @@ func (p *Process) reap(command *exec.Cmd) {
 		return
 	}
 	err, panicked := errors.New(state.String()), false
-	if state.ExitCode() > 0 {
+	status, _ := state.Sys().(syscall.WaitStatus)
+	hasFailed := state.ExitCode() > 0 || status.Signaled() && status.Signal() == syscall.SIGABRT // a crash of the Go runtime
+	if hasFailed {
 		var message string
 		message, panicked = readExitMessage(p.LogPath)
 		err = fmt.Errorf("%w: %s", err, message)
 	}
-	if state.ExitCode() == exitUsage && !panicked { // the Go runtime also exits with 2
+	if state.ExitCode() == exitUsage && !panicked { // the Go runtime exits with 2 if it fails before main
 		p.enabled = false
 		go p.reportExit(Exit{Name: p.Name, Err: err, Permanent: true})
 		return
 	}
-	go p.reportExit(p.scheduleRestart(err, state.ExitCode() > 0 && !stable))
+	go p.reportExit(p.scheduleRestart(err, hasFailed && !stable))
 }
 
 // scheduleRestart decides what follows the end of a run. The caller holds p.mutex.

@@ -5,7 +5,7 @@
 package config
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +18,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
+
+	"ledgersync/internal/platform/textfile"
 )
 
 const (
@@ -49,17 +51,20 @@ func MarkPaths(flags *pflag.FlagSet, names ...string) {
 }
 
 // Apply sets each flag that the command line left unset from the environment,
-// or else from section or the top level of the file that FileFlag names. It
+// or else from the file that FileFlag names, in the order of listTables. It
 // fails on any key of the file that schema lacks.
 func Apply(flags *pflag.FlagSet, section string, schema Schema) error {
 	if err := applyEnvironment(flags); err != nil {
 		return err
 	}
 	path, err := flags.GetString(FileFlag)
+	if err == nil {
+		err = CheckFlags(flags)
+	}
 	if err != nil || path == "" {
 		return err
 	}
-	if err := applyFile(flags, path, section, schema); err != nil {
+	if err := cmp.Or(applyFile(flags, path, section, schema), CheckFlags(flags)); err != nil {
 		return fmt.Errorf("configuration file %s: %w", path, err)
 	}
 	return nil
@@ -104,8 +109,11 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 	if unknown := findUnknownKeys(document, schema); len(unknown) > 0 {
 		return fmt.Errorf("unknown keys: %s", strings.Join(unknown, ", "))
 	}
-	sectionTable, _ := document[section].(map[string]any)
-	for _, table := range []map[string]any{sectionTable, document} {
+	tables := listTables(document, section)
+	if flags.Name() == SyncSection {
+		warnOfUnusedKeys(flags, tables)
+	}
+	for _, table := range tables {
 		for _, key := range slices.Sorted(maps.Keys(table)) {
 			flag := findFlag(flags, key)
 			if flag == nil || flag.Changed {
@@ -117,7 +125,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 			}
 			if _, isPath := flag.Annotations[pathAnnotation]; isPath {
 				for index, value := range values {
-					if value != "" && !filepath.IsAbs(value) && !strings.Contains(value, "://") {
+					if value != "" && !filepath.IsAbs(value) && !urlScheme.MatchString(value) {
 						values[index] = filepath.Join(filepath.Dir(path), value)
 					}
 				}
@@ -143,8 +151,11 @@ func readDocument(path string) (map[string]any, error) {
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxFileBytes)
 	}
+	if content, err = textfile.Decode(content); err != nil {
+		return nil, err
+	}
 	var document map[string]any
-	err = toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &document)
+	err = toml.Unmarshal(content, &document)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
 		return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)

@@ -1,16 +1,20 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/pflag"
 
 	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -20,6 +24,9 @@ const (
 	DefaultStorePort       = 7702
 	DefaultQueryAddress    = "127.0.0.1:8000"
 )
+
+// TokenVariable holds the bearer token that client commands present.
+const TokenVariable = EnvironmentPrefix + "TOKEN"
 
 // ListVariables returns the NAME=value pairs that give another process the
 // present values of the flags that addFlags binds.
@@ -121,13 +128,37 @@ func (q *Query) LoadAccess() (access Access, err error) {
 		access.Certificate = &certificate
 	}
 	if q.TokenFile != "" {
-		content, err := os.ReadFile(q.TokenFile)
-		if err != nil {
-			return access, fmt.Errorf("--token-file: %w", err)
-		}
-		if access.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); access.Token == "" {
-			return access, fmt.Errorf("--token-file %s is empty, expected a bearer token", q.TokenFile)
-		}
+		access.Token, err = ReadToken("--token-file", q.TokenFile)
+	} else if os.Getenv(TokenVariable) != "" {
+		slog.Warn("the query endpoint requires no token: " + TokenVariable + " is only for clients; give --token-file")
 	}
-	return access, nil
+	return access, err
+}
+
+// ReadToken returns the bearer token in the file at path. Errors name flagName.
+func ReadToken(flagName, path string) (string, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", flagName, err)
+	}
+	if content, err = textfile.Decode(content); err != nil {
+		return "", fmt.Errorf("%s %s: %w", flagName, path, err)
+	}
+	token := strings.TrimSpace(string(content))
+	if token == "" || strings.ContainsFunc(token, unicode.IsControl) {
+		return "", fmt.Errorf("%s %s is empty or has several lines, expected a bearer token", flagName, path)
+	}
+	return token, nil
+}
+
+// GetLocalURL returns the URL at which the machine that serves q reaches it.
+func (q *Query) GetLocalURL() string {
+	address := cmp.Or(q.Listen, DefaultQueryAddress)
+	if host, port, err := net.SplitHostPort(address); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		address = net.JoinHostPort("localhost", port)
+	}
+	if q.TLSCertificateFile != "" {
+		return "https://" + address
+	}
+	return "http://" + address
 }

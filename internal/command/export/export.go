@@ -29,6 +29,9 @@ import (
 // and leaves cores idle while the last ones finish.
 const groupSize chain.SegmentSize = 4 * chain.CheckpointLedgers
 
+// TrustedHashesName is the file of an export that holds the hash of its last ledger.
+const TrustedHashesName = "trusted-hashes.json"
+
 // Options configures Run.
 type Options struct {
 	Directory string
@@ -41,11 +44,13 @@ type Options struct {
 // Summary counts the work of an export.
 type Summary struct {
 	// Checkpoint is the last ledger of the archive.
-	Checkpoint   chain.Sequence
-	LedgersDone  uint64
-	FilesWritten uint64
-	FilesKept    uint64 // present and valid already
-	BytesWritten uint64
+	Checkpoint chain.Sequence
+	// CheckpointHash is its hash, which the file TrustedHashesName of the archive also holds.
+	CheckpointHash chain.Hash
+	LedgersDone    uint64
+	FilesWritten   uint64
+	FilesKept      uint64 // present and valid already
+	BytesWritten   uint64
 }
 
 type exporter struct {
@@ -81,7 +86,11 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 		return Summary{}, err
 	}
 	defer lock.Close()
-	e := &exporter{client: client, options: options, summary: Summary{Checkpoint: last}}
+	top, err := client.GetHeader(ctx, last)
+	if err != nil {
+		return Summary{}, err
+	}
+	e := &exporter{client: client, options: options, summary: Summary{Checkpoint: last, CheckpointHash: top.Hash}}
 	if err := e.checkExistingRoot(ctx, last); err != nil {
 		return Summary{}, fmt.Errorf("directory %s holds another archive: %w", options.Directory, err)
 	}
@@ -246,6 +255,11 @@ func (e *exporter) publishRoot(last chain.Sequence) error {
 			return err
 		}
 		return file.Sync()
+	}); err != nil {
+		return err
+	}
+	if err := writeFile(e.getLocalPath(TrustedHashesName), func(file *os.File) error {
+		return archive.WriteTrustedHashes(file, []chain.Anchor{{Ledger: last, Hash: e.summary.CheckpointHash}})
 	}); err != nil {
 		return err
 	}

@@ -54,7 +54,13 @@ func readDirectory(t *testing.T, directory string) map[string][]byte {
 
 func requireArchive(t *testing.T, directory string, expected map[string][]byte) {
 	t.Helper()
-	if actual := readDirectory(t, directory); !maps.EqualFunc(actual, expected, bytes.Equal) {
+	actual := readDirectory(t, directory)
+	anchors, err := archive.ReadTrustedHashes(bytes.NewReader(actual[export.TrustedHashesName]))
+	requireNoError(t, err)
+	if state, err := archive.ParseState(expected[archive.RootStatePath]); err != nil || anchors[0].Ledger != state.CurrentLedger {
+		t.Fatalf("trusted hashes %v are not at the last ledger of %+v: %v", anchors, state, err)
+	}
+	if delete(actual, export.TrustedHashesName); !maps.EqualFunc(actual, expected, bytes.Equal) {
 		t.Fatalf("directory with %d files differs from the archive with %d", len(actual), len(expected))
 	}
 }

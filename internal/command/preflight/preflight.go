@@ -53,7 +53,11 @@ type Options struct {
 	// Inform, if not nil, receives the result of each check that passes.
 	Inform func(message string)
 
-	checkpointsPerSample int // of the disk estimate
+	// HasMetaSource is true if ledgers that the engine cannot execute are taken from meta.
+	HasMetaSource bool
+
+	checkpointsPerSample int  // of the disk estimate
+	isThorough           bool // no sync follows that would find the remaining problems
 }
 
 func (o *Options) warnf(format string, arguments ...any) { o.Warn(fmt.Sprintf(format, arguments...)) }
@@ -71,9 +75,10 @@ func Run(ctx context.Context, options Options) error {
 	return startChecks(ctx, options, new(sync.WaitGroup))
 }
 
-// RunAll is Run, but returns only when every check has ended.
+// RunAll is Run, but also checks every trusted hash and samples of the history,
+// and returns only when every check has ended.
 func RunAll(ctx context.Context, options Options) error {
-	options.checkpointsPerSample = 1
+	options.checkpointsPerSample, options.isThorough = 1, true
 	var background sync.WaitGroup
 	err := startChecks(ctx, options, &background)
 	background.Wait()
@@ -122,7 +127,7 @@ func startChecks(ctx context.Context, options Options, background *sync.WaitGrou
 		return fmt.Errorf("no --mirror is usable: %s", strings.Join(problems, "; "))
 	}
 	background.Go(func() { options.warnOfMirrors(failures, probes, pendingCount) })
-	background.Go(func() { options.checkTrustedHash(ctx) })
+	background.Go(func() { options.checkHistory(ctx, target) })
 	background.Go(func() { options.checkDiskSpace(ctx, target) })
 	return nil
 }

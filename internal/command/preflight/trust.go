@@ -3,39 +3,53 @@ package preflight
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-// checkTrustedHash warns if no mirror has the header of the highest trusted
-// hash, which usually means a mistyped hash or one of another network.
-func (o *Options) checkTrustedHash(ctx context.Context) {
-	if len(o.Anchors) == 0 || o.Anchors[len(o.Anchors)-1].Ledger <= o.Watermark {
-		return
-	}
-	anchor := o.Anchors[len(o.Anchors)-1]
-	pool, err := mirror.NewPool(mirror.Config{Mirrors: o.Mirrors})
+// checkHistory compares the mirrors with the source of trust. Beside a sync, which
+// checks everything itself, it looks only at the highest trusted hash: a mismatch
+// there usually means a mistyped hash or one of another network.
+func (o *Options) checkHistory(ctx context.Context, target chain.Sequence) {
+	pool, err := mirror.NewPool(mirror.Config{Mirrors: o.Mirrors, TransientTimeout: startTimeout})
 	if err != nil {
 		return
 	}
 	defer pool.Close()
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	if o.isThorough {
+		o.checkAllTrustedHashes(ctx, pool)
+		o.checkSamples(ctx, pool, target)
+	} else if count := len(o.Anchors); count > 0 && o.Anchors[count-1].Ledger > o.Watermark {
+		if problem := o.checkAnchor(ctx, pool, o.Anchors[count-1]); problem != "" {
+			o.Warn(problem)
+		}
+	}
+}
+
+// checkAnchor returns why the mirrors do not confirm anchor, or "".
+func (o *Options) checkAnchor(parent context.Context, pool *mirror.Pool, anchor chain.Anchor) (problem string) {
+	ctx, cancel := context.WithTimeout(parent, probeTimeout)
 	defer cancel()
-	_, _, err = pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: true})
-	if err == nil {
-		o.informf("the trusted hash of ledger %d matches the mirrors", anchor.Ledger)
-	}
+	isHighest := anchor == o.Anchors[len(o.Anchors)-1]
+	_, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: !o.isThorough, IsUnproven: true})
 	failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
-	hasAnswer := func(kind protocol.AnswerKind) bool {
-		return slices.ContainsFunc(failure.Failure.Answers, func(answer protocol.MirrorAnswer) bool { return answer.Kind == kind })
-	}
 	switch {
-	case !isAnswered || hasAnswer(protocol.AnswerTransient):
-	case hasAnswer(protocol.AnswerInvalid):
-		o.warnf("no mirror matches the trusted hash %d:%s; check that it is a ledger hash of this network: %v", anchor.Ledger, anchor.Hash, err)
+	case err == nil && isHighest:
+		o.informf("the trusted hash of ledger %d matches the mirrors", anchor.Ledger)
+	case err == nil || parent.Err() != nil:
+	case !isAnswered || failure.Failure.HasAnswer(protocol.AnswerTransient):
+		if o.isThorough {
+			return fmt.Sprintf("the trusted hash of ledger %d could not be checked: %v", anchor.Ledger, err)
+		}
+	case failure.Failure.HasAnswer(protocol.AnswerInvalid):
+		return fmt.Sprintf("no mirror matches the trusted hash %d:%s; check that it is a ledger hash of this network: %v", anchor.Ledger, anchor.Hash, err)
+	case !isHighest:
+		return fmt.Sprintf("no mirror has %s, with trusted ledger %d", failure.Failure.Path, anchor.Ledger)
 	case len(o.NetworkURLs) == 0:
-		o.warnf("no mirror has published trusted ledger %d; the sync will wait for %s", anchor.Ledger, failure.Failure.Path)
+		return fmt.Sprintf("no mirror has published trusted ledger %d; the sync will wait for %s", anchor.Ledger, failure.Failure.Path)
 	}
+	return ""
 }

@@ -33,8 +33,10 @@ var ErrInvalidRange = errors.New("invalid range")
 type Options struct {
 	// From and To limit the ledgers. Zero means genesis and the watermark.
 	From, To chain.Sequence
-	// TrustedHash, if not nil, is a ledger in that range and its expected hash.
-	TrustedHash *chain.Anchor
+	// TrustedHashes holds ledgers in that range and their expected hashes.
+	TrustedHashes []chain.Anchor
+	// TrustedHashList holds more of them. It may extend beyond the range.
+	TrustedHashList []chain.Anchor
 	// Progress, if not nil, receives the ledgers checked so far. Calls do not overlap.
 	Progress func(doneCount, totalCount uint64)
 }
@@ -51,7 +53,7 @@ type Report struct {
 	Range         chain.Range    `json:"range"`
 	Watermark     chain.Sequence `json:"watermark"`
 	CopiesChecked int            `json:"copies_checked"`
-	// AnchoredAt is the ledger up to which the trusted hash proves Range, or 0.
+	// AnchoredAt is the ledger up to which the trusted hashes prove Range. It is 0 if any of them differs.
 	AnchoredAt    chain.Sequence `json:"anchored_at"`
 	DamagedRanges []Damage       `json:"damaged_ranges"`
 	// Problems lists unreachable stores and damaged derived files.
@@ -60,6 +62,14 @@ type Report struct {
 
 // IsIntact reports whether every check ran and passed.
 func (r *Report) IsIntact() bool { return len(r.DamagedRanges) == 0 && len(r.Problems) == 0 }
+
+// GetError returns nil if r is intact, and otherwise a summary.
+func (r *Report) GetError() error {
+	if r.IsIntact() {
+		return nil
+	}
+	return fmt.Errorf("verify failed: damaged ranges: %d, other problems: %d", len(r.DamagedRanges), len(r.Problems))
+}
 
 func (r *Report) addDamage(ledgers chain.Range, format string, arguments ...any) {
 	r.DamagedRanges = append(r.DamagedRanges, Damage{Range: ledgers, Reason: fmt.Sprintf(format, arguments...)})
@@ -78,8 +88,10 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 		return nil, errors.New("the node has no stitched ledger")
 	case ledgers.Count() == 0 || ledgers.Last > status.Watermark:
 		return nil, fmt.Errorf("%w: ledgers %s are not within the stitched ledgers 1..%d", ErrInvalidRange, ledgers, status.Watermark)
-	case options.TrustedHash != nil && !ledgers.Contains(options.TrustedHash.Ledger):
-		return nil, fmt.Errorf("%w: trusted ledger %d is outside the verified ledgers %s", ErrInvalidRange, options.TrustedHash.Ledger, ledgers)
+	}
+	anchors, err := options.selectAnchors(ledgers)
+	if err != nil {
+		return nil, err
 	}
 	checks, err := collectChecks(ctx, *client, ledgers, status, options.Progress)
 	if err != nil {
@@ -93,7 +105,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 		if err := checkReportedHashes(ctx, client, report, receipts, status); err != nil {
 			return nil, err
 		}
-		if err := checkTrustedHash(ctx, client, report, options.TrustedHash); err != nil {
+		if err := checkTrustedHashes(ctx, client, report, anchors); err != nil {
 			return nil, err
 		}
 	}
@@ -189,23 +201,6 @@ func checkReportedHashes(ctx context.Context, client *nodeclient.Client, report 
 		compareHashes("content digest in the status", digest, status.ContentDigest)
 		compareHashes("header hash in the status", header.Hash, status.HeaderHash)
 		compareHashes("state hash in the status", header.StateHash, status.StateHash)
-	}
-	return nil
-}
-
-func checkTrustedHash(ctx context.Context, client *nodeclient.Client, report *Report, trusted *chain.Anchor) error {
-	if trusted == nil {
-		return nil
-	}
-	header, err := client.GetHeader(ctx, trusted.Ledger)
-	if err != nil {
-		return err
-	}
-	if header.Hash == trusted.Hash {
-		report.AnchoredAt = trusted.Ledger
-	} else {
-		report.addDamage(chain.Range{First: report.Range.First, Last: trusted.Ledger},
-			"ledger %d has hash %s, but the trusted hash is %s", trusted.Ledger, header.Hash, trusted.Hash)
 	}
 	return nil
 }

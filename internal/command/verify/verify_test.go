@@ -95,8 +95,17 @@ func TestRun(t *testing.T) {
 			n.segments = append(n.segments, checkCopies(source, 2176, 2239, "a", "b")...)
 		}},
 		{name: "segment replaced during the check", change: func(n *testNode) { n.replaced = chain.Range{First: 2176, Last: 2190} }},
-		{name: "trusted hash", expectedAnchor: 70, change: func(n *testNode) { n.options.TrustedHash = &chain.Anchor{Ledger: 70, Hash: source.GetLedger(70).Hash} }},
-		{name: "wrong trusted hash", expectedDamage: []string{"1..70  ledger 70 has hash"}, change: func(n *testNode) { n.options.TrustedHash = &chain.Anchor{Ledger: 70} }},
+		{name: "trusted hash", expectedAnchor: 70, change: func(n *testNode) {
+			n.options.TrustedHashes = []chain.Anchor{{Ledger: 70, Hash: source.GetLedger(70).Hash}}
+		}},
+		{name: "wrong trusted hash", expectedDamage: []string{"1..70  ledger 70 has hash"}, change: func(n *testNode) { n.options.TrustedHashes = []chain.Anchor{{Ledger: 70}} }},
+		{name: "wrong hash before a right one", expectedDamage: []string{"1..70  ledger 70 has hash"}, change: func(n *testNode) {
+			n.options.TrustedHashes = []chain.Anchor{{Ledger: 70}, {Ledger: 90, Hash: source.GetLedger(90).Hash}}
+		}},
+		{name: "trusted hash file beyond the watermark", expectedAnchor: 127, change: func(n *testNode) {
+			n.options.TrustedHashList = []chain.Anchor{{Ledger: 127, Hash: source.GetLedger(127).Hash}, {Ledger: 9999}}
+		}},
+		{name: "trusted hash file outside the range", isRangeErrExpected: true, change: func(n *testNode) { n.options.TrustedHashList = []chain.Anchor{{Ledger: 9999}} }},
 		{name: "damaged copy", expectedDamage: []string{"64..127 b checksum"}, change: func(n *testNode) { n.segments[3].Receipt, n.segments[3].Damage = nil, "checksum" }},
 		{name: "missing copies", expectedDamage: []string{"64..191  1 of 2", "192..255  0 of 2", "2191..2200  1 of 2"}, change: func(n *testNode) {
 			n.removeCopies(64, "a")
@@ -117,7 +126,7 @@ func TestRun(t *testing.T) {
 		{name: "wrong status", expectedDamage: []string{"1..2200  state hash in the status"}, change: func(n *testNode) { n.status.StateHash[0]++ }},
 		{name: "unreachable store", expectedProblems: 1, change: func(n *testNode) { n.problems = []protocol.Problem{{Source: "c", Message: "unreachable"}} }},
 		{name: "above the watermark", isRangeErrExpected: true, change: func(n *testNode) { n.options.To = watermark + 1 }},
-		{name: "trusted hash outside the range", isRangeErrExpected: true, change: func(n *testNode) { n.options.To, n.options.TrustedHash = 10, &chain.Anchor{Ledger: 11} }},
+		{name: "trusted hash outside the range", isRangeErrExpected: true, change: func(n *testNode) { n.options.To, n.options.TrustedHashes = 10, []chain.Anchor{{Ledger: 11}} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			node := &testNode{fakeChecker: fakeChecker{segments: slices.Clone(intact)}, status: source.NewStatus(watermark)}

@@ -48,7 +48,7 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 	if err != nil {
 		return err
 	}
-	r.report.Violations = append(r.report.Violations, violations...)
+	r.report.Violations, r.report.DataChecked = append(r.report.Violations, violations...), !r.SkipDataCheck
 	if !r.SkipDataCheck && len(endpoints) == r.Scenario.Cluster.Stores && status.Watermark > 0 {
 		if err := verifyNode(ctx, endpoints[0]); err != nil {
 			r.report.addViolation(checker.ViolationGap, "verify: %v", err)

@@ -35,6 +35,8 @@ type Report struct {
 	ComparedLedger        chain.Sequence `json:"compared_ledger"`
 	ComparedContentDigest chain.Hash     `json:"compared_content_digest"`
 	ComparedWithCleanRun  bool           `json:"compared_with_clean_run"`
+	// DataChecked is true if the ledgers and the recorded replies were compared with the reference.
+	DataChecked bool `json:"data_checked"`
 
 	SecondsToSynced *float64 `json:"seconds_to_synced"` // null unless the node synced
 	SecondsToHalted float64  `json:"seconds_to_halted,omitempty"`
@@ -144,7 +146,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "VIOLATION\t%s: %s\n", violation.Kind, statustext.Sanitize(violation.Message))
 	}
-	if len(r.Violations) == 0 {
+	if len(r.Violations) == 0 && !r.DataChecked {
+		fmt.Fprintln(table, "result\tpassed: the watermark never moved back; ledgers and replies were not compared with the reference")
+	} else if len(r.Violations) == 0 {
 		fmt.Fprintln(table, "result\tpassed: every ledger and every recorded reply equals the reference, and the watermark never moved back")
 	}
 	return table.Flush()

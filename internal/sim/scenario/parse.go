@@ -9,6 +9,8 @@ import (
 	"os"
 	"reflect"
 	"strings"
+
+	"ledgersync/internal/platform/textfile"
 )
 
 // MaxFileBytes is the size limit of a scenario file.
@@ -37,7 +39,10 @@ func Parse(data []byte) (*Scenario, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
 	}
-	data = bytes.TrimPrefix(data, []byte("\xef\xbb\xbf"))
+	data, err := textfile.Decode(data)
+	if err != nil {
+		return nil, err
+	}
 	parsed := &Scenario{
 		Chain:   Chain{Accounts: 1000, Zipf: 1.1},
 		Cluster: Cluster{Coordinators: 1, Stores: 1, Workers: 4},

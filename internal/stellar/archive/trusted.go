@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -90,7 +91,9 @@ func ReadTrustedHashes(source io.Reader) ([]chain.Anchor, error) {
 	if len(data) > maxTrustedHashFileBytes {
 		return nil, fmt.Errorf("%w: more than %d bytes", ErrLimitExceeded, maxTrustedHashFileBytes)
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if data, err = textfile.Decode(data); err != nil {
+		return nil, err
+	}
 	var pairs [][]json.RawMessage
 	if err := json.Unmarshal(data, &pairs); err != nil {
 		const expected = `expected a JSON array of [ledger, "hash"] pairs`

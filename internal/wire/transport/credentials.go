@@ -20,6 +20,7 @@ import (
 	"os"
 	"time"
 
+	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -70,7 +71,11 @@ func LoadCredentials(path string) (*Credentials, error) {
 
 // DeriveCredentials derives credentials from the content of a secret file.
 func DeriveCredentials(content []byte) (*Credentials, error) {
-	secret, err := hex.AppendDecode(nil, bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))))
+	content, err := textfile.Decode(content)
+	if err != nil {
+		return nil, err
+	}
+	secret, err := hex.AppendDecode(nil, bytes.TrimSpace(content))
 	if err != nil || len(secret) != secretBytes {
 		return nil, fmt.Errorf("expected %d hex digits, as written by ledgersync init", 2*secretBytes)
 	}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/command/preflight"
+	"ledgersync/internal/command/statustext"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+// checkAddedMirror probes a mirror that the node of leader does not have yet. A
+// node that has not started has no status, and then only its trusted hashes are compared.
+func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, config protocol.MirrorConfig) error {
+	if command.Flag("no-check").Changed {
+		return nil
+	}
+	var node preflight.RunningNode
+	ctx, cancel := context.WithTimeout(command.Context(), statusRetryTimeout)
+	defer cancel()
+	if page, err := transport.CallLeader[chain.Range, protocol.Page[chain.Anchor]](ctx, leader, protocol.ListTrustedHashesProcedure,
+		&chain.Range{First: 1, Last: trust.MaxLedger}); err == nil && len(page.Items) > 0 {
+		node.Anchor = page.Items[0]
+	}
+	if status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{}); err == nil {
+		name, _ := mirror.NormalizeURL(config.URL) // it has been parsed
+		if slices.ContainsFunc(status.Mirrors, func(known protocol.MirrorStatus) bool { return known.URL == name }) {
+			return nil
+		}
+		node.Passphrase, node.Halt = status.Identity.Passphrase, status.Halt
+		if first := status.Identity.SegmentSize.Range(0); first.Last > 0 && status.Watermark >= first.Last {
+			if page, err := transport.CallLeader[chain.Range, protocol.Page[protocol.SegmentBoundaries]](ctx, leader, protocol.ListBoundariesProcedure, &first); err == nil && len(page.Items) > 0 {
+				node.Anchor = chain.Anchor{Ledger: first.Last, Hash: page.Items[0].End.HeaderHash}
+			}
+		}
+	}
+	if err := preflight.CheckAddedMirror(command.Context(), config, node); err != nil {
+		return fmt.Errorf("%s; it was not added (--no-check adds a mirror that this machine cannot reach)", statustext.Sanitize(err.Error()))
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// urlScheme also matches a URL whose slashes were merged as in a path.
+var urlScheme = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]+):/`)
+
+// protectionFlags protect the query endpoint. Ignoring one would leave the endpoint open.
+var protectionFlags = []string{"token-file", "tls-certificate", "tls-key"}
+
+// CheckLocalPath returns an error that names subject if path is a URL.
+func CheckLocalPath(subject, path string) error {
+	if match := urlScheme.FindStringSubmatch(path); match != nil {
+		return fmt.Errorf("%s has the URL scheme %s, which it does not support; give a local path", subject, match[1])
+	}
+	return nil
+}
+
+// CheckFlags refuses a URL in each flag whose usage names its value `file`,
+// `directory` or `path`, and an empty value that would turn a protection off.
+func CheckFlags(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if valueName, _ := pflag.UnquoteUsage(flag); !slices.Contains([]string{"file", "directory", "path"}, valueName) {
+			return
+		}
+		values := []string{flag.Value.String()}
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			err = cmp.Or(err, CheckLocalPath("--"+flag.Name, value))
+			if flag.Changed && strings.TrimSpace(value) == "" && slices.Contains(protectionFlags, flag.Name) {
+				err = cmp.Or(err, fmt.Errorf("--%s is empty; give a file, or leave the setting out", flag.Name))
+			}
+		}
+	})
+	return err
+}
+
+// RefuseRepetition makes a second value of flag an error. By default it would replace the first.
+func RefuseRepetition(flag *pflag.Flag) { flag.Value = &singleValue{Value: flag.Value} }
+
+type singleValue struct {
+	pflag.Value
+	isSet bool
+}
+
+func (v *singleValue) Set(text string) error {
+	if v.isSet && text != v.String() {
+		return fmt.Errorf("it is already set to %q and takes one value", v.String())
+	}
+	v.isSet = true
+	return v.Value.Set(text)
+}

@@ -1,0 +1,120 @@
+package preflight
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	anchorConcurrency = 64
+	// maxAnchorProblems ends the check of a trusted hash file that is wrong throughout.
+	maxAnchorProblems = 10
+)
+
+// checkAllTrustedHashes compares every trusted hash with the mirrors, the highest first.
+func (o *Options) checkAllTrustedHashes(ctx context.Context, pool *mirror.Pool) {
+	if len(o.Anchors) == 0 {
+		return
+	}
+	highest := o.Anchors[len(o.Anchors)-1]
+	if problem := o.checkAnchor(ctx, pool, highest); problem != "" {
+		o.Warn(problem)
+		return
+	}
+	var mutex sync.Mutex
+	var problemCount int
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(anchorConcurrency)
+	for _, anchor := range o.Anchors[:len(o.Anchors)-1] {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			problem := o.checkAnchor(ctx, pool, anchor)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if problem == "" || problemCount == maxAnchorProblems {
+				return nil
+			}
+			o.Warn(problem)
+			if problemCount++; problemCount == maxAnchorProblems {
+				return context.Canceled
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // the problems are reported already
+	if problemCount == 0 && len(o.Anchors) > 1 {
+		o.informf("the %d lower trusted hashes were compared with the mirrors", len(o.Anchors)-1)
+	}
+}
+
+// checkSamples reads the input of evenly spaced checkpoints from the first up to
+// target, and checks that the engine can close their protocols.
+func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target chain.Sequence) {
+	var published chain.Sequence
+	for _, root := range pool.GetRootStates(ctx, false) {
+		if root.Err == nil {
+			published = max(published, root.State.CurrentLedger)
+		}
+	}
+	if published > 0 {
+		target = min(target, published)
+	}
+	var checkpoints []chain.Sequence
+	for sample := range maxSamples + 1 {
+		checkpoints = append(checkpoints, chain.SegmentSize(chain.CheckpointLedgers).Range(max(target, 1).CheckpointIndex()*sample/maxSamples).Last)
+	}
+	checkpoints = slices.Compact(checkpoints)
+	fileErrors, protocolErrors := make([]error, len(checkpoints)), make([]error, len(checkpoints))
+	var group sync.WaitGroup
+	for index, checkpoint := range checkpoints {
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
+			defer cancel()
+			ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint})
+			if err == nil {
+				protocolErrors[index] = o.checkProtocols(ledgers, target)
+				err = pool.GetTransactions(ctx, ledgers)
+			}
+			if published > 0 || index == 0 || index < len(checkpoints)-1 { // Otherwise the last one may not be due yet.
+				fileErrors[index] = err
+			}
+		})
+	}
+	group.Wait()
+	fileError, protocolError := cmp.Or(fileErrors...), cmp.Or(protocolErrors...)
+	if fileError != nil {
+		o.warnf("the mirrors lack history that the sync needs: %v", fileError)
+	}
+	if protocolError != nil {
+		o.Warn(protocolError.Error())
+	}
+	if fileError == nil && protocolError == nil {
+		o.informf("%d sampled checkpoints from ledger 1 to %d are present, in protocols that the node can close; 'ledgersync scan' checks every file", len(checkpoints), target)
+	}
+}
+
+func (o *Options) checkProtocols(ledgers []chain.Ledger, target chain.Sequence) error {
+	if o.Engine != engine.NameReplay || o.HasMetaSource {
+		return nil
+	}
+	for _, ledger := range ledgers {
+		header, err := archive.ParseHeader(ledger.Header)
+		if err == nil && ledger.Sequence <= target && !replay.IsProtocolSupported(header.Version) {
+			return &engine.UnsupportedError{Ledger: ledger.Sequence, Feature: fmt.Sprintf("protocol %d", header.Version)}
+		}
+	}
+	return nil
+}
