@@ -10,6 +10,13 @@ type Record struct {
 	Watermark chain.Watermark
 	// Members is the set whose majority persists a watermark before it is reported.
 	Members []Member
+	// PreviousMembers is set while a change of Members does not count yet. A watermark then needs a majority of both.
+	PreviousMembers []Member `json:",omitempty"`
+	// Draining names the members whose segments are being moved, and Drained the stores that have left.
+	Draining, Drained []string `json:",omitempty"`
+	// MembershipVersion grows with each change of the four fields above, apart from that of an address.
+	MembershipVersion uint64       `json:",omitempty"`
+	Settings          NodeSettings `json:",omitzero"`
 }
 
 // StoreHello opens a store's session.

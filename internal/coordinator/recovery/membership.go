@@ -1,0 +1,248 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// Role is what the leader does with a store.
+type Role int
+
+// Roles.
+const (
+	// Waiting is a store that cannot join, because the node has as many as its configuration counts.
+	Waiting Role = iota
+	// Active is a member, or a connected store that is about to become one.
+	Active
+	// Draining is a member that takes no new segments.
+	Draining
+	// Drained is a store that has left.
+	Drained
+)
+
+// GetRole returns the role of a store that is a member or is connected.
+func (m *Machine) GetRole(name string) Role {
+	record := &m.state.Record
+	switch {
+	case m.isDrained(name):
+		return Drained
+	case slices.Contains(record.Draining, name):
+		return Draining
+	case hasMember(m.ListStores(), name):
+		return Active
+	}
+	return Waiting
+}
+
+// isDrained is false for an empty store that reuses the name of a drained one.
+func (m *Machine) isDrained(name string) bool {
+	record, wasHeard := m.records[name]
+	return slices.Contains(m.state.Gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0)
+}
+
+// ListStores returns the active and the draining stores, by ascending name.
+func (m *Machine) ListStores() []protocol.Member {
+	members := m.listMembers()
+	for _, member := range m.state.Record.PreviousMembers {
+		if !hasMember(members, member.Name) && !m.isDrained(member.Name) {
+			members = append(members, member)
+		}
+	}
+	joining, _ := m.listCandidates()
+	return sortMembers(m.updateAddresses(append(members, joining...)))
+}
+
+// ListWaiting returns the connected stores that cannot join, in order of arrival.
+func (m *Machine) ListWaiting() []protocol.Member {
+	_, waiting := m.listCandidates()
+	return waiting
+}
+
+// listMembers returns a copy of the members without the gone ones.
+func (m *Machine) listMembers() []protocol.Member {
+	return slices.DeleteFunc(slices.Clone(m.state.Record.Members), func(member protocol.Member) bool { return slices.Contains(m.state.Gone, member.Name) })
+}
+
+// listCandidates divides the connected stores that are not members. No more may join than the configuration
+// counts, since a leader without a catalog takes that many empty stores for a new node.
+func (m *Machine) listCandidates() (joining, waiting []protocol.Member) {
+	record := &m.state.Record
+	candidates := slices.DeleteFunc(slices.Clone(m.connected), func(store protocol.Member) bool {
+		return hasMember(record.Members, store.Name) || hasMember(record.PreviousMembers, store.Name) || m.isDrained(store.Name)
+	})
+	memberCount := max(len(m.listMembers()), len(record.PreviousMembers))
+	joinCount := min(len(candidates), max(0, m.state.StoreCount-memberCount))
+	return candidates[:joinCount:joinCount], candidates[joinCount:]
+}
+
+// updateAddresses returns a copy of members with the addresses of the connected stores.
+func (m *Machine) updateAddresses(members []protocol.Member) []protocol.Member {
+	members = slices.Clone(members)
+	for _, store := range m.connected {
+		if index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Name == store.Name }); index >= 0 {
+			members[index] = store
+		}
+	}
+	return members
+}
+
+func (m *Machine) countConnected(members []protocol.Member) (count int) {
+	for _, member := range members {
+		if hasMember(m.connected, member.Name) {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *Machine) isMajorityConnected(members []protocol.Member) bool {
+	return m.countConnected(members) >= getMajority(len(members))
+}
+
+// HasConnectedMajority reports whether enough stores are connected to persist a watermark.
+func (m *Machine) HasConnectedMajority() bool {
+	if members := m.listMembers(); len(members) > 0 {
+		return m.isMajorityConnected(members)
+	}
+	return len(m.ListStores()) >= getMajority(m.countExpectedStores())
+}
+
+// updateMembers completes the change of membership in progress, or starts one for the stores that may join.
+func (m *Machine) updateMembers() {
+	record := &m.state.Record
+	record.Members = m.updateAddresses(record.Members)
+	if len(record.PreviousMembers) > 0 {
+		if !m.IsCommitted() {
+			return
+		}
+		for _, member := range record.PreviousMembers {
+			if !hasMember(record.Members, member.Name) {
+				m.markDrained(member.Name)
+			}
+		}
+		record.PreviousMembers = nil
+		record.MembershipVersion++
+	}
+	joining, _ := m.listCandidates()
+	if len(joining) == 0 || len(record.Members) > 0 && !m.isMajorityConnected(record.Members) {
+		return
+	}
+	for _, store := range joining {
+		record.Drained = withoutName(record.Drained, store.Name)
+	}
+	m.startChange(slices.Concat(record.Members, joining))
+	m.state.RemovedCount = max(0, min(m.state.RemovedCount, m.state.StoreCount-len(record.Members)))
+}
+
+func (m *Machine) startChange(members []protocol.Member) {
+	record := &m.state.Record
+	record.PreviousMembers, record.Members = record.Members, sortMembers(members)
+	record.MembershipVersion++
+}
+
+func (m *Machine) markDrained(name string) {
+	record := &m.state.Record
+	record.Draining, record.Drained = withoutName(record.Draining, name), append(withoutName(record.Drained, name), name)
+	m.state.RemovedCount = max(0, min(m.state.RemovedCount+1, m.state.StoreCount-len(record.Members)))
+}
+
+// removeGoneStore removes a store without a majority of the old members.
+func (m *Machine) removeGoneStore(name string) {
+	record := &m.state.Record
+	record.Members, record.PreviousMembers = withoutMember(record.Members, name), withoutMember(record.PreviousMembers, name)
+	if len(record.Members) == 0 { // the others were leaving
+		record.Members, record.PreviousMembers = record.PreviousMembers, nil
+	}
+	m.markDrained(name)
+	record.MembershipVersion++
+}
+
+// Drain starts to move the segments of a connected member. It removes a disconnected one at once:
+// that is the operator's statement that the store is gone. It refuses a drain after which the
+// remaining stores could not hold replicaCount copies or persist a watermark.
+func (m *Machine) Drain(name string, replicaCount int) error {
+	record, stores := &m.state.Record, m.ListStores()
+	remaining := slices.DeleteFunc(withoutMember(stores, name), func(member protocol.Member) bool { return slices.Contains(record.Draining, member.Name) })
+	absence := m.GetAbsence()
+	_, wasHeard := m.records[name]
+	isAwaited := !m.isRecovered && !slices.Contains(m.state.Gone, name) && (slices.Contains(absence.Names, name) || absence.UnnamedCount > 0 && !wasHeard)
+	isConnected := hasMember(m.connected, name)
+	switch remainingCount := len(remaining) + len(m.ListWaiting()); {
+	case m.isDrained(name) && !isAwaited, isConnected && slices.Contains(record.Draining, name):
+		return nil
+	case !hasMember(record.Members, name) && !hasMember(record.PreviousMembers, name) && !isAwaited:
+		return fmt.Errorf("store %q is not a member; the members are %v", name, listNames(record.Members))
+	case !isConnected && remainingCount < replicaCount, isConnected && len(remaining) < replicaCount:
+		return fmt.Errorf("draining store %s would leave %d stores for %d replicas; add a store first", name, len(remaining), replicaCount)
+	case !isConnected && !m.isRecovered:
+		m.state.Gone = append(slices.Clone(m.state.Gone), name)
+	case !isConnected:
+		m.removeGoneStore(name)
+	case !m.isRecovered:
+		return fmt.Errorf("store %s is connected, and can be drained only once the node reports its status", name)
+	default:
+		if connectedCount, requiredCount := m.countConnected(remaining), max(replicaCount, getMajority(len(remaining))); connectedCount < requiredCount {
+			return fmt.Errorf("draining store %s would leave %d connected stores, and the watermark needs %d; restart or drain the disconnected ones first", name, connectedCount, requiredCount)
+		}
+		record.Draining = append(slices.Clone(record.Draining), name)
+		record.MembershipVersion++
+	}
+	return nil
+}
+
+// CancelDrain makes a draining store active again, and lets a drained one join again.
+func (m *Machine) CancelDrain(name string) error {
+	record := &m.state.Record
+	switch {
+	case slices.Contains(m.state.Gone, name):
+		m.state.Gone = withoutName(m.state.Gone, name)
+	case !m.isRecovered:
+		return fmt.Errorf("the drain of store %s can be cancelled only once the node reports its status", name)
+	case slices.Contains(record.Draining, name), slices.Contains(record.Drained, name):
+		if hasMember(record.PreviousMembers, name) && !hasMember(record.Members, name) {
+			record.Members, record.PreviousMembers = record.PreviousMembers, record.Members
+		}
+		record.Draining, record.Drained = withoutName(record.Draining, name), withoutName(record.Drained, name)
+		record.MembershipVersion++
+	case !hasMember(record.Members, name) && !hasMember(m.connected, name):
+		return fmt.Errorf("store %q is neither a member nor drained; the members are %v", name, listNames(record.Members))
+	}
+	return nil
+}
+
+// RemoveDrainingStore starts the removal of a draining store whose segments have all their replicas
+// on other stores. It does nothing while the removal could not be recorded.
+func (m *Machine) RemoveDrainingStore(name string) {
+	record := &m.state.Record
+	remaining := withoutMember(record.Members, name)
+	if m.isRecovered && slices.Contains(record.Draining, name) && len(record.PreviousMembers) == 0 && m.isMajorityConnected(record.Members) && m.isMajorityConnected(remaining) {
+		m.startChange(remaining)
+	}
+}
+
+func hasMember(members []protocol.Member, name string) bool {
+	return slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Name == name })
+}
+
+func withoutMember(members []protocol.Member, name string) []protocol.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member protocol.Member) bool { return member.Name == name })
+}
+
+func withoutName(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}
+
+func sortMembers(members []protocol.Member) []protocol.Member {
+	slices.SortFunc(members, func(a, b protocol.Member) int { return cmp.Compare(a.Name, b.Name) })
+	return members
+}
+
+func listNames(members []protocol.Member) (names []string) {
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return names
+}

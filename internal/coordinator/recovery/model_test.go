@@ -1,0 +1,325 @@
+package recovery
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+var seedCount = flag.Int("model-seeds", 2000, "number of random histories of each model")
+
+const modelStepCount = 400
+
+type modelStore struct {
+	name string
+	disk protocol.Record
+	// history holds each earlier content of disk, and the empty one.
+	history []protocol.Record
+	// unwritten and unacknowledged are messages in flight.
+	unwritten, unacknowledged *protocol.Record
+	isConnected               bool
+	// isRetired is true once the operator has drained the store while it was disconnected, or has seen it leave.
+	isRetired bool
+}
+
+// world is the catalog, the stores, the network and an operator around one Machine at a time.
+type world struct {
+	random *rand.Rand
+	// With losesStoreDisks, a retired store never returns. Without it, one returns with its disk.
+	losesStoreDisks bool
+	// newMachine is New, or a planted defect.
+	newMachine func(State, int, bool) *Machine
+
+	storeCount     int
+	stores         []*modelStore
+	catalog        State
+	catalogHistory []State
+	unsaved        *State
+	isWarm         bool
+	machine        *Machine
+	tip            chain.Sequence
+
+	// promised is the highest reported watermark, lowered to the best copy whenever a fault destroys the last one.
+	promised    chain.Sequence
+	reportCount int
+	log         []string
+}
+
+func newWorld(seed int, losesStoreDisks bool, newMachine func(State, int, bool) *Machine) *world {
+	w := &world{random: rand.New(rand.NewPCG(uint64(seed), 0)), losesStoreDisks: losesStoreDisks, newMachine: newMachine, catalogHistory: []State{{}}, tip: 1}
+	for w.storeCount = 1 + w.random.IntN(4); len(w.stores) < w.storeCount; {
+		w.addStore()
+	}
+	w.restartLeader(true)
+	return w
+}
+
+func (w *world) logf(format string, arguments ...any) {
+	w.log = append(w.log, fmt.Sprintf(format, arguments...))
+}
+
+func (w *world) addStore() {
+	w.stores = append(w.stores, &modelStore{name: fmt.Sprint("s", len(w.stores)), history: []protocol.Record{{}}})
+}
+
+func (w *world) listLiveStores() []*modelStore {
+	return slices.DeleteFunc(slices.Clone(w.stores), func(store *modelStore) bool { return store.isRetired })
+}
+
+func (w *world) restartLeader(isColdStart bool) {
+	w.isWarm = w.isWarm && !isColdStart
+	w.logf("leader starts, warm %t, %d stores, catalog %+v", w.isWarm, w.storeCount, describeRecord(w.catalog.Record))
+	w.machine, w.unsaved = w.newMachine(w.catalog, w.storeCount, !w.isWarm), nil
+	for _, store := range w.stores {
+		store.isConnected, store.unacknowledged = false, nil // a record of the former leader may still be written
+	}
+}
+
+func describeRecord(record protocol.Record) string {
+	return fmt.Sprintf("epoch %d, ledger %d, version %d, members %v, previous %v, drained %v", record.Epoch, record.Watermark.Ledger,
+		record.MembershipVersion, listNames(record.Members), listNames(record.PreviousMembers), record.Drained)
+}
+
+func (w *world) connect(store *modelStore) {
+	if !store.isConnected && (!store.isRetired || !w.losesStoreDisks) {
+		w.logf("%s connects with %s", store.name, describeRecord(store.disk))
+		store.isConnected, store.unwritten = true, nil
+		w.machine.Connect(protocol.Member{Name: store.name}, store.disk)
+	}
+}
+
+func (w *world) disconnect(store *modelStore) {
+	if store.isConnected {
+		w.logf("%s disconnects", store.name)
+		store.isConnected, store.unacknowledged = false, nil
+		w.machine.Disconnect(store.name)
+	}
+}
+
+// deliver advances the exchange of a record with store by one message.
+func (w *world) deliver(store *modelStore) {
+	switch role := w.machine.GetRole(store.name); {
+	case store.unacknowledged != nil:
+		w.machine.Acknowledge(store.name, *store.unacknowledged)
+		store.unacknowledged = nil
+	case store.unwritten != nil:
+		if record := *store.unwritten; record.Epoch >= store.disk.Epoch { // as statefile.RecordFile does
+			record.Watermark.Ledger = max(record.Watermark.Ledger, store.disk.Watermark.Ledger)
+			store.history, store.disk = append(store.history, record), record
+			if store.isConnected {
+				store.unacknowledged = &record
+			}
+		}
+		store.unwritten = nil
+	case store.isConnected && (role == Active || role == Draining):
+		store.unwritten = w.machine.GetPublishedRecord()
+	}
+}
+
+// save advances the write of the catalog by one step.
+func (w *world) save() {
+	if w.unsaved == nil {
+		w.unsaved = new(w.machine.GetState())
+		return
+	}
+	if w.unsaved.RemovedCount+len(w.unsaved.Gone) < w.catalog.RemovedCount+len(w.catalog.Gone) {
+		// A stated limit: a catalog from between a drain and its replacement counts too few stores.
+		w.catalogHistory = slices.DeleteFunc(w.catalogHistory, func(state State) bool { return state.RemovedCount+len(state.Gone) > 0 })
+	}
+	w.catalog, w.catalogHistory = *w.unsaved, append(w.catalogHistory, *w.unsaved)
+	w.machine.MarkSaved(w.catalog)
+	w.isWarm, w.unsaved = w.isWarm || w.machine.GetPublishedRecord() != nil, nil
+}
+
+func (w *world) stitch(last chain.Sequence) {
+	w.machine.Advance(chain.Watermark{Ledger: last})
+	if last == w.tip {
+		w.logf("the leader reaches the tip %d", w.tip)
+		w.machine.ReachTip()
+	}
+}
+
+func (w *world) drain(store *modelStore) {
+	// Without a lost store disk, the model keeps one member that has heard of every drain.
+	if !w.losesStoreDisks && !store.isConnected && (!w.machine.IsRecovered() || !slices.ContainsFunc(w.listLiveStores(), func(other *modelStore) bool {
+		return other == w.stores[0] && other != store && other.isConnected && hasMember(other.disk.Members, other.name)
+	})) || !w.losesStoreDisks && store == w.stores[0] {
+		return
+	}
+	if err := w.machine.Drain(store.name, 1); err != nil || store.isConnected {
+		return
+	}
+	w.logf("%s is declared gone", store.name)
+	store.isRetired, store.unwritten = true, nil
+	for w.unsaved = nil; ; { // the command returns once the catalog has it
+		if w.save(); w.unsaved == nil {
+			break
+		}
+	}
+}
+
+func (w *world) injectFault(store *modelStore) {
+	switch w.random.IntN(9) {
+	case 0:
+		w.restartLeader(w.random.IntN(2) == 0)
+	case 1:
+		w.catalog = w.catalogHistory[w.random.IntN(len(w.catalogHistory))*w.random.IntN(2)]
+		w.restartLeader(true)
+	case 2, 3:
+		if w.disconnect(store); w.losesStoreDisks {
+			store.disk, store.unwritten = store.history[w.random.IntN(len(store.history))*w.random.IntN(2)], nil
+			w.logf("%s is rolled back to %s", store.name, describeRecord(store.disk))
+		}
+	case 4:
+		w.drain(store)
+	case 5:
+		if !store.isRetired && w.machine.GetRole(store.name) == Draining {
+			_ = w.machine.CancelDrain(store.name) // refused before the recovery
+		}
+	case 6, 7:
+		if len(w.listLiveStores()) < w.storeCount {
+			w.addStore()
+		}
+	case 8:
+		if w.storeCount < 5 {
+			w.storeCount++
+			w.restartLeader(w.random.IntN(2) == 0)
+		}
+	}
+}
+
+// runStep makes one random transition, and returns an error if the watermark then moves backward.
+func (w *world) runStep() error {
+	store := w.stores[w.random.IntN(len(w.stores))]
+	switch draw := w.random.IntN(100); {
+	case draw < 12:
+		w.injectFault(store)
+	case draw < 25:
+		w.connect(store)
+	case draw < 30:
+		w.tip += 2
+		w.stitch(w.tip - chain.Sequence(min(1, w.random.IntN(4))))
+	case draw < 33:
+		w.machine.RemoveDrainingStore(store.name)
+	case draw < 50:
+		w.save()
+	default:
+		for _, other := range w.stores {
+			if w.random.IntN(3) > 0 {
+				w.deliver(other)
+			}
+		}
+	}
+	return w.check()
+}
+
+func (w *world) check() error {
+	best := w.catalog.Record.Watermark.Ledger
+	for _, store := range w.listLiveStores() {
+		best = max(best, store.disk.Watermark.Ledger)
+	}
+	w.promised = min(w.promised, best)
+	w.machine.Step()
+	for _, store := range w.listLiveStores() {
+		if store.isConnected && w.machine.GetRole(store.name) == Drained && w.machine.IsCommitted() {
+			w.logf("%s has left", store.name)
+			store.isRetired = true
+			w.disconnect(store)
+		}
+	}
+	reported, isReportable := w.machine.GetReported()
+	if !isReportable {
+		return nil
+	}
+	if reported.Ledger < w.promised {
+		return fmt.Errorf("watermark %d is reported after %d", reported.Ledger, w.promised)
+	}
+	if reported.Ledger > w.promised {
+		w.logf("reported %d with %s", reported.Ledger, describeRecord(w.machine.GetState().Record))
+		w.promised = reported.Ledger
+		w.reportCount++
+	}
+	return nil
+}
+
+// heal ends the faults as an operator would, and returns an error unless the tip is then reported.
+func (w *world) heal() error {
+	w.tip++
+	for range 50 {
+		for _, store := range w.stores {
+			if store.isRetired {
+				w.disconnect(store)
+				_ = w.machine.Drain(store.name, 1) // an old catalog may not know the store
+			} else {
+				w.connect(store)
+				w.deliver(store)
+			}
+		}
+		if len(w.listLiveStores()) < w.storeCount {
+			w.addStore()
+		}
+		w.stitch(w.tip)
+		w.save()
+		if err := w.check(); err != nil {
+			return err
+		}
+	}
+	if w.promised != w.tip {
+		return fmt.Errorf("watermark after the faults: expected %d, actual %d with %s", w.tip, w.promised, describeRecord(w.machine.GetState().Record))
+	}
+	return nil
+}
+
+func (w *world) run() error {
+	for range modelStepCount {
+		if err := w.runStep(); err != nil {
+			return err
+		}
+	}
+	return w.heal()
+}
+
+func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
+	for name, losesStoreDisks := range map[string]bool{"lost disks": true, "drained stores return": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reportCount := 0
+			for seed := range *seedCount {
+				w := newWorld(seed, losesStoreDisks, New)
+				if err := w.run(); err != nil {
+					t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(w.log, "\n"))
+				}
+				reportCount += w.reportCount
+			}
+			if t.Logf("%d reports", reportCount); reportCount < 2**seedCount {
+				t.Fatalf("expected at least 2 reports in a history, actual %d in %d", reportCount, *seedCount)
+			}
+		})
+	}
+}
+
+func TestModelFindsPlantedDefects(t *testing.T) {
+	for name, newMachine := range map[string]func(State, int, bool) *Machine{
+		"an old catalog is trusted": func(state State, storeCount int, _ bool) *Machine { return New(state, storeCount, state.Record.Epoch == 0) },
+		"one store is not awaited": func(state State, storeCount int, isColdStart bool) *Machine {
+			m := New(state, storeCount, isColdStart)
+			m.state.RemovedCount++
+			return m
+		},
+	} {
+		isFound := false
+		for seed := 0; seed < 2000 && !isFound; seed++ {
+			err := newWorld(seed, true, newMachine).run()
+			isFound = err != nil && strings.Contains(err.Error(), "is reported after")
+		}
+		if !isFound {
+			t.Errorf("%s: expected a backward watermark, actual none", name)
+		}
+	}
+}
