@@ -11,7 +11,6 @@ import (
 	"github.com/stellar/go-stellar-sdk/toid"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
 )
@@ -22,7 +21,13 @@ type historyReply struct {
 	From       chain.Sequence `json:"from"`
 	To         chain.Sequence `json:"to"`
 	NextCursor *string        `json:"next_cursor"`
+	// MayBeIncomplete is set, and explained by Warning, on a node without meta.
+	MayBeIncomplete bool   `json:"may_be_incomplete"`
+	Warning         string `json:"warning,omitempty"`
 }
+
+const incompleteHistoryWarning = "this history may be incomplete: the node has no ledger meta, so it lists only the transactions " +
+	"that name the account, and not those that changed its balance through an offer, inflation or a nested contract call"
 
 type historyRequest struct {
 	account  [32]byte
@@ -95,6 +100,12 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	}
 	if reply.To, err = h.resolveUpperBound(ctx, request.to); err != nil {
 		return nil, err
+	}
+	if err := h.requireMeta("a complete history"); err != nil {
+		if classifyError(err).statusCode != http.StatusBadRequest {
+			return nil, err
+		}
+		reply.MayBeIncomplete, reply.Warning = true, incompleteHistoryWarning
 	}
 	remaining := chain.Range{First: reply.From, Last: reply.To}
 	if cursorLedger := chain.Sequence(request.cursor.LedgerSequence); request.order == index.Ascending {
@@ -174,16 +185,16 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 	if err != nil {
 		return nil, err
 	}
-	if position := int(request.cursor.TransactionOrder); sequence == chain.Sequence(request.cursor.LedgerSequence) {
+	if applicationOrder := int(request.cursor.TransactionOrder); sequence == chain.Sequence(request.cursor.LedgerSequence) {
 		if request.order == index.Ascending {
-			transactions = transactions[min(position, len(transactions)):]
+			transactions = transactions[min(applicationOrder, len(transactions)):]
 		} else {
-			transactions = transactions[:min(max(position-1, 0), len(transactions))]
+			transactions = transactions[:min(max(applicationOrder-1, 0), len(transactions))]
 		}
 	}
 	var matches []transactionReply
 	for _, transaction := range transactions {
-		isMatch, err := ledgerview.HasParticipant(transaction.Envelope, request.account)
+		isMatch, err := transaction.AffectsAccount(request.account)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)
 		}

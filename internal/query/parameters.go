@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
@@ -66,12 +67,31 @@ func parseLedgerBound(parameters url.Values, ledgerName, timeName string) (bound
 	case parameters.Has(ledgerName):
 		bound.ledger, err = parseSequence(ledgerName, parameters.Get(ledgerName))
 	case parameters.Has(timeName):
-		parsed, parseErr := time.Parse(time.RFC3339, parameters.Get(timeName))
-		if bound.time = &parsed; parseErr != nil {
-			err = newArgumentError("%s is %.40q, expected an RFC 3339 time such as 2024-01-31T23:59:59Z", timeName, parameters.Get(timeName))
-		}
+		bound.time = new(time.Time)
+		*bound.time, err = parseTime(timeName, parameters.Get(timeName))
 	}
 	return bound, err
+}
+
+// parseTime reads an RFC 3339 time or a date in UTC. A date is inclusive: its
+// start for from_time, and otherwise its last second.
+func parseTime(name, text string) (time.Time, error) {
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		if name == "from_time" {
+			return date, nil
+		}
+		return date.Add(24*time.Hour - time.Second), nil
+	}
+	normalized := []byte(strings.ToUpper(text))
+	if separator := len(time.DateOnly); len(normalized) > separator && normalized[separator] == ' ' {
+		normalized[separator] = 'T'
+	}
+	// A query string decodes the plus of a time zone as a space.
+	parsed, err := time.Parse(time.RFC3339, strings.Replace(string(normalized), " ", "+", 1))
+	if err != nil {
+		return parsed, newArgumentError("%s is %.40q, expected an RFC 3339 time such as 2024-01-31T23:59:59Z, or a date such as 2024-01-31", name, text)
+	}
+	return parsed, nil
 }
 
 // resolveUpperBound returns the last ledger at or before bound, which is 0

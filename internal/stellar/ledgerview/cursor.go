@@ -44,3 +44,39 @@ func (c *cursor) advance(value []byte) []byte {
 
 // getConsumed returns the bytes that c has read since it was equal to start.
 func (c *cursor) getConsumed(start cursor) []byte { return start[:len(start)-len(*c)] }
+
+// walkTransactionSet reads a TransactionSet or GeneralizedTransactionSet, and
+// returns the number of envelopes outside its parallel phases.
+func (c *cursor) walkTransactionSet(isGeneralized bool, visit func(envelope []byte)) (sequentialCount int) {
+	walkEnvelopes := func() int {
+		count := c.readUint32()
+		for range count {
+			visit(c.advance(xdr.TransactionEnvelopeView(*c).MustRaw()))
+		}
+		return int(count)
+	}
+	if isGeneralized {
+		c.readVersion("GeneralizedTransactionSet", 1)
+	}
+	c.advance(xdr.HashView(*c).MustRaw())
+	if !isGeneralized {
+		return walkEnvelopes()
+	}
+	for range c.readUint32() {
+		if c.readVersion("TransactionPhase", 1) == 0 {
+			for range c.readUint32() { // components
+				c.readVersion("TxSetComponent", 0)
+				c.advance(xdr.ParallelTxsComponentBaseFeeOptView(*c).MustRaw())
+				sequentialCount += walkEnvelopes()
+			}
+			continue
+		}
+		c.advance(xdr.ParallelTxsComponentBaseFeeOptView(*c).MustRaw())
+		for range c.readUint32() { // stages
+			for range c.readUint32() { // clusters
+				walkEnvelopes()
+			}
+		}
+	}
+	return sequentialCount
+}

@@ -32,6 +32,7 @@ func listChanges(meta xdr.LedgerCloseMeta) (changes xdr.LedgerEntryChanges) {
 	for i := range meta.CountTransactions() {
 		changes = append(changes, meta.FeeProcessing(i)...)
 	}
+	var parallel xdr.LedgerEntryChanges
 	for i := range meta.CountTransactions() {
 		var before, after xdr.LedgerEntryChanges
 		var operations []xdr.OperationMeta
@@ -51,11 +52,16 @@ func listChanges(meta xdr.LedgerCloseMeta) (changes xdr.LedgerEntryChanges) {
 			}
 		}
 		changes = append(changes, before...)
-		for _, operation := range operations {
-			changes = append(changes, operation.Changes...)
+		destination := &changes
+		if i >= countSequential(meta) {
+			destination = &parallel
 		}
-		changes = append(changes, after...)
+		for _, operation := range operations {
+			*destination = append(*destination, operation.Changes...)
+		}
+		*destination = append(*destination, after...)
 	}
+	changes = append(changes, parallel...)
 	if meta.V == 2 {
 		for _, processing := range meta.V2.TxProcessing {
 			changes = append(changes, processing.PostTxApplyFeeProcessing...)
@@ -64,7 +70,31 @@ func listChanges(meta xdr.LedgerCloseMeta) (changes xdr.LedgerEntryChanges) {
 	for _, upgrade := range meta.UpgradesProcessing() {
 		changes = append(changes, upgrade.Changes...)
 	}
+	evictedKeys, _ := meta.EvictedLedgerKeys()
+	for _, key := range evictedKeys {
+		changes = append(changes, xdr.LedgerEntryChange{Type: xdr.LedgerEntryChangeTypeLedgerEntryRemoved, Removed: &key})
+	}
 	return changes
+}
+
+// countSequential returns the number of envelopes outside parallel phases.
+func countSequential(meta xdr.LedgerCloseMeta) (count int) {
+	var set xdr.GeneralizedTransactionSet
+	switch meta.V {
+	case 0:
+		return len(meta.V0.TxSet.Txs)
+	case 1:
+		set = meta.V1.TxSet
+	default:
+		set = meta.V2.TxSet
+	}
+	for _, phase := range set.V1TxSet.Phases {
+		components, _ := phase.GetV0Components()
+		for _, component := range components {
+			count += len(component.TxsMaybeDiscountedFee.Txs)
+		}
+	}
+	return count
 }
 
 func checkChanges(t *testing.T, meta xdr.LedgerCloseMeta) {
@@ -209,7 +239,9 @@ func listCounterparties(value reflect.Value, fieldName string) (accounts []xdr.A
 		return accounts
 	case xdr.MuxedAccount:
 		return listCounterparties(reflect.ValueOf(account.ToAccountId()), fieldName)
-	case xdr.InvokeHostFunctionOp, xdr.LedgerKeyContractData:
+	case xdr.MuxedEd25519Account:
+		return []xdr.AccountId{{Ed25519: &account.Ed25519}}
+	case xdr.LedgerKeyContractData, xdr.ScContractInstance, xdr.ContractExecutable:
 		return nil
 	}
 	switch value.Kind() {
@@ -223,7 +255,9 @@ func listCounterparties(value reflect.Value, fieldName string) (accounts []xdr.A
 		}
 	case reflect.Struct:
 		for field, fieldValue := range value.Fields() {
-			accounts = append(accounts, listCounterparties(fieldValue, field.Name)...)
+			if field.Name != "Signature" && field.Name != "ContractAddress" {
+				accounts = append(accounts, listCounterparties(fieldValue, field.Name)...)
+			}
 		}
 	}
 	return accounts

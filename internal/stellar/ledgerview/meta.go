@@ -1,29 +1,65 @@
 package ledgerview
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 )
 
-// phase orders the changes of a ledger. Meta lists them by transaction, but a
-// ledger charges all fees before it applies the first transaction.
-type phase uint8
+// Stage is the step of closing a ledger that made a change.
+type Stage uint8
 
+// The stages. Meta lists changes by transaction, but a ledger charges all fees
+// before it applies the first transaction, and refunds them after the last.
 const (
-	phaseFee phase = iota
-	phaseApply
-	phaseRefund
-	phaseUpgrade
+	StageFee Stage = iota
+	StageBeforeOperations
+	StageOperation
+	StageAfterOperations
+	StageRefund // from protocol 23
+	StageUpgrade
+	StageEviction
 )
 
-// metaWalker reads a LedgerCloseMeta in one pass. Either callback may be nil.
+// Change is the creation, modification, restoration or removal of one entry.
+type Change struct {
+	Stage            Stage
+	TransactionIndex int // in apply order; meaningless from StageUpgrade
+	OperationIndex   int // meaningful in StageOperation
+	IsCreation       bool
+
+	Key []byte // LedgerKey
+	// Before is the previous LedgerEntry. It is nil for a creation, for contract
+	// data and code, and where meta before protocol 10 omits it.
+	Before []byte
+	After  []byte // LedgerEntry; nil for a removal
+}
+
+// GetEntryType returns the type of the changed entry.
+func (c *Change) GetEntryType() xdr.LedgerEntryType {
+	return xdr.LedgerEntryType(binary.BigEndian.Uint32(c.Key))
+}
+
+// MetaVisitor receives the parts of meta in stored order. Either field may be nil.
+type MetaVisitor struct {
+	// VisitChange must not retain the Change, which is reused.
+	VisitChange func(change *Change)
+	// VisitEvent receives each ContractEvent of an operation.
+	VisitEvent func(operationIndex int, event xdr.ContractEventView)
+}
+
+// metaWalker reads a LedgerCloseMeta of any version in one pass.
 type metaWalker struct {
 	cursor
-	// visitChange receives a LedgerKey and the new LedgerEntry, or nil for a removal.
-	visitChange func(changePhase phase, key, entry []byte)
-	// visitTransaction receives transactions in apply order; false ends the walk.
-	visitTransaction func(feeChanges, meta []byte) bool
+	MetaVisitor
+	// visitTransaction, if set, receives transactions in apply order; false ends the walk.
+	visitTransaction func(feeChanges, meta, refundChanges []byte) bool
+
+	change Change
+	// sequentialCount is the number of transactions that precede the parallel phase.
+	sequentialCount int
 }
 
 func (w *metaWalker) walkLedger() {
@@ -32,19 +68,24 @@ func (w *metaWalker) walkLedger() {
 		w.advance(xdr.LedgerCloseMetaExtView(w.cursor).MustRaw())
 	}
 	w.advance(xdr.LedgerHeaderHistoryEntryView(w.cursor).MustRaw())
-	if version == 0 {
-		w.advance(xdr.TransactionSetView(w.cursor).MustRaw())
-	} else {
-		w.advance(xdr.GeneralizedTransactionSetView(w.cursor).MustRaw())
-	}
-	for range w.readUint32() {
-		if !w.walkTransaction(version) {
+	w.sequentialCount = w.walkTransactionSet(version > 0, func([]byte) {})
+	for index := range int(w.readUint32()) {
+		if w.change.TransactionIndex = index; !w.walkTransaction(version) {
 			return
 		}
 	}
 	for range w.readUint32() {
 		w.advance(xdr.LedgerUpgradeView(w.cursor).MustRaw())
-		w.walkChanges(phaseUpgrade)
+		w.walkChanges(StageUpgrade)
+	}
+	if version == 0 || w.VisitChange == nil {
+		return
+	}
+	w.advance(xdr.LedgerCloseMetaV1ScpInfoView(w.cursor).MustRaw())
+	w.advance(xdr.Uint64View(w.cursor).MustRaw()) // totalByteSizeOfLiveSorobanState
+	for range w.readUint32() {
+		w.change = Change{Stage: StageEviction, Key: w.advance(xdr.LedgerKeyView(w.cursor).MustRaw())}
+		w.VisitChange(&w.change)
 	}
 }
 
@@ -53,16 +94,15 @@ func (w *metaWalker) walkTransaction(ledgerMetaVersion uint32) bool {
 		w.readVersion("ExtensionPoint", 0)
 	}
 	w.advance(xdr.TransactionResultPairView(w.cursor).MustRaw())
+	feeChanges := w.walkChanges(StageFee)
 	start := w.cursor
-	w.walkChanges(phaseFee)
-	feeChanges := w.getConsumed(start)
-	start = w.cursor
 	w.walkTransactionMeta()
 	meta := w.getConsumed(start)
+	var refundChanges []byte
 	if ledgerMetaVersion == 2 {
-		w.walkChanges(phaseRefund)
+		refundChanges = w.walkChanges(StageRefund)
 	}
-	return w.visitTransaction == nil || w.visitTransaction(feeChanges, meta)
+	return w.visitTransaction == nil || w.visitTransaction(feeChanges, meta, refundChanges)
 }
 
 func (w *metaWalker) walkTransactionMeta() {
@@ -71,45 +111,70 @@ func (w *metaWalker) walkTransactionMeta() {
 		w.readVersion("ExtensionPoint", 0)
 	}
 	if version >= 1 {
-		w.walkChanges(phaseApply)
+		w.walkChanges(StageBeforeOperations)
 	}
-	for range w.readUint32() {
+	for index := range int(w.readUint32()) {
 		if version == 4 {
 			w.readVersion("ExtensionPoint", 0)
 		}
-		w.walkChanges(phaseApply)
+		w.change.OperationIndex = index
+		w.walkChanges(StageOperation)
 		if version == 4 {
-			w.advance(xdr.OperationMetaV2EventsView(w.cursor).MustRaw())
+			w.walkEvents(index)
 		}
 	}
 	if version >= 2 {
-		w.walkChanges(phaseApply)
+		w.walkChanges(StageAfterOperations)
 	}
-	switch version {
-	case 3:
-		w.advance(xdr.TransactionMetaV3SorobanMetaOptView(w.cursor).MustRaw())
-	case 4:
+	switch {
+	case version == 3 && w.readVersion("optional SorobanTransactionMeta", 1) == 1:
+		w.advance(xdr.SorobanTransactionMetaExtView(w.cursor).MustRaw())
+		w.walkEvents(0)
+		w.advance(xdr.ScValView(w.cursor).MustRaw())
+		w.advance(xdr.SorobanTransactionMetaDiagnosticEventsView(w.cursor).MustRaw())
+	case version == 4:
 		w.advance(xdr.TransactionMetaV4SorobanMetaOptView(w.cursor).MustRaw())
 		w.advance(xdr.TransactionMetaV4EventsView(w.cursor).MustRaw())
 		w.advance(xdr.TransactionMetaV4DiagnosticEventsView(w.cursor).MustRaw())
 	}
 }
 
-func (w *metaWalker) walkChanges(changePhase phase) {
+func (w *metaWalker) walkEvents(operationIndex int) {
 	for range w.readUint32() {
-		changeType := xdr.LedgerEntryChangeType(w.readVersion("LedgerEntryChange", uint32(xdr.LedgerEntryChangeTypeLedgerEntryRestored)))
-		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
-			key := w.advance(xdr.LedgerKeyView(w.cursor).MustRaw())
-			if w.visitChange != nil {
-				w.visitChange(changePhase, key, nil)
-			}
-			continue
-		}
-		entry := w.advance(xdr.LedgerEntryView(w.cursor).MustRaw())
-		if w.visitChange != nil && changeType != xdr.LedgerEntryChangeTypeLedgerEntryState {
-			w.visitChange(changePhase, getEntryKey(entry), entry)
+		if event := w.advance(xdr.ContractEventView(w.cursor).MustRaw()); w.VisitEvent != nil {
+			w.VisitEvent(operationIndex, event)
 		}
 	}
+}
+
+// walkChanges reads a LedgerEntryChanges and returns its bytes.
+func (w *metaWalker) walkChanges(stage Stage) []byte {
+	start := w.cursor
+	var state []byte // the STATE that precedes a change of the same entry
+	for range w.readUint32() {
+		changeType := xdr.LedgerEntryChangeType(w.readVersion("LedgerEntryChange", uint32(xdr.LedgerEntryChangeTypeLedgerEntryRestored)))
+		var key, entry []byte
+		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
+			key = w.advance(xdr.LedgerKeyView(w.cursor).MustRaw())
+		} else {
+			entry = w.advance(xdr.LedgerEntryView(w.cursor).MustRaw())
+		}
+		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryState || w.VisitChange == nil {
+			state = entry
+			continue
+		}
+		if key == nil {
+			key = getEntryKey(entry)
+		}
+		if state != nil && !bytes.HasPrefix(state[entryDataOffset:], key) {
+			state = nil
+		}
+		w.change.Stage, w.change.IsCreation = stage, changeType == xdr.LedgerEntryChangeTypeLedgerEntryCreated
+		w.change.Key, w.change.Before, w.change.After = key, state, entry
+		w.VisitChange(&w.change)
+		state = nil
+	}
+	return w.getConsumed(start)
 }
 
 // getEntryKey returns the LedgerKey of entry. It allocates only for contract
@@ -126,10 +191,35 @@ func getEntryKey(entry xdr.LedgerEntryView) []byte {
 	return key
 }
 
-func walkChanges(meta []byte, visitChange func(changePhase phase, key, entry []byte)) error {
-	walker := metaWalker{cursor: meta, visitChange: visitChange}
-	if err := xdr.TryVoid(walker.walkLedger); err != nil {
-		return fmt.Errorf("read entry changes from LedgerCloseMeta: %w", err)
+func (w *metaWalker) tryWalkLedger() error {
+	if err := xdr.TryVoid(w.walkLedger); err != nil {
+		return fmt.Errorf("read LedgerCloseMeta: %w", err)
+	}
+	return nil
+}
+
+// VisitLedgerMeta visits meta, a LedgerCloseMeta. The visitor may use the Must
+// accessors of views, whose failure becomes the returned error.
+func VisitLedgerMeta(meta []byte, visitor MetaVisitor) error {
+	return (&metaWalker{cursor: meta, MetaVisitor: visitor}).tryWalkLedger()
+}
+
+// VisitMeta is VisitLedgerMeta for the part of one transaction, which may have no meta.
+func (t *Transaction) VisitMeta(visitor MetaVisitor) error {
+	walker := metaWalker{MetaVisitor: visitor, change: Change{TransactionIndex: t.Index}}
+	err := xdr.TryVoid(func() {
+		if walker.cursor = t.FeeChanges; t.FeeChanges != nil {
+			walker.walkChanges(StageFee)
+		}
+		if walker.cursor = t.Meta; t.Meta != nil {
+			walker.walkTransactionMeta()
+		}
+		if walker.cursor = t.RefundChanges; t.RefundChanges != nil {
+			walker.walkChanges(StageRefund)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("read meta of transaction %s: %w", t.Hash, err)
 	}
 	return nil
 }
@@ -137,19 +227,46 @@ func walkChanges(meta []byte, visitChange func(changePhase phase, key, entry []b
 // VisitChangedKeys calls visit with the LedgerKey of each change in meta, a
 // LedgerCloseMeta. A key that changed several times is visited several times.
 func VisitChangedKeys(meta []byte, visit func(key []byte)) error {
-	return walkChanges(meta, func(_ phase, key, _ []byte) { visit(key) })
+	return VisitLedgerMeta(meta, MetaVisitor{VisitChange: func(change *Change) { visit(change.Key) }})
+}
+
+// getRank orders the current change: one of a higher rank takes effect later,
+// and equal ranks take effect in stored order. The parallel phase applies the
+// StageBeforeOperations of all its transactions before any of their operations.
+func (w *metaWalker) getRank() Stage {
+	switch stage := w.change.Stage; {
+	case stage != StageOperation && stage != StageAfterOperations:
+		return stage
+	case w.change.TransactionIndex < w.sequentialCount:
+		return StageBeforeOperations
+	default:
+		return StageOperation
+	}
 }
 
 // GetFinalEntries returns the state after the ledger of each entry that meta, a
 // LedgerCloseMeta, changes and whose LedgerKey matches. It maps the LedgerKey to
-// the LedgerEntry, or to nil if the ledger removed the entry.
+// the LedgerEntry, or to nil if the ledger removed or evicted the entry.
 func GetFinalEntries(meta []byte, matches func(key []byte) bool) (map[string][]byte, error) {
 	entries := map[string][]byte{}
-	phases := map[string]phase{}
-	err := walkChanges(meta, func(changePhase phase, key, entry []byte) {
-		if matches(key) && changePhase >= phases[string(key)] {
-			entries[string(key)], phases[string(key)] = entry, changePhase
+	ranks := map[string]Stage{}
+	walker := metaWalker{cursor: meta}
+	walker.VisitChange = func(change *Change) {
+		if matches(change.Key) && walker.getRank() >= ranks[string(change.Key)] && !isShorterExtension(change, entries[string(change.Key)]) {
+			entries[string(change.Key)], ranks[string(change.Key)] = change.After, walker.getRank()
 		}
-	})
-	return entries, err
+	}
+	return entries, walker.tryWalkLedger()
+}
+
+// isShorterExtension reports whether change extends a TTL by less than current
+// does. Parallel transactions extend one TTL independently, and the largest value wins.
+func isShorterExtension(change *Change, current []byte) bool {
+	if change.GetEntryType() != xdr.LedgerEntryTypeTtl || change.IsCreation || change.After == nil || current == nil {
+		return false
+	}
+	getExpiry := func(entry xdr.LedgerEntryView) uint32 {
+		return entry.MustData().MustTtl().MustLiveUntilLedgerSeq().MustValue()
+	}
+	return getExpiry(change.After) < getExpiry(current)
 }

@@ -1,28 +1,61 @@
 package ledgerview
 
 import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"strconv"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 )
 
-// VisitParticipants calls visit with the Ed25519 key of each account that a
-// TransactionEnvelope names as fee source, transaction source, operation source
-// or counterparty of an operation, whether or not the transaction succeeded.
-// Asset issuers and signers are not participants. Keys may repeat.
-func VisitParticipants(envelope []byte, visit func(account [32]byte)) error {
+// Account is an account's Ed25519 key, with the ID of a muxed address.
+type Account struct {
+	Key     [32]byte
+	MuxedID uint64
+	IsMuxed bool
+}
+
+// parseAccount reads an AccountID, a MuxedAccount, or an SCAddress of a muxed
+// account. Each is a type, an optional ID and the key.
+func parseAccount(encoded []byte) Account {
+	account := Account{Key: [32]byte(encoded[len(encoded)-32:]), IsMuxed: len(encoded) == 4+8+32}
+	if account.IsMuxed {
+		account.MuxedID = binary.BigEndian.Uint64(encoded[4:])
+	}
+	return account
+}
+
+// EnvelopeVisitor receives the parts of a TransactionEnvelope.
+type EnvelopeVisitor struct {
+	// VisitAccount receives each account that the envelope names as fee source,
+	// transaction source, operation source or counterparty of an operation, in the
+	// arguments of a contract call, or in an authorization entry. Asset issuers and
+	// signers are not visited as such. Accounts may repeat.
+	VisitAccount func(Account)
+	// VisitOperation may be nil.
+	VisitOperation func(xdr.OperationBodyView)
+}
+
+// VisitEnvelope visits a TransactionEnvelope. The visitor may use the Must accessors of views.
+func VisitEnvelope(envelope []byte, visitor EnvelopeVisitor) error {
+	visit := accountVisitor(visitor.VisitAccount)
 	err := xdr.TryVoid(func() {
 		view := xdr.TransactionEnvelopeView(envelope)
 		if view.MustType() == xdr.EnvelopeTypeEnvelopeTypeTxFeeBump {
-			visit(getAccountKey(view.MustFeeBump().MustTx().MustFeeSource().MustRaw()))
+			visit(parseAccount(view.MustFeeBump().MustTx().MustFeeSource().MustRaw()))
 		}
 		transaction := view.MustTransaction()
-		visit(getAccountKey(transaction.MustSourceAccount().MustRaw()))
+		visit(parseAccount(transaction.MustSourceAccount().MustRaw()))
 		for operation := range transaction.MustOperations().MustIter() {
 			if source, isPresent := operation.MustSourceAccount().MustUnwrap(); isPresent {
-				visit(getAccountKey(source.MustRaw()))
+				visit(parseAccount(source.MustRaw()))
 			}
-			visitCounterparties(operation.MustBody(), visit)
+			body := operation.MustBody()
+			if visit.visitCounterparties(body); visitor.VisitOperation != nil {
+				visitor.VisitOperation(body)
+			}
 		}
 	})
 	if err != nil {
@@ -31,16 +64,59 @@ func VisitParticipants(envelope []byte, visit func(account [32]byte)) error {
 	return nil
 }
 
+// VisitParticipants calls visit with the key of each account that VisitEnvelope visits.
+func VisitParticipants(envelope []byte, visit func(account [32]byte)) error {
+	return VisitEnvelope(envelope, EnvelopeVisitor{VisitAccount: func(account Account) { visit(account.Key) }})
+}
+
 // HasParticipant reports whether VisitParticipants visits account.
 func HasParticipant(envelope []byte, account [32]byte) (isFound bool, err error) {
 	err = VisitParticipants(envelope, func(participant [32]byte) { isFound = isFound || participant == account })
 	return isFound, err
 }
 
-// getAccountKey returns the key of an AccountID or MuxedAccount. Both end with it.
-func getAccountKey(account []byte) [32]byte { return [32]byte(account[len(account)-32:]) }
+// MayAffectAccount is a fast test that is true whenever AffectsAccount is.
+func (t *Transaction) MayAffectAccount(account [32]byte) bool {
+	return bytes.Contains(t.Envelope, account[:]) || bytes.Contains(t.Meta, account[:])
+}
 
-func visitCounterparties(body xdr.OperationBodyView, visit func(account [32]byte)) {
+// AffectsAccount reports whether t belongs to the history of account: its
+// envelope names the account, or its meta changes one of the account's balances.
+func (t *Transaction) AffectsAccount(account [32]byte) (bool, error) {
+	if !t.MayAffectAccount(account) {
+		return false, nil
+	}
+	isAffected, err := HasParticipant(t.Envelope, account)
+	if isAffected || err != nil {
+		return isAffected, err
+	}
+	err = t.VisitMeta(MetaVisitor{VisitChange: func(change *Change) {
+		owner, _ := GetOwner(change.Key)
+		isAffected = isAffected || (owner == account && change.ChangesBalance())
+	}})
+	return isAffected, err
+}
+
+// GetMemo returns the memo of a TransactionEnvelope as Horizon shows it: the
+// bytes of a text, an ID in decimal, or a hash in base64. It is empty without one.
+func GetMemo(envelope []byte) (string, error) {
+	return xdr.Try(func() string {
+		switch memo := xdr.TransactionEnvelopeView(envelope).MustTransaction().MustMemo(); memo.MustType() {
+		case xdr.MemoTypeMemoNone:
+			return ""
+		case xdr.MemoTypeMemoText:
+			return string(memo.MustText().MustValue())
+		case xdr.MemoTypeMemoId:
+			return strconv.FormatUint(memo.MustId().MustValue(), 10)
+		default:
+			return base64.StdEncoding.EncodeToString(memo.MustRaw()[4:])
+		}
+	})
+}
+
+type accountVisitor func(Account)
+
+func (visit accountVisitor) visitCounterparties(body xdr.OperationBodyView) {
 	var account []byte
 	switch body.MustType() {
 	case xdr.OperationTypeCreateAccount:
@@ -62,28 +138,19 @@ func visitCounterparties(body xdr.OperationBodyView, visit func(account [32]byte
 	case xdr.OperationTypeSetTrustLineFlags:
 		account = body.MustSetTrustLineFlagsOp().MustTrustor().MustRaw()
 	case xdr.OperationTypeRevokeSponsorship:
-		account = getRevokedAccount(body.MustRevokeSponsorshipOp())
+		if operation := body.MustRevokeSponsorshipOp(); operation.MustType() == xdr.RevokeSponsorshipTypeRevokeSponsorshipSigner {
+			account = operation.MustSigner().MustAccountId().MustRaw()
+		} else if owner, hasOwner := GetOwner(operation.MustLedgerKey().MustRaw()); hasOwner {
+			visit(Account{Key: owner})
+		}
 	case xdr.OperationTypeCreateClaimableBalance:
 		for claimant := range body.MustCreateClaimableBalanceOp().MustClaimants().MustIter() {
-			visit(getAccountKey(claimant.MustV0().MustDestination().MustRaw()))
+			visit(parseAccount(claimant.MustV0().MustDestination().MustRaw()))
 		}
+	case xdr.OperationTypeInvokeHostFunction:
+		visit.visitContractCall(body.MustInvokeHostFunctionOp())
 	}
 	if account != nil {
-		visit(getAccountKey(account))
-	}
-}
-
-// getRevokedAccount returns the AccountID that owns the revoked signer or
-// entry, or nil for an entry without an owner.
-func getRevokedAccount(operation xdr.RevokeSponsorshipOpView) []byte {
-	if operation.MustType() == xdr.RevokeSponsorshipTypeRevokeSponsorshipSigner {
-		return operation.MustSigner().MustAccountId().MustRaw()
-	}
-	key := operation.MustLedgerKey()
-	switch key.MustType() {
-	case xdr.LedgerEntryTypeAccount, xdr.LedgerEntryTypeTrustline, xdr.LedgerEntryTypeOffer, xdr.LedgerEntryTypeData:
-		return xdr.AccountIdView(key[4:]).MustRaw() // the first field after the type
-	default:
-		return nil
+		visit(parseAccount(account))
 	}
 }

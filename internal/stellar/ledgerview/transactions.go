@@ -19,11 +19,19 @@ type Transaction struct {
 	Result     []byte // TransactionResult
 	FeeChanges []byte // LedgerEntryChanges; nil if the ledger has no meta
 	Meta       []byte // TransactionMeta; nil if the ledger has no meta
+	// RefundChanges is the LedgerEntryChanges of the refund after all transactions, or nil.
+	RefundChanges []byte
 }
 
 // HasHash reports whether hash is the transaction's own or its inner hash.
 func (t *Transaction) HasHash(hash chain.Hash) bool {
 	return t.Hash == hash || (t.InnerHash == hash && !hash.IsZero())
+}
+
+// IsSuccessful reports whether the transaction's operations were applied.
+func (t *Transaction) IsSuccessful() bool {
+	isSuccessful, _ := xdr.TransactionResultView(t.Result).Successful() // walkResults has parsed Result
+	return isSuccessful
 }
 
 // walkResults visits the pairs of a TransactionHistoryResultEntry, which may be
@@ -113,19 +121,19 @@ func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactio
 	if ledger.Meta == nil {
 		return nil
 	}
-	position := -transactions[0].Index
-	walker := metaWalker{cursor: ledger.Meta, visitTransaction: func(feeChanges, meta []byte) bool {
-		if position >= 0 {
-			transactions[position].FeeChanges, transactions[position].Meta = feeChanges, meta
+	next := -transactions[0].Index
+	walker := metaWalker{cursor: ledger.Meta, visitTransaction: func(feeChanges, meta, refundChanges []byte) bool {
+		if next >= 0 {
+			transactions[next].FeeChanges, transactions[next].Meta, transactions[next].RefundChanges = feeChanges, meta, refundChanges
 		}
-		position++
-		return position < len(transactions)
+		next++
+		return next < len(transactions)
 	}}
-	if err := xdr.TryVoid(walker.walkLedger); err != nil {
-		return fmt.Errorf("read LedgerCloseMeta: %w", err)
+	if err := walker.tryWalkLedger(); err != nil {
+		return err
 	}
-	if position < len(transactions) {
-		return fmt.Errorf("LedgerCloseMeta has no transaction with index %d", transactions[0].Index+position)
+	if next < len(transactions) {
+		return fmt.Errorf("LedgerCloseMeta has no transaction with index %d", transactions[0].Index+next)
 	}
 	return nil
 }

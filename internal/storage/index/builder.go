@@ -1,15 +1,12 @@
 package index
 
 import (
-	"fmt"
 	"io"
 	"math/bits"
 	"slices"
 	"sync"
 
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 )
 
 // Builder collects the entries of one segment and writes them as a run. The run
@@ -19,10 +16,7 @@ type Builder struct {
 	entries, sorted []Entry
 	counts          []int
 	writer          runWriter
-	envelopes       [][]byte
-	// The ledger keys already added for the current ledger. An account changes
-	// at least twice for each transaction, and comparing is cheaper than hashing.
-	recentKeys [64][]byte
+	ledgerKeys
 }
 
 var builderPool = sync.Pool{New: func() any { return new(Builder) }}
@@ -30,47 +24,8 @@ var builderPool = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns an empty Builder for the ledgers of one network.
 func NewBuilder(networkID chain.Hash) *Builder {
 	b := builderPool.Get().(*Builder)
-	b.networkID = networkID
+	b.networkID, b.ledgerKeys = networkID, ledgerKeys{envelopes: b.envelopes, assets: map[string]*assetState{}}
 	return b
-}
-
-// AddLedger adds the transaction hashes, participants and changed entries of ledger.
-func (b *Builder) AddLedger(ledger *chain.Ledger) error {
-	add := func(key Key) { b.entries = append(b.entries, Entry{Key: key, Ledger: ledger.Sequence}) }
-	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { add(NewTransactionKey(hash)) })
-	if err == nil {
-		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)
-	}
-	for i := 0; err == nil && i < len(b.envelopes); i++ {
-		err = ledgerview.VisitParticipants(b.envelopes[i], func(account [32]byte) { add(NewAccountKey(account)) })
-	}
-	clear(b.envelopes)
-	if err == nil && ledger.Meta != nil {
-		entryCount := len(b.entries)
-		err = ledgerview.VisitChangedKeys(ledger.Meta, func(key []byte) {
-			if b.recordKey(key) {
-				add(NewEntryKey(key))
-			}
-		})
-		if len(b.entries) > entryCount {
-			clear(b.recentKeys[:])
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("index ledger %d: %w", ledger.Sequence, err)
-	}
-	return nil
-}
-
-// recordKey returns false if ledgerKey is known to be a repetition.
-func (b *Builder) recordKey(ledgerKey []byte) bool {
-	const accountOffset = 8
-	slot := &b.recentKeys[int(ledgerKey[min(accountOffset, len(ledgerKey)-1)]^ledgerKey[3])%len(b.recentKeys)]
-	if string(*slot) == string(ledgerKey) {
-		return false
-	}
-	*slot = ledgerKey
-	return true
 }
 
 // AddBucket adds a bucket that is new at checkpoint.
@@ -108,9 +63,9 @@ func (b *Builder) sortEntries() {
 		start += count
 	}
 	for i := range b.entries {
-		position := &b.counts[b.entries[i].Key.Prefix>>shift]
-		b.sorted[*position] = b.entries[i]
-		*position++
+		next := &b.counts[b.entries[i].Key.Prefix>>shift]
+		b.sorted[*next] = b.entries[i]
+		*next++
 	}
 	start = 0
 	for _, end := range b.counts {

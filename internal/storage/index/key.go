@@ -8,6 +8,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 )
 
 // KeyRulesVersion identifies the keys that Builder derives from a ledger. A run
@@ -16,8 +17,8 @@ const KeyRulesVersion = 2
 
 // Key is a search key. Prefix is 3 bits of kind and 61 bits of a SHA-256
 // digest, so a hit is a candidate that the caller confirms against the ledger.
-// Suffix is zero except for trust lines, where it is 128 bits of the digest of
-// the ledger key and Prefix depends on the account alone.
+// Suffix is zero except for trust lines, whose Prefix depends on the account
+// alone, and for holders, whose Prefix depends on the asset alone.
 type Key struct {
 	Prefix uint64
 	Suffix [2]uint64
@@ -39,6 +40,9 @@ const (
 	kindAccount
 	kindEntry
 	kindTrustLine
+	kindHolder
+	kindMemo
+	kindEvent
 
 	kindShift = 61
 )
@@ -54,21 +58,21 @@ func NewTransactionKey(hash chain.Hash) Key { return newKey(kindTransaction, has
 // NewBucketKey returns the key of the checkpoint ledgers at which a bucket is new.
 func NewBucketKey(hash chain.Hash) Key { return newKey(kindBucket, hash) }
 
-// NewAccountKey returns the key of the ledgers with a transaction in which the
-// account participates. It hashes the account, since a sender can choose a
-// destination's bytes freely.
+// NewAccountKey returns the key of the ledgers with a transaction that names the
+// account, or changes one of its balances or offers. It hashes the account, since
+// a sender can choose a destination's bytes freely.
 func NewAccountKey(account [32]byte) Key { return newKey(kindAccount, sha256.Sum256(account[:])) }
 
 // NewEntryKey returns the key of the ledgers that create, modify or remove the
 // entry with ledgerKey, the XDR of a LedgerKey.
 func NewEntryKey(ledgerKey []byte) Key {
-	const accountOffset = 8 // after the entry type and the public key type
 	digest := sha256.Sum256(ledgerKey)
-	if len(ledgerKey) < accountOffset+32 || binary.BigEndian.Uint32(ledgerKey) != uint32(xdr.LedgerEntryTypeTrustline) {
+	if !ledgerview.IsBalanceKey(ledgerKey) || xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey)) != xdr.LedgerEntryTypeTrustline {
 		return newKey(kindEntry, digest)
 	}
+	account, _ := ledgerview.GetOwner(ledgerKey)
 	return Key{
-		Prefix: getTrustLinePrefix([32]byte(ledgerKey[accountOffset:])),
+		Prefix: getTrustLinePrefix(account),
 		Suffix: [2]uint64{binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:])},
 	}
 }
@@ -77,7 +81,42 @@ func getTrustLinePrefix(account [32]byte) uint64 {
 	return newKey(kindTrustLine, sha256.Sum256(account[:])).Prefix
 }
 
-func (k *Key) hasSuffix() bool { return keyKind(k.Prefix>>kindShift) == kindTrustLine }
+func getHolderPrefix(asset ledgerview.Asset) uint64 {
+	return newKey(kindHolder, sha256.Sum256([]byte(asset))).Prefix
+}
+
+// newHolderKey returns the key of the ledgers that create a trust line. Its
+// suffix is the first 128 bits of the key of the line's changes.
+func newHolderKey(ledgerKey []byte) Key {
+	changes := NewEntryKey(ledgerKey)
+	return Key{Prefix: getHolderPrefix(ledgerview.GetBalanceAsset(ledgerKey)), Suffix: [2]uint64{changes.Prefix, changes.Suffix[0]}}
+}
+
+// newTaggedKey separates the keys that share a kind by a tag.
+func newTaggedKey(kind keyKind, tag byte, fields ...[]byte) Key {
+	preimage := append(make([]byte, 0, 128), tag)
+	for _, field := range fields {
+		preimage = append(preimage, field...)
+	}
+	return newKey(kind, sha256.Sum256(preimage))
+}
+
+// NewMemoKey returns the key of the ledgers with a transaction that names
+// account and has a memo, in the form of ledgerview.GetMemo.
+func NewMemoKey(account [32]byte, memo string) Key {
+	return newTaggedKey(kindMemo, 'm', account[:], []byte(memo))
+}
+
+// NewMuxedKey returns the key of the ledgers with a transaction or a contract
+// event that names account with a muxed ID.
+func NewMuxedKey(account [32]byte, muxedID uint64) Key {
+	return newTaggedKey(kindMemo, 'i', account[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), muxedID))
+}
+
+func (k *Key) hasSuffix() bool {
+	kind := keyKind(k.Prefix >> kindShift)
+	return kind == kindTrustLine || kind == kindHolder
+}
 
 // computeBorrow returns 1 if e precedes other by key and then by ledger, and
 // otherwise 0. It has no branch, since a merge cannot predict the result.
