@@ -87,7 +87,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			ServeQueries: func(ctx context.Context, source *reader.Reader) error {
-				handler := query.NewHandler(source, query.Options{BearerToken: access.Token})
+				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CORSOrigins: access.CORSOrigins, MemoryBytes: int64(options.query.MemoryMB) << 20})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})

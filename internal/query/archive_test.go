@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgersync/internal/query"
 	"ledgersync/internal/stellar/archive"
@@ -35,8 +36,7 @@ func (f observedFile) Read(buffer []byte) (int, error) {
 
 func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 	backend := &largeFileBackend{}
-	handler := query.NewHandler(backend, query.Options{})
-	handler.LimitArchiveMemory(64 << 30)
+	handler := query.NewHandler(backend, query.Options{MemoryBytes: 400 << 20, RequestTimeout: 100 * time.Millisecond})
 	downloadFile := func() int {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/archive/"+archive.GetCheckpointPath(archive.CategoryLedger, 63), nil))
@@ -49,14 +49,5 @@ func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 	}
 	if first, later := downloadFile(), downloadFile(); first != http.StatusOK || concurrentStatus != http.StatusServiceUnavailable || later != http.StatusOK {
 		t.Fatalf("expected 200, 503 meanwhile and 200 afterwards, actual %d, %d and %d", first, concurrentStatus, later)
-	}
-}
-
-func TestArchiveMemoryFitsASmallContainer(t *testing.T) {
-	handler := query.NewHandler(&largeFileBackend{}, query.Options{})
-	for _, memoryBytes := range []int64{512 << 20, 1 << 30, 8 << 30} {
-		if actual := handler.LimitArchiveMemory(memoryBytes); actual > memoryBytes/2 {
-			t.Errorf("archive memory in a container of %d bytes: expected at most half, actual %d", memoryBytes, actual)
-		}
 	}
 }

@@ -12,13 +12,12 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/query/admission"
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
@@ -34,16 +33,12 @@ const (
 	// maxReadyLagLedgers is how far a following node may be behind the tip for /readyz to succeed.
 	maxReadyLagLedgers = 12
 
-	// writeTimeout bounds the transfer of a JSON reply, or of one block of an archive file.
-	writeTimeout        = 30 * time.Second
 	maxRequestBodyBytes = 512 << 10
 	maxRequestURIBytes  = 4 << 10
 	defaultPageSize     = 50
 	maxPageSize         = 200
 
-	maxConcurrentQueries   = 4096
-	maxConcurrentDownloads = 512
-	maxParallelReads       = 16 // within one request
+	maxParallelReads = 16 // within one request
 )
 
 //go:embed openapi.json
@@ -59,6 +54,7 @@ type Backend interface {
 	WriteAuditReport(ctx context.Context, output io.Writer) error
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
 	GetReportedLedger() chain.Sequence
+	GetLargestLedgerBytes() int64
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error)
 	ReadLedgers(ctx context.Context, ledgers chain.Range) iter.Seq2[*reader.Ledger, error]
@@ -80,6 +76,10 @@ type Options struct {
 	RequestTimeout time.Duration
 	// MaxPageBytes ends a page once its XDR reaches this size. The default is 16 MiB.
 	MaxPageBytes int
+	// MemoryBytes is the budget of all requests in progress. The default is GetDefaultMemoryBytes.
+	MemoryBytes int64
+	// CORSOrigins lists the origins, or "*", that may call /rpc from a browser.
+	CORSOrigins []string
 }
 
 // Handler is the public API. It is safe for concurrent use. The server that
@@ -91,14 +91,7 @@ type Handler struct {
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 
-	querySlots, downloadSlots semaphore
-	// pageSlots bounds the memory of replies that may have MaxPageBytes.
-	pageSlots semaphore
-	// openSlots bounds the archive files that are being compressed in memory, and
-	// maxDownloadBytes the size, downloadBytes, of those that are being sent.
-	openSlots        semaphore
-	downloadBytes    atomic.Int64
-	maxDownloadBytes int64
+	memory *admission.Budget
 }
 
 // NewHandler returns the API over backend.
@@ -107,17 +100,14 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),
-		querySlots:    make(semaphore, maxConcurrentQueries),
-		downloadSlots: make(semaphore, maxConcurrentDownloads),
-		pageSlots:     make(semaphore, max(16, 4*runtime.GOMAXPROCS(0))),
+		memory: admission.NewBudget(cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())),
 	}
-	h.limitArchiveMemory(machine.GetMemoryBytes())
-	h.handleJSON("GET /v1/status", h.querySlots, h.getStatus)
-	h.handleJSON("GET /v1/ledgers/{sequence}", h.querySlots, h.getLedger)
-	h.handleJSON("GET /v1/transactions/{hash}", h.querySlots, h.getTransaction)
-	h.handleJSON("GET /v1/accounts/{id}", h.querySlots, h.getAccount)
-	h.handleJSON("GET /v1/accounts/{id}/transactions", h.pageSlots, h.getAccountTransactions)
-	h.handleJSON("GET /readyz", h.querySlots, h.getReadiness)
+	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
+	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)
+	h.handleJSON("GET /v1/transactions/{hash}", costOfLedger, h.getTransaction)
+	h.handleJSON("GET /v1/accounts/{id}", costOfParallelReads, h.getAccount)
+	h.handleJSON("GET /v1/accounts/{id}/transactions", costOfParallelReads, h.getAccountTransactions)
+	h.handleJSON("GET /readyz", costOfStatus, h.getReadiness)
 	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, probeReply{"ok"})
 	})
@@ -127,7 +117,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	})
 	h.mux.HandleFunc("POST /rpc", h.serveRPC)
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
-	h.mux.HandleFunc("GET /archive/{path...}", h.serveArchive)
+	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
 	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
 	h.addReportRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
@@ -140,6 +130,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case len(request.RequestURI) > maxRequestURIBytes:
 		writeError(writer, newArgumentError("request URI has %d bytes, the limit is %d", len(request.RequestURI), maxRequestURIBytes))
+	case h.applyCORS(writer, request):
 	case !h.isAuthorized(request):
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		if request.URL.Path == "/" {
@@ -163,24 +154,6 @@ func (h *Handler) isAuthorized(request *http.Request) bool {
 	}
 	expected, actual := sha256.Sum256([]byte(h.options.BearerToken)), sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
-}
-
-// handleJSON adds a route that runs within the request timeout and holds one of slots.
-func (h *Handler) handleJSON(pattern string, slots semaphore, getReply func(context.Context, *http.Request) (any, error)) {
-	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
-		defer cancel()
-		if err := slots.acquire(ctx); err != nil {
-			writeError(writer, err)
-			return
-		}
-		defer slots.release()
-		if reply, err := getReply(ctx, request); err != nil {
-			writeError(writer, err)
-		} else {
-			writeJSON(writer, http.StatusOK, reply)
-		}
-	})
 }
 
 func serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {
@@ -219,17 +192,3 @@ func (h *Handler) getSyncedWatermark(ctx context.Context) (chain.Watermark, erro
 	}
 	return reply.Watermark, err
 }
-
-// semaphore limits concurrent requests to its capacity.
-type semaphore chan struct{}
-
-func (s semaphore) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return newUnavailableError("timed out behind the limit of %d concurrent requests of this kind", cap(s))
-	}
-}
-
-func (s semaphore) release() { <-s }

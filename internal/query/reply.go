@@ -59,7 +59,7 @@ func writeError(writer http.ResponseWriter, err error) {
 }
 
 func extendWriteDeadline(writer http.ResponseWriter) {
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only without a connection
+	setWriteDeadline(writer, time.Now().Add(writeTimeout))
 }
 
 func startJSON(writer http.ResponseWriter, statusCode int) {

@@ -13,30 +13,23 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-const maxConcurrentAudits = 4
+// costOfAudit is that of one page of the audit report's long lists.
+var costOfAudit = memoryCost{sizeBytes: 16 << 20}
 
 func (h *Handler) addReportRoutes() {
-	auditSlots := make(semaphore, maxConcurrentAudits)
-	h.mux.HandleFunc("GET /v1/audit", func(writer http.ResponseWriter, request *http.Request) { h.serveAudit(writer, request, auditSlots) })
-	h.handleJSON("GET /v1/timeline", h.querySlots, func(ctx context.Context, _ *http.Request) (any, error) { return h.backend.GetTimeline(ctx) })
+	h.handleAdmitted("GET /v1/audit", costOfAudit, h.serveAudit)
+	h.handleJSON("GET /v1/timeline", costOfStatus, func(ctx context.Context, _ *http.Request) (any, error) { return h.backend.GetTimeline(ctx) })
 	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 }
 
-func (h *Handler) serveAudit(writer http.ResponseWriter, request *http.Request, slots semaphore) {
-	waitContext, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
-	defer cancel()
-	if err := slots.acquire(waitContext); err != nil {
-		writeError(writer, err)
-		return
-	}
-	defer slots.release()
+func (h *Handler) serveAudit(_ context.Context, writer *replyWriter, request *http.Request) error {
 	stream := &jsonStream{writer: writer}
-	if err := h.backend.WriteAuditReport(request.Context(), stream); err != nil && stream.isStarted {
+	err := h.backend.WriteAuditReport(request.Context(), stream)
+	if err != nil && stream.isStarted {
 		panic(http.ErrAbortHandler) // the client must not take a partial report for a whole one
-	} else if err != nil {
-		writeError(writer, err)
 	}
+	return err
 }
 
 // jsonStream is the body of a successful reply, whose header it sends with the first write.
@@ -50,7 +43,6 @@ func (s *jsonStream) Write(content []byte) (int, error) {
 		s.isStarted = true
 		startJSON(s.writer, http.StatusOK)
 	}
-	extendWriteDeadline(s.writer)
 	return s.writer.Write(content)
 }
 

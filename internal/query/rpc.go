@@ -15,34 +15,54 @@ import (
 
 const maxBatchRequests = 100
 
-// rpcMethod is one method of Stellar RPC.
+// rpcMethod is one method of Stellar RPC. It has either call or writePage.
 type rpcMethod struct {
 	call      func(h *Handler, ctx context.Context, parameters json.RawMessage) (any, error)
+	writePage func(h *Handler, ctx context.Context, parameters json.RawMessage, page *rpcPage) error
+	listName  string // of the page's items
+	cost      memoryCost
 	needsMeta bool
-	isPaged   bool
 }
 
 var rpcMethods = map[string]rpcMethod{
 	rpc.GetHealthMethodName:        {call: bindParameters((*Handler).getRPCHealth)},
-	rpc.GetNetworkMethodName:       {call: bindParameters((*Handler).getRPCNetwork)},
-	rpc.GetVersionInfoMethodName:   {call: bindParameters((*Handler).getRPCVersionInfo)},
-	rpc.GetLatestLedgerMethodName:  {call: bindParameters((*Handler).getRPCLatestLedger)},
-	rpc.GetLedgersMethodName:       {call: bindParameters((*Handler).getRPCLedgers), needsMeta: true, isPaged: true},
-	rpc.GetTransactionMethodName:   {call: bindParameters((*Handler).getRPCTransaction), needsMeta: true},
-	rpc.GetTransactionsMethodName:  {call: bindParameters((*Handler).getRPCTransactions), needsMeta: true, isPaged: true},
-	rpc.GetLedgerEntriesMethodName: {call: bindParameters((*Handler).getRPCLedgerEntries), needsMeta: true},
+	rpc.GetNetworkMethodName:       {call: bindParameters((*Handler).getRPCNetwork), cost: costOfLedger},
+	rpc.GetVersionInfoMethodName:   {call: bindParameters((*Handler).getRPCVersionInfo), cost: costOfLedger},
+	rpc.GetLatestLedgerMethodName:  {call: bindParameters((*Handler).getRPCLatestLedger), cost: costOfLedger},
+	rpc.GetTransactionMethodName:   {call: bindParameters((*Handler).getRPCTransaction), cost: costOfLedger, needsMeta: true},
+	rpc.GetLedgerEntriesMethodName: {call: bindParameters((*Handler).getRPCLedgerEntries), cost: costOfParallelReads, needsMeta: true},
+	rpc.GetLedgersMethodName:       {writePage: bindPage((*Handler).writeRPCLedgers), listName: "ledgers", cost: costOfScan, needsMeta: true},
+	rpc.GetTransactionsMethodName:  {writePage: bindPage((*Handler).writeRPCTransactions), listName: "transactions", cost: costOfScan, needsMeta: true},
 }
 
-// bindParameters adapts a method to JSON parameters, which must be named or absent.
+// decodeParameters decodes JSON parameters, which must be named or absent.
+func decodeParameters[Request any](parameters json.RawMessage) (*Request, error) {
+	var request Request
+	if len(parameters) > 0 && string(parameters) != "[]" {
+		if err := json.Unmarshal(parameters, &request); err != nil {
+			return nil, newArgumentError("invalid parameters: %.200s", err.Error())
+		}
+	}
+	return &request, nil
+}
+
 func bindParameters[Request any](method func(*Handler, context.Context, *Request) (any, error)) func(*Handler, context.Context, json.RawMessage) (any, error) {
 	return func(h *Handler, ctx context.Context, parameters json.RawMessage) (any, error) {
-		var request Request
-		if len(parameters) > 0 && string(parameters) != "[]" {
-			if err := json.Unmarshal(parameters, &request); err != nil {
-				return nil, newArgumentError("invalid parameters: %.200s", err.Error())
-			}
+		request, err := decodeParameters[Request](parameters)
+		if err != nil {
+			return nil, err
 		}
-		return method(h, ctx, &request)
+		return method(h, ctx, request)
+	}
+}
+
+func bindPage[Request any](method func(*Handler, context.Context, *Request, *rpcPage) error) func(*Handler, context.Context, json.RawMessage, *rpcPage) error {
+	return func(h *Handler, ctx context.Context, parameters json.RawMessage, page *rpcPage) error {
+		request, err := decodeParameters[Request](parameters)
+		if err != nil {
+			return err
+		}
+		return method(h, ctx, request, page)
 	}
 }
 
@@ -72,10 +92,10 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 		return
 	}
 
-	// Responses are written one by one, so a batch holds one page in memory.
+	// Responses are written one by one, so a batch holds the memory of one method.
 	// Write errors mean that the client has gone, which also cancels ctx.
 	isBatch, responseCount := bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")), 0
-	writeResponse := func(response *rpcResponse) {
+	startResponse := func() {
 		separator := ","
 		if responseCount++; responseCount == 1 {
 			startJSON(writer, http.StatusOK)
@@ -84,15 +104,10 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 		if isBatch {
 			_, _ = io.WriteString(writer, separator)
 		}
-		if page, isPage := response.Result.(*rpcPage); isPage {
-			page.writeResponse(writer, response.ID)
-		} else {
-			_ = json.NewEncoder(writer).Encode(response)
-		}
 	}
 	for _, request := range requests {
 		if request.ID != "" || request.Error != nil { // a notification has no effect on a read-only server
-			h.callRPCMethod(ctx, request, writeResponse)
+			h.serveRPCMethod(ctx, writer, request, startResponse)
 		}
 	}
 	if responseCount == 0 {
@@ -118,17 +133,13 @@ func (h *Handler) readBody(writer http.ResponseWriter, request *http.Request) ([
 	return body, nil
 }
 
-// callRPCMethod calls writeResponse exactly once, while it holds the method's slot.
-func (h *Handler) callRPCMethod(ctx context.Context, request *jrpc2.ParsedRequest, writeResponse func(*rpcResponse)) {
+// serveRPCMethod writes one response, after it has called startResponse exactly once.
+func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter, request *jrpc2.ParsedRequest, startResponse func()) {
 	response := &rpcResponse{Version: jrpc2.Version}
 	if request.ID != "" {
 		response.ID = json.RawMessage(request.ID)
 	}
 	method, isKnown := rpcMethods[request.Method]
-	slots := h.querySlots
-	if method.isPaged {
-		slots = h.pageSlots
-	}
 	var err error
 	switch {
 	case request.Error != nil:
@@ -140,17 +151,27 @@ func (h *Handler) callRPCMethod(ctx context.Context, request *jrpc2.ParsedReques
 	case method.needsMeta:
 		err = h.requireMeta(request.Method)
 	}
+	var admitted *replyWriter
 	if err == nil {
-		err = slots.acquire(ctx)
+		admitted, err = h.admitRequest(ctx, writer, method.cost)
 	}
 	if err == nil {
-		defer slots.release()
-		response.Result, err = method.call(h, ctx, request.Params)
+		defer admitted.Release()
+		writer = encodedWriter{admitted}
+		if method.call != nil {
+			response.Result, err = method.call(h, ctx, request.Params)
+		} else if err = method.writePage(h, ctx, request.Params, &rpcPage{
+			writer: admitted, id: response.ID, startResponse: startResponse,
+			listName: method.listName, limit: pageLimit{defaultPageSize, h.options.MaxPageBytes},
+		}); err == nil {
+			return
+		}
 	}
 	if err != nil {
 		response.Result, response.Error = nil, convertToRPCError(err)
 	}
-	writeResponse(response)
+	startResponse()
+	_ = json.NewEncoder(writer).Encode(response)
 }
 
 // convertToRPCError puts the code of the /v1/ API in the data of an error that has one.

@@ -85,40 +85,37 @@ func (h *Handler) getRPCLatestLedger(ctx context.Context, _ *rpc.GetLatestLedger
 	}, nil
 }
 
-func (h *Handler) getRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequest) (any, error) {
+func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequest, page *rpcPage) error {
 	watermark, err := h.getSyncedWatermark(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	cursor, limit, err := h.checkRPCPage(request.StartLedger, request.Pagination, request.Format, uint32(watermark.Ledger))
+	cursor, err := page.applyPagination(request.StartLedger, request.Pagination, request.Format, uint32(watermark.Ledger))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	first := chain.Sequence(request.StartLedger)
 	if cursor != "" {
 		previous, err := strconv.ParseUint(cursor, 10, 32)
 		if err != nil || previous == math.MaxUint32 {
-			return nil, newArgumentError("cursor ('%.40s') must be at or above the oldest ledger: %d for this rpc instance", cursor, oldestLedger)
+			return newArgumentError("cursor ('%.40s') must be at or above the oldest ledger: %d for this rpc instance", cursor, oldestLedger)
 		}
 		first = chain.Sequence(previous + 1)
 	}
-	page := &rpcPage{xdrNames: []string{"headerXdr", "metadataXdr"}}
-	last := chain.Sequence(min(uint64(first)+uint64(limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
-	for ledger, err := range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
+	last := chain.Sequence(min(uint64(first)+uint64(page.limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
+	var ledger *reader.Ledger
+	for ledger, err = range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
 		if err != nil {
-			return nil, err
+			break
 		}
-		page.items = append(page.items, rpcPageItem{
-			object:    &rpcLedger{LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}},
-			xdrValues: [3][]byte{ledger.Header, ledger.Meta},
-		})
-		if limit.addItem(ledger.Header, ledger.Meta); limit.isReached() {
+		page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)))
+		item := &rpcLedger{LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}}
+		if !page.addItem(ctx, item, xdrField{"headerXdr", ledger.Header}, xdrField{"metadataXdr", ledger.Meta}) {
 			break
 		}
 	}
-	page.envelope = rpc.GetLedgersResponse{
-		Ledgers: []rpc.LedgerInfo{}, Cursor: strconv.Itoa(int(first) + len(page.items) - 1),
+	return page.finish(rpc.GetLedgersResponse{
+		Ledgers: []rpc.LedgerInfo{}, Cursor: strconv.Itoa(int(first) + page.itemCount - 1),
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
-	}
-	return page, nil
+	}, err)
 }

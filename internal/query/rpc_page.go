@@ -3,10 +3,10 @@ package query
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/creachadair/jrpc2"
@@ -14,56 +14,75 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 )
 
-const pageBufferBytes = 128 << 10
+var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBlockBytes) }}
 
-var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, pageBufferBytes) }}
-
-// rpcPage is the result of a paged method. It is encoded item by item, so that
-// no buffer has the size of the page.
+// rpcPage streams the result of a paged method item by item. Once it has an item,
+// a failure or the request timeout only ends the page, whose cursor continues it.
+// Write errors are ignored: they occur only if the client has gone, which ends the context.
 type rpcPage struct {
-	// envelope is the SDK's response. Its first field is the list, which is empty and not nil.
-	envelope any
-	// xdrNames holds the JSON name of each element of an item's xdrValues.
-	xdrNames []string
-	items    []rpcPageItem
+	writer *replyWriter
+	id     json.RawMessage
+	// startResponse is called before the first byte.
+	startResponse func()
+	// listName is the JSON name of the items.
+	listName string
+	limit    pageLimit
+
+	buffered  *bufio.Writer // nil before the first item
+	itemCount int
+	object    bytes.Buffer
 }
 
-type rpcPageItem struct {
-	// object encodes as a JSON object with every field but the XDR, and at least one.
-	object    any
-	xdrValues [3][]byte
+// xdrField is a field of an item that is written as base64.
+type xdrField struct {
+	name  string
+	value []byte
 }
 
-// writeResponse ignores errors, which occur only if the client has gone.
-func (p *rpcPage) writeResponse(writer io.Writer, id json.RawMessage) {
-	buffered := pageBuffers.Get().(*bufio.Writer)
-	buffered.Reset(writer)
-	defer func() {
-		buffered.Reset(nil)
-		pageBuffers.Put(buffered)
-	}()
-	envelope, _ := json.Marshal(p.envelope)
-	beforeItems, afterItems, _ := bytes.Cut(envelope, []byte("[]"))
-	fmt.Fprintf(buffered, `{"jsonrpc":%q,"id":%s,"result":%s[`, jrpc2.Version, id, beforeItems)
-	var object bytes.Buffer
-	encoder := json.NewEncoder(&object)
-	for position, item := range p.items {
-		if object.Reset(); position > 0 {
-			object.WriteByte(',')
-		}
-		_ = encoder.Encode(item.object)
-		_, _ = buffered.Write(bytes.TrimSuffix(object.Bytes(), []byte("}\n")))
-		for index, name := range p.xdrNames {
-			_, _ = buffered.Write(append(append(append(buffered.AvailableBuffer(), `,"`...), name...), `":"`...))
-			writeBase64(buffered, item.xdrValues[index])
-			_ = buffered.WriteByte('"')
-		}
-		if buffered.WriteByte('}') != nil {
-			return
-		}
+func (p *rpcPage) start() {
+	p.startResponse()
+	p.buffered = pageBuffers.Get().(*bufio.Writer)
+	p.buffered.Reset(p.writer)
+	fmt.Fprintf(p.buffered, `{"jsonrpc":%q,"id":%s,"result":{%q:[`, jrpc2.Version, p.id, p.listName)
+}
+
+// addItem writes object, which encodes as a JSON object with at least one field,
+// extended by fields. It reports whether the page takes further items.
+func (p *rpcPage) addItem(ctx context.Context, object any, fields ...xdrField) bool {
+	if p.object.Reset(); p.itemCount == 0 {
+		p.start()
+	} else {
+		p.object.WriteByte(',')
 	}
-	fmt.Fprintf(buffered, "]%s}\n", afterItems)
-	_ = buffered.Flush()
+	_ = json.NewEncoder(&p.object).Encode(object)
+	_, _ = p.buffered.Write(bytes.TrimSuffix(p.object.Bytes(), []byte("}\n")))
+	p.itemCount++
+	p.limit.addItem(p.object.Bytes())
+	for _, field := range fields {
+		_, _ = p.buffered.Write(append(append(append(p.buffered.AvailableBuffer(), `,"`...), field.name...), `":"`...))
+		writeBase64(p.buffered, field.value)
+		_ = p.buffered.WriteByte('"')
+		p.limit.sizeBytes -= len(field.value)
+	}
+	return p.buffered.WriteByte('}') == nil && !p.limit.isReached() && ctx.Err() == nil
+}
+
+// finish writes the fields of envelope, the SDK's response, whose first field
+// is the list and is empty. It returns readErr only if the page has no item.
+func (p *rpcPage) finish(envelope any, readErr error) error {
+	if p.itemCount == 0 {
+		if readErr != nil {
+			return readErr
+		}
+		p.start()
+	}
+	encoded, _ := json.Marshal(envelope)
+	_, afterItems, _ := bytes.Cut(encoded, []byte("[]"))
+	fmt.Fprintf(p.buffered, "]%s}\n", afterItems)
+	_ = p.buffered.Flush()
+	p.buffered.Reset(nil)
+	pageBuffers.Put(p.buffered)
+	return nil
 }
 
 // writeBase64 encodes content directly into the buffer of output, which keeps any error.
@@ -82,20 +101,19 @@ func writeBase64(output *bufio.Writer, content []byte) {
 	}
 }
 
-// checkRPCPage validates the parameters of a paged method and returns its cursor and limit.
-func (h *Handler) checkRPCPage(start uint32, pagination *rpc.LedgerPaginationOptions, format string, latest uint32) (string, pageLimit, error) {
-	limit := pageLimit{defaultPageSize, h.options.MaxPageBytes}
+// applyPagination validates the parameters of getLedgers or getTransactions, sets the page's item limit and returns the cursor.
+func (p *rpcPage) applyPagination(start uint32, pagination *rpc.LedgerPaginationOptions, format string, latest uint32) (string, error) {
 	err := errors.Join(
 		rpc.ValidatePagination(start, pagination, maxPageSize, rpc.LedgerSeqRange{FirstLedger: oldestLedger, LastLedger: latest}),
 		rpc.IsValidFormat(format))
 	if err != nil {
-		return "", limit, jrpc2.Errorf(jrpc2.InvalidRequest, "%.300s", err.Error())
+		return "", jrpc2.Errorf(jrpc2.InvalidRequest, "%.300s", err.Error())
 	}
 	if pagination == nil {
-		return "", limit, checkRPCFormat(format)
+		return "", checkRPCFormat(format)
 	}
 	if pagination.Limit > 0 {
-		limit.itemCount = int(pagination.Limit)
+		p.limit.itemCount = int(pagination.Limit)
 	}
-	return pagination.Cursor, limit, checkRPCFormat(format)
+	return pagination.Cursor, checkRPCFormat(format)
 }

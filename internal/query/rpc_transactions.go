@@ -79,63 +79,56 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 	return response, nil
 }
 
-func (h *Handler) getRPCTransactions(ctx context.Context, request *rpc.GetTransactionsRequest) (any, error) {
+func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTransactionsRequest, page *rpcPage) error {
 	watermark, err := h.getSyncedWatermark(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	cursor, limit, err := h.checkRPCPage(request.StartLedger, request.Pagination, request.Format, uint32(watermark.Ledger))
+	cursor, err := page.applyPagination(request.StartLedger, request.Pagination, request.Format, uint32(watermark.Ledger))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	first, skipCount := chain.Sequence(request.StartLedger), 0
 	if cursor != "" {
-		position, err := parseCursor(cursor)
+		previous, err := parseCursor(cursor)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		first, skipCount = chain.Sequence(position.LedgerSequence), int(position.TransactionOrder)
+		first, skipCount = chain.Sequence(previous.LedgerSequence), int(previous.TransactionOrder)
 	}
-	page := &rpcPage{xdrNames: []string{"envelopeXdr", "resultXdr", "resultMetaXdr"}}
 	if first <= watermark.Ledger {
-		ledgers := chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}
-		if page.items, cursor, err = h.readTransactionPage(ctx, ledgers, skipCount, limit); err != nil {
-			return nil, err
-		}
+		cursor, err = h.writeTransactionItems(ctx, page, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount)
 	}
-	page.envelope = rpc.GetTransactionsResponse{
+	return page.finish(rpc.GetTransactionsResponse{
 		Transactions: []rpc.TransactionInfo{}, Cursor: cursor,
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
-	}
-	return page, nil
+	}, err)
 }
 
-// readTransactionPage returns transactions of ledgers, after the first skipCount of the first ledger.
-func (h *Handler) readTransactionPage(ctx context.Context, ledgers chain.Range, skipCount int, limit pageLimit) (items []rpcPageItem, cursor string, err error) {
+// writeTransactionItems adds the transactions of ledgers, after the first skipCount
+// of the first ledger. The cursor is valid also with an error, if the page has an item.
+func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, ledgers chain.Range, skipCount int) (cursor string, err error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
-	items = make([]rpcPageItem, 0, limit.itemCount)
 	var transactions []ledgerview.Transaction
 	for ledger, err := range h.backend.ReadLedgers(ctx, ledgers) {
+		if err == nil {
+			transactions, err = ledger.GetTransactions(networkID)
+		}
 		if err != nil {
-			return nil, "", err
+			return cursor, err
 		}
-		if transactions, err = ledger.GetTransactions(networkID); err != nil {
-			return nil, "", err
-		}
-		for position := skipCount; position < len(transactions); position++ {
-			details, encoded := describeRPCTransaction(&transactions[position], ledger.Sequence)
-			items = append(items, rpcPageItem{
-				object:    &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime},
-				xdrValues: [3][]byte{encoded.Envelope, encoded.Result, encoded.Meta},
-			})
-			if limit.addItem(encoded.Envelope, encoded.Result, encoded.Meta); limit.isReached() {
-				return items, formatCursor(ledger.Sequence, position+1), nil
+		for index := skipCount; index < len(transactions); index++ {
+			details, encoded := describeRPCTransaction(&transactions[index], ledger.Sequence)
+			cursor = formatCursor(ledger.Sequence, index+1)
+			if !page.addItem(ctx, &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime},
+				xdrField{"envelopeXdr", encoded.Envelope}, xdrField{"resultXdr", encoded.Result}, xdrField{"resultMetaXdr", encoded.Meta}) {
+				return cursor, nil
 			}
 		}
 		skipCount = 0
 	}
-	return items, formatCursor(ledgers.Last, len(transactions)), nil
+	return formatCursor(ledgers.Last, len(transactions)), nil
 }

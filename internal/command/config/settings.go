@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"strings"
 	"unicode"
@@ -90,6 +91,8 @@ type Query struct {
 	Listen                         string
 	TLSCertificateFile, TLSKeyFile string
 	TokenFile                      string
+	CORSOrigins                    []string
+	MemoryMB                       uint32 // 0 selects the default
 }
 
 // AddFlags binds q to flags, with its present values as the defaults.
@@ -98,6 +101,8 @@ func (q *Query) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&q.TLSCertificateFile, "tls-certificate", q.TLSCertificateFile, "PEM `file` with the certificate chain of the query endpoint")
 	flags.StringVar(&q.TLSKeyFile, "tls-key", q.TLSKeyFile, "PEM `file` with the key of --tls-certificate")
 	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token that queries must present")
+	flags.StringArrayVar(&q.CORSOrigins, "cors-origin", q.CORSOrigins, "`origin`, such as https://app.example, or *, that may call /rpc from a browser (repeatable)")
+	flags.Uint32Var(&q.MemoryMB, "query-memory-mb", q.MemoryMB, "memory for all queries in progress on one store, in `MiB` (default: an eighth of the memory, from 128 to 4096)")
 	MarkPaths(flags, "tls-certificate", "tls-key", "token-file")
 }
 
@@ -105,6 +110,8 @@ func (q *Query) AddFlags(flags *pflag.FlagSet) {
 type Access struct {
 	Certificate *tls.Certificate
 	Token       string
+	// CORSOrigins is in the form in which a browser sends an origin.
+	CORSOrigins []string
 }
 
 // FormatURL returns the base URL of the query port at listener.
@@ -115,7 +122,7 @@ func (a Access) FormatURL(listener net.Listener) string {
 	return "http://" + listener.Addr().String()
 }
 
-// LoadAccess reads the certificate and the token.
+// LoadAccess reads the certificate and the token, and validates the origins.
 func (q *Query) LoadAccess() (access Access, err error) {
 	if (q.TLSCertificateFile == "") != (q.TLSKeyFile == "") {
 		return access, fmt.Errorf("--tls-certificate is %q and --tls-key is %q, expected both or neither", q.TLSCertificateFile, q.TLSKeyFile)
@@ -126,6 +133,13 @@ func (q *Query) LoadAccess() (access Access, err error) {
 			return access, fmt.Errorf("--tls-certificate %s with --tls-key %s: %w", q.TLSCertificateFile, q.TLSKeyFile, err)
 		}
 		access.Certificate = &certificate
+	}
+	for _, text := range q.CORSOrigins {
+		origin, err := parseOrigin(text)
+		if err != nil {
+			return access, err
+		}
+		access.CORSOrigins = append(access.CORSOrigins, origin)
 	}
 	if q.TokenFile != "" {
 		access.Token, err = ReadToken("--token-file", q.TokenFile)
@@ -161,4 +175,17 @@ func (q *Query) GetLocalURL() string {
 		return "https://" + address
 	}
 	return "http://" + address
+}
+
+// parseOrigin returns an origin in lower case, without a trailing slash or a default port.
+func parseOrigin(text string) (string, error) {
+	if text = strings.ToLower(strings.TrimSpace(text)); text == "*" {
+		return text, nil
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme == "" || parsed.Host == "" || strings.Contains(parsed.Host, "*") || parsed.Scheme+"://"+parsed.Host != strings.TrimSuffix(text, "/") {
+		return "", fmt.Errorf("--cors-origin is %.100q, expected * or SCHEME://HOST[:PORT] without a path", text)
+	}
+	defaultPort := map[string]string{"http": ":80", "https": ":443"}[parsed.Scheme]
+	return parsed.Scheme + "://" + strings.TrimSuffix(parsed.Host, defaultPort), nil
 }

@@ -3,8 +3,6 @@ package endpoint
 import (
 	"context"
 	"io"
-	"net"
-	"sync"
 	"time"
 )
 
@@ -14,40 +12,19 @@ const (
 	maxLingerBytes = 64 << 20
 )
 
-// lingeringListener accepts TCP connections that close in stages (RFC 9112,
-// section 9.6) until ctx ends. Closing a socket with unread input sends a reset,
-// so a client that is still writing a refused request would lose the reply.
-type lingeringListener struct {
-	net.Listener
-	ctx context.Context
-}
-
-func (l lingeringListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if socket, isTCP := connection.(*net.TCPConn); isTCP {
-		return &lingeringConnection{TCPConn: socket, ctx: l.ctx}, nil
-	}
-	return connection, err
-}
-
-type lingeringConnection struct {
-	*net.TCPConn
-	ctx       context.Context
-	closeOnce sync.Once
-}
-
-// Close ends the output and returns. The socket closes at the end of the input or at a linger limit.
-func (c *lingeringConnection) Close() error {
+// Close ends the output and returns. The socket closes at the end of the input or at a
+// linger limit (RFC 9112, section 9.6). Closing a socket with unread input sends a
+// reset, so a client that is still writing a refused request would lose the reply.
+func (c *connection) Close() error {
 	c.closeOnce.Do(func() {
-		closeSocket := func() { _ = c.TCPConn.Close() }
-		if c.ctx.Err() != nil || c.CloseWrite() != nil {
-			closeSocket()
+		if c.listener.ctx.Err() != nil || c.CloseWrite() != nil {
+			c.closeSocket()
 			return
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(c.ctx, lingerTimeout)
+			ctx, cancel := context.WithTimeout(c.listener.ctx, lingerTimeout)
 			defer cancel()
-			context.AfterFunc(ctx, closeSocket)
+			context.AfterFunc(ctx, c.closeSocket)
 			_ = c.SetReadDeadline(time.Time{})
 			_, _ = io.CopyN(io.Discard, c.TCPConn, maxLingerBytes)
 		}()

@@ -17,10 +17,12 @@ const (
 )
 
 // Serve serves handler until ctx ends, with TLS if certificate is not nil. It
-// then closes the listener and every connection, and returns nil. It limits
-// the request headers and the time to read a request; handler limits the size of a body.
+// then closes the listener and every connection, and returns nil. It limits the
+// connections, the request headers and the time to read a request; handler limits the size of a body.
 func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certificate, handler http.Handler) error {
+	limited := newLimitedListener(ctx, listener)
 	server := &http.Server{
+		ConnState:      limited.trackState,
 		Handler:        handler,
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    2 * time.Minute,
@@ -28,13 +30,12 @@ func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certific
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = lingeringListener{listener, ctx}
 	var err error
 	if certificate == nil {
-		err = server.Serve(listener)
+		err = server.Serve(limited)
 	} else {
 		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*certificate}, MinVersion: tls.VersionTLS12}
-		err = server.ServeTLS(listener, "", "")
+		err = server.ServeTLS(limited, "", "")
 	}
 	if ctx.Err() != nil {
 		return nil

@@ -1,6 +1,10 @@
 package machine
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+)
 
 const reservedDescriptorCount = 4096
 
@@ -14,4 +18,13 @@ func ReserveDescriptors() {
 			unix.Close(descriptor)
 		}
 	}()
+}
+
+// GetDescriptorLimit returns the number of files and sockets that this process may have open.
+func GetDescriptorLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return reservedDescriptorCount
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }

@@ -75,8 +75,18 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 	otherNetwork := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, `{"result":{"passphrase":"other","id":"%064x","sequence":999}}`, 1)
 	})
-	current := openNetwork(t, 200, 20)
-	for _, handler := range []http.Handler{http.NotFoundHandler(), otherNetwork, openNetwork(t, 100, 100), current} {
+	// Generated chains of different lengths have different passphrases.
+	renameNetwork := func(live *network.Network) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(rpc.GetNetworkMethodName)) {
+				fmt.Fprint(writer, `{"result":{"passphrase":"expected"}}`)
+			} else {
+				live.ServeHTTP(writer, request)
+			}
+		}
+	}
+	for _, handler := range []http.Handler{http.NotFoundHandler(), otherNetwork, renameNetwork(openNetwork(t, 100, 100)), renameNetwork(openNetwork(t, 200, 64))} {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
@@ -87,7 +97,7 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 	if _, err := client.GetPassphrase(t.Context()); !errors.As(err, new(*MixedNetworksError)) {
 		t.Fatalf("passphrase: expected a MixedNetworksError, actual %v", err)
 	}
-	client.RequirePassphrase(generatortest.Generate(t, 100, 1).Manifest.Passphrase)
+	client.RequirePassphrase("expected")
 
 	anchor, err := client.GetLatestAnchor(t.Context())
 	requireNoError(t, err)

@@ -1,8 +1,10 @@
 package reader
 
 import (
+	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -18,12 +20,15 @@ const (
 	transactionOverheadBytes = 168
 	// sharedBlockBytes is how much of other ledgers a segment's block may hold beside one ledger.
 	sharedBlockBytes = 64 << 10
+	// assumedLedgerBytes is the memory of a large ledger of the public network.
+	assumedLedgerBytes = 4 << 20
 )
 
 // ledgerCache holds the most recently used stitched ledgers, decompressed.
 type ledgerCache struct {
 	shardCapacityBytes int64
 	shards             [cacheShardCount]cacheShard
+	largestLedgerBytes atomic.Int64 // of all that were offered
 }
 
 type cacheShard struct {
@@ -48,7 +53,15 @@ func (c *ledgerCache) get(sequence chain.Sequence) *Ledger {
 	return ledger
 }
 
+// GetLargestLedgerBytes returns the memory of the largest ledger that was read, and a generous guess before the first.
+func (r *Reader) GetLargestLedgerBytes() int64 {
+	return cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes)
+}
+
 func (c *ledgerCache) add(ledger *Ledger) {
+	if sizeBytes := max(ledger.getMemoryBytes(), sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
+		c.largestLedgerBytes.Store(sizeBytes) // a lost race is corrected by a later read
+	}
 	shard := &c.shards[ledger.Sequence%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -15,7 +15,7 @@ import (
 // decompresses little and a long one makes few calls.
 const (
 	minBatchBytes = 32 << 10
-	maxBatchBytes = 4 << 20
+	maxBatchBytes = 1 << 20
 )
 
 // compressionRatio is the usual size of ledgers over that of their blocks.

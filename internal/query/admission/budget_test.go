@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func acquireWithTimeout(t *testing.T, budget *Budget, sizeBytes int64, abort func()) *Grant {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	grant, _ := budget.Acquire(ctx, sizeBytes, abort)
+	return grant
+}
+
+func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		first, second := acquireWithTimeout(t, budget, 30, nil), acquireWithTimeout(t, budget, 30, nil)
+		if acquireWithTimeout(t, budget, 30, nil) != nil {
+			t.Fatal("a third large request was admitted")
+		}
+		acquireWithTimeout(t, budget, 10, nil).Release()
+		time.AfterFunc(time.Second, func() { first.Resize(5) })
+		third := acquireWithTimeout(t, budget, 30, nil)
+		if actual := budget.GetUsedBytes(); actual != 65 {
+			t.Fatalf("used bytes: expected 65, actual %d", actual)
+		}
+		for _, grant := range []*Grant{first, second, third} {
+			grant.Release()
+		}
+		acquireWithTimeout(t, budget, 1000, nil).Release() // runs alone
+		time.Sleep(time.Second)
+	})
+}
+
+func TestOnlyTheNewestSlowReadersAreAbortedAndOnlyUnderPressure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		var grants []*Grant
+		for range 9 {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			grant := acquireWithTimeout(t, budget, 10, cancel)
+			grants = append(grants, grant)
+			go func() {
+				defer grant.Release()
+				grant.TimeWrite(func() { <-ctx.Done() })
+			}()
+		}
+		time.Sleep(time.Minute)
+		if slices.ContainsFunc(grants, (*Grant).IsAborted) {
+			t.Fatal("a reply was aborted although no request waited")
+		}
+		acquireWithTimeout(t, budget, 10, nil).Release()
+		for index, grant := range grants {
+			if expected := index >= 5; grant.IsAborted() != expected {
+				t.Errorf("reply %d aborted: expected %t, actual %t", index, expected, !expected)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
