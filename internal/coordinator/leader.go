@@ -63,9 +63,8 @@ type leader struct {
 	workers map[string]*workerSession
 	stores  map[string]*member
 	// settings and storeList are replaced when they change, never modified.
-	settings       *protocol.Settings
-	storeList      []protocol.StoreInfo
-	congestionTime time.Time // when the congested stores were last marked
+	settings  *protocol.Settings
+	storeList []protocol.StoreInfo
 
 	network      networkState
 	isScheduling bool
@@ -180,7 +179,6 @@ func (l *leader) updateSettings() {
 		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
 	}
 	storeList := l.table.ListStores()
-	l.updateCongestion(time.Now(), storeList)
 	settingsChanged, storesChanged := !reflect.DeepEqual(settings, l.settings), !reflect.DeepEqual(storeList, l.storeList)
 	if settingsChanged {
 		l.settings = settings

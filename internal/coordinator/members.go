@@ -16,7 +16,6 @@ type member struct {
 	session *storeSession
 	// record is the last that the store has acknowledged as durable.
 	record      protocol.Record
-	uploadCount int // in progress
 	absentSince time.Time
 
 	freeBytes, storedBytes uint64

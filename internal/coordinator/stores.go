@@ -103,7 +103,6 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		return
 	}
 	s.problems, store.freeBytes, store.storedBytes = report.Problems, report.FreeBytes, report.StoredBytes
-	store.uploadCount = report.UploadCount
 	l.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	l.mirrorUse.applyReport("store "+store.Name, report.Hello != nil, report.Mirrors)
 	if report.DigestCount < s.digestCount {

@@ -112,7 +112,6 @@ func (l *leader) scheduleWorkers(now time.Time) {
 	} else {
 		l.scheduler.HoldThrough(0)
 	}
-	l.updateStoreLoad()
 	l.scheduler.SetVerifiedCheckpoint(l.condition.verifiedCheckpoint)
 	for _, action := range l.scheduler.Schedule(now) {
 		l.logger.Debug("lease", "worker", action.Worker, "id", action.Lease.ID, "kind", action.Lease.Kind, "range", action.Lease.Range.String(), "cancel", action.Cancel)

@@ -19,19 +19,20 @@ import (
 const (
 	// identityTimeout is how long an upload waits for a new store to hear from the leader.
 	identityTimeout = 2 * time.Second
-	// An upload from minDelayedUploadBytes waits up to maxUploadDelay while a large bucket arrives.
-	// Many workers wait for that one connection, which would get no more of the link than each upload.
-	minDelayedUploadBytes = 1 << 20
-	maxUploadDelay        = 2 * time.Second
 	// checkpointParameter names the segment of a bucket in a redirect between stores.
 	checkpointParameter = "checkpoint"
 )
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	s.reader.RegisterHandlers(mux)
+	queries := http.NewServeMux()
+	s.reader.RegisterHandlers(queries)
+	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		defer s.credits.takePriorityCredit()()
+		queries.ServeHTTP(response, request)
+	})
 	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"PUT " + storeclient.SegmentsPath:                     s.handleUpload,
+		"PUT " + storeclient.SegmentsPath:                     s.admitUpload(s.handleUpload),
 		"GET " + storeclient.SegmentsPath + "/{first}/{last}": s.handleSegment,
 		"GET " + storeclient.BucketsPath + "/{hash}":          s.handleBucket,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":     s.handleState,
@@ -64,43 +65,12 @@ func (s *server) waitForSegments(ctx context.Context) (*segmentstore.Store, erro
 	}
 }
 
-func (s *server) handleUpload(response http.ResponseWriter, request *http.Request) error {
-	keepAlive := startKeepAlive(response)
-	defer keepAlive.stop()
-	body := &uploadBody{body: request.Body, keepAlive: keepAlive, deadline: transferDeadline{set: http.NewResponseController(response).SetReadDeadline}}
-	if request.ContentLength >= minDelayedUploadBytes {
-		s.bucketCache.WaitForLargeFetches(request.Context(), maxUploadDelay)
-	}
-	targetName := request.URL.Query().Get(storeclient.ForwardParameter)
-	if targetName == "" || request.ContentLength <= 0 {
-		return s.receiveUpload(request, body)
-	}
-	forwarder := s.startForwarder(request.Context(), targetName, body, request.ContentLength)
-	err := s.receiveUpload(request, forwarder)
-	forwardError := forwarder.finish()
-	keepAlive.stop() // it reads the header
-	if forwardError == nil {
-		response.Header().Set(storeclient.ForwardedHeader, "true")
-	} else {
-		s.logger.Debug("a segment was not forwarded", "store", targetName, "error", forwardError)
-	}
-	return err
-}
-
-func (s *server) receiveUpload(request *http.Request, body io.Reader) error {
-	if request.ContentLength >= storeclient.LargeUploadBytes {
-		s.uploadCount.Add(1)
-		defer s.uploadCount.Add(-1)
-	}
+func (s *server) handleUpload(request *http.Request, body io.Reader) error {
 	segments, err := s.waitForSegments(request.Context())
-	if err == nil {
-		err = s.putSegment(segments, originUpload, body, request.ContentLength)
-	}
 	if err != nil {
-		// Closing a connection with unread data resets it, and the client would lose the reason.
-		_, _ = io.Copy(io.Discard, body)
+		return err
 	}
-	return err
+	return s.putSegment(segments, originUpload, body, request.ContentLength)
 }
 
 func (s *server) putSegment(segments *segmentstore.Store, origin string, content io.Reader, sizeBytes int64) error {
@@ -212,8 +182,7 @@ func isCompleteOnly(request *http.Request) bool {
 func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) (err error) {
 	var stream *bucketcache.Stream
 	var cached *bucketcache.File
-	keepAlive := startKeepAlive(response)
-	keepAlive.disableLimit() // the cache abandons a fetch that stalls
+	keepAlive := startKeepAlive(response, func() bool { return true }) // the cache abandons a fetch that stalls
 	if !isCompleteOnly(request) {
 		stream, err = s.bucketCache.OpenStream(request.Context(), hash)
 	}

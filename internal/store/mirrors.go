@@ -51,8 +51,8 @@ func (m *mirrorSource) close() {
 // fetchBucket has the contract of bucketcache.Options.Fetch. It is called only
 // after isEnabled has reported true. It replaces the mirror's gzip, which
 // every worker would have to inflate, by an encoding that is faster to read.
-func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
-	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, NoteProgress: noteProgress}
+func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
 		return segment.EncodeFile(restart(), archive.NewBucketReader(content, hash))
 	})

@@ -112,7 +112,8 @@ func (t *relayTable) findStore(name string) (_ protocol.Member, isKnown bool) {
 
 // fetchBucket implements bucketcache.Options.Fetch. A relay copies the file that the origin
 // verifies from its nearest ancestor that answers, and asks the mirrors only if none does.
-func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
+func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+	defer s.credits.takePriorityCredit()() // many workers may wait for it
 	for route := s.relays.findUpstream(hash); len(route) > 0; route = route[1:] {
 		err := s.client.FetchRoutedBucket(ctx, route, hash, func(compressed io.Reader) error {
 			_, err := io.Copy(restart(), compressed)
@@ -126,5 +127,5 @@ func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func(
 	if !s.mirrors.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}
-	return s.mirrors.fetchBucket(ctx, hash, restart, noteProgress)
+	return s.mirrors.fetchBucket(ctx, hash, restart)
 }

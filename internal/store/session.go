@@ -190,7 +190,6 @@ func readInventory(ctx context.Context, subscription *segmentstore.Subscription,
 
 // addCondition sets the fields of report that do not describe segments.
 func (s *session) addCondition(report *protocol.StoreReport) {
-	report.UploadCount = int(s.uploadCount.Load())
 	if s.isRecordDue.Swap(false) {
 		report.Record = new(s.record.GetState().Record)
 	}

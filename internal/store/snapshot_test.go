@@ -21,7 +21,7 @@ import (
 
 // fetchBucket returns nil only if the stores supplied content with the hash.
 func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
-	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, nil, func(compressed io.Reader) error {
+	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, func(compressed io.Reader) error {
 		return segment.DecodeFile(compressed, func(content io.Reader) error {
 			_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
 			return err

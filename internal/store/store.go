@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,7 +101,7 @@ type server struct {
 	client       *storeclient.Client
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
-	uploadCount  atomic.Int64 // large ones in progress
+	credits      creditPool
 	relays       relayTable
 	problems     problemList
 	problemCount atomic.Uint64
@@ -168,6 +169,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
 		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
+		credits: creditPool{capacityBytes: creditBytesPerCore * int64(runtime.GOMAXPROCS(0))},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/pendingmerge"
 	"ledgersync/internal/stellar/bucketlist"
@@ -27,9 +28,10 @@ type lease struct {
 	last, replayed, uploaded atomic.Uint32
 	isLoading                atomic.Bool
 	activity                 atomic.Uint64
-	// isInEngine and fetchCount tell computation from a wait for a mirror.
-	isInEngine atomic.Bool
-	fetchCount atomic.Int32
+	// isQueued is true while the lease waits for the memory of another, whose progress then counts as its own.
+	isQueued atomic.Bool
+	// sampledLedgerCount is worker.closedLedgerCount at the last report.
+	sampledLedgerCount atomic.Uint64
 	// isStandby is true until a LeaseStandby becomes the follower, which notifies promotion.
 	isStandby atomic.Bool
 	promotion wait.Signal
@@ -39,7 +41,7 @@ type leaseKey struct{}
 
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
 	l := &lease{Lease: assignment, worker: w, node: w.node, promotion: wait.NewSignal()}
-	l.ctx, l.abort = context.WithCancelCause(context.WithValue(ctx, leaseKey{}, l))
+	l.ctx, l.abort = context.WithCancelCause(activity.WithObserver(context.WithValue(ctx, leaseKey{}, l), l.noteActivity))
 	l.last.Store(uint32(assignment.Range.Last))
 	l.replayed.Store(uint32(assignment.Range.First - 1))
 	l.uploaded.Store(uint32(assignment.Range.First - 1))
@@ -53,11 +55,9 @@ func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease
 
 func (l *lease) noteActivity() { l.activity.Add(1) }
 
-// sampleProgress returns the state to report. The engine reports nothing while it
-// merges a large bucket or waits for another worker's download, so time in the
-// engine counts as activity unless it waits for a file, or closes ledgers without using the CPU.
-func (l *lease) sampleProgress(process processActivity) protocol.LeaseProgress {
-	if process.isReceiving || l.isInEngine.Load() && l.fetchCount.Load() == 0 && (process.isComputing || l.isLoading.Load()) {
+// sampleProgress returns the state to report.
+func (l *lease) sampleProgress() protocol.LeaseProgress {
+	if count := l.worker.closedLedgerCount.Load(); l.sampledLedgerCount.Swap(count) != count && l.isQueued.Load() {
 		l.noteActivity()
 	}
 	return protocol.LeaseProgress{
@@ -84,7 +84,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 	if l.ctx.Err() != nil {
 		err = context.Cause(l.ctx)
 	}
-	result.LeaseProgress, result.Outcome = l.sampleProgress(processActivity{}), protocol.OutcomeDone
+	result.LeaseProgress, result.Outcome = l.sampleProgress(), protocol.OutcomeDone
 	if err != nil {
 		l.classifyFailure(err, &result)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/source/pendingmerge"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -15,9 +16,10 @@ import (
 
 // provisionalStart is a start snapshot below protocol 12, some of whose pending merges come from a mirror's state file.
 type provisionalStart struct {
-	resolver *pendingmerge.Resolver
-	opener   engine.Engine
-	ledger   *chain.Ledger
+	resolver     *pendingmerge.Resolver
+	opener       engine.Engine
+	ledger       *chain.Ledger
+	noteActivity func()
 }
 
 type resolverKey struct{}
@@ -34,7 +36,7 @@ func (s *source) ResolveMerges(ctx context.Context, levels *archive.Levels, inde
 // openSession loads the snapshot of start, which is nil before genesis.
 func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err error) {
 	l := r.lease.Load()
-	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, l.MergeAnchors), opener: opener, ledger: start}
+	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, l.MergeAnchors), opener: opener, ledger: start, noteActivity: r.noteActivity}
 	if r.session, err = p.openSession(l.ctx); err == nil && p.resolver.IsProvisional() {
 		r.provisional = p
 	}
@@ -43,6 +45,7 @@ func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err e
 
 // openSession tries the state file of one mirror after another, since a false one may name a bucket that does not exist.
 func (p *provisionalStart) openSession(ctx context.Context) (engine.Session, error) {
+	ctx = activity.WithObserver(ctx, p.noteActivity)
 	for {
 		session, err := p.opener.Open(context.WithValue(ctx, resolverKey{}, p.resolver), p.ledger)
 		if !p.isSuspected(ctx, err) || errors.Is(err, pendingmerge.ErrUnproven) {

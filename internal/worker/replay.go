@@ -23,6 +23,9 @@ type replayer struct {
 	provisional *provisionalStart
 }
 
+// noteActivity counts progress for the present lease. The session keeps it for its background merges.
+func (r *replayer) noteActivity() { r.lease.Load().noteActivity() }
+
 // close closes the session. A nil r is allowed.
 func (r *replayer) close() {
 	if r != nil {
@@ -39,11 +42,9 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 	}
 	opener := l.node.engine
 	if wrap := l.worker.options.WrapEngine; wrap != nil {
-		opener = wrap(opener, func() { r.lease.Load().noteActivity() })
+		opener = wrap(opener, r.noteActivity)
 	}
 	startTime := time.Now()
-	l.isInEngine.Store(true)
-	defer l.isInEngine.Store(false)
 	if err := r.openSession(opener, start); err != nil {
 		return nil, snapshotError{fmt.Errorf("load the snapshot of ledger %d: %w", r.ledger, err)}
 	}
@@ -90,7 +91,6 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
 			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
-	l.isInEngine.Store(true)
 	batches, err := r.advanceProvisionally(func() ([]chain.Batch, error) {
 		if len(inputs) > 1 {
 			return r.session.(engine.GroupAdvancer).AdvanceGroup(l.ctx, inputs, horizon)
@@ -98,13 +98,13 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		batch, err := r.session.Advance(l.ctx, inputs[0], horizon)
 		return []chain.Batch{batch}, err
 	})
-	l.isInEngine.Store(false)
 	for _, batch := range batches {
 		if len(batch.Ledgers) > 0 {
 			last := &batch.Ledgers[len(batch.Ledgers)-1]
 			r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
 			l.replayed.Store(uint32(last.Sequence))
 			l.noteActivity()
+			l.worker.closedLedgerCount.Add(1)
 			l.worker.metrics.ledgers.Add(float64(len(batch.Ledgers)))
 			sink.addBatch(batch, tip)
 		}
@@ -191,8 +191,9 @@ func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink)
 			return err
 		}
 		if ledgers[0].Sequence == aligned.First {
-			l.isInEngine.Store(true) // the other chunk's computation counts as this one's activity
+			l.isQueued.Store(true)
 			reservedBytes = budget.reserveBytes(l.ctx, workingSetFactor*countBytes(ledgers))
+			l.isQueued.Store(false)
 		}
 		ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
 		r.announceInput(ledgers, input)

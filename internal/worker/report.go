@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -17,10 +16,6 @@ const (
 	// reportInterval leaves slack within protocol.HeartbeatInterval.
 	reportInterval      = protocol.HeartbeatInterval * 4 / 5
 	mirrorStatsInterval = time.Second
-	// busyProcessorTime is the CPU time per report above which the process counts as computing.
-	busyProcessorTime = reportInterval / 40
-	// receivingBytes is the mirror bytes per report above which it counts as receiving.
-	receivingBytes = 4 << 10
 )
 
 // reporter holds what one session has been told.
@@ -28,21 +23,6 @@ type reporter struct {
 	worker          *worker
 	mirrorStats     []protocol.MirrorStats
 	mirrorStatsTime time.Time
-	processorTime   time.Duration
-	mirrorBytes     uint64
-}
-
-// processActivity is what the whole process has done since the previous report.
-type processActivity struct {
-	isComputing bool
-	isReceiving bool // file content from a mirror
-}
-
-func (r *reporter) sampleActivity(mirrorBytes uint64) processActivity {
-	processorTime := getProcessorTime()
-	activity := processActivity{isComputing: processorTime-r.processorTime > busyProcessorTime, isReceiving: mirrorBytes-r.mirrorBytes > receivingBytes}
-	r.processorTime, r.mirrorBytes = processorTime, mirrorBytes
-	return activity
 }
 
 // sendReports sends the reports of one session. Its first report restates every lease.
@@ -89,9 +69,8 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 		return report
 	}
 	stats := w.node.source.pool.GetStats()
-	activity := r.sampleActivity(w.node.source.pool.GetProgressBytes())
 	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
-		report.Leases = append(report.Leases, w.leases[id].sampleProgress(activity))
+		report.Leases = append(report.Leases, w.leases[id].sampleProgress())
 	}
 	report.Results = slices.Clone(w.results)
 	report.VerifiedCheckpoint = chain.Sequence(w.node.source.verifiedCheckpoint.Load())
@@ -103,11 +82,4 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 		report.Mirrors, r.mirrorStats, r.mirrorStatsTime = stats, stats, time.Now()
 	}
 	return report
-}
-
-// getProcessorTime returns the CPU time that this process has used.
-func getProcessorTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -68,18 +68,9 @@ func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) erro
 	return err
 }
 
-// beginFetch marks the engine of the lease of ctx as waiting for a file, until the result is called.
-func beginFetch(ctx context.Context) (l *lease, end func()) {
-	l = getLease(ctx)
-	l.fetchCount.Add(1)
-	return l, func() { l.fetchCount.Add(-1) }
-}
-
 // GetState implements engine.Source.
 func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
-	l, end := beginFetch(ctx)
-	defer end()
-	if l.isLoading.Load() {
+	if getLease(ctx).isLoading.Load() {
 		stores, _, _ := s.worker.getStores()
 		if data, err := s.worker.storeClient.FetchState(ctx, stores, checkpoint.Sequence); err == nil {
 			if _, err := archive.VerifyState(data, checkpoint); err == nil {
@@ -92,19 +83,15 @@ func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte
 
 // GetResults implements engine.Source.
 func (s *source) GetResults(ctx context.Context, ledgers []chain.Ledger) error {
-	_, end := beginFetch(ctx)
-	defer end()
 	return s.pool.GetResults(ctx, ledgers)
 }
 
 // GetBucket implements engine.Source.
 func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-	l, end := beginFetch(ctx)
-	defer end()
-	if l.isLoading.Load() {
+	if getLease(ctx).isLoading.Load() {
 		stores, _, _ := s.worker.getStores()
-		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, l.noteActivity, func(compressed io.Reader) error {
-			return segment.DecodeFile(activityReader{compressed, l}, func(content io.Reader) error {
+		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, func(compressed io.Reader) error {
+			return segment.DecodeFile(compressed, func(content io.Reader) error {
 				return consume(archive.NewBucketReader(content, hash))
 			})
 		})
@@ -116,15 +103,4 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 		}
 	}
 	return s.pool.GetBucket(ctx, hash, consume)
-}
-
-// activityReader counts each read as activity of a lease.
-type activityReader struct {
-	source io.Reader
-	lease  *lease
-}
-
-func (r activityReader) Read(buffer []byte) (int, error) {
-	r.lease.noteActivity()
-	return r.source.Read(buffer)
 }

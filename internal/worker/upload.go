@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -30,15 +31,12 @@ var errNoWritableStore = errors.New("no store is writable")
 type uploadQueue struct {
 	lease  *lease
 	budget *byteBudget
-	window uploadWindow
-	// unfinishedBytes is the size of the segments that wait or are being uploaded.
-	unfinishedBytes atomic.Int64
 	// previousDone is closed once every segment started so far has succeeded or failed.
 	previousDone chan struct{}
 }
 
 func newUploadQueue(l *lease) *uploadQueue {
-	q := &uploadQueue{lease: l, budget: newByteBudget(maxUploadBytes), window: uploadWindow{size: initialUploadWindow}, previousDone: make(chan struct{})}
+	q := &uploadQueue{lease: l, budget: newByteBudget(maxUploadBytes), previousDone: make(chan struct{})}
 	close(q.previousDone)
 	return q
 }
@@ -50,25 +48,11 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	reservedBytes := q.budget.reserveBytes(l.ctx, min(max(content.sizeBytes, maxUploadBytes/32), maxUploadBytes/2))
 	previousDone, done := q.previousDone, make(chan struct{})
 	q.previousDone = done
-	q.unfinishedBytes.Add(content.sizeBytes)
-	// Small segments are many and cost a store little, so only the budget bounds them.
-	var admitted <-chan struct{}
-	if content.sizeBytes >= storeclient.LargeUploadBytes {
-		admitted = q.window.enqueue()
-	}
 	go func() {
 		defer close(done)
-		if admitted != nil {
-			<-admitted
-		}
-		startTime := time.Now()
-		if err := l.uploadSegment(ledgers, content, q.shouldForward(content)); err != nil {
+		if err := l.uploadSegment(ledgers, content); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}
-		if admitted != nil {
-			q.window.finish(time.Since(startTime))
-		}
-		q.unfinishedBytes.Add(-content.sizeBytes)
 		content.release()
 		q.budget.releaseBytes(reservedBytes) // before the wait, so that one slow upload does not stop the replay
 		<-previousDone
@@ -82,27 +66,20 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 
 // uploadSegment returns nil once at least one store has the segment.
-func (l *lease) uploadSegment(ledgers chain.Range, content *spool, shouldForward bool) error {
-	w, startTime, onProgress := l.worker, time.Now(), l.noteActivity
+func (l *lease) uploadSegment(ledgers chain.Range, content *spool) error {
+	w, startTime, ctx := l.worker, time.Now(), l.ctx
 	for backoff := minUploadBackoff; ; backoff = min(2*backoff, maxUploadBackoff) {
 		stores, replicaCount, storesChanged := w.getStores()
-		ranked := protocol.RankUploadStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
-		var failures []error
-		if shouldForward && min(replicaCount, len(ranked)) > 1 && !w.hasForwardingFailed() {
-			failures = l.forwardReplicas(ranked, replicaCount, content, onProgress)
-		} else {
-			failures = l.uploadReplicas(ranked, max(replicaCount, 1), content, onProgress)
-		}
-		if len(failures) < len(ranked) {
+		ranked := protocol.RankStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
+		isStored, err := l.uploadReplicas(ctx, ranked, max(replicaCount, 1), content)
+		switch {
+		case isStored:
 			w.problems.clearProblem(problemUpload)
 			w.metrics.segments.Inc()
 			w.metrics.segmentBytes.Add(float64(content.sizeBytes))
 			return nil
-		}
-		err := errors.Join(failures...)
-		switch {
-		case l.ctx.Err() != nil:
-			return context.Cause(l.ctx)
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
 		case errors.Is(err, storeclient.ErrInvalidSegment):
 			w.problems.raiseProblem(problemDamage, fmt.Errorf("spooled segment %s: %w", ledgers, err))
 			return err
@@ -110,48 +87,49 @@ func (l *lease) uploadSegment(ledgers chain.Range, content *spool, shouldForward
 			return err
 		case err == nil:
 			err = errNoWritableStore
+		default:
+			ctx = activity.WithObserver(l.ctx, func() {}) // a repeated attempt is not progress
 		}
 		if time.Since(startTime) > problemDelay {
 			w.problems.raiseProblem(problemUpload, fmt.Errorf("segment %s: %w", ledgers, err))
 		}
-		if len(ranked) > 0 {
-			onProgress = nil // a repeated attempt is not progress
-		}
 		select {
 		case <-storesChanged:
 		case <-time.After(backoff):
-		case <-l.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
 
-// uploadReplicas uploads to the first replicaCount of ranked at once, and to
-// the next store for each that fails. It returns the errors of the failed stores.
-func (l *lease) uploadReplicas(ranked []protocol.Member, replicaCount int, content *spool, onProgress func()) []error {
-	candidates := make(chan protocol.Member, len(ranked))
-	for _, store := range ranked {
-		candidates <- store
-	}
-	close(candidates)
+// uploadReplicas uploads to replicaCount of ranked at once, and to another store for each that fails.
+// It returns the errors of the failed stores.
+func (l *lease) uploadReplicas(ctx context.Context, ranked []protocol.Member, replicaCount int, content *spool) (isStored bool, _ error) {
+	candidates := slices.Clone(ranked) // guarded by the mutex of creditRequests
+	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes
 	var mutex sync.Mutex
 	var failures []error
 	var group sync.WaitGroup
 	for range replicaCount {
 		group.Go(func() {
-			for store := range candidates {
-				err := retryStraggler(l.ctx, content.sizeBytes, l.hasReplayedChunk, func(ctx context.Context) error {
-					return l.worker.storeClient.UploadSegment(ctx, store.Address, content, content.sizeBytes, onProgress)
-				})
+			for {
+				store, endRequest, isFound := l.worker.creditRequests.takeStore(ctx, &candidates, needsCredit)
+				if !isFound {
+					return
+				}
+				err := l.sendSegment(ctx, store.Address, content, endRequest)
+				endRequest()
+				mutex.Lock()
+				if isStored = isStored || err == nil; err != nil {
+					failures = append(failures, fmt.Errorf("%s: %w", store.Name, err))
+				}
+				mutex.Unlock()
 				if err == nil {
 					return
 				}
 				l.worker.metrics.uploadFailures.Inc()
-				mutex.Lock()
-				failures = append(failures, fmt.Errorf("%s: %w", store.Name, err))
-				mutex.Unlock()
 			}
 		})
 	}
 	group.Wait()
-	return failures
+	return isStored, errors.Join(failures...)
 }

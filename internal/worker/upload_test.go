@@ -1,10 +1,9 @@
 package worker
 
 import (
-	"io"
+	"context"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,49 +12,6 @@ import (
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
-
-func TestFailedForwardingFallsBackToDirectUploads(t *testing.T) {
-	for name, test := range map[string]struct {
-		isFirstFull, isForwarded bool
-		// expected lists the ranks of the stores that the worker uploads to, in ascending order.
-		expected []int
-	}{
-		"forwarded":         {isForwarded: true, expected: []int{0}},
-		"not forwarded":     {expected: []int{0, 2}},
-		"first store fails": {isFirstFull: true, expected: []int{0, 1, 2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1023)
-			f.settings.Replicas, f.settings.Identity.SegmentSize = 2, 1024
-			f.infos = nil
-			var mutex sync.Mutex
-			var actual []int
-			for _, storeName := range []string{"a", "b", "c"} {
-				address := f.serve(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-					_, _ = io.Copy(io.Discard, request.Body)
-					mutex.Lock()
-					defer mutex.Unlock()
-					ranked := protocol.RankStores(f.infos, 0)
-					rank := slices.IndexFunc(ranked, func(store protocol.Member) bool { return store.Name == storeName })
-					actual = append(actual, rank)
-					if rank == 0 && test.isFirstFull {
-						storeclient.WriteError(response, storeclient.ErrDiskFull)
-					} else if test.isForwarded && request.URL.Query().Get(storeclient.ForwardParameter) == ranked[1].Name {
-						response.Header().Set(storeclient.ForwardedHeader, "true")
-					}
-				}))
-				mutex.Lock()
-				f.infos = append(f.infos, protocol.StoreInfo{Member: protocol.Member{Name: storeName, Address: address}, Connected: true, Writable: true})
-				mutex.Unlock()
-			}
-			f.startWorker()
-			f.waitForResult(f.assignReplay(1, 1023), protocol.OutcomeDone)
-			mutex.Lock()
-			defer mutex.Unlock()
-			requireEqual(t, "ranks", test.expected, slices.Sorted(slices.Values(actual)))
-		})
-	}
-}
 
 func TestSlowUploadDoesNotStopTheLaterOnes(t *testing.T) {
 	const segmentCount = 40 // more than the budget admits at once
@@ -81,4 +37,28 @@ func TestSlowUploadDoesNotStopTheLaterOnes(t *testing.T) {
 	waitUntil(t, "the other segments are stored", func() bool { return len(f.stores[0].listRanges()) >= segmentCount-1 })
 	close(released)
 	f.waitForResult(id, protocol.OutcomeDone)
+}
+
+func TestStoreWithoutCreditDelaysOnlyOneSegment(t *testing.T) {
+	stores := []protocol.Member{{Name: "slow"}, {Name: "fast"}}
+	var requests creditRequests
+	takeStore := func(ctx context.Context) (string, func()) {
+		store, endRequest, _ := requests.takeStore(ctx, new(slices.Clone(stores)), true)
+		return store.Name, endRequest
+	}
+	name, endSlowRequest := takeStore(t.Context())
+	requireEqual(t, "first store", "slow", name)
+	for range 3 {
+		name, endRequest := takeStore(t.Context())
+		requireEqual(t, "store while the first grants no credit", "fast", name)
+		endRequest()
+	}
+	takeStore(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	name, _ = takeStore(ctx)
+	requireEqual(t, "store while none grants credit", "", name)
+	time.AfterFunc(time.Millisecond, endSlowRequest)
+	name, _ = takeStore(t.Context())
+	requireEqual(t, "store after its grant", "slow", name)
 }

@@ -40,9 +40,10 @@ type worker struct {
 	leave        context.CancelFunc
 	leaseGroup   sync.WaitGroup
 	// reportDue asks for a report before the next heartbeat.
-	reportDue wait.Signal
-	// forwardFailureTime is when a store last failed to take and forward a segment, or nil.
-	forwardFailureTime atomic.Pointer[time.Time]
+	reportDue      wait.Signal
+	creditRequests creditRequests
+	// closedLedgerCount grows whenever any lease closes ledgers.
+	closedLedgerCount atomic.Uint64
 
 	mutex         sync.Mutex
 	node          *node // nil until the first settings

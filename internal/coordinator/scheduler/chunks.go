@@ -32,19 +32,19 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.assignOrphans(now, runs)
 		return
 	}
-	addedCount := min(len(idle)+s.countJoiningWorkers(now), s.countAllowedChunks(now))
+	addedCount := len(idle) + s.countJoiningWorkers(now)
 	candidates := s.listRunCandidates(runs)
 	var floorSeconds float64
 	if addedCount <= len(idle) || len(runs) == 0 { // joining workers get the rest of the waiting runs
 		// Loads were measured while every worker loaded or uploaded. They are several
 		// times faster once most workers are idle, and a slow one is taken over.
-		loadShare := min(max(2*(1-float64(min(addedCount, len(idle)))/float64(len(s.workers))), minLoadShare), 1)
+		loadShare := min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
 		for _, c := range s.listLeaseCandidates(now, loadShare) {
 			floorSeconds = max(floorSeconds, criticalShare*s.getKeptSeconds(c, c.first))
 			candidates = append(candidates, c)
 		}
 	}
-	s.distributeWorkers(candidates, max(addedCount, min(len(idle), len(s.orphans), len(runs))), floorSeconds)
+	s.distributeWorkers(candidates, addedCount, floorSeconds)
 	for _, c := range candidates {
 		idle = s.cutCandidate(now, c, idle, floorSeconds)
 	}

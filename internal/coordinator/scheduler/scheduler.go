@@ -103,7 +103,6 @@ type Scheduler struct {
 	startTime time.Time // of the first Schedule
 	workRate  float64   // operations a second of one worker, smoothed
 	loads     loadAverage
-	limit     chunkLimit
 	counters  Counters
 	actions   []Action
 }

@@ -74,7 +74,9 @@ func NewEngine(options Options, source engine.Source) *Engine {
 func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
 	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures}
 	if start == nil {
-		s.closer = newCloser(e.options)
+		options := e.options
+		options.Buckets = options.Buckets.WithObserver(ctx)
+		s.closer = newCloser(options)
 		return s, nil
 	}
 	var err error

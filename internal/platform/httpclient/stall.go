@@ -31,6 +31,12 @@ func (s *StallTimer) Stop() {
 	s.cancel(nil)
 }
 
+// Reset starts the timeout again.
+func (s *StallTimer) Reset() { s.timer.Reset(s.timeout) }
+
+// Pause stops the timeout until the next Reset.
+func (s *StallTimer) Pause() { s.timer.Stop() }
+
 // MonitorBody returns a reader of the response body. From its first Read on,
 // the timer runs only inside Read, so a slow consumer is not a stall.
 func (s *StallTimer) MonitorBody(body io.Reader) *Body { return &Body{source: body, stall: s} }
@@ -45,9 +51,9 @@ type Body struct {
 }
 
 func (b *Body) Read(buffer []byte) (int, error) {
-	b.stall.timer.Reset(b.stall.timeout)
+	b.stall.Reset()
 	count, err := b.source.Read(buffer)
-	b.stall.timer.Stop()
+	b.stall.Pause()
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.Err = err
 	}

@@ -67,8 +67,7 @@ type simulation struct {
 	used      usage
 	committed []bool
 	// missingCount is the number of aligned ranges that are not committed.
-	missingCount       int
-	areStoresSaturated bool
+	missingCount int
 }
 
 // Project simulates one sync.
@@ -165,7 +164,6 @@ func (s *simulation) getSeconds(amount usage) float64 {
 func (s *simulation) shareCapacity() map[*lease]float64 {
 	speeds, demands := map[*lease]float64{}, map[*lease]usage{}
 	var leases []*lease
-	s.areStoresSaturated = false
 	for _, w := range s.ordered {
 		for _, l := range w.leases {
 			var demand usage
@@ -180,9 +178,6 @@ func (s *simulation) shareCapacity() map[*lease]float64 {
 			rates[i] = demands[l][resource] * speeds[l]
 		}
 		limit := findFairShare(slices.Sorted(slices.Values(rates)), s.capacity[resource])
-		if len(rates) > 0 && slices.Max(rates) > limit && resource >= storeNetwork {
-			s.areStoresSaturated = true
-		}
 		for i, l := range leases {
 			if rates[i] > limit {
 				speeds[l] *= limit / rates[i]
@@ -229,9 +224,6 @@ func (s *simulation) step(seconds float64) error {
 		if err := s.scheduler.ApplyReport(s.now, w.name, report); err != nil {
 			return err
 		}
-	}
-	if s.parameters.HostCores == 0 {
-		s.scheduler.SetStoreLoad(s.parameters.Stores, s.areStoresSaturated)
 	}
 	for _, action := range s.scheduler.Schedule(s.now) {
 		s.applyAction(s.workers[action.Worker], action)

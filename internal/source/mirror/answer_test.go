@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 )
@@ -39,6 +40,8 @@ func TestRepairedMirrorIsAskedAgainBesideAFailingMirror(t *testing.T) {
 			defer cancel()
 			request := mirror.Request{File: archive.File{Category: archive.CategoryTransactions, Checkpoint: 63}}
 			pool := newPool(t, config)
+			var hasLateProgress atomic.Bool
+			ctx = activity.WithObserver(ctx, func() { hasLateProgress.Store(time.Now().After(repairTime)) })
 			_, err := pool.Fetch(ctx, request, func(content io.Reader) error {
 				_, err := io.Copy(io.Discard, content)
 				return err
@@ -47,8 +50,8 @@ func TestRepairedMirrorIsAskedAgainBesideAFailingMirror(t *testing.T) {
 				t.Fatalf("expected the file after at most 3 requests, actual %d and error %v", requestCount.Load(), err)
 			}
 			// Otherwise a lease that waits for the file would never count as stalled.
-			if actual, expected := pool.GetProgressBytes(), pool.GetStats()[0].BytesFetched-uint64(len(file.file)); actual != expected {
-				t.Errorf("progress bytes: expected %d, without the repeated request, actual %d", expected, actual)
+			if hasLateProgress.Load() {
+				t.Error("expected no progress from the repeated request")
 			}
 		})
 	}

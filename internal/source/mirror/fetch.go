@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
@@ -24,8 +25,6 @@ type Request struct {
 	// IsUnproven means that verify compares with a hash that may itself be
 	// wrong, so a failed verification is not held against the mirror.
 	IsUnproven bool
-	// NoteProgress, if not nil, is called from any goroutine when bytes arrive, which may be long before verify sees them.
-	NoteProgress func()
 }
 
 // fetch is the state of one call that reads one file.
@@ -62,6 +61,7 @@ type fetch struct {
 // after another, until it returns nil, and returns that mirror's name. verify
 // runs on the calling goroutine and must read to io.EOF before it accepts.
 //
+// Arriving bytes are progress of ctx, except in a request that is repeated after a definite answer.
 // The error is a [*NoGoodCopyError], or the cause of ctx.
 func (p *Pool) Fetch(ctx context.Context, request Request, verify func(content io.Reader) error) (string, error) {
 	return (&fetch{Request: request, pool: p, path: request.File.Path(), verify: verify}).run(ctx)
@@ -144,7 +144,7 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 
 func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	t := &transfer{
-		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: f.NoteProgress,
+		pool: f.pool, mirror: m, location: m.location, start: now, holdsSlot: true, noteProgress: activity.GetObserver(ctx),
 		request:  fileRequest{path: f.path, bypassCache: f.answers[m].kind == protocol.AnswerMissing},
 		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now),
 	}

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,7 +43,6 @@ type Config struct {
 type Pool struct {
 	client         *http.Client
 	readAheadSlots *semaphore.Weighted
-	progressBytes  atomic.Uint64
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -127,7 +125,3 @@ func (p *Pool) GetStats() []protocol.MirrorStats {
 	}
 	return stats
 }
-
-// GetProgressBytes returns the bytes received from all mirrors, except those of files that a fetch
-// requested again after a definite answer. A fetch that only repeats such requests is stalled.
-func (p *Pool) GetProgressBytes() uint64 { return p.progressBytes.Load() }

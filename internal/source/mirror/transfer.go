@@ -36,8 +36,8 @@ type transfer struct {
 	location     *location
 	request      fileRequest
 	maxBytes     int64
-	noteProgress func() // may be nil
-	isRecheck    bool   // see fetch.needsRecheck
+	noteProgress func()
+	isRecheck    bool // see fetch.needsRecheck
 	start        time.Time
 	ctx          context.Context
 	abort        context.CancelCauseFunc // fails the transfer; the fetch still receives it
@@ -181,12 +181,9 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		return 0, err
 	}
 	t.failedResumes = 0
-	if t.noteProgress != nil {
-		t.noteProgress()
-	}
 	t.mirror.bytesFetched.Add(uint64(count))
 	if !t.isRecheck {
-		t.pool.progressBytes.Add(uint64(count))
+		t.noteProgress()
 	}
 	if isCapped {
 		delay := t.mirror.limiter.ReserveN(time.Now(), count).Delay()

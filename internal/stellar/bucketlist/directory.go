@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -57,7 +58,9 @@ type Directory struct {
 	path    string
 	options DirectoryOptions
 	// closedBytes is the size of the files that this process has closed since its last eviction.
-	closedBytes atomic.Int64
+	closedBytes *atomic.Int64
+	// noteProgress is called for each block that is merged, indexed or verified.
+	noteProgress func()
 }
 
 // OpenDirectory opens the directory at path, and creates it if necessary.
@@ -71,9 +74,20 @@ func OpenDirectory(path string, options DirectoryOptions) (*Directory, error) {
 	options.MaxUnreferencedBytes = cmp.Or(options.MaxUnreferencedBytes, defaultMaxUnreferencedBytes)
 	options.MaxMemoryBucketBytes = cmp.Or(options.MaxMemoryBucketBytes, defaultMaxMemoryBucketBytes)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
-	directory := &Directory{path: path, options: options}
+	directory := &Directory{path: path, options: options, closedBytes: new(atomic.Int64), noteProgress: func() {}}
 	directory.evictFiles(options.MaxUnreferencedBytes)
 	return directory, nil
+}
+
+// WithObserver returns d for lists that report the progress of their loads and
+// merges to the activity observer of ctx, also after ctx has ended. A nil d is allowed.
+func (d *Directory) WithObserver(ctx context.Context) *Directory {
+	if d == nil {
+		return nil
+	}
+	observed := *d
+	observed.noteProgress = activity.GetObserver(ctx)
+	return &observed
 }
 
 func (d *Directory) getBucketPath(hash chain.Hash) string {
@@ -82,7 +96,7 @@ func (d *Directory) getBucketPath(hash chain.Hash) string {
 
 // loadBucket returns a cached bucket. If there is none, one process of the host fetches it.
 func (d *Directory) loadBucket(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*bucket, error) {
-	for {
+	for receivedBytes := int64(0); ; {
 		if cached, err := d.openBucket(hash); cached != nil || err != nil {
 			return cached, err
 		}
@@ -92,6 +106,10 @@ func (d *Directory) loadBucket(ctx context.Context, hash chain.Hash, fetch Fetch
 		}
 		if writer != nil {
 			return d.downloadBucket(ctx, writer, hash, fetch)
+		}
+		if info, err := d.options.FS.Stat(d.getTemporaryPath(hash.String() + "-0")); err == nil && info.Size() > receivedBytes {
+			receivedBytes = info.Size()
+			d.noteProgress()
 		}
 		select {
 		case <-ctx.Done():

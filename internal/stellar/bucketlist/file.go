@@ -105,6 +105,7 @@ func (f *bucketFile) copyRegion(writer io.Writer, start, end int64, expected uin
 		if _, err := f.handle.ReadAt(block, start+written); err != nil {
 			return written, f.discard(err)
 		}
+		f.directory.noteProgress()
 		actual = crc32.Update(actual, checksumTable, block)
 		count, err := writer.Write(block)
 		if written += int64(count); err != nil {

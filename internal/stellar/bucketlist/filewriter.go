@@ -60,6 +60,7 @@ func (w *fileWriter) startIndex(maxSizeBytes, maxRecordCount int) {
 }
 
 func (w *fileWriter) writeIndex(data []byte) {
+	w.directory.noteProgress()
 	w.writeAt(data, w.footer.getFooterOffset())
 	w.footer.IndexChecksum = crc32.Update(w.footer.IndexChecksum, checksumTable, data)
 }

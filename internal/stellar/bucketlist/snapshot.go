@@ -69,7 +69,7 @@ func ConvertLevels(levels *[LevelCount]Level) (published archive.Levels) {
 }
 
 func restoreList(ctx context.Context, directory *Directory, ledger chain.Sequence, levels archive.Levels, fetch FetchFunc, resolver MergeResolver) (*List, error) {
-	list := &List{directory: directory, ledger: ledger}
+	list := &List{directory: directory.WithObserver(ctx), ledger: ledger}
 	err := list.restoreLevels(ctx, &levels, fetch)
 	if err == nil {
 		err = list.restoreMerges(ctx, &levels, fetch, resolver)

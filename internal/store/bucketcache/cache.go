@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -43,8 +42,8 @@ type Options struct {
 	// Fetch writes the compressed file of a bucket and returns nil only if it has
 	// verified the hash. It calls restart for the output of each attempt. A
 	// write never fails: an error of the disk ends ctx instead. It calls
-	// noteProgress, from any goroutine, for data that it does not write yet.
-	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error
+	// activity.Note for data that it does not write yet.
+	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer) error
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }
@@ -73,8 +72,6 @@ type Cache struct {
 	removeLeftovers func()
 	// progressCount grows whenever any fetch advances.
 	progressCount atomic.Uint64
-	// largeFetchCount is the number of fetches that have passed largeFetchBytes.
-	largeFetchCount atomic.Int64
 
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
@@ -112,16 +109,6 @@ func (c *Cache) Contains(hash chain.Hash) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.entries[hash] != nil
-}
-
-// WaitForLargeFetches returns once no bucket of several megabytes is arriving, or after timeout.
-func (c *Cache) WaitForLargeFetches(ctx context.Context, timeout time.Duration) {
-	const pollInterval = 20 * time.Millisecond
-	for startTime := time.Now(); c.largeFetchCount.Load() > 0 && time.Since(startTime) < timeout; {
-		if !wait.Sleep(ctx, pollInterval) {
-			return
-		}
-	}
 }
 
 // Open returns the file of a bucket, after fetching it if need be.

@@ -35,7 +35,7 @@ func newFixture(t *testing.T, capacityBytes int64) *fixture {
 	f.Cache = bucketcache.New(bucketcache.Options{
 		FS: f.fileSystem, Directory: "/cache", CapacityBytes: capacityBytes,
 		ReportDamage: func(error) { f.damageCount.Add(1) },
-		Fetch: func(_ context.Context, hash chain.Hash, restart func() io.Writer, _ func()) error {
+		Fetch: func(_ context.Context, hash chain.Hash, restart func() io.Writer) error {
 			f.fetchCount.Add(1)
 			_, _ = restart().Write([]byte("a rejected attempt"))
 			_, err := io.CopyBuffer(restart(), io.MultiReader(bytes.NewReader(getContent(hash))), make([]byte, 7001))
@@ -105,7 +105,7 @@ func TestScrubDiscardsDamagedFiles(t *testing.T) {
 func TestStalledFetchIsAbandoned(t *testing.T) {
 	cache := bucketcache.New(bucketcache.Options{
 		FS: memfs.New(), Directory: "/cache", StallTimeout: time.Millisecond,
-		Fetch: func(ctx context.Context, _ chain.Hash, _ func() io.Writer, _ func()) error {
+		Fetch: func(ctx context.Context, _ chain.Hash, _ func() io.Writer) error {
 			<-ctx.Done()
 			return ctx.Err()
 		},

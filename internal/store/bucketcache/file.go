@@ -8,14 +8,12 @@ import (
 	"io"
 	"io/fs"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/vfs"
 )
 
-const (
-	blockBytes      = 256 << 10
-	largeFetchBytes = 4 << 20
-)
+const blockBytes = 256 << 10
 
 var (
 	errLost    = errors.New("cached bucket is gone")
@@ -36,7 +34,6 @@ type fileWriter struct {
 	cache   *Cache
 	entry   *entry
 	attempt int
-	isLarge bool
 	file    vfs.File // nil after an error
 	abort   context.CancelCauseFunc
 }
@@ -79,10 +76,6 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 		*checksum = crc32.Update(*checksum, castagnoli, remaining[:byteCount])
 		remaining, w.sizeBytes = remaining[byteCount:], w.sizeBytes+int64(byteCount)
 	}
-	if !w.isLarge && w.sizeBytes > largeFetchBytes {
-		w.isLarge = true
-		w.cache.largeFetchCount.Add(1)
-	}
 	if _, err := w.file.Write(data); err != nil {
 		w.close(err)
 	} else if w.sizeBytes-w.entry.progress.Load().sizeBytes >= blockBytes {
@@ -99,10 +92,7 @@ func (c *Cache) fetch(added *entry) (content, error) {
 	defer abort(nil)
 	go c.watchFetches(ctx, abort)
 	output := &fileWriter{cache: c, entry: added, abort: abort}
-	output.close(c.options.Fetch(ctx, added.hash, output.restart, func() { c.progressCount.Add(1) }))
-	if output.isLarge {
-		c.largeFetchCount.Add(-1)
-	}
+	output.close(c.options.Fetch(activity.WithObserver(ctx, func() { c.progressCount.Add(1) }), added.hash, output.restart))
 	return output.content, context.Cause(ctx)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/bucketcache"
@@ -32,7 +33,7 @@ func TestStreamSucceedsOnlyWithTheVerifiedAttempt(t *testing.T) {
 			resume, result := make(chan struct{}), make(chan error)
 			cache := bucketcache.New(bucketcache.Options{
 				FS: memfs.New(), Directory: "/cache", CapacityBytes: bucketBytes,
-				Fetch: func(_ context.Context, _ chain.Hash, restart func() io.Writer, _ func()) error {
+				Fetch: func(_ context.Context, _ chain.Hash, restart func() io.Writer) error {
 					output := restart()
 					_, _ = output.Write(expected[:300_000])
 					<-resume
@@ -59,10 +60,10 @@ func TestFetchMayWaitWhileOthersAdvance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cache := bucketcache.New(bucketcache.Options{
 			FS: memfs.New(), Directory: "/cache", CapacityBytes: bucketBytes,
-			Fetch: func(_ context.Context, hash chain.Hash, restart func() io.Writer, noteProgress func()) error {
+			Fetch: func(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
 				for range 60 {
 					if time.Sleep(time.Second); hash[0] == 1 {
-						noteProgress()
+						activity.Note(ctx)
 					}
 				}
 				_, err := restart().Write(hash[:])
@@ -74,27 +75,5 @@ func TestFetchMayWaitWhileOthersAdvance(t *testing.T) {
 		file, err := cache.Open(t.Context(), chain.Hash{2})
 		requireNoError(t, err)
 		requireNoError(t, file.Close())
-	})
-}
-
-func TestWaitForLargeFetchesEndsWithTheFetchOrTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache := bucketcache.New(bucketcache.Options{
-			FS: memfs.New(), Directory: "/cache", CapacityBytes: 1 << 30,
-			Fetch: func(_ context.Context, _ chain.Hash, restart func() io.Writer, _ func()) error {
-				_, err := restart().Write(make([]byte, 5<<20))
-				time.Sleep(2990 * time.Millisecond)
-				return err
-			},
-		})
-		defer cache.Close()
-		_, err := cache.OpenStream(t.Context(), chain.Hash{1})
-		requireNoError(t, err)
-		for _, expected := range []time.Duration{2 * time.Second, time.Second, 0} {
-			startTime := time.Now()
-			if cache.WaitForLargeFetches(t.Context(), 2*time.Second); time.Since(startTime) != expected {
-				t.Errorf("wait: expected %v, actual %v", expected, time.Since(startTime))
-			}
-		}
 	})
 }

@@ -27,10 +27,3 @@ func RankStores(stores []StoreInfo, key uint64) []Member {
 	slices.SortFunc(ranked, func(a, b Member) int { return cmp.Compare(computeScore(b), computeScore(a)) })
 	return ranked
 }
-
-// RankUploadStores is RankStores with the congested stores last.
-func RankUploadStores(stores []StoreInfo, key uint64) []Member {
-	isCongested := func(store StoreInfo) bool { return store.Congested }
-	congested := slices.DeleteFunc(slices.Clone(stores), func(store StoreInfo) bool { return !isCongested(store) })
-	return append(RankStores(slices.DeleteFunc(slices.Clone(stores), isCongested), key), RankStores(congested, key)...)
-}

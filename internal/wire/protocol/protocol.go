@@ -97,7 +97,6 @@ type StoreInfo struct {
 	Member
 	Connected bool // it has a session with the leader
 	Writable  bool // connected, not draining and not out of disk space
-	Congested bool // more uploads queue at it than at the others
 }
 
 // WatermarkReply is the reported watermark and the condition of the node.

@@ -44,7 +44,6 @@ type StoreReport struct {
 
 	FreeBytes   uint64
 	StoredBytes uint64
-	UploadCount int           // large uploads in progress
 	DiskFull    bool          // the store refuses uploads
 	Mirrors     []MirrorStats // of read-through fetches; sent when changed
 	Problems    []Problem     // errors that persist or are recent

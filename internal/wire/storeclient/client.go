@@ -4,19 +4,23 @@
 // No request has a deadline. A request fails with ErrStalled when the store
 // neither moves bytes nor sends "102 Processing" for the stall timeout, so a
 // large transfer may take any time while a paused store is detected quickly.
-// While other requests to the same store advance, its link is congested rather
-// than lost, and a retry would only add load. The timeout is then longer.
+// Progress is reported to the activity observer of the context.
 package storeclient
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strings"
-	"sync"
 	"time"
 
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -24,10 +28,6 @@ import (
 const (
 	// SegmentsPath takes a PUT of a segment, and a GET of SegmentsPath+"/FIRST/LAST".
 	SegmentsPath = "/store/segments"
-	// ForwardParameter, in such a PUT, names a store to which the asked one sends the segment as it
-	// arrives. The response has ForwardedHeader if that store has acknowledged it too.
-	ForwardParameter = "forward"
-	ForwardedHeader  = "Ledgersync-Forwarded"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
 	// RouteParameter, repeated in such a GET, names the asked store and then those
@@ -45,11 +45,8 @@ const (
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = 3 * time.Second
 
-	// LargeUploadBytes is the size from which an upload takes a notable share of a link.
+	// LargeUploadBytes is the size from which an upload waits for credit.
 	LargeUploadBytes = 256 << 10
-
-	// congestedTimeoutFactor multiplies the stall timeout while other requests to the store advance.
-	congestedTimeoutFactor = 5
 
 	maxErrorBytes = 4096
 )
@@ -67,7 +64,7 @@ var (
 	// ErrNotFound reports a file that the stores cannot supply.
 	ErrNotFound = errors.New("not found on the stores")
 	// ErrStalled reports a store that made no progress for the stall timeout.
-	ErrStalled = errors.New("store made no progress")
+	ErrStalled = httpclient.ErrStalled
 )
 
 var errorsByStatus = map[int]error{
@@ -104,8 +101,6 @@ type Client struct {
 	StallTimeout time.Duration
 
 	httpClient *http.Client
-	// responseTimes holds the time.Time at which each address last sent something.
-	responseTimes sync.Map
 }
 
 // New returns a client that authenticates with credentials.
@@ -116,13 +111,22 @@ func New(credentials *transport.Credentials) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
+// startStallTimer returns the context of one request, for which each informational response is progress.
+func (c *Client) startStallTimer(ctx context.Context) (context.Context, *httpclient.StallTimer) {
+	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		stall.Reset()
+		activity.Note(ctx)
+		return nil
+	}}), stall
+}
+
 // send returns a 2xx response, whose body the caller closes, or an error.
-func (c *Client) send(request *http.Request, w *watchdog) (*http.Response, error) {
+func (c *Client) send(request *http.Request) (*http.Response, error) {
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, w.resolveCause(err)
+		return nil, cmp.Or(context.Cause(request.Context()), err)
 	}
-	w.noteResponse()
 	if response.StatusCode/100 == 2 {
 		return response, nil
 	}

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"strings"
 
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -22,10 +24,9 @@ import (
 //
 // consume must verify the hash. If it fails, it is called again with the copy
 // of the next store, so it must start from nothing each time. After any error,
-// ErrNotFound included, the caller falls back to the mirrors. onProgress, if not
-// nil, is called while a store is still fetching the bucket.
-func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, onProgress func(), consume func(compressed io.Reader) error) error {
-	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), onProgress, consume)
+// ErrNotFound included, the caller falls back to the mirrors.
+func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), consume)
 }
 
 // GetBucketKey returns the key of a bucket for protocol.RankStores.
@@ -47,13 +48,13 @@ func GetRoutePath(hash chain.Hash, route []protocol.Member, isCompleteOnly bool)
 // FetchRoutedBucket calls consume, at most twice, with the file of a bucket from
 // route[0]. The file ends without an error only if the last of route has verified it.
 func (c *Client) FetchRoutedBucket(ctx context.Context, route []protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	return c.fetch(ctx, route[0].Address, GetRoutePath(hash, route, false), nil, func(transfer *download) error { return consume(transfer) })
+	return c.fetch(ctx, route[0].Address, GetRoutePath(hash, route, false), func(transfer *download) error { return consume(transfer) })
 }
 
 // FetchState returns the state file of checkpoint from a segment of any store,
 // stitched or not, or ErrNotFound. The caller verifies it against the header.
 func (c *Client) FetchState(ctx context.Context, stores []protocol.StoreInfo, checkpoint chain.Sequence) (state []byte, err error) {
-	err = c.fetchFromAny(ctx, stores, uint64(checkpoint), fmt.Sprintf("%s/%d", StatesPath, checkpoint), nil, func(content io.Reader) (err error) {
+	err = c.fetchFromAny(ctx, stores, uint64(checkpoint), fmt.Sprintf("%s/%d", StatesPath, checkpoint), func(content io.Reader) (err error) {
 		state, err = io.ReadAll(io.LimitReader(content, archive.MaxStateBytes))
 		return err
 	})
@@ -62,7 +63,7 @@ func (c *Client) FetchState(ctx context.Context, stores []protocol.StoreInfo, ch
 
 // FetchSegment calls consume with the segment of exactly ledgers that the store at address holds.
 func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain.Range, consume func(content io.Reader, sizeBytes int64) error) error {
-	return c.fetch(ctx, address, fmt.Sprintf("%s/%d/%d", SegmentsPath, ledgers.First, ledgers.Last), nil, func(transfer *download) error {
+	return c.fetch(ctx, address, fmt.Sprintf("%s/%d/%d", SegmentsPath, ledgers.First, ledgers.Last), func(transfer *download) error {
 		return consume(transfer, transfer.sizeBytes)
 	})
 }
@@ -70,7 +71,7 @@ func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain
 // maxStoreAttempts bounds the time that a caller loses before it falls back to the mirrors.
 const maxStoreAttempts = 3
 
-func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, onProgress func(), consume func(io.Reader) error) error {
+func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, consume func(io.Reader) error) error {
 	readable := make([]protocol.StoreInfo, len(stores))
 	for i, store := range stores {
 		readable[i] = protocol.StoreInfo{Member: store.Member, Writable: store.Connected || store.Writable}
@@ -78,7 +79,7 @@ func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, 
 	ranked := protocol.RankStores(readable, key)
 	err := fmt.Errorf("fetch %s: no store is connected: %w", path, ErrNotFound)
 	for _, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
-		err = c.fetch(ctx, store.Address, path, onProgress, func(transfer *download) error { return consume(transfer) })
+		err = c.fetch(ctx, store.Address, path, func(transfer *download) error { return consume(transfer) })
 		if err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
 			break
 		}
@@ -86,8 +87,8 @@ func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, 
 	return err
 }
 
-func (c *Client) fetch(ctx context.Context, address, path string, onProgress func(), consume func(*download) error) error {
-	transfer := &download{ctx: ctx, client: c, url: "https://" + address + path, onProgress: onProgress}
+func (c *Client) fetch(ctx context.Context, address, path string, consume func(*download) error) error {
+	transfer := &download{ctx: ctx, client: c, url: "https://" + address + path}
 	defer transfer.close()
 	err := transfer.open()
 	if err == nil {
@@ -101,7 +102,7 @@ func (c *Client) fetch(ctx context.Context, address, path string, onProgress fun
 			separator = "&"
 		}
 		transfer.close()
-		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter, onProgress: onProgress}
+		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter}
 		if err = transfer.open(); err == nil {
 			err = consume(transfer)
 		}
@@ -115,23 +116,24 @@ func (c *Client) fetch(ctx context.Context, address, path string, onProgress fun
 // download is a response body that resumes after a broken connection, as long
 // as each request makes progress and the entity tag stays the same.
 type download struct {
-	ctx        context.Context
-	client     *Client
-	url        string
-	onProgress func()
+	ctx    context.Context
+	client *Client
+	url    string
 
 	entityTag           string
 	offset, startOffset int64
 	sizeBytes           int64
-	watchdog            *watchdog
+	requestContext      context.Context
+	stall               *httpclient.StallTimer
 	body                io.ReadCloser
 	err                 error // sticky
 }
 
 func (d *download) open() error {
 	d.close()
-	d.watchdog, d.startOffset = d.client.startWatchdog(d.ctx, d.onProgress), d.offset
-	request, err := http.NewRequestWithContext(d.watchdog.ctx, http.MethodGet, d.url, nil)
+	d.startOffset = d.offset
+	d.requestContext, d.stall = d.client.startStallTimer(d.ctx)
+	request, err := http.NewRequestWithContext(d.requestContext, http.MethodGet, d.url, nil)
 	if err != nil {
 		return err
 	}
@@ -139,11 +141,11 @@ func (d *download) open() error {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
 		request.Header.Set("If-Range", d.entityTag)
 	}
-	response, err := d.client.send(request, d.watchdog) //nolint:bodyclose // closed by d.close
+	response, err := d.client.send(request) //nolint:bodyclose // closed by d.close
 	if err != nil {
 		return err
 	}
-	d.watchdog.pause()
+	d.stall.Pause()
 	d.body, d.entityTag = response.Body, response.Header.Get("ETag")
 	d.sizeBytes = d.offset + response.ContentLength
 	if d.offset > 0 && response.StatusCode != http.StatusPartialContent {
@@ -154,16 +156,18 @@ func (d *download) open() error {
 
 func (d *download) Read(buffer []byte) (byteCount int, _ error) {
 	for byteCount == 0 && d.err == nil && len(buffer) > 0 {
-		// The watchdog runs only inside Read, so a slow consumer is not a stall.
-		d.watchdog.reset()
+		// The timer runs only inside Read, so a slow consumer is not a stall.
+		d.stall.Reset()
 		byteCount, d.err = d.body.Read(buffer)
-		d.watchdog.pause()
+		d.stall.Pause()
 		if d.offset += int64(byteCount); byteCount > 0 {
-			d.watchdog.noteResponse()
+			activity.Note(d.ctx)
 		}
-		d.err = d.watchdog.resolveCause(d.err)
-		isBroken := d.err != nil && !errors.Is(d.err, io.EOF) && d.watchdog.ctx.Err() == nil
-		if isBroken && d.offset > d.startOffset && d.entityTag != "" {
+		switch {
+		case d.err == nil || errors.Is(d.err, io.EOF):
+		case d.requestContext.Err() != nil:
+			d.err = context.Cause(d.requestContext)
+		case d.offset > d.startOffset && d.entityTag != "":
 			d.err = d.open()
 		}
 	}
@@ -174,8 +178,8 @@ func (d *download) close() {
 	if d.body != nil {
 		_ = d.body.Close()
 	}
-	if d.watchdog != nil {
-		d.watchdog.stop()
+	if d.stall != nil {
+		d.stall.Stop()
 	}
-	d.body, d.watchdog = nil, nil
+	d.body, d.stall = nil, nil
 }

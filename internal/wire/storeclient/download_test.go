@@ -54,7 +54,7 @@ func TestInterruptedDownload(t *testing.T) {
 			}
 			var actual []byte
 			stores := []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}
-			err = client.FetchBucket(context.Background(), stores, chain.Hash{1}, nil, func(content io.Reader) (err error) {
+			err = client.FetchBucket(context.Background(), stores, chain.Hash{1}, func(content io.Reader) (err error) {
 				actual, err = io.ReadAll(content)
 				return err
 			})

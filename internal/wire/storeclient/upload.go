@@ -5,54 +5,53 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
+	"net/http/httptrace"
 	"sync"
+
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 )
 
-// UploadSegment sends the sizeBytes bytes of content to the store at address
-// (host:port), in one attempt. It returns nil once the store has validated the
-// segment and made it durable and searchable. It is idempotent, and does not
-// use content after it returns. onProgress, if not nil, is called from another
-// goroutine whenever the upload advances.
-func (c *Client) UploadSegment(ctx context.Context, address string, content io.ReaderAt, sizeBytes int64, onProgress func()) error {
-	_, err := c.upload(ctx, address, SegmentsPath, content, sizeBytes, onProgress)
-	return err
+// UploadSegment is Upload to SegmentsPath. It returns nil once the store has
+// validated the segment and made it durable and searchable. It is idempotent.
+func (c *Client) UploadSegment(ctx context.Context, address string, content io.ReaderAt, sizeBytes int64, onGranted func()) error {
+	return c.Upload(ctx, address, SegmentsPath, content, sizeBytes, onGranted)
 }
 
-// UploadAndForwardSegment is UploadSegment, and asks the store to send the segment on to
-// the store named targetName. isForwarded reports whether that one has acknowledged it too.
-func (c *Client) UploadAndForwardSegment(ctx context.Context, address, targetName string, content io.ReaderAt, sizeBytes int64, onProgress func()) (isForwarded bool, _ error) {
-	header, err := c.upload(ctx, address, SegmentsPath+"?"+url.Values{ForwardParameter: {targetName}}.Encode(), content, sizeBytes, onProgress)
-	return header.Get(ForwardedHeader) != "", err
-}
-
-func (c *Client) upload(ctx context.Context, address, path string, content io.ReaderAt, sizeBytes int64, onProgress func()) (http.Header, error) {
-	w := c.startWatchdog(ctx, onProgress)
-	defer w.stop()
-	source := &uploadSource{content: content, watchdog: w, onProgress: onProgress}
+// Upload sends a PUT of the sizeBytes bytes of content to path on the store at
+// address (host:port), in one attempt. From LargeUploadBytes it sends nothing
+// until the store has granted credit with "100 Continue", and then calls
+// onGranted, which may be nil. It does not use content after it returns.
+func (c *Client) Upload(ctx context.Context, address, path string, content io.ReaderAt, sizeBytes int64, onGranted func()) error {
+	ctx, stall := c.startStallTimer(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: onGranted}))
+	defer stall.Stop()
+	source := &uploadSource{content: content, stall: stall, noteProgress: activity.GetObserver(ctx)}
 	defer source.detach()
-	request, err := http.NewRequestWithContext(w.ctx, http.MethodPut, "https://"+address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+address+path, nil)
 	if err != nil {
-		return nil, fmt.Errorf("upload segment to store %s: %w", address, err)
+		return fmt.Errorf("upload to store %s: %w", address, err)
 	}
 	request.ContentLength = sizeBytes
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(source, 0, sizeBytes)), nil }
 	request.Body, _ = request.GetBody()
 	request.Header["Idempotency-Key"] = nil // lets net/http repeat the request if an idle connection was closed
-	response, err := c.send(request, w)
-	if err != nil {
-		return nil, fmt.Errorf("upload segment to store %s: %w", address, err)
+	if sizeBytes >= LargeUploadBytes {
+		request.Header.Set("Expect", "100-continue")
 	}
-	return response.Header, response.Body.Close()
+	response, err := c.send(request)
+	if err != nil {
+		return fmt.Errorf("upload to store %s: %w", address, err)
+	}
+	return response.Body.Close()
 }
 
 // uploadSource reports progress, and keeps net/http, which may read a request
 // body after the response, away from content once the upload has returned.
 type uploadSource struct {
-	mutex      sync.Mutex
-	content    io.ReaderAt // nil once detached
-	watchdog   *watchdog
-	onProgress func()
+	mutex        sync.Mutex
+	content      io.ReaderAt // nil once detached
+	stall        *httpclient.StallTimer
+	noteProgress func()
 }
 
 func (s *uploadSource) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -61,11 +60,9 @@ func (s *uploadSource) ReadAt(buffer []byte, offset int64) (int, error) {
 	if s.content == nil {
 		return 0, io.ErrClosedPipe
 	}
-	s.watchdog.pause() // a slow local disk is not the store's fault
-	defer s.watchdog.reset()
-	if s.onProgress != nil {
-		s.onProgress()
-	}
+	s.stall.Pause() // a slow local disk is not the store's fault
+	defer s.stall.Reset()
+	s.noteProgress()
 	return s.content.ReadAt(buffer, offset)
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"time"
@@ -49,6 +50,7 @@ func NewBulkClient(credentials *Credentials) *http.Client {
 		return dialBulk(ctx, network, address, transport.TLSClientConfig)
 	}
 	transport.MaxIdleConnsPerHost = 64
+	transport.ExpectContinueTimeout = math.MaxInt64 // a body waits until the server asks for it
 	transport.ReadBufferSize = bulkBufferBytes
 	transport.WriteBufferSize = bulkBufferBytes
 	return &http.Client{Transport: transport}

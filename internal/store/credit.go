@@ -1,0 +1,84 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Byte credits are the only flow control between workers and a store. A large
+// upload waits for credit before its body is sent, and returns the credit when
+// it is durable. Queries and snapshot fetches take credit without waiting, so
+// the more of them are unfinished, the fewer uploads run. See journal/flow-control.md.
+const (
+	creditBytesPerCore = 8 << 20
+	// maxChargeBytes is the most that one request takes: it never occupies more than a connection and a core.
+	maxChargeBytes = 2 << 20
+)
+
+// creditPool grants credit in order of arrival. It is safe for concurrent use.
+type creditPool struct {
+	capacityBytes int64
+
+	mutex                       sync.Mutex
+	grantedBytes, priorityBytes int64
+	queue                       []*creditRequest
+	// progressTime is when a holder of credit last advanced.
+	progressTime time.Time
+}
+
+type creditRequest struct {
+	sizeBytes int64
+	granted   chan struct{}
+}
+
+// acquireCredit waits for the credit of a transfer of sizeBytes. release is idempotent.
+func (p *creditPool) acquireCredit(ctx context.Context, sizeBytes int64) (release func(), _ error) {
+	request := &creditRequest{sizeBytes: min(sizeBytes, maxChargeBytes), granted: make(chan struct{})}
+	p.update(func() { p.queue = append(p.queue, request) })
+	release = sync.OnceFunc(func() {
+		p.update(func() {
+			if index := slices.Index(p.queue, request); index >= 0 {
+				p.queue = slices.Delete(p.queue, index, index+1)
+			} else {
+				p.grantedBytes -= request.sizeBytes
+			}
+		})
+	})
+	select {
+	case <-request.granted:
+		return release, nil
+	case <-ctx.Done():
+		release()
+		return nil, context.Cause(ctx)
+	}
+}
+
+// takePriorityCredit takes the credit of one request without waiting.
+func (p *creditPool) takePriorityCredit() (release func()) {
+	p.update(func() { p.priorityBytes += maxChargeBytes })
+	return func() { p.update(func() { p.priorityBytes -= maxChargeBytes }) }
+}
+
+// update calls modify under the mutex, and then grants what fits. A quarter of the capacity is reserved for uploads.
+func (p *creditPool) update(modify func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	modify()
+	limitBytes := max(p.capacityBytes-p.priorityBytes, p.capacityBytes/4)
+	for ; len(p.queue) > 0 && p.grantedBytes+p.queue[0].sizeBytes <= limitBytes; p.queue = p.queue[1:] {
+		p.grantedBytes += p.queue[0].sizeBytes
+		p.progressTime = time.Now()
+		close(p.queue[0].granted)
+	}
+}
+
+func (p *creditPool) noteProgress() { p.update(func() { p.progressTime = time.Now() }) }
+
+// isAdvancing reports whether a holder of credit has advanced within timeout.
+func (p *creditPool) isAdvancing(timeout time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.progressTime) < timeout
+}
