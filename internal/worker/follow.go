@@ -9,7 +9,6 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -19,27 +18,15 @@ const (
 	publicationRetryInterval = 250 * time.Millisecond
 )
 
-// follower is the state of a LeaseFollow or a LeaseStandby.
+// follower is the state of a LeaseFollow.
 type follower struct {
 	*lease
 	poller *poller
 	// replayer and sink are nil until the start snapshot is loaded.
 	replayer *replayer
 	sink     *segmentSink
-}
-
-// promote makes a standby the follower.
-func (l *lease) promote() {
-	if l.isStandby.CompareAndSwap(true, false) {
-		l.promotion.Notify()
-	}
-}
-
-func (l *lease) getKind() protocol.LeaseKind {
-	if l.Kind == protocol.LeaseStandby && !l.isStandby.Load() {
-		return protocol.LeaseFollow
-	}
-	return l.Kind
+	// hasShortSegment is true once a short segment of the present aligned range has ended.
+	hasShortSegment bool
 }
 
 // followTip runs an open-ended lease until it fails or is cancelled.
@@ -70,23 +57,13 @@ func (f *follower) followLedgers() error {
 			f.poller.releasePage(page)
 		}
 	}()
-	for {
-		select {
-		case page, isOpen := <-f.poller.pages:
-			if !isOpen {
-				return context.Cause(f.ctx)
-			}
-			f.poller.releasePage(page)
-			if err := f.closePage(page.ledgers); err != nil {
-				return err
-			}
-		case <-f.promotion:
-			// If more ledgers have closed, the last of them ends the short segment.
-			if f.replayer != nil && f.replayer.ledger >= f.poller.getLatest() {
-				f.sink.finishShortSegment()
-			}
+	for page := range f.poller.pages {
+		f.poller.releasePage(page)
+		if err := f.closePage(page.ledgers); err != nil {
+			return err
 		}
 	}
+	return context.Cause(f.ctx)
 }
 
 func (f *follower) closePage(ledgers []chain.Ledger) (err error) {
@@ -116,9 +93,24 @@ func (f *follower) start(r *replayer, err error) error {
 	return err
 }
 
-func (f *follower) closeLedgers(ledgers []chain.Ledger, tip chain.Sequence) error {
+// closeLedgers closes consecutive ledgers of one checkpoint. The first short segment of an aligned range
+// ends at tip, and each later one holds one ledger. Any two followers' segments therefore form a chain,
+// whichever of them the coordinator deletes as superseded.
+func (f *follower) closeLedgers(ledgers []chain.Ledger, tip chain.Sequence) (err error) {
+	size := f.node.identity.SegmentSize
+	if first := ledgers[0].Sequence; first == size.Range(size.Index(first)).First {
+		f.hasShortSegment = false
+	}
 	// The lease is open-ended, so every pending merge will be needed.
-	return f.replayer.closeLedgers(ledgers, math.MaxUint32, tip, f.sink)
+	const horizon = math.MaxUint32
+	if !f.hasShortSegment {
+		f.hasShortSegment = ledgers[len(ledgers)-1].Sequence >= tip
+		return f.replayer.closeLedgers(ledgers, horizon, tip, f.sink)
+	}
+	for index := 0; index < len(ledgers) && err == nil; index++ {
+		err = f.replayer.closeLedgers(ledgers[index:index+1], horizon, ledgers[index].Sequence, f.sink)
+	}
+	return err
 }
 
 // catchUp closes the ledgers up to last from the mirrors, anchored by a header

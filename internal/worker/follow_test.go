@@ -2,9 +2,12 @@ package worker
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 func (f *fixture) startNetwork(retentionLedgers int) *network.Network {
@@ -55,27 +59,26 @@ func TestFollowerUploadsShortSegmentsAndThenTheFullOne(t *testing.T) {
 	requireEqual(t, "the full segment equals a chunk's", true, bytes.Equal(followed, f.stores[0].takeSegments()[full]))
 }
 
-func TestStandbyUploadsOnlyFullSegmentsUntilItIsPromoted(t *testing.T) {
-	f := newFixture(t, 381)
+func TestLedgersThatCloseTogetherAreSeparateShortSegments(t *testing.T) {
+	f := newFixture(t, 300)
 	live := f.startNetwork(0)
+	var pause sync.RWMutex
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		pause.RLock()
+		defer pause.RUnlock()
+		live.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	f.settings.NetworkURLs = []string{server.URL}
 	f.startWorker()
-	id := f.assignLease(protocol.Lease{Kind: protocol.LeaseStandby, Range: chain.Range{First: 256}})
-	for ledger := chain.Sequence(381); ledger <= 386; ledger++ {
-		f.waitForProgress(id, func(progress protocol.LeaseProgress) bool { return progress.Replayed == ledger })
-		if ledger < 386 {
-			requireNoError(t, live.CloseLedger(t.Context()))
-		}
-	}
-	f.waitForUploaded(id, 383)
-	requireEqual(t, "segments of the standby", makeRanges(256, 383), f.stores[0].listRanges())
-
-	f.commands <- &protocol.WorkerCommand{Leases: []protocol.Lease{{ID: id, Kind: protocol.LeaseFollow, Range: chain.Range{First: 256}}}}
-	f.waitForProgress(id, func(progress protocol.LeaseProgress) bool {
-		return progress.Kind == protocol.LeaseFollow && progress.Uploaded == 386
-	})
-	requireNoError(t, live.CloseLedger(t.Context()))
-	f.waitForUploaded(id, 387)
-	requireEqual(t, "segments", makeRanges(256, 383, 384, 386, 387, 387), f.stores[0].listRanges())
+	id := f.assignFollow(256)
+	f.waitForUploaded(id, 300)
+	pause.Lock()
+	err := errors.Join(live.CloseLedger(t.Context()), live.CloseLedger(t.Context()), live.CloseLedger(t.Context()))
+	pause.Unlock()
+	requireNoError(t, err)
+	f.waitForUploaded(id, 303)
+	requireEqual(t, "segments", makeRanges(256, 300, 301, 301, 302, 302, 303, 303), f.stores[0].listRanges())
 }
 
 func TestFollowerStartsAnywhere(t *testing.T) {
@@ -136,4 +139,24 @@ func TestPollScheduleSpendsFewRequestsNearEachClose(t *testing.T) {
 		}
 		requireEqual(t, "delay after the network has stopped", maxPollInterval, schedule.getDelay(now.Add(time.Minute)))
 	}
+}
+
+func TestFollowerWhoseUploadsFailShowsNoProgress(t *testing.T) {
+	f := newFixture(t, 300)
+	live := f.startNetwork(0)
+	f.stores[0].setRefusal(storeclient.ErrDiskFull)
+	f.startWorker()
+	id := f.assignFollow(256)
+	f.waitForProblem(protocol.PartyCluster)
+	var counts []uint64
+	for ledger := chain.Sequence(301); ledger <= 302; ledger++ {
+		requireNoError(t, live.CloseLedger(t.Context()))
+		f.waitForProgress(id, func(progress protocol.LeaseProgress) bool {
+			if progress.Replayed == ledger {
+				counts = append(counts, progress.Activity)
+			}
+			return progress.Replayed == ledger
+		})
+	}
+	requireEqual(t, "progress counter", counts[0], counts[1])
 }

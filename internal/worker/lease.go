@@ -8,8 +8,8 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/activity"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/pendingmerge"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -28,32 +28,35 @@ type lease struct {
 	last, replayed, uploaded atomic.Uint32
 	isLoading                atomic.Bool
 	activity                 atomic.Uint64
+	uploadCount              atomic.Int32 // unfinished ones
 	// isQueued is true while the lease waits for the memory of another, whose progress then counts as its own.
 	isQueued atomic.Bool
 	// sampledLedgerCount is worker.closedLedgerCount at the last report.
 	sampledLedgerCount atomic.Uint64
-	// isStandby is true until a LeaseStandby becomes the follower, which notifies promotion.
-	isStandby atomic.Bool
-	promotion wait.Signal
 }
 
 type leaseKey struct{}
 
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
-	l := &lease{Lease: assignment, worker: w, node: w.node, promotion: wait.NewSignal()}
+	l := &lease{Lease: assignment, worker: w, node: w.node}
 	l.ctx, l.abort = context.WithCancelCause(activity.WithObserver(context.WithValue(ctx, leaseKey{}, l), l.noteActivity))
 	l.last.Store(uint32(assignment.Range.Last))
 	l.replayed.Store(uint32(assignment.Range.First - 1))
 	l.uploaded.Store(uint32(assignment.Range.First - 1))
 	l.isLoading.Store(assignment.Kind != protocol.LeaseWalk)
-	l.isStandby.Store(assignment.Kind == protocol.LeaseStandby)
 	return l
 }
 
 // getLease returns the lease whose work ctx belongs to.
 func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
 
-func (l *lease) noteActivity() { l.activity.Add(1) }
+// noteActivity counts progress other than that of an upload. A follower with an unfinished
+// upload advances only by that, although it goes on closing ledgers.
+func (l *lease) noteActivity() {
+	if !l.Kind.IsOpenEnded() || l.uploadCount.Load() == 0 {
+		l.activity.Add(1)
+	}
+}
 
 // sampleProgress returns the state to report.
 func (l *lease) sampleProgress() protocol.LeaseProgress {
@@ -61,7 +64,7 @@ func (l *lease) sampleProgress() protocol.LeaseProgress {
 		l.noteActivity()
 	}
 	return protocol.LeaseProgress{
-		ID: l.ID, Kind: l.getKind(), Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
+		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
 		Loading: l.isLoading.Load(), Activity: l.activity.Load(),
 		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: chain.Sequence(l.uploaded.Load()),
 	}
@@ -93,10 +96,12 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 
 func (l *lease) checkAssignment() error {
 	segmentSize := l.node.identity.SegmentSize
+	aligned := segmentSize.Range(segmentSize.Index(l.Range.First))
+	isShort := l.Kind == protocol.LeaseReplay && l.Range.Last < aligned.Last && (l.Range.First - 1).IsCheckpoint()
 	switch {
 	case l.Range.First == 0 || !l.Kind.IsOpenEnded() && l.Range.Count() == 0:
 		return fmt.Errorf("the lease has the invalid range %s", l.Range)
-	case l.Kind != protocol.LeaseWalk && segmentSize.Range(segmentSize.Index(l.Range.First)).First != l.Range.First:
+	case l.Kind != protocol.LeaseWalk && aligned.First != l.Range.First && !isShort:
 		return fmt.Errorf("lease range %s does not start a segment of %d ledgers", l.Range, segmentSize)
 	}
 	return nil
@@ -113,18 +118,21 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 	_, isSnapshot := errors.AsType[snapshotError](err)
 	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
 	unsupported, isUnsupported := errors.AsType[*engine.UnsupportedError](err)
+	_, isUnknownProtocol := errors.AsType[*archive.UnknownProtocolError](err)
 	divergence, isDivergence := errors.AsType[*engine.DivergenceError](err)
 	switch file := getFileFailure(err); {
-	case vfs.IsDiskFull(err) || errors.Is(err, bucketlist.ErrDiskFull):
+	case vfs.IsDiskFull(err):
 		l.worker.problems.raiseProblem(problemDiskFull, err)
 	case isDiskError: // also a divergence after which a bucket file failed verification
 		l.worker.problems.raiseProblem(problemDamage, err)
-	case isSnapshot && (file != nil || isUnsupported || errors.Is(err, pendingmerge.ErrUnproven)):
+	case isSnapshot && (file != nil || isUnsupported || isUnknownProtocol || errors.Is(err, pendingmerge.ErrUnproven)):
 		result.Outcome, result.File = protocol.OutcomeBadSnapshot, file
 	case file != nil:
 		result.Outcome, result.File = protocol.OutcomeNoGoodCopy, file
 	case isUnsupported:
 		result.Outcome, result.Ledger = protocol.OutcomeUnsupported, unsupported.Ledger
+	case isUnknownProtocol:
+		result.Outcome = protocol.OutcomeUnsupported
 	case isDivergence:
 		result.Outcome, result.Ledger = protocol.OutcomeDiverged, divergence.Ledger
 	}

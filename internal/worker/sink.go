@@ -16,7 +16,7 @@ const maxQueuedBatches = 16
 // minConcurrentBatchBytes is the size from which a batch always has several goroutines.
 const minConcurrentBatchBytes = 4 << 20
 
-// queuedBatch is a batch on its way to the segment writer. One without ledgers ends the short segment.
+// queuedBatch is a batch on its way to the segment writer.
 type queuedBatch struct {
 	chain.Batch
 	// tip is the newest ledger that the follower knows of, or 0 in a chunk.
@@ -62,9 +62,6 @@ func startSink(l *lease, budget *byteBudget, start chain.Boundary) *segmentSink 
 func (s *segmentSink) addBatch(batch chain.Batch, tip chain.Sequence) {
 	s.batches <- queuedBatch{Batch: batch, tip: tip, reservedBytes: s.budget.reserveBytes(s.lease.ctx, countBytes(batch.Ledgers))}
 }
-
-// finishShortSegment uploads the added ledgers that a standby has held back.
-func (s *segmentSink) finishShortSegment() { s.batches <- queuedBatch{} }
 
 // finish returns once every added ledger is on a store, or the lease is aborted.
 func (s *segmentSink) finish() {
@@ -112,9 +109,6 @@ func (s *segmentSink) abortOnError(err error) {
 }
 
 func (s *segmentSink) writeBatch(batch queuedBatch) error {
-	if len(batch.Ledgers) == 0 {
-		return s.finishSegment(&s.short)
-	}
 	segmentSize := s.lease.node.identity.SegmentSize
 	last := &batch.Ledgers[len(batch.Ledgers)-1]
 	alignedEnd := segmentSize.Range(segmentSize.Index(last.Sequence)).Last
@@ -123,14 +117,10 @@ func (s *segmentSink) writeBatch(batch queuedBatch) error {
 	}
 	// The short segment goes first, because queries wait for it.
 	if s.isAtTip {
-		isLast := last.Sequence >= min(batch.tip, alignedEnd) && !s.lease.isStandby.Load()
+		isLast := last.Sequence >= min(batch.tip, alignedEnd)
 		if err := s.appendBatch(&s.short, batch.Batch, isLast); err != nil {
 			return err
 		}
-	}
-	if s.short != nil && last.Sequence == alignedEnd { // a standby's equals the full segment
-		s.short.spool.release()
-		s.short = nil
 	}
 	if err := s.appendBatch(&s.full, batch.Batch, last.Sequence == alignedEnd); err != nil {
 		return err

@@ -48,9 +48,16 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	reservedBytes := q.budget.reserveBytes(l.ctx, min(max(content.sizeBytes, maxUploadBytes/32), maxUploadBytes/2))
 	previousDone, done := q.previousDone, make(chan struct{})
 	q.previousDone = done
+	l.uploadCount.Add(1)
+	ctx := activity.WithObserver(l.ctx, func() {
+		if !l.Kind.IsOpenEnded() || l.uploaded.Load()+1 >= uint32(ledgers.First) {
+			l.activity.Add(1)
+		}
+	})
 	go func() {
 		defer close(done)
-		if err := l.uploadSegment(ledgers, content); err != nil {
+		defer l.uploadCount.Add(-1)
+		if err := l.uploadSegment(ctx, ledgers, content); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}
 		content.release()
@@ -58,7 +65,6 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 		<-previousDone
 		if l.ctx.Err() == nil {
 			l.uploaded.Store(uint32(ledgers.Last))
-			l.noteActivity()
 		}
 	}()
 }
@@ -66,8 +72,8 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 
 // uploadSegment returns nil once at least one store has the segment.
-func (l *lease) uploadSegment(ledgers chain.Range, content *spool) error {
-	w, startTime, ctx := l.worker, time.Now(), l.ctx
+func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content *spool) error {
+	w, startTime := l.worker, time.Now()
 	for backoff := minUploadBackoff; ; backoff = min(2*backoff, maxUploadBackoff) {
 		stores, replicaCount, storesChanged := w.getStores()
 		ranked := protocol.RankStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))

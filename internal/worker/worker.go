@@ -146,8 +146,6 @@ func (w *worker) applyCommand(_ context.Context, command *protocol.WorkerCommand
 	}
 	for _, assignment := range command.Leases {
 		switch l := w.leases[assignment.ID]; {
-		case l != nil && assignment.Kind == protocol.LeaseFollow:
-			l.promote()
 		case l != nil:
 			l.last.Store(min(l.last.Load(), uint32(assignment.Range.Last)))
 		case w.node == nil:

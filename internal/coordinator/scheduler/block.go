@@ -18,8 +18,6 @@ const (
 	engineRetryInterval = time.Minute
 	// badStartTimeout is how long a snapshot without a good copy is avoided.
 	badStartTimeout = 20 * time.Second
-	// maxBadStartSpan limits how many neighbouring snapshots one failure rules out.
-	maxBadStartSpan = 1024
 )
 
 // Block is a point that replay cannot pass.
@@ -32,6 +30,8 @@ type Block struct {
 	Since    time.Time
 
 	retryTime time.Time
+	// highestAnchor is the highest anchored ledger at Since.
+	highestAnchor chain.Sequence
 }
 
 // badStart marks a segment boundary at which no chunk should start.
@@ -43,7 +43,7 @@ type badStart struct {
 func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
 	index := s.size.Index(result.Uploaded + 1)
 	s.growSegments(index)
-	block := &Block{Cause: result.Outcome, Boundary: result.Uploaded, Message: result.Message, File: result.File, Since: now}
+	block := &Block{Cause: result.Outcome, Boundary: result.Uploaded, Message: result.Message, File: result.File, Since: now, highestAnchor: s.config.Anchors.GetHighest()}
 	if result.File != nil && result.File.Range.First > 0 && s.size.Index(result.File.Range.First) == index {
 		block.Boundary = max(block.Boundary, result.File.Range.First-1) // a retry fails before it uploads
 	}
@@ -51,7 +51,7 @@ func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
 		return // another worker passed it
 	}
 	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
-		block.Since = previous.Since
+		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
 	}
 	block.retryTime = now.Add(engineRetryInterval)
 	if block.Cause == protocol.OutcomeNoGoodCopy {
@@ -113,7 +113,7 @@ func (s *Scheduler) markBadStart(now time.Time, index int) {
 	span := 1
 	for _, neighbour := range []int{index - 1, index + 1} {
 		if start := s.starts[neighbour]; start != nil {
-			span = max(span, min(2*start.span, maxBadStartSpan))
+			span = max(span, min(2*start.span, len(s.segments)))
 		}
 	}
 	for marked := max(1, index-span+1); marked < index+span; marked++ {
@@ -141,7 +141,7 @@ func (s *Scheduler) expireBadStarts(now time.Time) {
 	}
 }
 
-// findRetainingWorker returns the position in workers of one whose open engine
+// findRetainingWorker returns the index in workers of one whose open engine
 // session ends just before the aligned range with the given index, or -1.
 func (s *Scheduler) findRetainingWorker(workers []*worker, index int) int {
 	before := s.size.Range(index).First - 1

@@ -65,11 +65,11 @@ func (s *Scheduler) takeOverLoadingLeases(now time.Time, idle []*worker) []*work
 			continue
 		}
 		chunk := run{first: s.size.Index(l.Range.First), last: s.size.Index(l.Range.Last)}
-		if position := s.findRetainingWorker(idle, chunk.first); position >= 0 {
+		if workerIndex := s.findRetainingWorker(idle, chunk.first); workerIndex >= 0 {
 			s.recordLoadTime(chunk.first, max(now.Sub(l.startTime).Seconds(), s.getLoadSeconds(chunk.first)))
 			s.cancelLease(l)
-			s.startChunk(now, idle[position], chunk)
-			idle = slices.Delete(idle, position, position+1)
+			s.startChunk(now, idle[workerIndex], chunk)
+			idle = slices.Delete(idle, workerIndex, workerIndex+1)
 		}
 	}
 	return idle
@@ -192,9 +192,9 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, fl
 	}
 	last := c.last
 	for _, first := range starts[:min(len(starts), len(idle))] {
-		position := s.chooseWorker(idle, first)
-		s.startChunk(now, idle[position], run{first: first, last: last, retryCheckpoint: c.retryCheckpoint})
-		idle = slices.Delete(idle, position, position+1)
+		workerIndex := s.chooseWorker(idle, first)
+		s.startChunk(now, idle[workerIndex], run{first: first, last: last, retryCheckpoint: c.retryCheckpoint})
+		idle = slices.Delete(idle, workerIndex, workerIndex+1)
 		last = first - 1
 	}
 	if c.lease != nil && last < c.last {
@@ -204,19 +204,19 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, fl
 	return idle
 }
 
-// chooseWorker returns the position in idle of the worker that can start soonest
+// chooseWorker returns the index in idle of the worker that can start soonest
 // at the aligned range with the given index. Nearby snapshots share their deep
 // buckets, so that is the worker whose last chunk ended nearest.
 func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
-	if position := s.findRetainingWorker(idle, index); position >= 0 {
-		return position
+	if workerIndex := s.findRetainingWorker(idle, index); workerIndex >= 0 {
+		return workerIndex
 	}
 	start := s.size.Range(index).First
 	getDistance := func(w *worker) chain.Sequence { return max(start, w.cachedLedger) - min(start, w.cachedLedger) }
 	best := 0
-	for position, w := range idle {
+	for workerIndex, w := range idle {
 		if len(w.leases) == len(idle[0].leases) && getDistance(w) < getDistance(idle[best]) {
-			best = position
+			best = workerIndex
 		}
 	}
 	return best
@@ -224,6 +224,10 @@ func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
 
 func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) {
 	ledgers := s.getLedgers(chunk.first, chunk.last)
+	// An engine without state adds only the new checkpoints to an unfinished range, which would otherwise cost quadratic time.
+	if covered := s.segments[chunk.first].covered; s.config.WholeCheckpoints && ledgers.Last < s.size.Range(chunk.first).Last && covered < ledgers.Last && covered.IsCheckpoint() {
+		ledgers.First = covered + 1
+	}
 	message := protocol.Lease{Kind: protocol.LeaseReplay, Range: ledgers}
 	if block := s.blocks[chunk.last]; block != nil && block.Cause == protocol.OutcomeNoGoodCopy {
 		message.RetryCheckpoint = chunk.retryCheckpoint
@@ -237,7 +241,7 @@ func (s *Scheduler) assignOrphans(now time.Time, runs []run) {
 		if !now.After(orphan.until) {
 			return false
 		}
-		for position, waiting := range runs {
+		for runIndex, waiting := range runs {
 			if waiting.first > orphan.last || waiting.last < orphan.first {
 				continue
 			}
@@ -246,7 +250,7 @@ func (s *Scheduler) assignOrphans(now time.Time, runs []run) {
 				return false
 			}
 			s.startChunk(now, w, waiting)
-			runs = slices.Delete(runs, position, position+1)
+			runs = slices.Delete(runs, runIndex, runIndex+1)
 			break
 		}
 		return true

@@ -4,28 +4,24 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/source/trust"
 	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// rateInterval is the shortest time over which a lease's rate is measured.
-	rateInterval = 400 * time.Millisecond
-	// maxWorkerBackoff limits the pause of a worker that keeps failing by itself.
-	maxWorkerBackoff = 8 * time.Second
-)
+// rateInterval is the shortest time over which a lease's rate is measured.
+const rateInterval = 400 * time.Millisecond
 
 // ApplyReport records a report of the named worker. A report with a Hello
 // connects the worker and replaces its leases by those that it lists. The error
 // is a trust.ConflictError.
 func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.WorkerReport) error {
-	position, found := s.findWorker(name)
+	index, found := s.findWorker(name)
 	if !found {
-		s.workers = slices.Insert(s.workers, position, &worker{name: name})
+		s.workers = slices.Insert(s.workers, index, &worker{name: name})
 	}
-	w := s.workers[position]
+	w := s.workers[index]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
 	w.exitsWhenIdle = report.ExitsWhenIdle
-	w.hasNetworkError, w.hasUploadError = hasProblem(report, protocol.PartyTrust), hasProblem(report, protocol.PartyCluster)
 	for i := range report.Results {
 		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
 			return err
@@ -42,14 +38,10 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	return nil
 }
 
-func hasProblem(report *protocol.WorkerReport, party protocol.Party) bool {
-	return slices.ContainsFunc(report.Problems, func(problem protocol.Problem) bool { return problem.Party == party })
-}
-
 // DisconnectWorker records the end of the named worker's session.
 func (s *Scheduler) DisconnectWorker(now time.Time, name string) {
-	if position, found := s.findWorker(name); found {
-		s.workers[position].connected, s.workers[position].disconnectTime = false, now
+	if index, found := s.findWorker(name); found {
+		s.workers[index].connected, s.workers[index].disconnectTime = false, now
 	}
 }
 
@@ -73,18 +65,15 @@ func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.Le
 	for _, progress := range reported {
 		if l := w.findLease(progress.ID); l == nil {
 			w.addLease(now, progress)
-		} else if l.Range.Last < progress.Range.Last || l.Kind != progress.Kind {
+		} else if l.Range.Last < progress.Range.Last {
 			s.restateLease(l) // the previous session lost the message
 		}
 	}
 }
 
 func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.LeaseProgress) {
-	if progress.Activity != l.Activity || progress.Replayed != l.Replayed {
+	if progress.Activity != l.Activity || progress.Uploaded != l.Uploaded {
 		l.activityTime = now
-	}
-	if progress.Replayed != l.Replayed || progress.Uploaded != l.Uploaded {
-		l.progressTime, l.isHung = now, false
 	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot {
@@ -119,7 +108,7 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	}
 	s.applyProgress(now, l, result.LeaseProgress)
 	if result.Outcome == protocol.OutcomeLocalError {
-		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), maxWorkerBackoff))
+		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), stallTimeout))
 		w.failureCount++
 		s.loseLease(now, l)
 		return nil
@@ -132,8 +121,8 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	switch {
 	case result.Kind == protocol.LeaseWalk:
 		return s.walker.ApplyResult(now, result)
-	case l.Kind == protocol.LeaseStandby:
-		s.standbyRetryTime = now.Add(standbyRetryInterval)
+	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
+		w.replacementTime, s.followRetryTime = now, now.Add(trust.RetryInterval)
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.markBadStart(now, s.size.Index(result.Range.First))
 	case result.Outcome != protocol.OutcomeDone:

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,113 +10,146 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// maxFollowerBacklog is the most aligned ranges below the tip that a new
-// follower takes over from the previous one. More go to parallel chunks.
-const maxFollowerBacklog = 4
+// followerCount is the number of equal followers once history is committed. Both upload every
+// ledger, so the loss of one costs no time. See journal/scheduler.md.
+const followerCount = 2
 
-// assignFollower keeps exactly one follow lease while there is a tip, and a standby for it.
-func (s *Scheduler) assignFollower(now time.Time) {
+// assignFollowers keeps followerCount current followers. One that is stalled or
+// falls behind does not count, so it is copied, and the ranges ahead of it are offered as chunks.
+func (s *Scheduler) assignFollowers(now time.Time) {
 	s.followStart = len(s.segments)
-	s.revokeDisconnectedLeases(now)
-	s.revokeHungLeases(now)
-	followers := slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
-		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
-	})
-	active := s.tip > 0 && s.getStopIndex() >= s.size.Index(s.tip)
-	var kept *lease
-	if len(followers) > 0 && (active || s.tip == 0) && !s.hasLostUploads(followers[0]) {
-		kept, followers = followers[0], followers[1:]
+	current, overdueCount := s.reviseFollowers(now)
+	for _, l := range current {
+		s.followStart = min(s.followStart, s.size.Index(l.settled+1))
 	}
-	for _, l := range followers {
-		s.cancelLease(l)
+	if s.tip == 0 || s.getStopIndex() < s.size.Index(s.tip) {
+		return
 	}
-	if kept == nil && active {
-		kept = s.promoteStandby(now)
-	}
-	if kept != nil {
-		s.followStart = s.size.Index(kept.settled + 1)
-	}
-	if s.tip > 0 {
-		s.reviseStandby(now, kept)
-	}
-	if kept == nil && active {
-		s.startFollower(now)
-	}
-}
-
-// isDisconnected reports whether l is delayed because its worker cannot reach the network or the stores, although the coordinator can.
-func (s *Scheduler) isDisconnected(l *lease) bool {
-	return l.worker.hasNetworkError && !s.isNetworkDown && l.Replayed < s.tip ||
-		l.worker.hasUploadError && s.writableStoreCount > 0 && l.Kind == protocol.LeaseFollow && l.Uploaded < l.Replayed
-}
-
-// revokeDisconnectedLeases ends a follow or standby lease that has been disconnected for stallTimeout, if another worker can take it.
-func (s *Scheduler) revokeDisconnectedLeases(now time.Time) {
-	for position, kind := range []protocol.LeaseKind{protocol.LeaseFollow, protocol.LeaseStandby} {
-		for l := range s.iterateLeases(kind) {
-			switch {
-			case !s.isDisconnected(l):
-				l.disconnectedTime = time.Time{}
-			case l.disconnectedTime.IsZero():
-				l.disconnectedTime = now
-			case now.Sub(l.disconnectedTime) > stallTimeout && len(s.listAvailableWorkers(now)) > position+1: // a standby cannot move to the follower's worker
-				s.revokeLease(now, l)
-			}
-		}
-	}
-}
-
-// revokeLease ends a follow or standby lease, and makes its worker the last choice for the next.
-func (s *Scheduler) revokeLease(now time.Time, l *lease) {
-	l.worker.revocationTime = now
-	s.loseLease(now, l)
-	s.cancelLease(l)
-}
-
-func (s *Scheduler) listAvailableWorkers(now time.Time) []*worker {
-	return slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) })
-}
-
-// filterByRevocation reduces workers to those that never had a lease revoked, or else to those with the earliest revocationTime.
-func filterByRevocation(workers []*worker) []*worker {
-	if len(workers) == 0 {
-		return nil
-	}
-	earliest := slices.MinFunc(workers, func(a, b *worker) int { return a.revocationTime.Compare(b.revocationTime) }).revocationTime
-	return slices.DeleteFunc(workers, func(w *worker) bool { return w.revocationTime.After(earliest) })
-}
-
-func (s *Scheduler) startFollower(now time.Time) {
 	index := s.chooseFollowStart()
-	s.followStart = index
+	if len(current) == 0 {
+		s.followStart = index
+	} else if len(current) == followerCount || current[0].Loading || s.firstNeeded < s.size.Index(s.tip) || now.Before(s.followRetryTime) {
+		return // a second follower never delays a sync
+	}
 	for blocked, block := range s.blocks {
 		if blocked >= index && now.Before(block.retryTime) {
 			return
 		}
 	}
-	if w := s.chooseTipWorker(filterByRevocation(s.listAvailableWorkers(now)), index); w != nil {
-		s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
+	if w := s.chooseTipWorker(now, index); w != nil {
+		l := s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
+		l.stallTimeout <<= overdueCount // if the stores are at fault, every copy stalls
 	}
 }
 
-// chooseTipWorker returns the one of available, which it may modify, that should
-// follow from the aligned range with the given index. It returns nil if there is none.
-func (s *Scheduler) chooseTipWorker(available []*worker, index int) *worker {
-	if len(available) == 0 {
+// reviseFollowers cancels the followers that are not needed. It returns the
+// current ones, the most advanced first, and the number of those that are stalled or behind.
+func (s *Scheduler) reviseFollowers(now time.Time) (current []*lease, overdueCount int) {
+	var overdue []*lease
+	for _, l := range slices.SortedFunc(s.iterateLeases(protocol.LeaseFollow), func(a, b *lease) int {
+		return cmp.Or(cmp.Compare(b.Uploaded, a.Uploaded), a.startTime.Compare(b.startTime))
+	}) {
+		if l.Uploaded >= s.tip || s.isNetworkDown {
+			l.activityTime = now // it has nothing to do
+		}
+		if !l.Loading && s.tip > 0 {
+			l.minLag = min(l.minLag, s.getLag(l))
+		}
+		switch {
+		case s.tip > 0 && s.getStopIndex() < s.size.Index(s.tip), s.hasLostUploads(l), len(current) == followerCount && !l.isStalled(now) && !s.isBehind(l):
+			s.cancelLease(l)
+		case l.isStalled(now) || s.isBehind(l):
+			overdue = append(overdue, l)
+		default:
+			current = append(current, l)
+		}
+	}
+	// The lease never ends, so it must not keep a worker from exiting if a permanent one can take it.
+	if index := slices.IndexFunc(current, func(l *lease) bool { return l.worker.exitsWhenIdle }); index >= 0 && len(current) == followerCount && !current[1-index].Loading {
+		if w := s.chooseTipWorker(now, 0); w != nil && !w.exitsWhenIdle && w.replacementTime.IsZero() {
+			s.cancelLease(current[index])
+			current = slices.Delete(current, index, index+1)
+		}
+	}
+	for _, l := range overdue {
+		switch {
+		case l.isStalled(now) && s.isPassed(l, current):
+			l.worker.replacementTime = now
+			s.loseLease(now, l)
+			s.cancelLease(l)
+		case !l.isStalled(now) && s.isOvertaken(now, l):
+			s.releaseLease(now, l)
+			s.cancelLease(l)
+		default:
+			overdueCount++
+		}
+	}
+	return current, overdueCount
+}
+
+func (s *Scheduler) getLag(l *lease) chain.Sequence { return s.tip - min(s.tip, l.Replayed) }
+
+// isBehind reports whether the follower l has lost a checkpoint to the tip, which is in a later aligned range.
+// A follower that catches up after a long load is not behind.
+func (s *Scheduler) isBehind(l *lease) bool {
+	return l.minLag != math.MaxUint32 && s.getLag(l) >= l.minLag+chain.CheckpointLedgers && s.size.Index(s.tip) > s.size.Index(l.Replayed+1)
+}
+
+// isPassed reports whether the stores hold the range of the stalled follower l, or enough
+// others have uploaded more. An earlier end would only return the lease to the same worker.
+func (s *Scheduler) isPassed(l *lease, current []*lease) bool {
+	return s.segments[s.size.Index(l.Uploaded+1)].full || len(current) == followerCount && current[followerCount-1].Uploaded > l.Uploaded
+}
+
+// isOvertaken reports whether the follower l, which is behind, has only an aligned
+// range in progress that the stores hold, or in which another lease is further ahead.
+func (s *Scheduler) isOvertaken(now time.Time, l *lease) bool {
+	index := s.size.Index(l.Replayed + 1)
+	isOvertaken := s.segments[index].full
+	for _, w := range s.workers {
+		for _, other := range w.leases {
+			isAhead := cmp.Or(cmp.Compare(other.Replayed, l.Replayed), cmp.Compare(l.ID, other.ID)) > 0
+			isOvertaken = isOvertaken || isAhead && other.Kind != protocol.LeaseWalk && !other.Loading && !other.isStalled(now) && s.size.Index(other.Replayed+1) == index
+		}
+	}
+	return isOvertaken && s.size.Index(l.Uploaded+1) == index
+}
+
+// hasOtherFollower reports whether a follower other than l is loaded and not stalled.
+func (s *Scheduler) hasOtherFollower(now time.Time, l *lease) bool {
+	for other := range s.iterateLeases(protocol.LeaseFollow) {
+		if other != l && !other.Loading && !other.isStalled(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// chooseTipWorker returns the worker that should follow from the aligned range with the given index, or nil.
+func (s *Scheduler) chooseTipWorker(now time.Time, index int) *worker {
+	free := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool { return !w.isAvailable(now) || len(w.leases) > w.countChunks() })
+	if len(free) == 0 {
 		return nil
 	}
-	// The lease never ends, so it goes to a worker that stays anyway if there is one.
-	if slices.ContainsFunc(available, func(w *worker) bool { return !w.exitsWhenIdle }) {
-		available = slices.DeleteFunc(available, func(w *worker) bool { return w.exitsWhenIdle })
-	}
-	available = filterByRevocation(available)
-	if position := s.findRetainingWorker(available, index); position >= 0 {
-		return available[position]
-	}
-	// The latest cached snapshot shares the most buckets with the tip.
-	return slices.MinFunc(available, func(a, b *worker) int {
-		return cmp.Or(len(a.leases)-len(b.leases), cmp.Compare(b.cachedLedger, a.cachedLedger))
+	before := s.size.Range(index).First - 1
+	return slices.MinFunc(free, func(a, b *worker) int {
+		return cmp.Or(
+			a.replacementTime.Compare(b.replacementTime), compareBools(a.exitsWhenIdle, b.exitsWhenIdle),
+			compareBools(a.retainedLedger != before, b.retainedLedger != before), len(a.leases)-len(b.leases),
+			cmp.Compare(b.cachedLedger, a.cachedLedger), // the latest cached snapshot shares the most buckets with the tip
+		)
 	})
+}
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
 }
 
 // hasLostUploads reports whether the stores lack ledgers that the follower
@@ -125,12 +159,17 @@ func (s *Scheduler) hasLostUploads(l *lease) bool {
 	return s.heldThrough == 0 && index < len(s.segments) && s.segments[index].covered < l.settled
 }
 
-// chooseFollowStart returns the aligned range of the tip, or an earlier one if
-// the previous follower left it unfinished or the later snapshots are missing.
+// chooseFollowStart returns the aligned range of the tip, or an earlier one if a lost follower
+// left it unfinished, since the mirrors may not have it yet, or if the later snapshots are missing.
 func (s *Scheduler) chooseFollowStart() int {
 	index := s.size.Index(s.tip)
-	for s.followedIndex >= 0 && index > max(s.followedIndex, s.size.Index(s.tip)-maxFollowerBacklog) && !s.segments[index-1].full {
-		index--
+	if previous := index - 1; s.firstNeeded == previous && s.segments[previous].covered >= s.size.Range(previous).First {
+		isRunning := slices.ContainsFunc(s.workers, func(w *worker) bool {
+			return slices.ContainsFunc(w.leases, func(l *lease) bool { return l.Kind == protocol.LeaseReplay || s.isBehind(l) })
+		})
+		if !isRunning {
+			index = previous
+		}
 	}
 	for s.starts[index] != nil && s.findRetainingWorker(s.workers, index) < 0 {
 		index--

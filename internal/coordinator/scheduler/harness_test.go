@@ -41,9 +41,8 @@ type fakeWorker struct {
 	needsHello     bool
 	exitsWhenIdle  bool
 	isSilent       bool // it has no session
-	lacksNetwork   bool // its follow and standby leases receive no ledgers
-	lacksStores    bool // its uploads fail
-	isHung         bool // its leases report activity but do not advance
+	lacksNetwork   bool // its follow lease receives no ledgers
+	isHung         bool // its leases do not advance
 	hasHungUploads bool // its uploads neither end nor fail
 }
 
@@ -56,11 +55,12 @@ type harness struct {
 	workers map[string]*fakeWorker
 	covered map[int]chain.Sequence
 	// replayCount is the number of ledgers replayed, repeats included.
-	replayCount int
-	badInput    map[chain.Sequence]bool // by checkpoint
-	badHeaders  map[chain.Sequence]bool // by checkpoint
-	isBadStart  func(first chain.Sequence) bool
-	loadTime    time.Duration
+	replayCount      int
+	badInput         map[chain.Sequence]bool // by checkpoint
+	badHeaders       map[chain.Sequence]bool // by checkpoint
+	isBadStart       func(first chain.Sequence) bool
+	loadTime         time.Duration
+	wholeCheckpoints bool
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
 	transientFile archive.File
 }
@@ -91,7 +91,7 @@ func newHarness(target chain.Sequence, workerCount int, trusted ...chain.Sequenc
 
 // failOver replaces the scheduler by one that knows only the stores' segments.
 func (h *harness) failOver() {
-	h.Scheduler = New(Config{SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
+	h.Scheduler = New(Config{WholeCheckpoints: h.wholeCheckpoints, SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
 	for index, covered := range h.covered {
 		h.SetCoverage(index, covered, covered == testSize.Range(index).Last)
 	}
@@ -133,12 +133,6 @@ func (h *harness) step() {
 			continue
 		}
 		report := &protocol.WorkerReport{ExitsWhenIdle: w.exitsWhenIdle}
-		if w.lacksNetwork {
-			report.Problems = []protocol.Problem{{Party: protocol.PartyTrust}}
-		}
-		if w.lacksStores {
-			report.Problems = []protocol.Problem{{Party: protocol.PartyCluster}}
-		}
 		if w.needsHello {
 			report.Hello, w.needsHello = &protocol.Hello{}, false
 		}
@@ -159,13 +153,13 @@ func (h *harness) step() {
 	}
 	for _, action := range h.Schedule(h.now) {
 		w, message := h.workers[action.Worker], action.Lease
-		position := slices.IndexFunc(w.leases, func(l *fakeLease) bool { return l.ID == message.ID })
+		index := slices.IndexFunc(w.leases, func(l *fakeLease) bool { return l.ID == message.ID })
 		switch {
 		case w.isSilent:
 		case action.Cancel:
-			w.leases = slices.Delete(w.leases, position, position+1)
-		case position >= 0:
-			w.leases[position].Kind, w.leases[position].Range.Last = message.Kind, message.Range.Last
+			w.leases = slices.Delete(w.leases, index, index+1)
+		case index >= 0:
+			w.leases[index].Kind, w.leases[index].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
 			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
@@ -187,10 +181,13 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	if !l.failureTime.IsZero() {
 		return h.waitForTransientFile(l)
 	}
-	l.Activity++
-	switch {
-	case w.isHung:
+	if w.isHung {
 		return nil
+	}
+	if l.Loading || l.Replayed < h.target && !w.hasHungUploads {
+		l.Activity++
+	}
+	switch {
 	case h.needsTransientFile(l):
 		l.failureTime = h.now.Add(testTransientTimeout)
 		return nil
@@ -209,7 +206,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		last = h.target
 	}
 	upload := func() {
-		if w.lacksStores || w.hasHungUploads {
+		if w.hasHungUploads {
 			return
 		}
 		index := testSize.Index(l.Replayed)
@@ -228,12 +225,12 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		}
 		l.Replayed++
 		h.replayCount++
-		if l.Replayed == last && l.Kind != protocol.LeaseStandby || (l.Replayed+1)%chain.Sequence(testSize) == 0 {
+		if l.Replayed == last || (l.Replayed+1)%chain.Sequence(testSize) == 0 {
 			upload()
 		}
 	}
 	if l.Kind == protocol.LeaseFollow && l.Replayed == last && l.Uploaded < last {
-		upload() // it was a standby
+		upload() // after hung uploads
 	}
 	if l.Kind.IsOpenEnded() || l.Replayed < last {
 		return nil

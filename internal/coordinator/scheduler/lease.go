@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -23,12 +24,9 @@ type lease struct {
 	verifiedCheckpoint chain.Sequence
 	startTime          time.Time
 	activityTime       time.Time
-	// progressTime is when Replayed or Uploaded last changed, or startTime.
-	progressTime time.Time
-	// isHung makes a chunk count as stalled, whatever its activity, until it advances.
-	isHung bool
-	// disconnectedTime is since when Scheduler.isDisconnected has held, or zero.
-	disconnectedTime time.Time
+	stallTimeout       time.Duration
+	// minLag is the least distance of a loaded follower from the tip, or math.MaxUint32.
+	minLag chain.Sequence
 
 	// Uploaded was settled at least reportGrace ago, and settling at settlingTime.
 	settled, settling chain.Sequence
@@ -39,11 +37,7 @@ type lease struct {
 	rateTime   time.Time
 }
 
-func (l *lease) isStalled(now time.Time) bool {
-	return !l.Kind.IsOpenEnded() && (l.isHung || now.Sub(l.activityTime) > stallTimeout)
-}
-
-func (l *lease) isAdvancing(now time.Time) bool { return now.Sub(l.progressTime) <= stallTimeout }
+func (l *lease) isStalled(now time.Time) bool { return now.Sub(l.activityTime) > l.stallTimeout }
 
 // getRemaining returns the ledgers that the lease has not replayed.
 func (l *lease) getRemaining() chain.Range {
@@ -63,19 +57,9 @@ func (s *Scheduler) iterateLeases(kind protocol.LeaseKind) iter.Seq[*lease] {
 	}
 }
 
-// findAvailableLease returns a lease of the given kind whose worker is available, or nil.
-func (s *Scheduler) findAvailableLease(now time.Time, kind protocol.LeaseKind) *lease {
-	for l := range s.iterateLeases(kind) {
-		if l.worker.isAvailable(now) {
-			return l
-		}
-	}
-	return nil
-}
-
 func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease {
 	l := &lease{
-		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, progressTime: now,
+		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, stallTimeout: stallTimeout, minLag: math.MaxUint32,
 		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
 		rateLedger: progress.Replayed, rateTime: now,
 	}
@@ -114,7 +98,7 @@ func (s *Scheduler) shortenLease(l *lease, last chain.Sequence) {
 	s.restateLease(l)
 }
 
-// restateLease tells the worker the present kind and end of a lease that it runs.
+// restateLease tells the worker the present end of a lease that it runs.
 func (s *Scheduler) restateLease(l *lease) {
 	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID, Kind: l.Kind, Range: l.Range}})
 }
@@ -127,17 +111,15 @@ func (s *Scheduler) cancelLease(l *lease) {
 // releaseLease forgets a lease. What it uploaded last is held until the stores can have reported it.
 func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })
-	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
+	if l.Kind == protocol.LeaseWalk {
 		return
 	}
 	l.worker.cachedLedger = l.Replayed
 	last := s.size.Index(l.Uploaded+1) - 1
-	if l.Kind == protocol.LeaseFollow {
-		s.followedIndex = last + 1
-	} else if l.Uploaded >= l.Range.Last {
+	if l.Kind != protocol.LeaseFollow && l.Uploaded >= l.Range.Last {
 		last = s.size.Index(l.Uploaded)
 	}
-	s.holds = append(s.holds, hold{first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace)})
+	s.holds = append(s.holds, hold{first: s.size.Index(l.settled + 1), last: last, until: now.Add(reportGrace), uploaded: l.Uploaded})
 }
 
 // loseLease releases a lease whose worker cannot finish it.
@@ -146,7 +128,7 @@ func (s *Scheduler) loseLease(now time.Time, l *lease) {
 	if !l.worker.leaving { // a lease that is handed back is not a failure
 		s.counters.LeasesLost++
 	}
-	if l.Kind == protocol.LeaseWalk || l.Kind == protocol.LeaseStandby {
+	if l.Kind == protocol.LeaseWalk {
 		return
 	}
 	started := l.Replayed // ledgers are reported by the batch, so a chunk has also begun the next one
@@ -174,8 +156,18 @@ func (s *Scheduler) expireState(now time.Time) {
 		}
 		return true
 	})
-	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) })
+	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) || s.isReported(h) })
 	s.expireBadStarts(now)
+}
+
+// isReported reports whether the stores hold everything that the lease of h uploaded.
+func (s *Scheduler) isReported(h hold) bool {
+	for index := h.first; index <= h.last; index++ {
+		if index >= len(s.segments) || s.segments[index].covered < min(s.size.Range(index).Last, h.uploaded) {
+			return false
+		}
+	}
+	return true
 }
 
 // reviseLeases shortens or cancels replay leases whose ledgers are committed, are
@@ -186,7 +178,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 	leases := slices.SortedFunc(s.iterateLeases(protocol.LeaseReplay), func(a, b *lease) int {
 		return cmp.Or(cmp.Compare(b.Replayed, a.Replayed), b.startTime.Compare(a.startTime))
 	})
-	nextIndex := stop + 1 // position of the nearest active lease ahead
+	nextIndex := stop + 1 // aligned range of the nearest active lease ahead
 	for _, l := range leases {
 		current, last := s.size.Index(l.Replayed+1), s.size.Index(l.Range.Last)
 		stalled := l.isStalled(now)
@@ -198,7 +190,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		}
 		newLast := min(last, nextIndex-1)
 		if stalled {
-			newLast = min(last, stop) // its range is lent, not taken
+			newLast = min(last, stop) // it keeps the range that its copy also replays
 		}
 		for newLast >= current && !s.isNeeded(newLast) {
 			newLast--

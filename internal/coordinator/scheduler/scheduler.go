@@ -18,7 +18,8 @@ const (
 	reconnectGrace = 300 * time.Millisecond
 	// reportGrace is how long the stores may take to report an uploaded segment.
 	reportGrace = 2 * time.Second
-	// stallTimeout is how long a lease may show no activity before its range is offered again.
+	// stallTimeout is how long a lease may show no progress before its work is offered again. It is
+	// the only rule for a speculative copy. The lease keeps running, and the one that is further ahead stays.
 	stallTimeout = 6 * time.Second
 	// joinTimeout is how long work is held back for expected workers that have not connected.
 	joinTimeout = 3 * time.Second
@@ -61,16 +62,16 @@ type worker struct {
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
 	failureCount   int            // consecutive local errors
 	retryTime      time.Time      // end of the backoff after the last of them
-	// These are true while the worker reports that the network does not answer it, or that no store accepts its uploads.
-	hasNetworkError, hasUploadError bool
-	// revocationTime is when it last lost a follow or standby lease for one of these errors, or because it hung.
-	revocationTime time.Time
+	// replacementTime is when its follow lease last failed or was replaced after a stall.
+	replacementTime time.Time
 }
 
 // hold keeps aligned ranges from being leased until a time.
 type hold struct {
 	first, last int
 	until       time.Time
+	// uploaded is the last ledger that the stores are expected to report. The hold ends when they have.
+	uploaded chain.Sequence
 }
 
 // Scheduler holds the leases and the progress of every aligned range.
@@ -91,14 +92,10 @@ type Scheduler struct {
 	blocks  map[int]*Block
 	starts  map[int]*badStart
 
-	followStart        int // first index that the follower owns; beyond all segments without one
-	followedIndex      int // where the last follower stopped, or -1
+	followStart        int // first index that the followers own; beyond all segments without any
 	isNetworkDown      bool
 	verifiedCheckpoint chain.Sequence
-	writableStoreCount int
-	standbyRetryTime   time.Time
-
-	chunkTimer, followerTimer, standbyTimer progressTimer
+	followRetryTime    time.Time // before which no second follower starts
 
 	startTime time.Time // of the first Schedule
 	workRate  float64   // operations a second of one worker, smoothed
@@ -115,14 +112,13 @@ type Counters struct {
 // New returns a Scheduler without workers in which no segment is committed.
 func New(config Config) *Scheduler {
 	return &Scheduler{
-		config:        config,
-		size:          config.SegmentSize,
-		walker:        trust.NewWalker(config.Anchors),
-		blocks:        map[int]*Block{},
-		starts:        map[int]*badStart{},
-		followedIndex: -1,
-		workRate:      initialWorkRate,
-		loads:         loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
+		config:   config,
+		size:     config.SegmentSize,
+		walker:   trust.NewWalker(config.Anchors),
+		blocks:   map[int]*Block{},
+		starts:   map[int]*badStart{},
+		workRate: initialWorkRate,
+		loads:    loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
 	}
 }
 
@@ -152,9 +148,6 @@ func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 // then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
 func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
 
-// SetWritableStoreCount records how many stores are connected to the coordinator and accept uploads.
-func (s *Scheduler) SetWritableStoreCount(storeCount int) { s.writableStoreCount = storeCount }
-
 // SetVerifiedCheckpoint records the highest checkpoint that a mirror has published.
 func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
 	s.verifiedCheckpoint = checkpoint
@@ -175,9 +168,8 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 		s.firstNeeded++
 	}
 	s.expireState(now)
-	s.markHungChunk(now)
 	s.reviseLeases(now)
-	s.assignFollower(now)
+	s.assignFollowers(now)
 	if s.isNetworkDown {
 		s.followStart = len(s.segments)
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,20 +29,26 @@ func (s *Scheduler) ListWorkers() []protocol.WorkerStatus {
 }
 
 // HasWork reports whether anything is running or can run, apart from following
-// the tip and retrying blocked ranges.
+// the tip and retrying blocked ranges. Ledgers that closed after a range was
+// blocked belong to the tip, so that a halt settles although chunks replay them.
 func (s *Scheduler) HasWork(now time.Time) bool {
-	failures := s.walker.ListFailures()
+	failures, last := s.walker.ListFailures(), chain.Sequence(math.MaxUint32)
+	for _, block := range s.blocks {
+		last = min(last, block.highestAnchor)
+	}
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
-		if !isRetryWalk(l, failures) {
+		if !isRetryWalk(l, failures) && l.Range.First <= last {
 			return true
 		}
 	}
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		if !l.isRetry {
+		if !l.isRetry && l.Uploaded < last {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool { return waiting.retryCheckpoint == 0 })
+	return slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool {
+		return waiting.retryCheckpoint == 0 && s.size.Range(waiting.first).First <= last
+	})
 }
 
 // ListSurplusWorkers returns the workers that a node without work can release:
@@ -57,7 +64,7 @@ func (s *Scheduler) ListSurplusWorkers() []string {
 	for _, w := range s.workers {
 		switch {
 		case !w.connected || w.leaving || len(w.leases) > 0 || !w.exitsWhenIdle:
-		case keptCount < 2:
+		case keptCount < followerCount:
 			keptCount++
 		default:
 			surplus = append(surplus, w.name)

@@ -39,6 +39,11 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Range.Last))
 		}
 	}
+	for l := range s.iterateLeases(protocol.LeaseFollow) {
+		if !l.isStalled(now) && !s.isNetworkDown { // one that is behind finishes its present range
+			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Replayed+1))
+		}
+	}
 	// A range that is anchored in part waits for the walk that anchors the rest.
 	// A short segment would cost a second snapshot load at the end of the sync.
 	for l := range s.iterateLeases(protocol.LeaseWalk) {

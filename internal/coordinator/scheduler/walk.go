@@ -33,8 +33,8 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 			lowest--
 		}
 		workerCount := len(s.workers) + s.countJoiningWorkers(now)
-		for position, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
-			s.startLease(now, idle[position], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
+		for index, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
+			s.startLease(now, idle[index], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
 			running = append(running, walk.Range)
 		}
 	}

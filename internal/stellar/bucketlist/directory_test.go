@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 )
 
 const fixtureAccountCount = 200
@@ -260,8 +261,8 @@ func TestFullDiskEvictsAndIsReported(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{})
 	fixture.restoreList(t, directory).Close()
 	err := directory.retryIfFull(func() error { return &os.PathError{Op: "write", Err: syscall.ENOSPC} })
-	if !errors.Is(newDiskError(directory.path, err), ErrDiskFull) {
-		t.Errorf("expected ErrDiskFull, actual %v", err)
+	if !vfs.IsDiskFull(newDiskError(directory.path, err)) {
+		t.Errorf("expected a full disk, actual %v", err)
 	}
 	requireFileCount(t, directory, 0)
 }

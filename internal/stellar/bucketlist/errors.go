@@ -4,15 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"syscall"
 )
 
-var (
-	// ErrDamaged is the cause of a DiskError for a file whose content changed.
-	ErrDamaged = errors.New("bucket file is damaged")
-	// ErrDiskFull is the cause of a DiskError when no space or quota is left.
-	ErrDiskFull = errors.New("disk is full")
-)
+// ErrDamaged is the cause of a DiskError for a file whose content changed.
+var ErrDamaged = errors.New("bucket file is damaged")
 
 // DiskError reports a fault of the local disk, as opposed to a mirror or replay.
 // Nothing is lost: a list that is restored again fetches what was discarded.
@@ -26,9 +21,6 @@ func (e *DiskError) Error() string { return fmt.Sprintf("local disk: %s: %v", e.
 func (e *DiskError) Unwrap() error { return e.Err }
 
 func newDiskError(path string, cause error) *DiskError {
-	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
-		cause = fmt.Errorf("%w: %w", ErrDiskFull, cause)
-	}
 	return &DiskError{Path: path, Err: cause}
 }
 

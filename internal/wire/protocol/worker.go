@@ -5,23 +5,22 @@ import "ledgersync/internal/stellar/chain"
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
 
-// A worker runs all its leases at once: at most one LeaseFollow or LeaseStandby, and two others.
+// A worker runs all its leases at once: at most one LeaseFollow, and two others.
 const (
 	// LeaseReplay closes Range and uploads its segments. Range.First starts an
-	// aligned range. If Range.Last does not end one, the last segment is short.
+	// aligned range. If Range.Last does not end one, the last segment is short. A
+	// lease of only a short segment may start after any checkpoint.
 	LeaseReplay LeaseKind = "replay"
 	// LeaseFollow is the open-ended chunk: Range.First starts an aligned range,
 	// Range.Last is zero, and the worker anchors ledgers to the network itself.
+	// Each short segment starts an aligned range or holds one ledger, so those of several followers form one chain.
 	LeaseFollow LeaseKind = "follow"
-	// LeaseStandby is a LeaseFollow that uploads only full segments. A message
-	// with its ID and the kind LeaseFollow makes it the follower.
-	LeaseStandby LeaseKind = "standby"
 	// LeaseWalk reads the header files of Range and returns their hashes.
 	LeaseWalk LeaseKind = "walk"
 )
 
 // IsOpenEnded reports whether a lease of kind k follows the tip.
-func (k LeaseKind) IsOpenEnded() bool { return k == LeaseFollow || k == LeaseStandby }
+func (k LeaseKind) IsOpenEnded() bool { return k == LeaseFollow }
 
 // LeaseID is unique across epochs.
 type LeaseID uint64

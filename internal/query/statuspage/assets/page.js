@@ -99,7 +99,7 @@ function renderWorkers({ workers }) {
   const counts = { running: 0, loading: 0, following: 0, idle: 0 };
   getElement("worker-grid").classList.toggle("dense", workers.length > maxNamedWorkers);
   setContent("worker-grid", ...workers.map(({ name, leases }) => {
-    const chunk = leases.find((lease) => lease.kind !== "follow" && lease.kind !== "standby");
+    const chunk = leases.find((lease) => lease.kind !== "follow");
     const activity = chunk ? (chunk.loading ? "loading" : "running") : leases.length > 0 ? "following" : "idle";
     counts[activity]++;
     const fraction = chunk && !chunk.loading ? (chunk.replayed - chunk.range.first + 1) / (chunk.range.last - chunk.range.first + 1) : 1;
