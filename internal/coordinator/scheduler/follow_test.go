@@ -101,7 +101,7 @@ func TestFollowersKeepTheirLeasesThroughFaultsOfOthers(t *testing.T) {
 		maxCopyCount int
 	}{
 		"no fault":       {func(*harness, *fakeWorker, bool) {}, 0},
-		"stalled stores": {func(_ *harness, w *fakeWorker, isFailing bool) { w.hasHungUploads = isFailing }, 6},
+		"stalled stores": {func(_ *harness, w *fakeWorker, isFailing bool) { w.hasHungUploads = isFailing }, 7}, // each doubles the timeout
 		"network outage": {func(h *harness, w *fakeWorker, isFailing bool) {
 			w.lacksNetwork = isFailing
 			h.SetNetworkDown(isFailing)
