@@ -41,6 +41,39 @@ type Source interface {
 	GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
 }
 
+// MetaSource supplies LedgerCloseMeta from outside. It retries and fails over by
+// itself and is safe for concurrent use.
+type MetaSource interface {
+	// HasSources reports whether any source is configured, and whether any is trusted.
+	HasSources() (hasAny, hasTrusted bool)
+	// FindMeta calls request.Accept with the copy of one source after another, until it returns nil.
+	FindMeta(ctx context.Context, request MetaRequest) error
+}
+
+// MetaRequest asks for the meta of one ledger.
+type MetaRequest struct {
+	// Ledger is anchored. Only its header fields are read.
+	Ledger *chain.Ledger
+	// OnlyTrusted restricts the request to the sources that the operator trusts.
+	OnlyTrusted bool
+	// Rejection, if not nil, is what was wrong with the copy that the source supplied before.
+	Rejection *InvalidMetaError
+	// Accept receives Ledger with canonical Transactions, Results and Meta that
+	// match its header, apart from the state. An error other than an
+	// *InvalidMetaError ends the request and is returned as it is.
+	Accept func(candidate *chain.Ledger) error
+}
+
+// InvalidMetaError reports meta whose changes do not lead from the previous state to the anchored header.
+type InvalidMetaError struct {
+	Ledger chain.Sequence
+	Detail string
+}
+
+func (e *InvalidMetaError) Error() string {
+	return fmt.Sprintf("the meta of ledger %d is not proven: %s", e.Ledger, e.Detail)
+}
+
 // Engine opens sessions. It is safe for concurrent use.
 type Engine interface {
 	// Open loads the snapshot of start, an anchored checkpoint ledger of which
@@ -86,7 +119,7 @@ type UnsupportedError struct {
 }
 
 func (e *UnsupportedError) Error() string {
-	return fmt.Sprintf("ledger %d uses %s, which the replay engine does not implement; use --engine none", e.Ledger, e.Feature)
+	return fmt.Sprintf("ledger %d uses %s, which the replay engine does not implement; give --meta-source URL to prove its meta, or use --engine none", e.Ledger, e.Feature)
 }
 
 // DivergenceError reports that replay of anchored input did not produce the anchored header.
@@ -96,5 +129,5 @@ type DivergenceError struct {
 }
 
 func (e *DivergenceError) Error() string {
-	return fmt.Sprintf("replay of ledger %d diverged from the anchored header: %s", e.Ledger, e.Detail)
+	return fmt.Sprintf("replay of ledger %d diverged from the anchored header: %s; give --meta-source URL to prove its meta instead", e.Ledger, e.Detail)
 }

@@ -82,10 +82,10 @@ func appendMetadata(destination []byte, version uint32) []byte {
 	}
 	extension := []byte{0, 0, 0, 0}
 	if version >= versionWithListType {
-		extension = []byte{0, 0, 0, 1, 0, 0, 0, 0} // version 1, list type LIVE
+		extension = []byte{0, 0, 0, 1, 0, 0, 0, byte(version / hotArchiveFlag)} // version 1 and the list type
 	}
 	destination = appendRecordHeader(destination, kindMetadata, 4+len(extension))
-	return append(binary.BigEndian.AppendUint32(destination, version), extension...)
+	return append(binary.BigEndian.AppendUint32(destination, version&^hotArchiveFlag), extension...)
 }
 
 // parseMetadata returns the version of a bucket and the size of its METAENTRY, which may be absent.
@@ -94,5 +94,8 @@ func parseMetadata(data []byte) (version uint32, sizeBytes int) {
 	if err != nil || first.getKind() != kindMetadata || len(first.getPayload()) < 4 {
 		return 0, 0
 	}
-	return binary.BigEndian.Uint32(first.getPayload()), len(first)
+	if payload := first.getPayload(); len(payload) == 12 && payload[11] == 1 {
+		version = hotArchiveFlag
+	}
+	return version | binary.BigEndian.Uint32(first.getPayload()), len(first)
 }

@@ -2,15 +2,19 @@ package ledgermeta
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"ledgersync/internal/stellar/chain"
 )
+
+var parsers = sync.Pool{New: func() any { return new(Ledger) }}
 
 // Canonicalize returns the ledger that meta, a LedgerCloseMeta of any version,
 // describes, with its canonical records and canonical meta. It checks what
 // [Ledger.Verify] checks, so the caller only has to compare the ledger hash. The result does not alias meta.
 func Canonicalize(meta []byte) (chain.Ledger, error) {
-	var parsed Ledger
+	parsed := parsers.Get().(*Ledger)
+	defer parsers.Put(parsed)
 	if err := parsed.Parse(meta); err != nil {
 		return chain.Ledger{}, err
 	}
@@ -36,6 +40,16 @@ func (e *encoder) writeWords(values ...int) {
 
 func (e *encoder) writeChanges(changes []Change) {
 	e.writeWords(len(changes))
+	e.writeElements(changes)
+}
+
+func (e *encoder) writeChangesBefore(transaction *Transaction) {
+	e.writeWords(len(transaction.FeeBump) + len(transaction.Before))
+	e.writeElements(transaction.FeeBump)
+	e.writeElements(transaction.Before)
+}
+
+func (e *encoder) writeElements(changes []Change) {
 	for index := range changes {
 		change := &changes[index]
 		if e.writeWords(int(change.Type)); change.Entry != nil {
@@ -94,7 +108,7 @@ func (e *encoder) writeTransactionV2(transaction *Transaction) {
 	e.writeBytes(transaction.Result)
 	e.writeChanges(transaction.Fee)
 	e.writeWords(2)
-	e.writeChanges(transaction.Before)
+	e.writeChangesBefore(transaction)
 	e.writeWords(len(transaction.Operations))
 	for _, changes := range transaction.Operations {
 		e.writeChanges(changes)
@@ -107,7 +121,7 @@ func (e *encoder) writeTransactionV4(transaction *Transaction) {
 	e.writeBytes(transaction.Result)
 	e.writeChanges(transaction.Fee)
 	e.writeWords(4, emptyExtension)
-	e.writeChanges(transaction.Before)
+	e.writeChangesBefore(transaction)
 	e.writeWords(len(transaction.Operations))
 	for _, changes := range transaction.Operations {
 		e.writeWords(emptyExtension)

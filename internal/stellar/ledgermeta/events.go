@@ -172,7 +172,7 @@ func listCandidateEnvelopes(transaction *Transaction, transactionsRecord []byte)
 			continue
 		}
 		sourceKey := mustEncode(xdr.LedgerKey{Account: &xdr.LedgerKeyAccount{AccountId: inner.Tx.SourceAccount.ToAccountId()}})
-		if slices.ContainsFunc(transaction.Before, func(change Change) bool { return bytes.Equal(change.Key, sourceKey) }) {
+		if slices.ContainsFunc(slices.Concat(transaction.FeeBump, transaction.Before), func(change Change) bool { return bytes.Equal(change.Key, sourceKey) }) {
 			candidates = append(candidates, inner)
 		}
 	}

@@ -6,7 +6,8 @@
 // with a generalized set is LedgerCloseMeta V2 with TransactionMeta V4. In both:
 //
 //   - Each list of changes is sorted by key, and for one key in the order STATE,
-//     RESTORED, CREATED, UPDATED, REMOVED. evictedKeys is sorted.
+//     RESTORED, CREATED, UPDATED, REMOVED. In txChangesBefore of a fee bump, the
+//     pair of the fee source precedes the sorted list. evictedKeys is sorted.
 //   - scpInfo, diagnostic events and classic events are empty, and every
 //     extension has version 0. No hash covers them.
 //   - Only a successful Soroban transaction has sorobanMeta. Only a successful
@@ -28,7 +29,9 @@ type Change struct {
 type Transaction struct {
 	Result []byte // TransactionResultPair
 
-	Fee        []Change
+	Fee []Change
+	// FeeBump and Before are the two parts of txChangesBefore. FeeBump has the first change of a fee bump's fee source.
+	FeeBump    []Change
 	Before     []Change
 	Operations [][]Change
 	After      []Change
@@ -89,9 +92,11 @@ func (l *Ledger) VisitChanges(visit func(changes *[]Change) error) (err error) {
 	for index := range l.Transactions {
 		transaction := &l.Transactions[index]
 		if index < parallelStart {
+			visitList(&transaction.FeeBump)
 			visitList(&transaction.Before)
 		} else if index == parallelStart {
 			for parallel := parallelStart; parallel < len(l.Transactions); parallel++ {
+				visitList(&l.Transactions[parallel].FeeBump)
 				visitList(&l.Transactions[parallel].Before)
 			}
 		}

@@ -1,6 +1,7 @@
 package ledgermeta
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -27,16 +28,20 @@ var changeOrder = [...]int{
 
 // Parse replaces l with meta, an untrusted LedgerCloseMeta.
 func (l *Ledger) Parse(meta []byte) error {
+	if err := xdr.ValidateExact(xdr.LedgerCloseMetaView(meta)); err != nil {
+		return fmt.Errorf("parse LedgerCloseMeta: %w", err)
+	}
+	return l.ParseValid(meta)
+}
+
+// ParseValid is Parse for meta that is known to be well-formed, such as canonical meta. It may panic otherwise.
+func (l *Ledger) ParseValid(meta []byte) error {
 	*l = Ledger{
 		Transactions: l.Transactions[:0], Upgrades: l.Upgrades[:0], EvictedKeys: l.EvictedKeys[:0],
 		sizeBytes: len(meta), changes: l.changes[:0], operations: l.operations[:0], keys: l.keys[:0],
 	}
-	err := xdr.ValidateExact(xdr.LedgerCloseMetaView(meta))
-	if err == nil {
-		p := parser{ledger: l, rest: meta}
-		err = cmp.Or(xdr.TryVoid(p.readLedger), p.err)
-	}
-	if err != nil {
+	p := parser{ledger: l, rest: meta}
+	if err := cmp.Or(xdr.TryVoid(p.readLedger), p.err); err != nil {
 		return fmt.Errorf("parse LedgerCloseMeta: %w", err)
 	}
 	return nil
@@ -147,6 +152,9 @@ func (p *parser) readTransactionMeta(transaction *Transaction) {
 	}
 	if version >= 1 {
 		transaction.Before = p.readChanges()
+		if transaction.outcome.isFeeBump && len(transaction.Fee) > 0 {
+			transaction.FeeBump, transaction.Before = splitFeeSource(transaction.Before, transaction.Fee[0].Key)
+		}
 	}
 	first := len(l.operations)
 	for range p.readUint32() {
@@ -203,6 +211,27 @@ func (p *parser) readChanges() []Change {
 	return changes
 }
 
+// splitFeeSource separates the first STATE and UPDATED of key from changes, which
+// is sorted. If the inner transaction changes key too, the first UPDATED is the one that equals the second STATE.
+func splitFeeSource(changes []Change, key []byte) (pair, rest []Change) {
+	start := slices.IndexFunc(changes, func(change Change) bool { return bytes.Equal(change.Key, key) })
+	if start < 0 || start+1 == len(changes) || !bytes.Equal(changes[start+1].Key, key) {
+		return nil, changes
+	}
+	if run := changes[start:]; len(run) >= 4 && bytes.Equal(run[3].Key, key) {
+		for _, order := range [...][4]int{{0, 2, 1, 3}, {0, 3, 1, 2}, {1, 2, 0, 3}, {1, 3, 0, 2}} {
+			if bytes.Equal(run[order[1]].Entry, run[order[2]].Entry) {
+				run[0], run[1], run[2], run[3] = run[order[0]], run[order[1]], run[order[2]], run[order[3]]
+				break
+			}
+		}
+	}
+	state, updated := changes[start], changes[start+1]
+	copy(changes[2:], changes[:start])
+	changes[0], changes[1] = state, updated
+	return changes[:2:2], changes[2:]
+}
+
 func compareChanges(a, b Change) int {
 	if string(a.Key) == string(b.Key) {
 		return changeOrder[a.Type] - changeOrder[b.Type]
@@ -212,7 +241,7 @@ func compareChanges(a, b Change) int {
 
 // outcome is what the meta of a transaction must agree with in its result.
 type outcome struct {
-	isSuccess      bool
+	isFeeBump      bool
 	operationCount int // of a successful transaction
 	isSoroban      bool
 	// invocationHash is the hash of the return value and events of a successful InvokeHostFunction.
@@ -224,11 +253,12 @@ func parseOutcome(pair []byte) (result outcome) {
 	const codeOffset = hashBytes + 8 // after the transaction hash and feeCharged
 	p := parser{rest: pair[codeOffset:]}
 	code := xdr.TransactionResultCode(p.readUint32())
+	result.isFeeBump = code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed
 	if code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess {
 		p.readBytes(codeOffset)
 		code = xdr.TransactionResultCode(p.readUint32())
 	}
-	if result.isSuccess = code == xdr.TransactionResultCodeTxSuccess; !result.isSuccess {
+	if code != xdr.TransactionResultCodeTxSuccess {
 		return result
 	}
 	result.operationCount = int(p.readUint32())

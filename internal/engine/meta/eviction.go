@@ -1,0 +1,140 @@
+package meta
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/bucketlist"
+)
+
+// evictionIterator is the offset in the live list at which the next eviction scan starts.
+type evictionIterator struct {
+	bucketlist.BucketID
+	offset int64
+}
+
+// evictionScan repeats stellar-core's scan of the list before a ledger. The meta
+// names the evicted entries, so the scan reads no TTL: it only locates their records.
+type evictionScan struct {
+	list     *bucketlist.List
+	settings *xdr.StateArchivalSettings
+	// unseen holds the keys of the evicted data and code that the scan has not met.
+	unseen map[string]bool
+	// scannedValues holds the first record of each of the others, by key.
+	scannedValues map[string][]byte
+	afterLastSeen evictionIterator
+}
+
+// run scans from the stored iterator, and returns the one to store.
+func (s *evictionScan) run(iterator evictionIterator) (evictionIterator, error) {
+	firstLevel, evictedCount := int(s.settings.StartingEvictionScanLevel), len(s.unseen)
+	if max(firstLevel, iterator.Level) >= bucketlist.LevelCount {
+		return iterator, fmt.Errorf("%w: the eviction scan is at level %d and starts at level %d", errInvalidChange, iterator.Level, firstLevel)
+	}
+	if iterator.Level < firstLevel {
+		iterator = evictionIterator{BucketID: bucketlist.BucketID{Level: firstLevel, IsCurr: true}}
+	}
+	if s.list.WasReplaced(iterator.BucketID) {
+		iterator.offset = 0
+	}
+	start, remainingBytes := iterator.BucketID, int64(s.settings.EvictionScanSize)
+	for range 2 * bucketlist.LevelCount {
+		// Older buckets hold no contract entries, and do not count.
+		if version, _ := s.list.DescribeBucket(iterator.BucketID); version >= versionWithSoroban {
+			if remainingBytes > 0 {
+				endOffset, err := s.scanBucket(iterator, remainingBytes)
+				if err != nil {
+					return iterator, err
+				}
+				remainingBytes, iterator.offset = remainingBytes-(endOffset-iterator.offset), endOffset
+			}
+			if remainingBytes <= 0 {
+				break
+			}
+		}
+		if iterator = (evictionIterator{BucketID: getNextBucket(iterator.BucketID, firstLevel)}); iterator.BucketID == start {
+			break
+		}
+	}
+	if len(s.unseen) > 0 {
+		return iterator, newChangeError([]byte(slices.Min(slices.Collect(maps.Keys(s.unseen)))), "it is evicted although the eviction scan does not reach it")
+	}
+	if evictedCount > 0 && evictedCount >= int(s.settings.MaxEntriesToArchive) {
+		return s.afterLastSeen, nil
+	}
+	return iterator, nil
+}
+
+func (s *evictionScan) scanBucket(iterator evictionIterator, minBytes int64) (endOffset int64, err error) {
+	if len(s.unseen) == 0 {
+		return s.list.ScanBucket(iterator.BucketID, iterator.offset, minBytes, nil)
+	}
+	var key []byte
+	return s.list.ScanBucket(iterator.BucketID, iterator.offset, minBytes, func(entry []byte, endOffset int64) {
+		if key, _ = bucketlist.AppendKey(key[:0], entry); s.unseen[string(key)] { // The key of a bucket record parses.
+			delete(s.unseen, string(key))
+			s.scannedValues[string(key)], s.afterLastSeen = bytes.Clone(entry), evictionIterator{iterator.BucketID, endOffset}
+		}
+	})
+}
+
+// getNextBucket returns the bucket that the scan reads after id. The last level has no snap.
+func getNextBucket(id bucketlist.BucketID, firstLevel int) bucketlist.BucketID {
+	switch {
+	case id.Level == bucketlist.LevelCount-1:
+		return bucketlist.BucketID{Level: firstLevel, IsCurr: true}
+	case id.IsCurr:
+		return bucketlist.BucketID{Level: id.Level}
+	}
+	return bucketlist.BucketID{Level: id.Level + 1, IsCurr: true}
+}
+
+// applyEvictions removes the evicted entries, archives the persistent ones, and
+// writes the eviction iterator. newVersion is the protocol after the ledger's upgrades.
+func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, settings *xdr.StateArchivalSettings, newVersion uint32) error {
+	scan := evictionScan{list: list, settings: settings}
+	if len(keys) > 0 {
+		scan.unseen, scan.scannedValues = map[string]bool{}, map[string][]byte{}
+	}
+	for _, key := range keys {
+		if getKeyType(key) != xdr.LedgerEntryTypeTtl {
+			scan.unseen[string(key)] = true
+		}
+	}
+	setting, err := c.readSetting(xdr.ConfigSettingIdConfigSettingEvictionIterator)
+	if err != nil {
+		return err
+	}
+	stored := setting.EvictionIterator
+	next, err := scan.run(evictionIterator{bucketlist.BucketID{Level: int(stored.BucketListLevel), IsCurr: stored.IsCurrBucket}, int64(stored.BucketFileOffset)})
+	if err != nil {
+		return err
+	}
+	*stored = xdr.EvictionIterator{BucketListLevel: xdr.Uint32(next.Level), IsCurrBucket: next.IsCurr, BucketFileOffset: xdr.Uint64(next.offset)}
+	for _, key := range keys {
+		entry, err := c.track(key, nil)
+		if err != nil {
+			return err
+		}
+		if entry.value == nil || entry.isWritten && getKeyType(key) == xdr.LedgerEntryTypeTtl {
+			return newChangeError(key, "it is evicted although it does not exist or was just extended")
+		}
+		if getKeyType(key) == xdr.LedgerEntryTypeTtl && binary.BigEndian.Uint32(entry.value[liveUntilOffset:]) >= uint32(c.ledger) {
+			return newChangeError(key, "it is evicted although it has not expired")
+		}
+		if isPersistent(key) {
+			archived := entry.value
+			if newVersion < versionWithRepairedArchive {
+				archived = scan.scannedValues[string(key)] // Protocol 23 archives the record that the scan met, which may be outdated.
+			}
+			c.hotChanges = append(c.hotChanges, bucketlist.Change{Kind: bucketlist.Live, Data: archived})
+		}
+		c.write(entry, nil)
+	}
+	return c.writeSetting(setting)
+}

@@ -1,0 +1,160 @@
+// Package meta is the engine that closes ledgers from their LedgerCloseMeta. It
+// applies the recorded changes to the bucket lists, adds the changes that meta
+// omits, and requires the hash of the anchored header. That proves the value of
+// every entry at the end of the ledger, for any protocol version.
+//
+// With an executor, it executes the ledgers that it can and proves the others.
+package meta
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+)
+
+// Prover proves the meta of consecutive ledgers. It is not safe for concurrent use.
+type Prover struct {
+	directory *bucketlist.Directory
+	state     state
+	parsed    ledgermeta.Ledger
+	changes   changeSet
+	// repairs is added to the hot archive batch of the next ledger.
+	repairs []bucketlist.Change
+}
+
+// NewProver returns a prover after ledger 1, which has the given protocol
+// version and LedgerEntry values. It keeps all buckets in memory.
+func NewProver(version uint32, entries [][]byte) (*Prover, error) {
+	p := &Prover{}
+	return p, p.closeGenesis(version, entries)
+}
+
+func (p *Prover) closeGenesis(version uint32, entries [][]byte) (err error) {
+	changes := make([]bucketlist.Change, len(entries))
+	for index, entry := range entries {
+		changes[index] = bucketlist.Change{Kind: bucketlist.Init, Data: entry}
+	}
+	empty := state{live: bucketlist.New(p.directory)}
+	defer empty.close()
+	p.state.close()
+	p.state, err = empty.addBatches(p.directory, version, changes, nil)
+	return err
+}
+
+// Close releases the state.
+func (p *Prover) Close() { p.state.close() }
+
+// GetSnapshot returns what the archive publishes for the last ledger, or nil if that is not a checkpoint ledger.
+func (p *Prover) GetSnapshot(passphrase string) (*chain.Snapshot, error) {
+	return p.state.getSnapshot(passphrase)
+}
+
+// Prove closes the next ledger, which ledgermeta.Canonicalize has returned. It sets
+// ledger.Method, and replaces ledger.Meta if a part of it that follows from the state is not canonical.
+// After an *engine.InvalidMetaError the state is unchanged, and another copy may be tried.
+func (p *Prover) Prove(ledger *chain.Ledger) error {
+	header, err := archive.ParseHeader(ledger.Header)
+	if err != nil {
+		return err
+	}
+	if expected := p.state.live.Ledger() + 1; header.Sequence != expected {
+		return fmt.Errorf("prove ledger %d: expected ledger %d", header.Sequence, expected)
+	}
+	next, err := p.applyLedger(&header, ledger.Meta)
+	if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
+		return err
+	}
+	if err != nil {
+		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
+	}
+	p.state.close()
+	p.state, p.repairs, ledger.Method = next, nil, chain.MethodProvenMeta
+	if p.changes.isAmended {
+		ledger.Meta = p.parsed.Encode()
+	}
+	return nil
+}
+
+// applyLedger returns the state that has the hash in header.
+func (p *Prover) applyLedger(header *archive.Header, meta []byte) (state, error) {
+	if err := p.parsed.ParseValid(meta); err != nil {
+		return state{}, err
+	}
+	if p.parsed.IsGeneralized != (p.state.version >= versionWithSoroban) {
+		return state{}, fmt.Errorf("the format of its transaction set is not that of protocol %d", p.state.version)
+	}
+	changes := &p.changes
+	changes.begin(header.Sequence, p.state.version)
+	if changes.live, changes.hotArchive = p.state.live, nil; p.state.hotArchive != nil {
+		changes.hotArchive = p.state.hotArchive
+	}
+	if err := changes.applyMeta(&p.parsed); err != nil {
+		return state{}, err
+	}
+	if p.state.version < versionWithSoroban {
+		return p.sealLedger(header)
+	}
+	setting, err := changes.readSetting(xdr.ConfigSettingIdConfigSettingStateArchival)
+	if err != nil {
+		return state{}, err
+	}
+	if err := changes.applyEvictions(p.state.live, p.parsed.EvictedKeys, setting.StateArchivalSettings, header.Version); err != nil {
+		return state{}, err
+	}
+	changes.hotChanges = append(changes.hotChanges, p.repairs...)
+	return p.sealWithSizeWindow(header, uint32(setting.StateArchivalSettings.LiveSorobanStateSizeWindowSamplePeriod))
+}
+
+// sealWithSizeWindow is sealLedger after the sample of the state size, if one is due.
+func (p *Prover) sealWithSizeWindow(header *archive.Header, samplePeriod uint32) (next state, err error) {
+	window, err := p.changes.readSizeWindow()
+	if err != nil {
+		return state{}, err
+	}
+	switch {
+	case samplePeriod == 0 || uint32(header.Sequence)%samplePeriod != 0:
+		next, err = p.sealLedger(header)
+	case header.Version < versionWithHotArchive:
+		window = window.appendSample(uint64(p.state.live.SumBucketSizes()))
+		next, err = p.sealAfterSample(header, window)
+	default:
+		err = fmt.Errorf("no sample gives the size window the mean %d", p.parsed.MeanStateSizeBytes)
+		for _, window = range window.listSuccessors(p.parsed.MeanStateSizeBytes) {
+			if next, err = p.sealAfterSample(header, window); !errors.Is(err, archive.ErrHashMismatch) {
+				break
+			}
+		}
+	}
+	// No hash covers the recorded mean, but the proven window determines it.
+	if mean := window.computeMean(); mean != p.parsed.MeanStateSizeBytes {
+		p.parsed.MeanStateSizeBytes, p.changes.isAmended = mean, true
+	}
+	return next, err
+}
+
+func (p *Prover) sealAfterSample(header *archive.Header, window sizeWindow) (state, error) {
+	if err := p.changes.writeSizeWindow(window); err != nil {
+		return state{}, err
+	}
+	return p.sealLedger(header)
+}
+
+// sealLedger returns the state with the batches of p.changes, if that has the hash in header.
+func (p *Prover) sealLedger(header *archive.Header) (state, error) {
+	next, err := p.state.addBatches(p.directory, header.Version, p.changes.buildBatch(), p.changes.hotChanges)
+	if err != nil {
+		return state{}, err
+	}
+	if actual := next.computeHash(); actual != header.StateHash {
+		next.close()
+		return state{}, fmt.Errorf("bucket list: %w: expected %s, actual %s", archive.ErrHashMismatch, header.StateHash, actual)
+	}
+	return next, nil
+}

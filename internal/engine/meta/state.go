@@ -1,0 +1,143 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+)
+
+// The first protocol versions with each change to how a ledger updates the bucket lists.
+const (
+	versionWithSoroban         = 20
+	versionWithHotArchive      = 23
+	versionWithRepairedArchive = 24
+)
+
+// state is the bucket lists after one ledger.
+type state struct {
+	live *bucketlist.List
+	// hotArchive is nil before protocol 23.
+	hotArchive *bucketlist.List
+	version    uint32
+}
+
+// loadState loads the snapshot of checkpoint, an anchored ledger.
+func loadState(ctx context.Context, directory *bucketlist.Directory, source engine.Source, checkpoint *chain.Ledger) (loaded state, err error) {
+	header, err := archive.ParseHeader(checkpoint.Header)
+	if err != nil {
+		return state{}, err
+	}
+	published, err := fetchStateFile(ctx, source, checkpoint)
+	if err != nil {
+		return state{}, err
+	}
+	loaded.version = header.Version
+	if loaded.live, err = bucketlist.RestoreState(ctx, directory, published, source); err == nil && published.HotArchive != nil {
+		loaded.hotArchive, err = bucketlist.RestoreHotArchive(ctx, directory, checkpoint.Sequence, *published.HotArchive, source)
+	}
+	if err != nil {
+		loaded.close()
+	}
+	return loaded, err
+}
+
+func fetchStateFile(ctx context.Context, source engine.Source, checkpoint *chain.Ledger) (*archive.State, error) {
+	data, err := source.GetState(ctx, checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the state of ledger %d: %w", checkpoint.Sequence, err)
+	}
+	return archive.VerifyState(data, checkpoint)
+}
+
+func (s *state) listLists() []*bucketlist.List {
+	return slices.DeleteFunc([]*bucketlist.List{s.live, s.hotArchive}, func(list *bucketlist.List) bool { return list == nil })
+}
+
+// close releases the lists and makes s the zero value.
+func (s *state) close() {
+	for _, list := range s.listLists() {
+		list.Close()
+	}
+	*s = state{}
+}
+
+func (s *state) setHorizon(horizon chain.Sequence) {
+	for _, list := range s.listLists() {
+		list.SetHorizon(horizon)
+	}
+}
+
+// verifyFiles returns a *bucketlist.DiskError if a local bucket file is damaged.
+func (s *state) verifyFiles() (err error) {
+	for _, list := range s.listLists() {
+		err = errors.Join(err, list.Verify())
+	}
+	return err
+}
+
+// computeHash returns the bucketListHash of the header.
+func (s *state) computeHash() chain.Hash {
+	live := s.live.Hash()
+	if s.hotArchive == nil {
+		return live
+	}
+	hotArchive := s.hotArchive.Hash()
+	return sha256.Sum256(append(live[:], hotArchive[:]...))
+}
+
+// addBatches returns the state after the next ledger, whose header has the given version. s is unchanged.
+func (s *state) addBatches(directory *bucketlist.Directory, version uint32, liveChanges, hotChanges []bucketlist.Change) (next state, err error) {
+	ledger := s.live.Ledger() + 1
+	next = state{live: s.live.Clone(), version: version}
+	err = next.live.AddBatch(ledger, version, liveChanges)
+	switch {
+	case err != nil:
+	case s.hotArchive != nil:
+		next.hotArchive = s.hotArchive.Clone()
+		err = next.hotArchive.AddHotArchiveBatch(ledger, version, hotChanges)
+	case version >= versionWithHotArchive: // The ledger of the upgrade adds no batch.
+		next.hotArchive, err = bucketlist.RestoreHotArchive(context.Background(), directory, ledger, archive.Levels{}, nil)
+	}
+	if err != nil {
+		next.close()
+	}
+	return next, err
+}
+
+// getSnapshot returns what the archive publishes for the last ledger, or nil if that is not a checkpoint ledger.
+func (s *state) getSnapshot(passphrase string) (*chain.Snapshot, error) {
+	if !s.live.Ledger().IsCheckpoint() {
+		return nil, nil
+	}
+	levels, newBuckets, err := s.live.GetSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &chain.Snapshot{NewBuckets: newBuckets}
+	published := archive.State{CurrentLedger: s.live.Ledger(), NetworkPassphrase: passphrase, Levels: bucketlist.ConvertLevels(&levels)}
+	if s.hotArchive != nil {
+		if levels, newBuckets, err = s.hotArchive.GetSnapshot(); err != nil {
+			snapshot.Release()
+			return nil, err
+		}
+		published.HotArchive = &archive.Levels{}
+		for index, level := range levels {
+			published.HotArchive[index] = archive.Level{Curr: level.Curr, Snap: level.Snap}
+		}
+		snapshot.NewBuckets = append(snapshot.NewBuckets, newBuckets...)
+		slices.SortFunc(snapshot.NewBuckets, func(a, b chain.Bucket) int {
+			first, second := a.Hash(), b.Hash()
+			return bytes.Compare(first[:], second[:])
+		})
+	}
+	snapshot.State = published.Encode()
+	return snapshot, nil
+}

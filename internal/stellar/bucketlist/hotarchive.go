@@ -1,0 +1,31 @@
+package bucketlist
+
+import (
+	"context"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// The hot archive of protocol 23 is a second list with the same schedule and
+// order. Its ARCHIVED and LIVE records have the encoding and the merge rules of
+// Live and Dead, so only its METAENTRY differs. hotArchiveFlag, in the version of a bucket, selects that.
+const hotArchiveFlag = 1 << 31
+
+// AddHotArchiveBatch is AddBatch for a hot archive. A Live change archives an entry, and a Dead change marks it as restored.
+func (l *List) AddHotArchiveBatch(ledger chain.Sequence, protocolVersion uint32, changes []Change) error {
+	return l.AddBatch(ledger, protocolVersion|hotArchiveFlag, changes)
+}
+
+// RestoreHotArchive returns the hot archive with the given levels after ledger. source may be nil if they are all empty.
+func RestoreHotArchive(ctx context.Context, directory *Directory, ledger chain.Sequence, levels archive.Levels, source BucketSource) (*List, error) {
+	var fetch FetchFunc
+	if source != nil {
+		fetch = source.GetBucket
+	}
+	for index := range levels {
+		// This applies only to the levels that no batch has reached, whose pending output is empty.
+		levels[index].Next = archive.Next{State: archive.NextOutput}
+	}
+	return restoreList(ctx, directory, ledger, levels, fetch, nil)
+}
