@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/source/objectstore"
 )
 
 func init() { rootCommands = append(rootCommands, newExportCommand) }
@@ -29,7 +30,7 @@ root state file is written last, so the directory is never an incomplete archive
 		RunE:    func(command *cobra.Command, _ []string) error { return runExport(command, &node, options) },
 	}
 	node.register(command)
-	command.Flags().StringVar(&options.Directory, "output", "", "`directory` of the archive")
+	command.Flags().StringVar(&options.Directory, "output", "", "`location` of the archive: a directory or s3://BUCKET/PREFIX")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of files in flight (default: twice the cores, at most 64)")
 	return command
 }
@@ -37,6 +38,9 @@ root state file is written last, so the directory is never an incomplete archive
 func runExport(command *cobra.Command, node *nodeFlags, options export.Options) error {
 	if options.Directory == "" {
 		return newUsageError("--output is required; set it to the directory of the archive")
+	}
+	if _, err := objectstore.Open(options.Directory); err != nil {
+		return newUsageError("--output: %w", err)
 	}
 	if options.Concurrency < 0 || options.Concurrency > maxExportConcurrency {
 		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxExportConcurrency)

@@ -31,15 +31,15 @@ func TestUnusableValuesAreRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	wide := writeTestFile(t, "wide", encodeUTF16("[]"))
 	for arguments, expected := range map[string]string{
-		"sync --data s3://b/x":                         "--data has the URL scheme s3",
-		"sync --data d --audit-report gs:/b/x":         "--audit-report has the URL scheme gs",
-		"store --data file:///x":                       "--data has the URL scheme file",
-		"init --output https://u:key@h/x":              "--output has the URL scheme https",
-		"demo --keep s3://b":                           "--keep has the URL scheme s3",
-		"sim generate --scenario s --output s3://b/x":  "--output has the URL scheme s3",
-		"export --node http://127.0.0.1:0 --output ftp://b/x":    "scheme ftp",
-		"sync --data d --token-file=":                  "--token-file is empty",
-		"scan d --trusted-hashes a --trusted-hashes b": "takes one value",
+		"sync --data s3://b/x":                                "--data has the URL scheme s3",
+		"sync --data d --audit-report gs:/b/x":                "--audit-report has the URL scheme gs",
+		"store --data file:///x":                              "--data has the URL scheme file",
+		"init --output https://u:key@h/x":                     "--output has the URL scheme https",
+		"demo --keep s3://b":                                  "--keep has the URL scheme s3",
+		"sim generate --scenario s --output s3://b/x":         "--output has the URL scheme s3",
+		"export --node http://127.0.0.1:0 --output ftp://b/x": "scheme ftp",
+		"sync --data d --token-file=":                         "--token-file is empty",
+		"scan d --trusted-hashes a --trusted-hashes b":        "takes one value",
 
 		"sync --config " + writeTestFile(t, "c.toml", `data = "s3://b/x"`): "--data has the URL scheme s3",
 		"sync --config " + wide:                                             "UTF-16",

@@ -3,23 +3,21 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
-)
 
-// urlScheme also matches a URL whose slashes were merged as in a path.
-var urlScheme = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]+):/`)
+	"ledgersync/internal/source/objectstore"
+)
 
 // protectionFlags protect the query endpoint. Ignoring one would leave the endpoint open.
 var protectionFlags = []string{"token-file", "tls-certificate", "tls-key"}
 
 // CheckLocalPath returns an error that names subject if path is a URL.
 func CheckLocalPath(subject, path string) error {
-	if match := urlScheme.FindStringSubmatch(path); match != nil {
-		return fmt.Errorf("%s has the URL scheme %s, which it does not support; give a local path", subject, match[1])
+	if scheme := objectstore.GetScheme(path); scheme != "" {
+		return fmt.Errorf("%s has the URL scheme %s, which it does not support; give a local path", subject, scheme)
 	}
 	return nil
 }

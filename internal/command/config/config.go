@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgersync/internal/platform/textfile"
+	"ledgersync/internal/source/objectstore"
 )
 
 const (
@@ -125,7 +126,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 			}
 			if _, isPath := flag.Annotations[pathAnnotation]; isPath {
 				for index, value := range values {
-					if value != "" && !filepath.IsAbs(value) && !urlScheme.MatchString(value) {
+					if value != "" && !filepath.IsAbs(value) && objectstore.GetScheme(value) == "" {
 						values[index] = filepath.Join(filepath.Dir(path), value)
 					}
 				}

@@ -42,7 +42,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	if n.Engine == "" {
 		n.Engine = engine.NameReplay
 	}
-	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
+	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https, s3 or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
 	flags.StringVar(&n.TrustedHashesFile, "trusted-hashes", n.TrustedHashesFile, "`file` of trusted ledger hashes, as written by stellar-core verify-checkpoints")
 	flags.StringArrayVar(&n.TrustedHashes, "trusted-hash", n.TrustedHashes, "trusted ledger hash as `LEDGER:HASH` (repeatable)")
 	flags.StringArrayVar(&n.NetworkURLs, "network", n.NetworkURLs, "`URL` of a trusted Stellar RPC endpoint whose tip the node follows (repeatable)")

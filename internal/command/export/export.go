@@ -10,17 +10,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -34,6 +32,7 @@ const TrustedHashesName = "trusted-hashes.json"
 
 // Options configures Run.
 type Options struct {
+	// Directory is a path or an S3 URL.
 	Directory string
 	// Concurrency is the number of files in flight. The default suits the machine.
 	Concurrency int
@@ -56,6 +55,7 @@ type Summary struct {
 type exporter struct {
 	client  *nodeclient.Client
 	options Options
+	output  *objectstore.Output
 	// inFlight serializes the groups that need the same bucket.
 	inFlight singleflight.Group
 
@@ -78,26 +78,30 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if last == 0 {
 		return Summary{}, fmt.Errorf("the node has no stitched checkpoint; its watermark is %d", status.Watermark)
 	}
-	if err := os.MkdirAll(options.Directory, directoryMode); err != nil {
-		return Summary{}, err
-	}
-	lock, err := vfs.OS{}.Lock(options.Directory)
+	store, err := objectstore.Open(options.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer lock.Close()
+	output, err := objectstore.OpenOutput(store)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer output.Close()
 	top, err := client.GetHeader(ctx, last)
 	if err != nil {
 		return Summary{}, err
 	}
-	e := &exporter{client: client, options: options, summary: Summary{Checkpoint: last, CheckpointHash: top.Hash}}
-	if err := e.checkExistingRoot(ctx, last); err != nil {
-		return Summary{}, fmt.Errorf("directory %s holds another archive: %w", options.Directory, err)
+	e := &exporter{client: client, options: options, output: output, summary: Summary{Checkpoint: last, CheckpointHash: top.Hash}}
+	root, err := objectstore.ReadAll(ctx, output, archive.RootStatePath, archive.MaxStateBytes)
+	if err == nil {
+		if err := e.checkExistingRoot(ctx, root, last); err != nil {
+			return Summary{}, fmt.Errorf("%s holds another archive: %w", options.Directory, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return Summary{}, err
 	}
-
-	stopWriteback := startWriteback(options.Directory)
-	if err = errors.Join(e.exportGroups(ctx, last), stopWriteback()); err == nil {
-		err = e.publishRoot(last)
+	if err = e.exportGroups(ctx, last); err == nil {
+		err = e.publishRoot(ctx, last)
 	}
 	return e.summary, err
 }
@@ -114,22 +118,7 @@ func (e *exporter) exportGroups(ctx context.Context, last chain.Sequence) error 
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-func (e *exporter) getLocalPath(path string) string {
-	return filepath.Join(e.options.Directory, filepath.FromSlash(path))
-}
-
-func (e *exporter) checkExistingRoot(ctx context.Context, last chain.Sequence) error {
-	file, err := os.Open(e.getLocalPath(archive.RootStatePath))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	content, err := readState(file)
-	if err != nil {
-		return err
-	}
+func (e *exporter) checkExistingRoot(ctx context.Context, content []byte, last chain.Sequence) error {
 	state, err := archive.ParseState(content)
 	if err != nil {
 		return fmt.Errorf("%s: %w", archive.RootStatePath, err)
@@ -169,7 +158,7 @@ func (e *exporter) exportGroup(ctx context.Context, ledgers chain.Range) error {
 		}
 		content, state, err := e.fetchState(ctx, &checkpoint[len(checkpoint)-1])
 		if err == nil {
-			err = e.saveState(anchor.Ledger, content)
+			err = e.saveState(ctx, anchor.Ledger, content)
 		}
 		if err == nil {
 			err = e.exportBuckets(ctx, laterState.ListNewBuckets(state))
@@ -238,32 +227,17 @@ func (e *exporter) exportBuckets(ctx context.Context, hashes []chain.Hash) error
 }
 
 // publishRoot makes every file durable before the root state refers to it.
-func (e *exporter) publishRoot(last chain.Sequence) error {
-	content, err := os.ReadFile(e.getLocalPath(archive.GetCheckpointPath(archive.CategoryHistory, last)))
-	if err != nil {
+func (e *exporter) publishRoot(ctx context.Context, last chain.Sequence) error {
+	content, err := objectstore.ReadAll(ctx, e.output, archive.GetCheckpointPath(archive.CategoryHistory, last), archive.MaxStateBytes)
+	if err = cmp.Or(err, e.output.Flush()); err != nil {
 		return err
 	}
-	if err := syncFileSystem(e.options.Directory); err != nil {
+	if err := objectstore.WriteAll(ctx, e.output, archive.RootStatePath, content); err != nil {
 		return err
 	}
-	path := e.getLocalPath(archive.RootStatePath)
-	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
-		return err
-	}
-	if err := writeFile(path, func(file *os.File) error {
-		if _, err := file.Write(content); err != nil {
-			return err
-		}
-		return file.Sync()
-	}); err != nil {
-		return err
-	}
-	if err := writeFile(e.getLocalPath(TrustedHashesName), func(file *os.File) error {
+	return e.output.Put(ctx, TrustedHashesName, func(file io.Writer) error {
 		return archive.WriteTrustedHashes(file, []chain.Anchor{{Ledger: last, Hash: e.summary.CheckpointHash}})
-	}); err != nil {
-		return err
-	}
-	return syncFileSystem(e.options.Directory)
+	})
 }
 
 func (e *exporter) reportProgress(ledgerCount int) {

@@ -5,21 +5,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/vfs"
 )
 
-const (
-	archivePrefix = "/archive/"
-	// An archive is meant to be published, so only the umask restricts access.
-	directoryMode = 0o777
-	fileMode      = 0o666
-)
+const archivePrefix = "/archive/"
 
 // exportFile makes path a gzip file whose content passes check, which must read
 // to the end. A file that a power loss has torn fails check and is replaced, so
@@ -30,8 +22,7 @@ func (e *exporter) exportFile(ctx context.Context, path string, check func(conte
 		defer content.Close()
 		return check(content)
 	}
-	localPath := e.getLocalPath(path)
-	if existing, err := os.Open(localPath); err == nil {
+	if existing, _, err := e.output.Get(ctx, path, 0); err == nil {
 		if err := errors.Join(checkCompressed(existing), existing.Close()); err == nil {
 			e.countKept()
 			return ctx.Err()
@@ -39,7 +30,7 @@ func (e *exporter) exportFile(ctx context.Context, path string, check func(conte
 	}
 	return e.client.Get(ctx, archivePrefix+path, func(body io.Reader) error {
 		counter := &countingWriter{}
-		err := writeFile(localPath, func(file *os.File) error {
+		err := e.output.Put(ctx, path, func(file io.Writer) error {
 			counter.output = file
 			return checkCompressed(io.TeeReader(body, counter))
 		})
@@ -53,41 +44,15 @@ func (e *exporter) exportFile(ctx context.Context, path string, check func(conte
 	})
 }
 
-func (e *exporter) saveState(checkpoint chain.Sequence, content []byte) error {
-	path := e.getLocalPath(archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))
-	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, content) {
+func (e *exporter) saveState(ctx context.Context, checkpoint chain.Sequence, content []byte) error {
+	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
+	if existing, err := objectstore.ReadAll(ctx, e.output, path, archive.MaxStateBytes); err == nil && bytes.Equal(existing, content) {
 		e.countKept()
 		return nil
 	}
-	err := writeFile(path, func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
+	err := objectstore.WriteAll(ctx, e.output, path, content)
 	if err == nil {
 		e.countWritten(len(content))
-	}
-	return err
-}
-
-// writeFile replaces path atomically. The temporary name is fixed, so the next
-// run reuses a file that a killed run left behind.
-func writeFile(path string, write func(*os.File) error) error {
-	temporaryPath := path + vfs.TemporarySuffix
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
-	file, err := os.OpenFile(temporaryPath, flags, fileMode)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = os.MkdirAll(filepath.Dir(path), directoryMode); err == nil {
-			file, err = os.OpenFile(temporaryPath, flags, fileMode)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(write(file), file.Close()); err == nil {
-		err = os.Rename(temporaryPath, path)
-	}
-	if err != nil {
-		_ = os.Remove(temporaryPath)
 	}
 	return err
 }

@@ -6,14 +6,17 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+
+	"ledgersync/internal/source/objectstore"
 )
 
 // location is a parsed mirror URL. It is immutable.
 type location struct {
 	name      string   // the URL without credentials
 	directory string   // set for a local mirror
-	base      *url.URL // set for an HTTP mirror; without user information
+	base      *url.URL // set for an HTTP or S3 mirror; without user information
 	user      *url.Userinfo
+	bucket    *objectstore.S3 // set for an S3 mirror
 }
 
 // NormalizeURL validates a mirror URL or path and returns the name under which
@@ -43,7 +46,7 @@ func parseLocation(text string) (*location, error) {
 func parseDirectory(path string) (*location, error) {
 	firstElement, _, _ := strings.Cut(path, "/")
 	if path == "" || strings.Contains(firstElement, ":") {
-		return nil, errors.New("expected a directory path or a URL that starts with http://, https:// or file://")
+		return nil, errors.New("expected a directory path or a URL that starts with http://, https://, s3:// or file://")
 	}
 	directory, err := filepath.Abs(path)
 	if err != nil {
@@ -53,6 +56,13 @@ func parseDirectory(path string) (*location, error) {
 }
 
 func parseURL(text string) (*location, error) {
+	if objectstore.GetScheme(text) == "s3" {
+		bucket, err := objectstore.OpenS3(text)
+		if err != nil {
+			return nil, err
+		}
+		return &location{name: bucket.String(), base: &url.URL{}, bucket: bucket}, nil
+	}
 	parsed, err := url.Parse(text)
 	if err != nil { // The parser's message quotes the input.
 		return nil, errors.New("invalid host, port or escape sequence; percent-encode special characters in credentials")
@@ -63,7 +73,7 @@ func parseURL(text string) (*location, error) {
 	case parsed.Scheme == "file":
 		return nil, errors.New("a file URL needs an absolute path, as in file:///srv/archive")
 	case parsed.Scheme != "http" && parsed.Scheme != "https":
-		return nil, errors.New("the scheme is not http, https or file")
+		return nil, errors.New("the scheme is not http, https, s3 or file")
 	case parsed.Hostname() == "":
 		return nil, errors.New("the host is empty")
 	case strings.Contains(parsed.EscapedPath()+parsed.RawQuery+parsed.Fragment, "@"):

@@ -68,7 +68,12 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 	if err != nil {
 		return nil, err
 	}
-	reply, err := client.Do(httpRequest)
+	var reply *http.Response
+	if l.bucket != nil {
+		reply, err = l.bucket.SendRequest(ctx, request.path, httpRequest.Header)
+	} else {
+		reply, err = client.Do(httpRequest)
+	}
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
 		err = urlErr.Err // The outer error quotes the query.
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package export
+package objectstore
 
 import "syscall"
 

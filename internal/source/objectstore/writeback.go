@@ -1,4 +1,4 @@
-package export
+package objectstore
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 const writebackInterval = 200 * time.Millisecond
 
 // startWriteback syncs the file system of directory repeatedly, so that the disk
-// works during the export and not only after it. stop returns the error that ended
+// works during the writes and not only after it. stop returns the error that ended
 // this, because the kernel does not report a failed write to a later sync again.
 func startWriteback(directory string) (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -1,0 +1,88 @@
+// Package objectstore reads and writes named objects in a directory or under a
+// prefix of an S3 bucket. No name or error of a store contains credentials.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// Store is a set of objects with slash-separated keys. It is safe for concurrent use.
+type Store interface {
+	// String returns the store's absolute URL, which Open accepts.
+	String() string
+	// Get returns the content of an object from offset, and its whole size.
+	// The error matches fs.ErrNotExist if the store answered that it is absent.
+	Get(ctx context.Context, key string, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
+	// Put durably replaces an object with what write produces. A reader sees the
+	// previous or the new content, never a part. An error of write is returned wrapped.
+	Put(ctx context.Context, key string, write func(io.Writer) error) error
+	// List calls visit for each object below directory, which is "" or a key prefix without the trailing slash.
+	List(ctx context.Context, directory string, visit func(key string, sizeBytes int64)) error
+	// Delete removes an object. An absent one is no error.
+	Delete(ctx context.Context, key string) error
+}
+
+// urlScheme also matches a URL whose slashes were merged as in a path.
+var urlScheme = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]+):/`)
+
+// GetScheme returns the URL scheme of location in lower case, or "" for a path.
+func GetScheme(location string) string {
+	if match := urlScheme.FindStringSubmatch(strings.TrimSpace(location)); match != nil {
+		return strings.ToLower(match[1])
+	}
+	return ""
+}
+
+// Open returns the store at a path, a file URL or an S3 URL (see OpenS3). It does no I/O.
+func Open(location string) (Store, error) {
+	switch scheme := GetScheme(location); scheme {
+	case "s3":
+		store, err := OpenS3(location)
+		if err != nil {
+			return nil, err
+		}
+		return store, nil
+	case "file":
+		parsed, err := url.Parse(strings.TrimSpace(location))
+		if err != nil || parsed.Host != "" && parsed.Host != "localhost" {
+			return nil, errors.New("a file URL needs an absolute path, as in file:///srv/data")
+		}
+		return &Directory{Path: filepath.Clean(parsed.Path)}, nil
+	case "":
+		path, err := filepath.Abs(location)
+		if err != nil || location == "" {
+			return nil, fmt.Errorf("the path %q is invalid", location)
+		}
+		return &Directory{Path: path}, nil
+	default:
+		return nil, fmt.Errorf("the URL scheme %s is not supported; give a directory or s3://BUCKET/PREFIX", scheme)
+	}
+}
+
+// ReadAll returns the content of an object of at most maxBytes.
+func ReadAll(ctx context.Context, store Store, key string, maxBytes int64) ([]byte, error) {
+	body, sizeBytes, err := store.Get(ctx, key, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if sizeBytes > maxBytes {
+		return nil, fmt.Errorf("%s in %s has %d bytes, expected at most %d", key, store, sizeBytes, maxBytes)
+	}
+	return io.ReadAll(io.LimitReader(body, maxBytes))
+}
+
+// WriteAll is Put for content in memory.
+func WriteAll(ctx context.Context, store Store, key string, content []byte) error {
+	return store.Put(ctx, key, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
