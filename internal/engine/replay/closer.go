@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/stellar/go-stellar-sdk/network"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/envelope"
@@ -27,6 +29,7 @@ type closer struct {
 	applier      *apply.Applier
 	sorter       apply.Sorter
 	headerBuffer []byte
+	upgradeMeta  []byte
 }
 
 // ledgerInput is what consensus decides about a ledger.
@@ -76,24 +79,18 @@ func (c *closer) closeLedger(input ledgerInput, verifier signature.Verifier) (ch
 	next.sequence, next.previousHash, next.value = next.sequence+1, c.lastHash, input.value
 
 	c.sorter.SortForApply(input.transactions, input.value.getSetHash())
-	output, err := c.applier.Apply(c.state, verifier, apply.Ledger{
-		Sequence:    uint32(next.sequence),
-		CloseTime:   input.value.getCloseTime(),
-		Version:     next.version,
-		BaseFee:     next.baseFee,
-		BaseReserve: next.baseReserve,
-	}, apply.ComputeBaseFee(next.baseFee, next.maxTxSetSize, input.transactions), input.transactions)
+	counters := &c.state.Counters
+	*counters = state.Counters{TotalCoins: next.totalCoins, FeePool: next.feePool, InflationSequence: next.inflationSequence, IDPool: next.idPool}
+	baseFee := apply.ComputeBaseFee(next.baseFee, next.maxTxSetSize, input.transactions)
+	output, err := c.applier.Apply(c.state, verifier, c.describeLedger(&next), baseFee, input.transactions)
 	if err != nil {
 		return chain.Ledger{}, attributeToLedger(err, next.sequence)
 	}
-	next.feePool += output.FeeTotal
+	next.totalCoins, next.feePool, next.inflationSequence, next.idPool = counters.TotalCoins, counters.FeePool, counters.InflationSequence, counters.IDPool
 	next.resultSetHash = archive.ComputeResultSetHash(output.Results)
-
-	upgrades := input.value.listUpgrades()
-	for _, upgrade := range upgrades {
-		if err := next.applyUpgrade(upgrade); err != nil {
-			return chain.Ledger{}, attributeToLedger(err, next.sequence)
-		}
+	upgradeMeta, err := c.applyUpgrades(&next)
+	if err != nil {
+		return chain.Ledger{}, attributeToLedger(err, next.sequence)
 	}
 	ledger, err := c.sealLedger(&next)
 	if err != nil {
@@ -102,9 +99,17 @@ func (c *closer) closeLedger(input ledgerInput, verifier signature.Verifier) (ch
 	ledger.Transactions = input.record
 	ledger.Results = archive.EncodeResultsRecord(next.sequence, output.Results)
 	if !c.options.SkipMeta {
-		ledger.Meta = encodeMeta(&ledger, output.Meta, upgrades)
+		ledger.Meta = encodeMeta(&ledger, output.Meta, upgradeMeta)
 	}
 	return ledger, nil
+}
+
+// describeLedger returns the values of an open ledger's header that transactions and upgrades read.
+func (c *closer) describeLedger(h *header) apply.Ledger {
+	return apply.Ledger{
+		Sequence: uint32(h.sequence), CloseTime: h.value.getCloseTime(), Version: h.version, BaseFee: h.baseFee, BaseReserve: h.baseReserve,
+		Flags: h.getFlags(), IsPublicNetwork: c.options.Passphrase == network.PublicNetworkPassphrase,
+	}
 }
 
 // sealLedger writes the state's changes to the bucket list, completes next and makes it the last closed ledger.

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 
 	"ledgersync/internal/engine/replay/envelope"
@@ -64,7 +63,7 @@ func (c *closer) closeGenesis(genesis header) (chain.Ledger, error) {
 	c.state.Commit()
 	ledger, err := c.sealLedger(&genesis)
 	if err == nil && !c.options.SkipMeta {
-		ledger.Meta = encodeMeta(&ledger, binary.BigEndian.AppendUint32(nil, 0), nil)
+		ledger.Meta = encodeMeta(&ledger, []byte(emptyList), []byte(emptyList))
 	}
 	return ledger, err
 }

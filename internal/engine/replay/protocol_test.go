@@ -7,7 +7,6 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 )
 
@@ -30,20 +29,6 @@ func newChainAtVersion(t *testing.T, version xdr.Uint32) *testChain {
 	c := newGenesisChain(t)
 	c.closeProposal(Proposal{Upgrades: [][]byte{encodeUpgrade(xdr.LedgerUpgradeTypeLedgerUpgradeVersion, version)}})
 	return c
-}
-
-func TestLegacyRestrictions(t *testing.T) {
-	for expected, op := range map[string]xdr.Operation{
-		"operation AccountMerge": mergeAccount(alice),
-		"a credit payment":       pay(root, root.getAsset("USD"), 1),
-		"a signer change":        setSigner(xdr.SignerKey{Ed25519: alice.getKey()}, 1),
-		"a failed transaction":   pay(absent, native, 1),
-		"an operation source other than the transaction source": withSource(alice, pay(root, native, 1)),
-	} {
-		c := newChainAtVersion(t, 1)
-		actual, _ := errors.AsType[*engine.UnsupportedError](c.tryCloseLedger(convertToV0(c.newSignedEnvelope(root, op))))
-		checkEqual(t, "error", &engine.UnsupportedError{Ledger: 3, Feature: expected + " at protocol 1"}, actual)
-	}
 }
 
 func TestVersionDifferences(t *testing.T) {
@@ -89,7 +74,7 @@ func TestHeaderUpgrades(t *testing.T) {
 
 func TestMissingFeeSourceAbortsLedger(t *testing.T) {
 	c := newTestChain(t)
-	if err := c.tryCloseLedger(wrapInFeeBump(absent, 200, c.newSignedEnvelope(root, bumpSequence(0)))); !errors.Is(err, apply.ErrInvalidSet) {
-		t.Errorf("expected %v, actual %v", apply.ErrInvalidSet, err)
+	if err := c.tryCloseLedger(wrapInFeeBump(absent, 200, c.newSignedEnvelope(root, bumpSequence(0)))); !errors.Is(err, apply.ErrAborted) {
+		t.Errorf("expected %v, actual %v", apply.ErrAborted, err)
 	}
 }

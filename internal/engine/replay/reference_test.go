@@ -5,17 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/apply"
 	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/engine/replay/state"
@@ -92,6 +89,15 @@ func newEntryMap(entries [][]byte) entryMap {
 func (m entryMap) Get(buffer, key []byte) ([]byte, bool, error) {
 	entry, found := m[string(key)]
 	return append(buffer, entry...), found, nil
+}
+
+func (m entryMap) Scan(keyPrefix []byte, visit func(entry []byte)) error {
+	for key, entry := range m {
+		if bytes.HasPrefix([]byte(key), keyPrefix) {
+			visit(entry)
+		}
+	}
+	return nil
 }
 
 // normalizeChanges sorts changes as stellar-core does before it compares meta.
@@ -222,73 +228,22 @@ func TestCoreLedgerClose(t *testing.T) {
 	}
 }
 
-// adoptRecordedLedger closes a ledger from its recorded meta, which lets a test continue past unsupported operations.
-func adoptRecordedLedger(t *testing.T, c *closer, recorded *recordedLedger) {
-	var changes xdr.LedgerEntryChanges
-	for _, tx := range recorded.Transactions {
-		changes = append(changes, decode[xdr.LedgerEntryChanges](tx.FeeChanges)...)
-	}
-	for _, tx := range recorded.Transactions {
-		meta := decode[xdr.TransactionMeta](tx.Meta).MustV1()
-		changes = append(changes, meta.TxChanges...)
-		for _, operation := range meta.Operations {
-			changes = append(changes, operation.Changes...)
-		}
-	}
-	final := map[string]xdr.LedgerEntryChange{}
-	for _, change := range changes {
-		if change.Type != xdr.LedgerEntryChangeTypeLedgerEntryState {
-			final[string(encode(must(change.LedgerKey())))] = change
-		}
-	}
-	var batch []bucketlist.Change
-	for key, change := range final {
-		_, existed, _ := c.list.Get(nil, []byte(key))
-		switch entry, exists := change.GetLedgerEntry(); {
-		case exists && existed:
-			batch = append(batch, bucketlist.Change{Kind: bucketlist.Live, Data: encode(entry)})
-		case exists:
-			batch = append(batch, bucketlist.Change{Kind: bucketlist.Init, Data: encode(entry)})
-		case existed:
-			batch = append(batch, bucketlist.Change{Kind: bucketlist.Dead, Data: []byte(key)})
-		}
-	}
-	next := must(parseHeader(archive.EncodeHeaderRecord(recorded.Header)))
-	if err := c.list.AddBatch(next.sequence, next.version, batch); err != nil || c.list.Hash() != next.stateHash {
-		t.Fatalf("ledger %d: expected state hash %s, actual %s, error %v", next.sequence, next.stateHash, c.list.Hash(), err)
-	}
-	c.replaceList(c.list.Clone(), &next, recorded.Hash)
-}
-
 func TestHorizonScenarios(t *testing.T) {
-	firstUnsupported := map[string]chain.Sequence{"failed_transactions": 4, "paths_strict_send": 5, "kahuna": 18}
 	paths := must(filepath.Glob(filepath.Join(testutil.GetReferenceDirectory(t), "horizon-scenarios", "*.jsonl")))
 	if len(paths) != 16 {
 		t.Fatalf("expected 16 scenarios, actual %d", len(paths))
 	}
 	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".jsonl")
-		t.Run(name, func(t *testing.T) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
 			replaySession := must(NewEngine(Options{Passphrase: network.TestNetworkPassphrase}, nil).Open(t.Context(), nil))
 			defer replaySession.Close()
-			var firstRefused chain.Sequence
 			for _, recorded := range readJSONValues[recordedLedger](path) {
 				input := recorded.toInput()
 				batch, err := replaySession.Advance(t.Context(), []chain.Ledger{input}, 0)
-				if unsupported, ok := errors.AsType[*engine.UnsupportedError](err); ok && strings.HasPrefix(unsupported.Feature, "operation ") {
-					if firstRefused == 0 {
-						firstRefused = unsupported.Ledger
-					}
-					adoptRecordedLedger(t, replaySession.(*session).closer, &recorded)
-					continue
-				}
 				if err != nil || batch.Ledgers[0].Hash != recorded.Hash {
 					t.Fatalf("ledger %d: expected hash %s, actual error %v", input.Sequence, recorded.Hash, err)
 				}
 				checkRecordedMeta(t, &recorded, &batch.Ledgers[0])
-			}
-			if firstRefused != firstUnsupported[name] {
-				t.Errorf("first unsupported ledger: expected %d, actual %d", firstUnsupported[name], firstRefused)
 			}
 		})
 	}

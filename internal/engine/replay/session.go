@@ -143,7 +143,7 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 		ledger, err = s.closer.closeLedger(input, verifier)
 	}
 	switch {
-	case errors.Is(err, apply.ErrInvalidSet):
+	case errors.Is(err, apply.ErrAborted):
 		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: err.Error()}
 	case err == nil && ledger.Hash != anchored.Hash:
 		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice}

@@ -146,13 +146,11 @@ func TestUnsupportedInput(t *testing.T) {
 		ledger.Transactions, setHash = archive.EncodeLegacyRecord(4, ledger.PreviousHash, [][]byte{encode(c.newSignedEnvelope(alice, op))})
 		return replaceHeader(ledger, func(h *xdr.LedgerHeader) { h.ScpValue.TxSetHash = xdr.Hash(setHash) })
 	}
-	poolShare := xdr.ChangeTrustAsset{Type: xdr.AssetTypeAssetTypePoolShare, LiquidityPool: &xdr.LiquidityPoolParameters{ConstantProduct: &xdr.LiquidityPoolConstantProductParameters{}}}
 	for expected, ledger := range map[string]chain.Ledger{
-		"protocol 20":           replaceHeader(c.ledgers[3], func(h *xdr.LedgerHeader) { h.LedgerVersion = 20 }),
-		"operation Inflation":   withOperation(newOperation(xdr.OperationTypeInflation, nil)),
-		"liquidity pool shares": withOperation(newOperation(xdr.OperationTypeChangeTrust, xdr.ChangeTrustOp{Line: poolShare})),
-		"ledger upgrade 0000000700000001": replaceHeader(c.ledgers[3], func(h *xdr.LedgerHeader) {
-			h.ScpValue.Upgrades = []xdr.UpgradeType{encodeUpgrade(xdr.LedgerUpgradeTypeLedgerUpgradeMaxSorobanTxSetSize, 1)}
+		"protocol 20":                replaceHeader(c.ledgers[3], func(h *xdr.LedgerHeader) { h.LedgerVersion = 20 }),
+		"operation RestoreFootprint": withOperation(newOperation(xdr.OperationTypeRestoreFootprint, xdr.RestoreFootprintOp{})),
+		"protocol 21": replaceHeader(c.ledgers[3], func(h *xdr.LedgerHeader) {
+			h.ScpValue.Upgrades = []xdr.UpgradeType{encodeUpgrade(xdr.LedgerUpgradeTypeLedgerUpgradeVersion, 21)}
 		}),
 	} {
 		batch, err := replayFromGenesis(t, testPassphrase, append(c.listInput(1, 3), ledger))

@@ -2,55 +2,68 @@ package replay
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay/apply"
 )
 
 const (
-	// upgradeBytes is the size of every supported xdr(LedgerUpgrade): a type and a uint32.
+	// upgradeBytes is the size of every xdr(LedgerUpgrade) up to protocol 19: a type and a uint32.
 	upgradeBytes = 8
 	maxUpgrades  = 6
-
-	versionWithLiabilities = 10
-	versionWithHeaderFlags = 18
 )
 
-// applyUpgrade applies an xdr(LedgerUpgrade). It implements the upgrades that change no ledger entry.
-func (h *header) applyUpgrade(upgrade []byte) error {
-	if len(upgrade) != upgradeBytes {
-		return newUnsupportedUpgradeError(upgrade)
+// applyUpgrades applies the upgrades of next's consensus value, and returns the
+// xdr(UpgradeEntryMeta<>). An upgrade that is invalid or fails is skipped.
+func (c *closer) applyUpgrades(next *header) (meta []byte, err error) {
+	meta = append(c.upgradeMeta[:0], emptyList...)
+	for _, upgrade := range next.value.listUpgrades() {
+		upgraded := *next
+		if !upgraded.applyUpgrade(upgrade) {
+			continue
+		}
+		if err := checkProtocol(upgraded.version); err != nil {
+			return nil, err
+		}
+		changes, isApplied, err := c.applier.Upgrade(c.state, c.describeLedger(next), c.describeLedger(&upgraded))
+		if err != nil {
+			return nil, err
+		}
+		if isApplied {
+			*next, meta = upgraded, append(append(meta, upgrade...), changes...)
+			binary.BigEndian.PutUint32(meta, binary.BigEndian.Uint32(meta)+1)
+		}
 	}
-	kind, value := xdr.LedgerUpgradeType(binary.BigEndian.Uint32(upgrade)), binary.BigEndian.Uint32(upgrade[4:])
-	mayHaveOffers := h.idPool > 0
-	switch {
+	c.upgradeMeta = meta
+	return meta, nil
+}
+
+// applyUpgrade changes the header field that an xdr(LedgerUpgrade) names, if the upgrade is valid.
+func (h *header) applyUpgrade(upgrade []byte) (isValid bool) {
+	if len(upgrade) != upgradeBytes {
+		return false
+	}
+	switch kind, value := xdr.LedgerUpgradeType(binary.BigEndian.Uint32(upgrade)), binary.BigEndian.Uint32(upgrade[4:]); {
 	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeVersion && value > h.version:
-		if err := checkProtocol(value); err != nil {
-			return err
-		}
-		if mayHaveOffers && h.version < versionWithLiabilities && value >= versionWithLiabilities {
-			return &engine.UnsupportedError{Feature: "the creation of liabilities for offers"}
-		}
 		h.version = value
 	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeBaseFee && value != 0:
 		h.baseFee = value
 	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeMaxTxSetSize:
 		h.maxTxSetSize = value
 	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeBaseReserve && value != 0:
-		if mayHaveOffers && h.version >= versionWithLiabilities && value > h.baseReserve {
-			return &engine.UnsupportedError{Feature: "a base reserve increase that may remove offers"}
-		}
 		h.baseReserve = value
-	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeFlags && h.version >= versionWithHeaderFlags && value&^xdr.MaskLedgerHeaderFlags == 0:
+	case kind == xdr.LedgerUpgradeTypeLedgerUpgradeFlags && apply.AreHeaderFlagsSupported(h.version) && value&^xdr.MaskLedgerHeaderFlags == 0:
 		h.extension = append(binary.BigEndian.AppendUint32([]byte{0, 0, 0, 1}, value), emptyExtension...)
 	default:
-		return newUnsupportedUpgradeError(upgrade)
+		return false
 	}
-	return nil
+	return true
 }
 
-func newUnsupportedUpgradeError(upgrade []byte) error {
-	return &engine.UnsupportedError{Feature: fmt.Sprintf("ledger upgrade %.32x", upgrade)}
+func (h *header) getFlags() xdr.LedgerHeaderFlags {
+	if len(h.extension) == len(emptyExtension) {
+		return 0
+	}
+	return xdr.LedgerHeaderFlags(binary.BigEndian.Uint32(h.extension[4:]))
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -24,6 +23,7 @@ type verification struct {
 // tracks which signatures were used.
 type signatureChecker struct {
 	verifier      signature.Verifier
+	rules         *rules
 	tx            *envelope.Transaction
 	usedMask      uint32 // bit i is set once signature i counted towards a threshold
 	verifications []verification
@@ -35,7 +35,9 @@ func (c *signatureChecker) reset(tx *envelope.Transaction) {
 	c.tx, c.usedMask, c.verifications = tx, 0, c.verifications[:0]
 }
 
-func (c *signatureChecker) areAllUsed() bool { return c.usedMask == 1<<len(c.tx.Signatures)-1 }
+func (c *signatureChecker) areAllUsed() bool {
+	return c.usedMask == 1<<len(c.tx.Signatures)-1 || c.rules.acceptsAnySignature
+}
 
 // checkAccount reports whether the signatures reach a threshold of the account.
 // An account that does not exist needs the signature of its master key.
@@ -49,7 +51,7 @@ func (c *signatureChecker) checkAccount(id *envelope.AccountID, account state.Ac
 		c.signers = c.signers[:0]
 	}
 	c.signers = account.AppendSigners(c.signers)
-	return c.checkSigners(uint32(account.Threshold(level)))
+	return c.checkSigners(int32(account.Threshold(level)))
 }
 
 // checkExtraSigners reports whether each of keys signed.
@@ -58,17 +60,21 @@ func (c *signatureChecker) checkExtraSigners(keys []envelope.SignerKey) bool {
 	for _, key := range keys {
 		c.signers = append(c.signers, state.Signer{Key: key, Weight: 1})
 	}
-	return len(keys) == 0 || c.checkSigners(uint32(len(keys)))
+	return len(keys) == 0 || c.checkSigners(int32(len(keys)))
 }
 
 // checkSigners adds the weights of c.signers, by key type and then in signature
 // order, and stops at the first match that reaches threshold.
-func (c *signatureChecker) checkSigners(threshold uint32) bool {
-	var weight, typeMask, countedMask uint32
+func (c *signatureChecker) checkSigners(threshold int32) bool {
+	if c.rules.acceptsAnySignature {
+		return true
+	}
+	var weight int32 // unlimited weights wrap around, as in stellar-core
+	var typeMask, countedMask uint32
 	for _, signer := range c.signers {
 		typeMask |= 1 << signer.Key.Type()
 		if signer.Key.Type() == xdr.SignerKeyTypeSignerKeyTypePreAuthTx && *signer.Key.Key() == c.tx.InnerHash {
-			if weight += min(signer.Weight, math.MaxUint8); weight >= threshold {
+			if weight += int32(min(signer.Weight, c.rules.maxSignerWeight)); weight >= threshold {
 				return true
 			}
 		}
@@ -88,7 +94,7 @@ func (c *signatureChecker) checkSigners(threshold uint32) bool {
 				}
 				c.usedMask |= 1 << signatureIndex
 				countedMask |= 1 << signerIndex
-				if weight += min(signer.Weight, math.MaxUint8); weight >= threshold {
+				if weight += int32(min(signer.Weight, c.rules.maxSignerWeight)); weight >= threshold {
 					return true
 				}
 				break

@@ -7,14 +7,14 @@ import (
 	"ledgersync/internal/engine/replay/state"
 )
 
-func (a *Applier) applyBumpSequence(op *envelope.Operation, source state.Account) xdr.BumpSequenceResultCode {
+func (a *Applier) applyBumpSequence(op *envelope.Operation, source state.Account) operationResult {
 	bumpTo := op.Amount
 	if bumpTo < 0 {
-		return xdr.BumpSequenceResultCodeBumpSequenceBadSeq
+		return newResult(xdr.BumpSequenceResultCodeBumpSequenceBadSeq)
 	}
 	a.stampSequence(source)
 	if bumpTo > source.Sequence() {
 		source.SetSequence(bumpTo)
 	}
-	return xdr.BumpSequenceResultCodeBumpSequenceSuccess
+	return operationResult{}
 }

@@ -1,19 +1,15 @@
 package apply
 
 import (
-	"errors"
 	"fmt"
 	"math"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/engine/replay/state"
 )
 
 // surgeMarginOperations is how close to maxTxSetSize a set must be for surge pricing.
 const surgeMarginOperations = 100
-
-// ErrInvalidSet reports a transaction set on which stellar-core aborts the ledger.
-var ErrInvalidSet = errors.New("invalid transaction set")
 
 // ComputeBaseFee returns the fee for each operation of a set: the header's base
 // fee or, if the set is nearly full, its lowest bid for an operation.
@@ -37,53 +33,45 @@ func ComputeBaseFee(baseFee, maxTxSetSize uint32, transactions []*envelope.Trans
 	return lowestBid
 }
 
-func (a *Applier) computeFee(bid, operationCount int64) int64 {
+func (a *Applier) computeFee(baseFee, bid, operationCount int64) int64 {
 	operationCount = max(1, operationCount)
-	if !a.rules.hasSurgePricing || a.chargedBaseFee > bid/operationCount {
+	if !a.rules.hasSurgePricing || baseFee > bid/operationCount {
 		return bid
 	}
-	return a.chargedBaseFee * operationCount
+	return baseFee * operationCount
 }
 
-func (a *Applier) chargeFees(transactions []*envelope.Transaction) (total int64, err error) {
-	a.fees, a.feeMeta = a.fees[:0], a.feeMeta[:0]
-	clear(a.futureSequenceAccounts)
-	for _, tx := range transactions {
-		if feature := a.rules.findRestriction(tx); feature != "" {
-			return 0, &engine.UnsupportedError{Feature: feature}
-		}
-		charged, err := a.chargeFee(tx)
-		if err != nil {
-			return 0, fmt.Errorf("charge the fee of transaction %s: %w", tx.Hash, err)
-		}
-		total += charged
-		a.feeMeta = a.endStepAsList(a.feeMeta)
-		a.state.Commit()
-		a.fees = append(a.fees, feeRecord{charged: charged, metaEnd: len(a.feeMeta)})
-		if a.rules.hasV2Preconditions && tx.Sequence >= a.getStartingSequence() {
-			a.futureSequenceAccounts[*tx.Source] = struct{}{}
-		}
-	}
-	return total, nil
-}
-
-func (a *Applier) chargeFee(tx *envelope.Transaction) (int64, error) {
+// ChargeFee charges the fee of tx at baseFee for each operation, and commits it. changes is the
+// xdr(LedgerEntryChanges), valid until the next call. After an error, ledgerState must be discarded.
+func (a *Applier) ChargeFee(ledgerState *state.State, tx *envelope.Transaction, baseFee int64) (fee Fee, changes []byte, err error) {
+	a.state = ledgerState
 	account := a.state.LoadAccount(tx.FeeSource)
 	switch {
 	case a.state.Err() != nil:
-		return 0, a.state.Err()
+		err = a.state.Err()
 	case !account.Exists():
-		return 0, fmt.Errorf("%w: fee source %x does not exist", ErrInvalidSet, *tx.FeeSource)
+		err = fmt.Errorf("%w: fee source %x does not exist", ErrAborted, *tx.FeeSource)
 	case tx.FeeBid < 0:
-		return 0, fmt.Errorf("%w: fee bid %d is negative", ErrInvalidSet, tx.FeeBid)
+		err = fmt.Errorf("%w: fee bid %d is negative", ErrAborted, tx.FeeBid)
+	case tx.IsFeeBump() && !a.rules.hasV1Envelopes:
+		err = fmt.Errorf("%w: protocol %d has no fee bumps", ErrAborted, a.rules.version)
+	case a.rules.consumesSequenceWithFee && account.Sequence()+1 != tx.Sequence:
+		err = fmt.Errorf("%w: sequence number %d does not follow %d", ErrAborted, tx.Sequence, account.Sequence())
 	}
-	charged := min(a.computeFee(tx.FeeBid, tx.CountFeeOperations()), account.Balance())
+	if err != nil {
+		return Fee{}, nil, fmt.Errorf("charge the fee of transaction %s: %w", tx.Hash, err)
+	}
+	charged := min(a.computeFee(baseFee, tx.FeeBid, tx.CountFeeOperations()), account.Balance())
 	account.SetBalance(account.Balance() - charged)
-	if a.rules.isLegacy {
-		if account.Sequence()+1 != tx.Sequence {
-			return 0, fmt.Errorf("%w: sequence number %d does not follow %d", ErrInvalidSet, tx.Sequence, account.Sequence())
-		}
+	a.state.FeePool += charged
+	if a.rules.consumesSequenceWithFee {
 		account.SetSequence(tx.Sequence)
 	}
-	return charged, nil
+	if a.rules.hasV2Preconditions && tx.Sequence >= a.getStartingSequence() {
+		a.futureSequenceAccounts[*tx.Source] = struct{}{}
+	}
+	metaStart := len(a.feeMeta)
+	a.feeMeta = a.endStepAsList(a.feeMeta)
+	a.state.Commit()
+	return Fee{BaseFee: baseFee, Charged: charged, metaEnd: len(a.feeMeta)}, a.feeMeta[metaStart:], nil
 }

@@ -8,27 +8,37 @@ import (
 )
 
 func (a *Applier) applyManageData(op *envelope.Operation, source state.Account) operationResult {
-	if len(op.DataName) == 0 || !isPrintableASCII(op.DataName) {
+	switch {
+	case !a.rules.hasDataEntries:
+		return newResult(xdr.ManageDataResultCodeManageDataNotSupportedYet)
+	case !isDataNameValid(op.DataName):
 		return newResult(xdr.ManageDataResultCodeManageDataInvalidName)
 	}
+	require(!a.rules.abortsManageData, "the protocol executes ManageData")
 	data := a.state.LoadData(op.Source, op.DataName)
 	if op.DataValue == nil {
 		if !data.Exists() {
 			return newResult(xdr.ManageDataResultCodeManageDataNameNotFound)
 		}
-		data.Remove()
-		source.AddSubentries(-1)
+		a.openSource(source)
+		a.deleteSubentry(source, data.Entry)
 		return operationResult{}
 	}
 	if !data.Exists() {
-		if result := a.checkNewSubentry(source, newResult(xdr.ManageDataResultCodeManageDataLowReserve)); !result.isSuccess() {
-			return result
+		a.openSource(source)
+		sponsor, outcome := a.reserveSubentry(source, 1)
+		if outcome != reserveGranted {
+			return getReserveResult(outcome, xdr.ManageDataResultCodeManageDataLowReserve)
 		}
-		source.AddSubentries(1)
+		if data.Create(); sponsor != nil {
+			data.SetSponsor(sponsor)
+		}
 	}
 	data.SetValue(op.DataValue)
 	return operationResult{}
 }
+
+func isDataNameValid(name []byte) bool { return len(name) > 0 && isPrintableASCII(name) }
 
 func isPrintableASCII(text []byte) bool {
 	for _, c := range text {

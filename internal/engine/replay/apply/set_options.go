@@ -23,7 +23,7 @@ func (a *Applier) applySetOptions(op *envelope.Operation, source state.Account) 
 	if code := a.validateOptions(op); code != xdr.SetOptionsResultCodeSetOptionsSuccess {
 		return newResult(code)
 	}
-	source.Touch()
+	a.openSource(source)
 	if options.InflationDestination != nil {
 		if !a.state.LoadAccount(options.InflationDestination).Exists() {
 			return newResult(xdr.SetOptionsResultCodeSetOptionsInvalidInflation)
@@ -36,7 +36,7 @@ func (a *Applier) applySetOptions(op *envelope.Operation, source state.Account) 
 			return newResult(xdr.SetOptionsResultCodeSetOptionsCantChange)
 		}
 		flags := source.Flags()&^cleared | set
-		if flags.IsAuthClawbackEnabled() && !flags.IsAuthRevocable() {
+		if a.rules.hasClawback && flags.IsAuthClawbackEnabled() && !flags.IsAuthRevocable() {
 			return newResult(xdr.SetOptionsResultCodeSetOptionsAuthRevocableRequired)
 		}
 		source.SetFlags(flags)
@@ -65,7 +65,7 @@ func (a *Applier) validateOptions(op *envelope.Operation) xdr.SetOptionsResultCo
 		return xdr.SetOptionsResultCodeSetOptionsBadFlags
 	case max(thresholds[0].Value, thresholds[1].Value, thresholds[2].Value, thresholds[3].Value) > math.MaxUint8:
 		return xdr.SetOptionsResultCodeSetOptionsThresholdOutOfRange
-	case options.SignerKey != nil && (options.SignerWeight > math.MaxUint8 || !a.isSignerKeyValid(options.SignerKey, op.Source)):
+	case options.SignerKey != nil && (options.SignerWeight > a.rules.maxSignerWeight || !a.isSignerKeyValid(options.SignerKey, op.Source)):
 		return xdr.SetOptionsResultCodeSetOptionsBadSigner
 	case !isPrintableASCII(options.HomeDomain):
 		return xdr.SetOptionsResultCodeSetOptionsInvalidHomeDomain
@@ -80,22 +80,36 @@ func (a *Applier) isSignerKeyValid(key envelope.SignerKey, account *envelope.Acc
 	case xdr.SignerKeyTypeSignerKeyTypeEd25519SignedPayload:
 		return a.rules.hasV2Preconditions && !key.HasEmptyPayload()
 	}
-	return true
+	return a.rules.hasHashSigners
 }
 
 func (a *Applier) changeSigner(account state.Account, key envelope.SignerKey, weight uint32) operationResult {
-	if weight == 0 {
-		account.RemoveSigner(key)
-		return operationResult{}
-	}
-	if !account.HasSigner(key) {
-		if account.SignerCount() == state.MaxSigners {
-			return newResult(xdr.SetOptionsResultCodeSetOptionsTooManySigners)
+	index, exists := account.FindSigner(key)
+	switch {
+	case exists && weight == 0:
+		a.removeSigner(account, index)
+	case exists:
+		account.SetSigner(key, weight)
+	case weight == 0:
+	case account.SignerCount() == state.MaxSigners:
+		return newResult(xdr.SetOptionsResultCodeSetOptionsTooManySigners)
+	default:
+		// The signer is inserted before the reserve is checked, so a stale source keeps it after a failure.
+		savepoint := a.state.CreateSavepoint()
+		account.SetSigner(key, weight)
+		sponsor, outcome := a.addSubentry(account, 1, a.getAvailableBalance(account) >= int64(a.ledger.BaseReserve))
+		if outcome != reserveGranted {
+			a.rollBack(savepoint)
+			return getReserveResult(outcome, xdr.SetOptionsResultCodeSetOptionsLowReserve)
 		}
-		if result := a.checkNewSubentry(account, newResult(xdr.SetOptionsResultCodeSetOptionsLowReserve)); !result.isSuccess() {
-			return result
+		if sponsor != nil {
+			account.SetSignerSponsor(index, sponsor)
 		}
 	}
-	account.SetSigner(key, weight)
 	return operationResult{}
+}
+
+func (a *Applier) removeSigner(account state.Account, index int) {
+	a.removeSubentry(account, account.SignerSponsor(index), 1)
+	account.RemoveSigner(index)
 }

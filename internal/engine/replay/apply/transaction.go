@@ -1,13 +1,10 @@
 package apply
 
 import (
-	"slices"
-
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/state"
-	"ledgersync/internal/stellar/chain"
 )
 
 const (
@@ -16,94 +13,127 @@ const (
 	changesBeforeOffset = 4
 )
 
-// applyTransaction executes tx, appends its result pair to a.results and
-// writes its meta to a.transactionMeta.
-func (a *Applier) applyTransaction(tx *envelope.Transaction, feeCharged int64) (isSuccess bool) {
+// applyTransaction executes a.tx, appends its result pair to a.results and writes its meta to a.transactionMeta.
+func (a *Applier) applyTransaction(fee Fee) {
+	tx := a.tx
 	a.transactionMeta = appendMetaUint32(appendMetaUint32(a.transactionMeta[:0], transactionMetaVersion), 0)
-	a.operationResults = slices.Grow(a.operationResults[:0], len(tx.Operations))[:len(tx.Operations)]
-	clear(a.operationResults)
-
+	a.operationResults, a.sponsorships = a.operationResults[:0], a.sponsorships[:0]
 	if tx.IsFeeBump() {
 		if feeSource := a.state.LoadAccount(tx.FeeSource); feeSource.Exists() {
 			feeSource.Touch()
-			removePreAuthorizedSigner(feeSource, &tx.Hash)
+			a.removePreAuthorizedSigner(feeSource, &tx.Hash)
 		}
 		a.transactionMeta = a.endStep(a.transactionMeta, changesBeforeOffset)
 	}
 	source := a.state.LoadAccount(tx.Source)
-	code := a.validateTransaction(tx, source)
+	code := a.validateTransaction(source)
 	a.transactionMeta = a.endStep(a.transactionMeta, changesBeforeOffset)
-	a.state.Commit()
 
-	operationsOffset := len(a.transactionMeta)
-	if code == xdr.TransactionResultCodeTxSuccess && !a.applyOperations(tx, source) {
-		code = xdr.TransactionResultCodeTxFailed
+	operationsOffset, savepoint := len(a.transactionMeta), a.state.CreateSavepoint()
+	if code == xdr.TransactionResultCodeTxSuccess && catchInternalError(func() { code = a.applyOperations(source) }) {
+		code = xdr.TransactionResultCodeTxInternalError
 	}
-	if isSuccess = code == xdr.TransactionResultCodeTxSuccess; !isSuccess {
-		a.transactionMeta = appendMetaUint32(a.transactionMeta[:operationsOffset], 0)
+	if code != xdr.TransactionResultCodeTxSuccess {
+		a.state.RollBack(savepoint)
+		// Both operations and txChangesAfter are empty.
+		a.transactionMeta = appendMetaUint32(appendMetaUint32(a.transactionMeta[:operationsOffset], 0), 0)
 	}
-	a.transactionMeta = appendMetaUint32(a.transactionMeta, 0) // txChangesAfter
-	a.appendResultPair(tx, feeCharged, code)
-	return isSuccess
+	a.state.Commit()
+	a.appendResultPair(fee, code)
 }
 
-// applyOperations runs every operation, even after a failure, and commits their changes if all succeeded.
-func (a *Applier) applyOperations(tx *envelope.Transaction, transactionSource state.Account) (isSuccess bool) {
-	isSuccess = true
-	a.transactionMeta = appendMetaUint32(a.transactionMeta, uint32(len(tx.Operations)))
-	for index := range tx.Operations {
-		op := &tx.Operations[index]
-		result := a.applyOperation(op, a.loadOperationSource(op, transactionSource))
-		a.operationResults[index] = result
+// applyOperations runs every operation, even after a failure. The caller discards the changes unless the result is txSUCCESS.
+func (a *Applier) applyOperations(transactionSource state.Account) xdr.TransactionResultCode {
+	code := xdr.TransactionResultCodeTxSuccess
+	a.copySource(transactionSource)
+	a.transactionMeta = appendMetaUint32(a.transactionMeta, uint32(len(a.tx.Operations)))
+	for a.operationIndex = range a.tx.Operations {
+		op, savepoint := &a.tx.Operations[a.operationIndex], a.state.CreateSavepoint()
+		a.payload = a.payload[:0]
+		result := a.applyOperation(op, a.findOperationSource(op, transactionSource))
+		a.detachSource()
+		a.appendOperationResult(op, result)
 		if !result.isSuccess() {
-			isSuccess = false
+			code = xdr.TransactionResultCodeTxFailed
 			if a.rules.rollsBackFailedOperation {
-				a.state.RollBackStep()
+				a.state.RollBack(savepoint)
 			}
 		}
-		a.transactionMeta = a.endStepAsList(a.transactionMeta)
+		if code == xdr.TransactionResultCodeTxSuccess {
+			a.transactionMeta = a.endStepAsList(a.transactionMeta)
+		}
 	}
-	if !isSuccess {
-		a.state.RollBack()
+	switch {
+	case code != xdr.TransactionResultCodeTxSuccess:
+		return code
+	case len(a.sponsorships) > 0:
+		return xdr.TransactionResultCodeTxBadSponsorship
+	case a.rules.checksSignaturesLate:
+		if !a.signatures.areAllUsed() {
+			return xdr.TransactionResultCodeTxBadAuthExtra
+		}
+		a.removePreAuthorizedSigners(transactionSource)
 	}
-	a.state.Commit()
-	return isSuccess
+	a.transactionMeta = a.endStepAsList(a.transactionMeta) // txChangesAfter
+	return code
 }
 
-func (a *Applier) loadOperationSource(op *envelope.Operation, transactionSource state.Account) state.Account {
+// findOperationSource returns the stored source account of op. See openSource.
+func (a *Applier) findOperationSource(op *envelope.Operation, transactionSource state.Account) state.Account {
 	if op.HasSource {
 		return a.state.LoadAccount(op.Source)
 	}
 	return transactionSource
 }
 
-func (a *Applier) applyOperation(op *envelope.Operation, source state.Account) operationResult {
-	if !source.Exists() {
-		return operationResult{code: xdr.OperationResultCodeOpNoAccount}
+func (a *Applier) checkOperationSource(op *envelope.Operation, source state.Account) xdr.OperationResultCode {
+	if a.isSourceStale(source) {
+		defer a.rollBack(a.state.CreateSavepoint())
+		a.openSource(source)
 	}
-	switch op.Type {
-	case xdr.OperationTypeCreateAccount:
-		return newResult(a.applyCreateAccount(op, source))
-	case xdr.OperationTypePayment:
-		return newResult(a.applyPayment(op, source))
-	case xdr.OperationTypeChangeTrust:
-		return a.applyChangeTrust(op, source)
-	case xdr.OperationTypeManageData:
-		return a.applyManageData(op, source)
-	case xdr.OperationTypeAccountMerge:
-		return a.applyAccountMerge(op, source)
-	case xdr.OperationTypeBumpSequence:
-		return newResult(a.applyBumpSequence(op, source))
-	case xdr.OperationTypeSetOptions:
-		return a.applySetOptions(op, source)
+	switch {
+	case !source.Exists():
+		return xdr.OperationResultCodeOpNoAccount
+	case a.rules.checksSignaturesLate && !a.signatures.checkAccount(op.Source, source, getThresholdLevel(op)):
+		return xdr.OperationResultCodeOpBadAuth
 	}
-	panic("the envelope parser accepted " + envelope.FormatOperationType(op.Type))
+	return xdr.OperationResultCodeOpInner
 }
 
-func removePreAuthorizedSigner(account state.Account, transactionHash *chain.Hash) {
-	if account.Exists() && account.SignerCount() > 0 {
-		key := [4 + len(transactionHash)]byte{3: byte(xdr.SignerKeyTypeSignerKeyTypePreAuthTx)}
-		copy(key[4:], transactionHash[:])
-		account.RemoveSigner(key[:])
+// operationFunctions is indexed by operation type. Each function may append the body of its result to Applier.payload.
+var operationFunctions = [...]func(*Applier, *envelope.Operation, state.Account) operationResult{
+	xdr.OperationTypeCreateAccount:                 (*Applier).applyCreateAccount,
+	xdr.OperationTypePayment:                       (*Applier).applyPayment,
+	xdr.OperationTypePathPaymentStrictReceive:      (*Applier).applyPathPaymentStrictReceive,
+	xdr.OperationTypeManageSellOffer:               (*Applier).applyManageSellOffer,
+	xdr.OperationTypeCreatePassiveSellOffer:        (*Applier).applyCreatePassiveSellOffer,
+	xdr.OperationTypeSetOptions:                    (*Applier).applySetOptions,
+	xdr.OperationTypeChangeTrust:                   (*Applier).applyChangeTrust,
+	xdr.OperationTypeAllowTrust:                    (*Applier).applyAllowTrust,
+	xdr.OperationTypeAccountMerge:                  (*Applier).applyAccountMerge,
+	xdr.OperationTypeInflation:                     (*Applier).applyInflation,
+	xdr.OperationTypeManageData:                    (*Applier).applyManageData,
+	xdr.OperationTypeBumpSequence:                  (*Applier).applyBumpSequence,
+	xdr.OperationTypeManageBuyOffer:                (*Applier).applyManageBuyOffer,
+	xdr.OperationTypePathPaymentStrictSend:         (*Applier).applyPathPaymentStrictSend,
+	xdr.OperationTypeCreateClaimableBalance:        (*Applier).applyCreateClaimableBalance,
+	xdr.OperationTypeClaimClaimableBalance:         (*Applier).applyClaimClaimableBalance,
+	xdr.OperationTypeBeginSponsoringFutureReserves: (*Applier).applyBeginSponsoring,
+	xdr.OperationTypeEndSponsoringFutureReserves:   (*Applier).applyEndSponsoring,
+	xdr.OperationTypeRevokeSponsorship:             (*Applier).applyRevokeSponsorship,
+	xdr.OperationTypeClawback:                      (*Applier).applyClawback,
+	xdr.OperationTypeClawbackClaimableBalance:      (*Applier).applyClawbackClaimableBalance,
+	xdr.OperationTypeSetTrustLineFlags:             (*Applier).applySetTrustLineFlags,
+	xdr.OperationTypeLiquidityPoolDeposit:          (*Applier).applyPoolDeposit,
+	xdr.OperationTypeLiquidityPoolWithdraw:         (*Applier).applyPoolWithdraw,
+}
+
+func (a *Applier) applyOperation(op *envelope.Operation, source state.Account) operationResult {
+	if !a.rules.isOperationSupported(op.Type, a.ledger.Flags) {
+		return newOuterResult(xdr.OperationResultCodeOpNotSupported)
 	}
+	if code := a.checkOperationSource(op, source); code != xdr.OperationResultCodeOpInner {
+		return newOuterResult(code)
+	}
+	return operationFunctions[op.Type](a, op, source)
 }

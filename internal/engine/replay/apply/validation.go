@@ -8,39 +8,61 @@ import (
 
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/state"
+	"ledgersync/internal/stellar/chain"
 )
 
 // validateTransaction runs the checks that precede the operations. It consumes
 // the sequence number and pre-authorized signers where the rules require it.
-func (a *Applier) validateTransaction(tx *envelope.Transaction, source state.Account) xdr.TransactionResultCode {
+func (a *Applier) validateTransaction(source state.Account) xdr.TransactionResultCode {
+	tx := a.tx
 	a.signatures.reset(tx)
 	code := a.checkBeforeSequence(tx, source)
 	if code == xdr.TransactionResultCodeTxSuccess {
 		code = a.checkAfterSequence(tx, source)
-		if !a.rules.isLegacy {
+		if !a.rules.consumesSequenceWithFee {
 			source.SetSequence(tx.Sequence)
 			a.stampSequence(source)
 		}
 	}
-
+	if a.rules.checksSignaturesLate {
+		return code
+	}
 	checksOperations := code == xdr.TransactionResultCodeTxSuccess ||
 		code == xdr.TransactionResultCodeTxInsufficientBalance && !a.rules.removesSignersOnFailure
 	if checksOperations {
-		if !a.checkOperationSignatures(tx, source) {
+		if !a.checkOperationSignatures(source) {
 			code = xdr.TransactionResultCodeTxFailed
 		} else if !a.signatures.areAllUsed() {
 			code = xdr.TransactionResultCodeTxBadAuthExtra
 		}
 	}
 	if checksOperations || a.rules.removesSignersOnFailure {
-		removePreAuthorizedSigner(source, &tx.InnerHash)
-		for index := range tx.Operations {
-			if op := &tx.Operations[index]; op.HasSource {
-				removePreAuthorizedSigner(a.state.LoadAccount(op.Source), &tx.InnerHash)
-			}
-		}
+		a.removePreAuthorizedSigners(source)
 	}
 	return code
+}
+
+// removePreAuthorizedSigners removes the transaction's hash from the signers of all its source accounts.
+func (a *Applier) removePreAuthorizedSigners(source state.Account) {
+	if a.rules.acceptsAnySignature {
+		return
+	}
+	a.removePreAuthorizedSigner(source, &a.tx.InnerHash)
+	for index := range a.tx.Operations {
+		if op := &a.tx.Operations[index]; op.HasSource {
+			a.removePreAuthorizedSigner(a.state.LoadAccount(op.Source), &a.tx.InnerHash)
+		}
+	}
+}
+
+func (a *Applier) removePreAuthorizedSigner(account state.Account, transactionHash *chain.Hash) {
+	if account.Exists() && account.SignerCount() > 0 {
+		key := [4 + len(transactionHash)]byte{3: byte(xdr.SignerKeyTypeSignerKeyTypePreAuthTx)}
+		copy(key[4:], transactionHash[:])
+		if index, isFound := account.FindSigner(key[:]); isFound {
+			a.removeSigner(account, index)
+		}
+	}
 }
 
 func (a *Applier) stampSequence(account state.Account) {
@@ -70,7 +92,7 @@ func (a *Applier) checkBeforeSequence(tx *envelope.Transaction, source state.Acc
 		return xdr.TransactionResultCodeTxInsufficientFee
 	case !source.Exists():
 		return xdr.TransactionResultCodeTxNoAccount
-	case !a.rules.isLegacy && !a.isSequenceValid(tx, source.Sequence()):
+	case !a.rules.consumesSequenceWithFee && !a.isSequenceValid(tx, source.Sequence()):
 		return xdr.TransactionResultCodeTxBadSeq
 	}
 	return xdr.TransactionResultCodeTxSuccess
@@ -103,18 +125,10 @@ func (a *Applier) checkAfterSequence(tx *envelope.Transaction, source state.Acco
 	case !a.signatures.checkAccount(tx.Source, source, xdr.ThresholdIndexesThresholdLow),
 		!a.signatures.checkExtraSigners(tx.Preconditions.ExtraSigners):
 		return xdr.TransactionResultCodeTxBadAuth
-	case !tx.IsFeeBump() && a.getAvailableBalance(source) < a.getUnpaidFee(tx):
+	case !tx.IsFeeBump() && a.getAvailableBalance(source) < choose(a.rules.countsFeeTwice, tx.FeeBid, 0):
 		return xdr.TransactionResultCodeTxInsufficientBalance
 	}
 	return xdr.TransactionResultCodeTxSuccess
-}
-
-// getUnpaidFee returns the amount that must be available. Legacy protocols count the paid fee again.
-func (a *Applier) getUnpaidFee(tx *envelope.Transaction) int64 {
-	if a.rules.isLegacy {
-		return tx.FeeBid
-	}
-	return 0
 }
 
 func (a *Applier) isTooEarlyForAccount(conditions *envelope.Preconditions, source state.Account) bool {
@@ -124,13 +138,22 @@ func (a *Applier) isTooEarlyForAccount(conditions *envelope.Preconditions, sourc
 		gap > a.ledger.Sequence || a.ledger.Sequence-gap < stampLedger
 }
 
-// checkOperationSignatures checks every operation against the state before the first one.
-func (a *Applier) checkOperationSignatures(tx *envelope.Transaction, transactionSource state.Account) (areValid bool) {
+// checkOperationSignatures checks every operation against the state before the
+// first one. After a failure it has written the results of all operations.
+func (a *Applier) checkOperationSignatures(transactionSource state.Account) (areValid bool) {
+	operations := a.tx.Operations
 	areValid = true
-	for index := range tx.Operations {
-		op := &tx.Operations[index]
-		if !a.signatures.checkAccount(op.Source, a.loadOperationSource(op, transactionSource), getThresholdLevel(op)) {
-			a.operationResults[index].code = xdr.OperationResultCodeOpBadAuth
+	for index := range operations {
+		op := &operations[index]
+		isValid := a.signatures.checkAccount(op.Source, a.findOperationSource(op, transactionSource), getThresholdLevel(op))
+		switch {
+		case isValid && !areValid:
+			a.appendUnexecutedResult(op)
+		case !isValid:
+			for earlier := 0; areValid && earlier < index; earlier++ {
+				a.appendUnexecutedResult(&operations[earlier])
+			}
+			a.appendOperationResult(op, newOuterResult(xdr.OperationResultCodeOpBadAuth))
 			areValid = false
 		}
 	}
@@ -138,11 +161,16 @@ func (a *Applier) checkOperationSignatures(tx *envelope.Transaction, transaction
 }
 
 func getThresholdLevel(op *envelope.Operation) xdr.ThresholdIndexes {
-	switch {
-	case op.Type == xdr.OperationTypeBumpSequence:
+	switch op.Type {
+	case xdr.OperationTypeBumpSequence, xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags,
+		xdr.OperationTypeInflation, xdr.OperationTypeClaimClaimableBalance:
 		return xdr.ThresholdIndexesThresholdLow
-	case op.Type == xdr.OperationTypeAccountMerge, op.Type == xdr.OperationTypeSetOptions && changesAuthorization(op.Options):
+	case xdr.OperationTypeAccountMerge:
 		return xdr.ThresholdIndexesThresholdHigh
+	case xdr.OperationTypeSetOptions:
+		if changesAuthorization(op.Options) {
+			return xdr.ThresholdIndexesThresholdHigh
+		}
 	}
 	return xdr.ThresholdIndexesThresholdMed
 }

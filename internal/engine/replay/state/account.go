@@ -1,8 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
-
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay/envelope"
@@ -21,17 +19,16 @@ const (
 
 // Sizes of the account extensions, each from its discriminant up to the next one.
 const (
-	extensionV1Bytes = 4 + 8 + 8
 	extensionV2Bytes = 4 + 4 + 4 + 4 // without the elements of signerSponsoringIDs
 	extensionV3Bytes = 4 + 4 + 4 + 8
 )
 
 // Account accesses an account entry.
-type Account struct{ handle }
+type Account struct{ Entry }
 
 // LoadAccount returns the accessor of an account, which may not exist.
 func (s *State) LoadAccount(id *envelope.AccountID) Account {
-	return Account{s.load(s.startKey(xdr.LedgerEntryTypeAccount, id))}
+	return Account{s.Load(s.startKey(xdr.LedgerEntryTypeAccount, id))}
 }
 
 // Create creates the account with master weight 1 and no extensions.
@@ -55,22 +52,20 @@ func (a Account) Sequence() int64 { return a.getInt64(sequenceOffset) }
 func (a Account) SetSequence(sequence int64) { a.setInt64(sequenceOffset, sequence) }
 
 // SubentryCount returns numSubEntries.
-func (a Account) SubentryCount() int { return int(a.getUint32(subentryCountOffset)) }
+func (a Account) SubentryCount() int64 { return int64(a.getUint32(subentryCountOffset)) }
 
 // AddSubentries adds delta to numSubEntries.
-func (a Account) AddSubentries(delta int) {
+func (a Account) AddSubentries(delta int64) {
 	a.setUint32(subentryCountOffset, uint32(a.SubentryCount()+delta))
 }
 
 func (a Account) getFlagsOffset() int {
-	return inflationOffset + 4 + 36*int(a.getUint32(inflationOffset))
+	return inflationOffset + a.getOptionalAccountIDBytes(inflationOffset)
 }
 
 // SetInflationDestination sets inflationDest.
 func (a Account) SetInflationDestination(id *envelope.AccountID) {
-	field := [4 + 36]byte{3: 1}
-	copy(field[8:], id[:])
-	a.replaceBytes(inflationOffset, a.getFlagsOffset(), field[:])
+	a.replaceBytes(inflationOffset, a.getFlagsOffset(), appendOptionalAccountID(make([]byte, 0, 4+36), id))
 }
 
 // Flags returns the account flags.
@@ -104,72 +99,79 @@ func (a Account) SetThreshold(index xdr.ThresholdIndexes, value uint8) {
 // Liabilities returns the native liabilities.
 func (a Account) Liabilities() Liabilities { return a.getLiabilities(a.getExtensionOffset()) }
 
-// findExtension returns the highest extension version of the account, up to
-// maxVersion, and the offset of the discriminant that follows that version's fields.
-// For version 3 it returns the end of the AccountEntry.
-func (a Account) findExtension(maxVersion int) (version, offset int) {
-	for offset = a.getExtensionOffset(); version < maxVersion && a.getUint32(offset) != 0; version++ {
-		switch version {
-		case 0:
-			offset += extensionV1Bytes
-		case 1:
-			// Without sponsorship, every element of signerSponsoringIDs is null.
-			offset += extensionV2Bytes + 4*int(a.getUint32(offset+extensionV2Bytes-4))
-		default:
-			offset += extensionV3Bytes
-		}
-	}
-	return version, offset
+// SetLiabilities sets the native liabilities, and creates extension V1 if it is missing.
+func (a Account) SetLiabilities(liabilities Liabilities) {
+	a.setLiabilities(a.getExtensionOffset(), liabilities)
 }
 
-// inspectExtensions returns the end of the AccountEntry, unless the account sponsors or is sponsored.
-func (a Account) inspectExtensions() (end int, isSponsorshipUsed bool) {
-	if version, offset := a.findExtension(1); version == 1 && a.getUint32(offset) != 0 {
-		if a.getInt64(offset+4) != 0 { // numSponsored and numSponsoring
-			return 0, true
-		}
-		for index := range int(a.getUint32(offset + extensionV2Bytes - 4)) {
-			if a.getUint32(offset+extensionV2Bytes+4*index) != 0 {
-				return 0, true
-			}
-		}
+// findExtensionV2 returns the offset of the discriminant of extension V2, or 0 if there is no such extension.
+func (a Account) findExtensionV2() int {
+	if offset := a.getExtensionOffset(); a.getUint32(offset) != 0 && a.getUint32(offset+extensionV1Bytes) != 0 {
+		return offset + extensionV1Bytes
 	}
-	version, end := a.findExtension(3)
-	if version < 3 {
-		end += 4
+	return 0
+}
+
+// HasExtensionV2 reports whether the account has the extension for sponsorship.
+func (a Account) HasExtensionV2() bool { return a.findExtensionV2() != 0 }
+
+// ensureExtensionV2 creates the missing extensions up to V2, and returns its offset.
+func (a Account) ensureExtensionV2() int {
+	offset := a.getExtensionOffset()
+	a.ensureExtension(offset, 1, extensionV1Bytes)
+	if offset += extensionV1Bytes; a.getUint32(offset) == 0 {
+		a.ensureExtension(offset, 2, extensionV2Bytes+4*a.SignerCount())
+		a.setUint32(offset+extensionV2Bytes-4, uint32(a.SignerCount()))
 	}
-	return end, false
+	return offset
+}
+
+// SponsorshipCounts returns numSponsored and numSponsoring.
+func (a Account) SponsorshipCounts() (sponsored, sponsoring int64) {
+	offset := a.findExtensionV2()
+	if offset == 0 {
+		return 0, 0
+	}
+	return int64(a.getUint32(offset + 4)), int64(a.getUint32(offset + 8))
+}
+
+// AddSponsorshipCounts adds to numSponsored and numSponsoring, and creates the missing extensions.
+func (a Account) AddSponsorshipCounts(sponsored, sponsoring int64) {
+	offset := a.ensureExtensionV2()
+	a.setUint32(offset+4, a.getUint32(offset+4)+uint32(sponsored))
+	a.setUint32(offset+8, a.getUint32(offset+8)+uint32(sponsoring))
+}
+
+// findSignerSponsor returns the offset of an element of signerSponsoringIDs in the extension V2 at extensionOffset.
+func (a Account) findSignerSponsor(extensionOffset, signerIndex int) int {
+	offset := extensionOffset + extensionV2Bytes
+	for range signerIndex {
+		offset += a.getOptionalAccountIDBytes(offset)
+	}
+	return offset
+}
+
+func (a Account) getOptionalAccountIDBytes(offset int) int { return 4 + 36*int(a.getUint32(offset)) }
+
+// skipExtensionV2 returns the offset of the discriminant of extension V3.
+func (a Account) skipExtensionV2(offset int) int {
+	return a.findSignerSponsor(offset, int(a.getUint32(offset+extensionV2Bytes-4)))
 }
 
 // SequenceStamp returns seqLedger and seqTime, which are zero without extension V3.
 func (a Account) SequenceStamp() (ledgerSequence uint32, closeTime uint64) {
-	version, end := a.findExtension(3)
-	if version < 3 {
-		return 0, 0
+	if offset := a.findExtensionV2(); offset != 0 {
+		if offset = a.skipExtensionV2(offset); a.getUint32(offset) != 0 {
+			return a.getUint32(offset + 8), uint64(a.getInt64(offset + 12))
+		}
 	}
-	return a.getUint32(end - 12), uint64(a.getInt64(end - 8))
+	return 0, 0
 }
 
 // SetSequenceStamp sets seqLedger and seqTime, and creates the missing extensions.
 func (a Account) SetSequenceStamp(ledgerSequence uint32, closeTime uint64) {
-	version, end := a.findExtension(3)
-	if version < 3 {
-		var buffer [extensionV1Bytes + extensionV2Bytes + 4*MaxSigners + extensionV3Bytes]byte
-		size := 0
-		if version < 1 {
-			buffer[3] = 1
-			size += extensionV1Bytes
-		}
-		if version < 2 {
-			buffer[size+3] = 2
-			binary.BigEndian.PutUint32(buffer[size+extensionV2Bytes-4:], uint32(a.SignerCount()))
-			size += extensionV2Bytes + 4*a.SignerCount()
-		}
-		buffer[size+3] = 3
-		size += extensionV3Bytes
-		a.replaceBytes(end, end+4, buffer[:size])
-		end += size
-	}
-	a.setUint32(end-12, ledgerSequence)
-	a.setInt64(end-8, int64(closeTime))
+	offset := a.skipExtensionV2(a.ensureExtensionV2())
+	a.ensureExtension(offset, 3, extensionV3Bytes-4)
+	a.setUint32(offset+8, ledgerSequence)
+	a.setInt64(offset+12, int64(closeTime))
 }

@@ -17,7 +17,7 @@ const (
 // ledger entry does not exist.
 type entry struct {
 	key, value []byte // key is nil in a free entry
-	stepID     uint64 // of the last step that saved the value in the undo log
+	undoNumber int    // the index plus 1 of its newest record in the undo log, or 0
 	hash       uint32
 	heapBytes  int32 // capacity of value outside inline, as last accounted
 

@@ -7,22 +7,18 @@ import (
 )
 
 // Data accesses a data entry.
-type Data struct{ handle }
+type Data struct{ Entry }
 
 // LoadData returns the accessor of a data entry, which may not exist.
 func (s *State) LoadData(account *envelope.AccountID, name []byte) Data {
-	return Data{s.load(appendOpaque(s.startKey(xdr.LedgerEntryTypeData, account), name))}
+	return Data{s.Load(appendOpaque(s.startKey(xdr.LedgerEntryTypeData, account), name))}
 }
 
-// SetValue creates the entry or replaces its value.
+// Create creates the entry with an empty value.
+func (d Data) Create() { d.resetValue(4 + 4 + 4) }
+
+// SetValue replaces dataValue.
 func (d Data) SetValue(value []byte) {
-	d.resetValue(0)
-	var extensions [4 + 4]byte
-	d.entry.value = append(appendOpaque(d.entry.value, value), extensions[:]...)
-}
-
-// findEnd returns the end of the DataEntry.
-func (d Data) findEnd() int {
-	valueOffset := accountKeyEnd + 4 + envelope.PadLength(int(d.getUint32(accountKeyEnd)))
-	return valueOffset + 4 + envelope.PadLength(int(d.getUint32(valueOffset))) + 4
+	offset := d.getBodyOffset()
+	d.replaceBytes(offset, offset+4+envelope.PadLength(int(d.getUint32(offset))), appendOpaque(make([]byte, 0, 4+64), value))
 }

@@ -15,19 +15,48 @@ const (
 	newLineBodyBytes    = lineExtensionOffset + 4 + 4
 )
 
+// lineAssetKeyOffset locates the asset in the LedgerKey of a trust line.
+const lineAssetKeyOffset = 4 + 36
+
 // TrustLine accesses a trust line entry.
-type TrustLine struct{ handle }
+type TrustLine struct{ Entry }
 
 // LoadTrustLine returns the accessor of a trust line, which may not exist.
 func (s *State) LoadTrustLine(account *envelope.AccountID, asset envelope.Asset) TrustLine {
-	return TrustLine{s.load(append(s.startKey(xdr.LedgerEntryTypeTrustline, account), asset...))}
+	return TrustLine{s.Load(append(s.startKey(xdr.LedgerEntryTypeTrustline, account), asset...))}
 }
+
+// LoadPoolShareLine returns the accessor of a trust line for the shares of a pool, which may not exist.
+func (s *State) LoadPoolShareLine(account *envelope.AccountID, poolID *PoolID) TrustLine {
+	key := append(s.startKey(xdr.LedgerEntryTypeTrustline, account), 0, 0, 0, byte(xdr.AssetTypeAssetTypePoolShare))
+	return TrustLine{s.Load(append(key, poolID[:]...))}
+}
+
+// ListPoolShareLines returns the trust lines of account for pool shares, in key order.
+func (s *State) ListPoolShareLines(account *envelope.AccountID) (lines []TrustLine) {
+	for _, key := range s.listKeys(s.startKey(xdr.LedgerEntryTypeTrustline, account)) {
+		if envelope.Asset(key[lineAssetKeyOffset:]).IsPool() {
+			if line := (TrustLine{s.Load(key)}); line.Exists() {
+				lines = append(lines, line)
+			}
+		}
+	}
+	return lines
+}
+
+// IsPoolShare reports whether the line holds the shares of a pool.
+func (t TrustLine) IsPoolShare() bool {
+	return envelope.Asset(t.entry.key[lineAssetKeyOffset:]).IsPool()
+}
+
+// PoolID returns the pool of a line for pool shares.
+func (t TrustLine) PoolID() *PoolID { return (*PoolID)(t.entry.key[lineAssetKeyOffset+4:]) }
 
 // Create creates the trust line with a zero balance.
 func (t TrustLine) Create(limit int64, flags xdr.TrustLineFlags) {
 	t.resetValue(newLineBodyBytes)
 	t.SetLimit(limit)
-	t.setUint32(t.getBodyOffset()+lineFlagsOffset, uint32(flags))
+	t.SetFlags(flags)
 }
 
 // Balance returns the balance.
@@ -44,9 +73,14 @@ func (t TrustLine) Limit() int64 { return t.getInt64(t.getBodyOffset() + lineLim
 // SetLimit sets the limit.
 func (t TrustLine) SetLimit(limit int64) { t.setInt64(t.getBodyOffset()+lineLimitOffset, limit) }
 
-// IsAuthorized reports whether the account may send and receive the asset.
-func (t TrustLine) IsAuthorized() bool {
-	return xdr.TrustLineFlags(t.getUint32(t.getBodyOffset() + lineFlagsOffset)).IsAuthorized()
+// Flags returns the trust line flags.
+func (t TrustLine) Flags() xdr.TrustLineFlags {
+	return xdr.TrustLineFlags(t.getUint32(t.getBodyOffset() + lineFlagsOffset))
+}
+
+// SetFlags replaces the trust line flags.
+func (t TrustLine) SetFlags(flags xdr.TrustLineFlags) {
+	t.setUint32(t.getBodyOffset()+lineFlagsOffset, uint32(flags))
 }
 
 // Liabilities returns the liabilities in the asset.
@@ -54,22 +88,24 @@ func (t TrustLine) Liabilities() Liabilities {
 	return t.getLiabilities(t.getBodyOffset() + lineExtensionOffset)
 }
 
-// inspectExtensions returns the end of the TrustLineEntry, unless it holds or backs pool shares.
-func (t TrustLine) inspectExtensions() (end int, isPoolUsed bool) {
-	end = accountKeyEnd + 4 + 36 + lineExtensionOffset
-	switch xdr.AssetType(t.getUint32(accountKeyEnd)) {
-	case xdr.AssetTypeAssetTypeCreditAlphanum4:
-		end += 4
-	case xdr.AssetTypeAssetTypeCreditAlphanum12:
-		end += 12
-	default:
-		return 0, true
+// SetLiabilities sets the liabilities, and creates extension V1 if it is missing.
+func (t TrustLine) SetLiabilities(liabilities Liabilities) {
+	t.setLiabilities(t.getBodyOffset()+lineExtensionOffset, liabilities)
+}
+
+// PoolUseCount returns liquidityPoolUseCount.
+func (t TrustLine) PoolUseCount() int32 {
+	offset := t.getBodyOffset() + lineExtensionOffset
+	if t.getUint32(offset) == 0 || t.getUint32(offset+extensionV1Bytes) == 0 {
+		return 0
 	}
-	if t.getUint32(end) == 0 {
-		return end + 4, false
-	}
-	if end += extensionV1Bytes; t.getUint32(end) == 0 {
-		return end + 4, false
-	}
-	return end + 4 + 4 + 4, t.getUint32(end+4) != 0 // liquidityPoolUseCount
+	return int32(t.getUint32(offset + extensionV1Bytes + 4))
+}
+
+// SetPoolUseCount sets liquidityPoolUseCount, and creates the missing extensions.
+func (t TrustLine) SetPoolUseCount(count int32) {
+	offset := t.getBodyOffset() + lineExtensionOffset
+	t.ensureExtension(offset, 1, extensionV1Bytes)
+	t.ensureExtension(offset+extensionV1Bytes, 2, 4+4)
+	t.setUint32(offset+extensionV1Bytes+4, uint32(count))
 }
