@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -136,7 +137,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 		m.recordTransientError(f.path, reason)
 		if errors.Is(err, errTooSlow) {
 			answer.wasAbandoned = true
-			f.pool.duplicateBytes += t.progress.receivedBytes
+			f.pool.hedging.duplicateBytes += t.progress.receivedBytes
 		} else {
 			m.applyBackoff(err, t.start, now)
 		}
@@ -192,15 +193,16 @@ func (f *fetch) recordSuccess(winner *transfer) {
 	winner.mirror.publication.recordServed(f.File.Checkpoint)
 	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)
 	pool.typicalBytes[category] = updateAverage(pool.typicalBytes[category], float64(size))
-	pool.verifiedBytes += size
+	pool.hedging.verifiedBytes += size
+	pool.hedging.addSample(cmp.Or(winner.progress.firstBlockWaited, winner.progress.waited))
 	for _, loser := range f.running {
 		if loser == winner {
 			continue
 		}
 		// The mirror may have sent bytes that were not read yet.
 		current := loser.getProgress()
-		pool.duplicateBytes += current.receivedBytes + min(max(size-current.receivedBytes, 0), windowBytes)/4
-		if loser.monitor.slowCount > 0 && loser.start.Before(winner.start) {
+		pool.hedging.duplicateBytes += current.receivedBytes + min(max(size-current.receivedBytes, 0), blockBytes)/2
+		if loser.monitor.lateCount > 0 && loser.start.Before(winner.start) {
 			// The speed of a stalled transfer is an outlier that would delay later hedges.
 			if loser.mirror != winner.mirror {
 				loser.mirror.recordLatency(current.waited)

@@ -46,15 +46,13 @@ type fetch struct {
 	buffered chan *transfer // whose prefix is complete, or that failed
 
 	// Guarded by Pool.mutex.
-	answers            map[*mirror]answerState
-	running            []*transfer
-	attemptCount       int
-	raceStart          time.Time // of the latest attempt
-	needlessHedgeCount int       // each doubles the tolerance of slowness
-	failingSince       time.Time
-	isQueued           bool
-	needsWholeFile     bool    // an attempt in pieces has failed
-	granted            *mirror // reserved for f while it was queued
+	answers        map[*mirror]answerState
+	running        []*transfer
+	attemptCount   int
+	failingSince   time.Time
+	isQueued       bool
+	needsWholeFile bool    // an attempt in pieces has failed
+	granted        *mirror // reserved for f while it was queued
 }
 
 // Fetch calls verify with the uncompressed content of the file from one mirror
@@ -103,7 +101,7 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 	return "", context.Cause(ctx)
 }
 
-// scheduleAttempt starts a transfer if none is running or all are slow. It
+// scheduleAttempt starts a transfer if none is running or all are late. It
 // returns an error when nothing remains to be tried.
 func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	f.pool.mutex.Lock()
@@ -112,13 +110,13 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	if f.piece != nil && f.piece.stripe.isOutpaced(now.Sub(f.start), now) {
 		return errTooSlow
 	}
-	f.resolveRace(now)
 	needsAttempt := true
-	for _, t := range f.running {
+	for index := 0; index < len(f.running); index++ { // An observation may remove later elements.
+		t := f.running[index]
 		if t.holdsSlot {
-			f.observeTransfer(t, now)
+			f.observeTransfer(t)
 		}
-		needsAttempt = needsAttempt && t.holdsSlot && t.monitor.slowCount > 0
+		needsAttempt = needsAttempt && t.holdsSlot && t.monitor.lateCount > 0
 	}
 	m := f.granted
 	if f.granted = nil; m == nil && needsAttempt {
@@ -161,11 +159,10 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 	attemptContext, t.detach = context.WithCancel(ctx)
 	t.ctx, t.abort = context.WithCancelCause(attemptContext)
 	if len(f.running) > 0 { // Charged in advance, so that a burst of hedges cannot exceed the budget.
-		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], windowBytes/2))
-		f.pool.duplicateBytes += t.chargedBytes
+		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], blockBytes))
+		f.pool.hedging.duplicateBytes += t.chargedBytes
 	}
 	f.attemptCount++
-	f.startRace(now)
 	f.running = append(f.running, t)
 	go func() {
 		if t.readPrefix(); errors.Is(t.err, io.EOF) { // Verification needs no connection.
@@ -234,12 +231,12 @@ func (f *fetch) discardTransfer(t *transfer) {
 
 func (f *fetch) removeTransfer(t *transfer) {
 	f.running = slices.DeleteFunc(f.running, func(other *transfer) bool { return other == t })
-	f.pool.duplicateBytes -= t.chargedBytes
+	f.pool.hedging.duplicateBytes -= t.chargedBytes
 	t.detach()
 	t.releaseSlot()
 }
 
-// releaseReservation gives up f's position in the queue and any slot that it was granted.
+// releaseReservation gives up f's entry in the queue and any slot that it was granted.
 func (f *fetch) releaseReservation() {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()

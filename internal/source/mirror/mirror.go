@@ -19,8 +19,7 @@ const (
 	// initialConcurrency bounds the requests that an unproven mirror can waste.
 	initialConcurrency = 8
 	// sampleWeight is the weight of the newest sample in moving averages.
-	sampleWeight    = 0.25
-	maxSampleFactor = 4
+	sampleWeight = 0.25
 	// demotedFailureRate is reached by three consecutive failures.
 	demotedFailureRate = 0.5
 	// An unmeasured mirror is assumed to have this speed, over priorBytes.
@@ -129,7 +128,7 @@ func (m *mirror) recordLatency(latency time.Duration) {
 // An outlier is clamped, or one trickle would make the next look normal.
 func (m *mirror) recordTiming(latency, transfer time.Duration, sizeBytes int64) {
 	if m.isMeasured {
-		limit := minSlowWindow + toDuration(maxSampleFactor*m.estimateSeconds(float64(sizeBytes), time.Time{}))
+		limit := minHedgeDelay + toDuration(hedgeFactor*m.estimateSeconds(float64(sizeBytes), time.Time{}))
 		latency, transfer = min(latency, limit), min(transfer, limit)
 	}
 	m.recordLatency(latency)

@@ -55,8 +55,7 @@ type Pool struct {
 	queue            []*fetch // waiting for a connection slot
 	typicalBytes     map[archive.Category]float64
 	highestVerified  chain.Sequence // checkpoint, from any mirror
-	verifiedBytes    int64
-	duplicateBytes   int64 // spent on hedged and abandoned transfers
+	hedging          hedgePolicy
 }
 
 // NewPool returns a pool. It sends no request.

@@ -112,7 +112,7 @@ func (f *fetch) drawExploratoryMirror(now time.Time) *mirror {
 	}
 	// Failing and slow mirrors are explored less often, but not never.
 	category := f.File.Category
-	probability := (1 - m.failureRates[category]) * minSlowWindow.Seconds() / max(m.estimateSeconds(f.pool.typicalBytes[category], now), minSlowWindow.Seconds())
+	probability := (1 - m.failureRates[category]) * minHedgeDelay.Seconds() / max(m.estimateSeconds(f.pool.typicalBytes[category], now), minHedgeDelay.Seconds())
 	if rand.Float64() >= max(probability, 0.1) {
 		return nil
 	}

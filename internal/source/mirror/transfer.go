@@ -69,9 +69,10 @@ type progress struct {
 	latency       time.Duration // until the first response
 	// waited is the time blocked on the mirror. It excludes the consumer's
 	// time and the bandwidth cap, so that neither looks like a stall.
-	waited    time.Duration
-	throttled time.Duration
-	idle      time.Duration // in the read that is blocked now
+	waited           time.Duration
+	firstBlockWaited time.Duration // waited, when blockBytes had arrived
+	throttled        time.Duration
+	idle             time.Duration // in the read that is blocked now
 }
 
 func (t *transfer) getProgress() progress {
@@ -99,7 +100,9 @@ func (t *transfer) endWait(receivedBytes int, opened *response) {
 	defer t.mutex.Unlock()
 	t.progress.waited += time.Since(t.waitingSince)
 	t.waitingSince = time.Time{}
-	t.progress.receivedBytes += int64(receivedBytes)
+	if t.progress.receivedBytes += int64(receivedBytes); t.progress.firstBlockWaited == 0 && t.progress.receivedBytes >= blockBytes {
+		t.progress.firstBlockWaited = t.progress.waited
+	}
 	if t.progress.response == nil && opened != nil {
 		t.progress.response, t.progress.latency = opened, t.progress.waited
 	}

@@ -1,0 +1,139 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A transfer is late when it has waited for its next block several times as long as
+// transfers usually do. A late transfer is hedged by another. See journal/mirror-pool.md.
+const (
+	monitorInterval = 50 * time.Millisecond
+	blockBytes      = 32 << 10
+	// The hedge delay is hedgeFactor times the median of the last blockSampleCount blocks, and at least minHedgeDelay.
+	hedgeFactor      = 4
+	blockSampleCount = 16
+	minHedgeDelay    = 200 * time.Millisecond
+	// Duplicate transfers may cost hedgeBudgetRate of the verified bytes. Beyond that the delay is hedgeFactor times longer.
+	hedgeBudgetRate = 0.04
+
+	// A transfer fails if it receives fewer than stallBytes within stallTimeout and the hedge delay.
+	stallBytes   = 1 << 10
+	stallTimeout = 10 * time.Second
+)
+
+// errTooSlow ends a transfer that another mirror is expected to finish sooner.
+var errTooSlow = errors.New("stalled or much slower than another mirror")
+
+// hedgePolicy is the measured state from which a pool decides when to hedge. It requires Pool.mutex.
+type hedgePolicy struct {
+	// blockTimes holds the waiting time for the first block of recent transfers, and for
+	// each late block so far. The delay therefore grows while the mirrors are saturated.
+	blockTimes     [blockSampleCount]time.Duration
+	sampleCount    int
+	verifiedBytes  int64
+	duplicateBytes int64 // of hedges in progress, and received by transfers that lost
+}
+
+func (h *hedgePolicy) addSample(blockTime time.Duration) {
+	h.blockTimes[h.sampleCount%blockSampleCount] = blockTime
+	h.sampleCount++
+}
+
+func (h *hedgePolicy) getDelay() time.Duration {
+	samples, count := h.blockTimes, min(h.sampleCount, blockSampleCount)
+	slices.Sort(samples[:count])
+	delay := min(max(hedgeFactor*samples[max(count-1, 0)/2], minHedgeDelay), stallTimeout)
+	if float64(h.duplicateBytes-hedgeFactor*blockBytes) > hedgeBudgetRate*float64(h.verifiedBytes) {
+		delay *= hedgeFactor
+	}
+	return delay
+}
+
+// monitor is what a fetch has observed of a transfer.
+type monitor struct {
+	blockStart, stallStart progress
+	lateWaited             time.Duration // the waiting time when the transfer was last found late, or finished a block
+	lateCount              int           // since its last block in time
+}
+
+// observeTransfer aborts t if it has stalled, and reports whether it has just been found late. It requires Pool.mutex.
+func (f *fetch) observeTransfer(t *transfer) bool {
+	current, observed, delay := t.getProgress(), &t.monitor, f.pool.hedging.getDelay()
+	timeout := min(stallTimeout+min(delay, 2*stallTimeout), max(f.getTransientTimeout(), maxBackoff))
+	if received := current.receivedBytes - observed.stallStart.receivedBytes; received >= stallBytes {
+		observed.stallStart = current
+	} else if current.waited-observed.stallStart.waited > timeout {
+		t.abort(fmt.Errorf("stalled: %d bytes in %s", received, timeout.Round(time.Second)))
+		return false
+	}
+	if received := current.receivedBytes - observed.blockStart.receivedBytes; received >= blockBytes {
+		blockTime := current.waited - observed.blockStart.waited
+		if blockTime < delay {
+			observed.lateCount = 0
+		}
+		if observed.blockStart.receivedBytes == 0 {
+			t.mirror.recordLatency(current.latency)
+			blockTime -= current.latency
+		}
+		t.mirror.recordRate(blockTime, received) // On a saturated mirror no transfer may finish for a long time.
+		observed.blockStart, observed.lateWaited = current, current.waited
+		f.cancelHedgesBehind(t)
+		return false
+	}
+	if current.waited-observed.lateWaited < delay {
+		return false
+	}
+	if observed.lateCount == 0 {
+		f.pool.hedging.addSample(current.waited - observed.blockStart.waited)
+	}
+	observed.lateWaited, observed.lateCount = current.waited, observed.lateCount+1
+	return true
+}
+
+// cancelHedgesBehind ends the hedges of t that are late for their first block when t
+// finishes a block. A needless hedge thus costs about one block and not the whole file.
+func (f *fetch) cancelHedgesBehind(t *transfer) {
+	for _, hedge := range slices.Clone(f.running) {
+		hedged := hedge.getProgress()
+		if hedge.start.After(t.start) && hedge.holdsSlot && hedged.waited >= minHedgeDelay && hedged.receivedBytes < blockBytes {
+			hedge.recordTiming()
+			f.pool.hedging.duplicateBytes += hedged.receivedBytes
+			f.removeTransfer(hedge)
+			t.monitor.lateCount = 0
+		}
+	}
+}
+
+// superviseStream observes t while the verifier reads beyond its prefix. The
+// first late block replaces the connection, which costs no bytes. The next abandons the
+// mirror for a much faster one, at most once per fetch, so that some transfer finishes.
+func (f *fetch) superviseStream(t *transfer) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		f.pool.mutex.Lock()
+		if now := time.Now(); t.ctx.Err() == nil && f.observeTransfer(t) {
+			lateSeconds := (t.monitor.lateWaited - t.monitor.blockStart.waited).Seconds()
+			isFaster := func(m *mirror) bool {
+				return m != t.mirror && hedgeFactor*m.estimateSeconds(blockBytes, now) < lateSeconds
+			}
+			switch {
+			case t.monitor.lateCount == 1 && t.getProgress().response.acceptsRanges:
+				t.reconnect()
+			case !f.answers[t.mirror].wasAbandoned && slices.ContainsFunc(f.listCandidates(nil, now), isFaster):
+				t.abort(errTooSlow)
+			}
+		}
+		f.pool.mutex.Unlock()
+	}
+}
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
