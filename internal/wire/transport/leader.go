@@ -33,7 +33,7 @@ func HandleAwaitLeadership(mux *http.ServeMux, await func(context.Context) error
 // LeaderClient reaches whichever coordinator leads. It is safe for concurrent use.
 type LeaderClient struct {
 	client     *http.Client // for sessions and long polls
-	callClient *http.Client
+	callClient *http.Client // HTTP/1.1, where a timeout closes a dead connection
 	addresses  []string
 	// leader points into addresses, so that a failure of any caller clears it whichever caller found it.
 	leader atomic.Pointer[string]
@@ -41,7 +41,7 @@ type LeaderClient struct {
 
 // NewLeaderClient returns a client for the coordinators at addresses (host:port).
 func NewLeaderClient(credentials *Credentials, addresses []string) *LeaderClient {
-	return &LeaderClient{client: NewCallClient(credentials), callClient: newSynchronousClient(credentials), addresses: addresses}
+	return &LeaderClient{client: NewCallClient(credentials), callClient: NewBulkClient(credentials), addresses: addresses}
 }
 
 // Close closes the idle connections.
@@ -113,6 +113,7 @@ func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, proced
 			return reply, err
 		}
 		c.leader.CompareAndSwap(leader, nil)
+		c.callClient.CloseIdleConnections() // each could cost a later call its timeout
 		wait.Sleep(ctx, retryInterval)
 	}
 }
