@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 
@@ -51,11 +52,13 @@ type transactionReply struct {
 	Meta             []byte         `json:"meta_xdr"`
 }
 
+// newTransactionReply copies the XDR, so that a page does not retain its ledgers.
 func newTransactionReply(transaction *reader.Transaction) transactionReply {
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
 		ApplicationOrder: transaction.Index + 1, Successful: isSuccessful(&transaction.Transaction),
-		Envelope: transaction.Envelope, Result: transaction.Result, FeeChanges: transaction.FeeChanges, Meta: transaction.Meta,
+		Envelope: bytes.Clone(transaction.Envelope), Result: bytes.Clone(transaction.Result),
+		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(transaction.Meta),
 	}
 }
 

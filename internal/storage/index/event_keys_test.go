@@ -1,0 +1,58 @@
+package index
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/sim/recording/recordingtest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+func listEvents(t *testing.T, ledger *chain.Ledger, networkID chain.Hash) (events []xdr.ContractEvent) {
+	header, err := archive.ParseHeader(ledger.Header)
+	requireNoError(t, err)
+	transactions, err := ledgerview.GetTransactions(ledger, networkID)
+	requireNoError(t, err)
+	for _, stored := range transactions {
+		transaction, err := movement.Parse(&stored, networkID)
+		requireNoError(t, err)
+		listed, err := transaction.ListEvents(header.Version)
+		requireNoError(t, err)
+		events = append(events, slices.Concat(listed.Operations...)...)
+		for _, fee := range listed.Transaction {
+			events = append(events, fee.Event)
+		}
+	}
+	return events
+}
+
+func TestEveryEventOfRealLedgersHasItsKeys(t *testing.T) {
+	recordingtest.RunOnEveryFile(t, func(t *testing.T, file *recordingtest.File) {
+		for _, recorded := range file.Chains {
+			for _, ledger := range recorded.Ledgers {
+				builder, keys := NewBuilder(file.NetworkID), map[Key]bool{}
+				requireNoError(t, builder.AddLedger(&ledger))
+				for _, entry := range builder.entries {
+					keys[entry.Key] = true
+				}
+				requireNoError(t, builder.Finish(io.Discard))
+				for _, event := range listEvents(t, &ledger, file.NetworkID) {
+					if event.ContractId != nil && !keys[NewContractKey(chain.Hash(*event.ContractId))] {
+						t.Fatalf("ledger %d lacks the contract key of event %v", ledger.Sequence, event)
+					}
+					for _, topic := range event.Body.V0.Topics[:min(maxIndexedTopics, len(event.Body.V0.Topics))] {
+						if candidates, err := ListTopicKeys(file.NetworkID, topic); !slices.ContainsFunc(candidates, func(key Key) bool { return keys[key] }) {
+							t.Fatalf("ledger %d lacks a key for topic %v of event %v; error %v", ledger.Sequence, topic, event, err)
+						}
+					}
+				}
+			}
+		}
+	})
+}
