@@ -37,6 +37,7 @@ type condition struct {
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
 	caughtUpLedger chain.Sequence
 	caughtUpTime   time.Time
+	checkpoints    checkpointTarget
 
 	measureTime       time.Time
 	hasWork           bool
@@ -48,7 +49,11 @@ func (l *leader) updateCondition(now time.Time) {
 	c := &l.condition
 	target := l.getTarget()
 	isTargetKnown := len(l.options.NetworkURLs) == 0 || l.network.tip > 0
-	if l.isReady() && isTargetKnown && l.reported.Ledger >= target && l.reported.Ledger > c.caughtUpLedger {
+	dueTarget := target
+	if isTargetKnown && l.options.Engine == engine.NameNone {
+		dueTarget = c.checkpoints.getDueTarget(now, target)
+	}
+	if l.isReady() && isTargetKnown && l.reported.Ledger >= dueTarget && l.reported.Ledger > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = l.reported.Ledger, now
 	}
 	maxLag := chain.Sequence(maxFollowerLag)
@@ -66,7 +71,7 @@ func (l *leader) updateCondition(now time.Time) {
 		state = protocol.StateRepairing
 	case len(c.dueBlocks) > 0 && (l.reported.Ledger >= c.dueBlocks[0].Boundary || now.Sub(c.dueBlocks[0].Since) > haltDelay):
 		state = protocol.StateHalted
-	case l.reported.Ledger >= target && l.reported.Ledger == c.caughtUpLedger && c.caughtUpLedger > 0,
+	case l.reported.Ledger >= dueTarget && l.reported.Ledger == c.caughtUpLedger && c.caughtUpLedger > 0,
 		c.state == protocol.StateSynced && target-l.reported.Ledger <= maxLag:
 		state = protocol.StateSynced
 	case !l.isScheduling:

@@ -97,7 +97,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 func (l *lease) checkAssignment() error {
 	segmentSize := l.node.identity.SegmentSize
 	aligned := segmentSize.Range(segmentSize.Index(l.Range.First))
-	isShort := l.Kind == protocol.LeaseReplay && l.Range.Last < aligned.Last && (l.Range.First - 1).IsCheckpoint()
+	isShort := l.Kind == protocol.LeaseReplay && l.Range.Last <= aligned.Last && (l.Range.First - 1).IsCheckpoint()
 	switch {
 	case l.Range.First == 0 || !l.Kind.IsOpenEnded() && l.Range.Count() == 0:
 		return fmt.Errorf("the lease has the invalid range %s", l.Range)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/stellar/bucketlist"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 
 	minDefaultMemoryBytes = 256 << 20
 	maxDefaultMemoryBytes = 4 << 30
+	// unmanagedBytes is the anonymous memory that the collector's limit does not count, and its overshoot.
+	unmanagedBytes = 32 << 20
+	// bucketFetchBytes is the memory of one arriving bucket: pieces of the file and their decompression.
+	bucketFetchBytes = 4 << 20
 	// garbagePercent trades memory for fewer collections, up to the memory limit.
 	garbagePercent = 100
 )
@@ -31,10 +36,11 @@ type memoryPlan struct {
 	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
 	fetchedBucketBytes int64
 	// advanceBytes bounds the input of one call to the engine, whose output is some six times as large.
-	advanceBytes int64
-	input        *byteBudget // fetched transactions that wait for the engine
-	batches      *byteBudget // closed ledgers that wait for the segment writer
-	spool        *byteBudget // segments that wait for a store
+	advanceBytes  int64
+	bucketFetches *byteBudget // buffers of the snapshot buckets that are arriving
+	input         *byteBudget // fetched transactions that wait for the engine
+	batches       *byteBudget // closed ledgers that wait for the segment writer
+	spool         *byteBudget // segments that wait for a store
 	// workingSets makes two chunks take turns, by segment, where both do not fit.
 	workingSets *byteBudget
 	// The follower has budgets of its own, so that it never waits for a chunk.
@@ -44,12 +50,13 @@ type memoryPlan struct {
 
 func newMemoryPlan(budgetBytes int64) *memoryPlan {
 	return &memoryPlan{
-		// More of these three saves no CPU time, and costs page faults; see journal/time-to-synced.md.
-		entryCacheBytes:    min(budgetBytes/8, 16<<20),
+		entryCacheBytes: budgetBytes / 32,
+		// More of these two saves no CPU time, and costs page faults; see journal/time-to-synced.md.
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
-		memoryBucketBytes:  int(min(budgetBytes/64, 4<<20)),
+		memoryBucketBytes:  int(min(budgetBytes/128, 4<<20)),
 		fetchedBucketBytes: budgetBytes / 8,
 		advanceBytes:       min(budgetBytes/256, 4<<20),
+		bucketFetches:      newByteBudget(budgetBytes / 4),
 		input:              newByteBudget(budgetBytes / 16),
 		batches:            newByteBudget(min(budgetBytes/16, 128<<20)),
 		spool:              newByteBudget(budgetBytes / 16),
@@ -75,8 +82,9 @@ func resolveMemoryBudget(configuredBytes int64) (int64, error) {
 // configureCollector keeps the process within budgetBytes, unless GOMEMLIMIT or GOGC says otherwise.
 func configureCollector(budgetBytes int64) {
 	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(budgetBytes / 8 * 7)
+		debug.SetMemoryLimit(budgetBytes - max(budgetBytes/8, min(budgetBytes/4, unmanagedBytes)))
 	}
+	bucketlist.SetMaxIdleBytes(int(min(budgetBytes/16, 48<<20)))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)
 	}

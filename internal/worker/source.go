@@ -89,6 +89,8 @@ func (s *source) GetResults(ctx context.Context, ledgers []chain.Ledger) error {
 // GetBucket implements engine.Source.
 func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 	if getLease(ctx).isLoading.Load() {
+		budget := s.worker.memory.bucketFetches
+		defer budget.releaseBytes(budget.reserveBytes(ctx, bucketFetchBytes))
 		stores, _, _ := s.worker.getStores()
 		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, func(compressed io.Reader) error {
 			return segment.DecodeFile(compressed, func(content io.Reader) error {

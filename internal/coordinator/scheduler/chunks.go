@@ -224,8 +224,9 @@ func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
 
 func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) {
 	ledgers := s.getLedgers(chunk.first, chunk.last)
-	// An engine without state adds only the new checkpoints to an unfinished range, which would otherwise cost quadratic time.
-	if covered := s.segments[chunk.first].covered; s.config.WholeCheckpoints && ledgers.Last < s.size.Range(chunk.first).Last && covered < ledgers.Last && covered.IsCheckpoint() {
+	// An engine without state adds only the new checkpoints to an unfinished range, and
+	// then replays it once for the full segment, which the watermark does not wait for.
+	if covered := s.segments[chunk.first].covered; s.config.WholeCheckpoints && chunk.first == chunk.last && covered < ledgers.Last && covered.IsCheckpoint() {
 		ledgers.First = covered + 1
 	}
 	message := protocol.Lease{Kind: protocol.LeaseReplay, Range: ledgers}

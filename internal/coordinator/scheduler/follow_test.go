@@ -189,8 +189,8 @@ func TestEngineWithoutStateKeepsUpAndAHaltSettles(t *testing.T) {
 			t.Fatalf("expected a settled halt, actual %+v", h.ListWorkers())
 		}
 	}
-	// Three short segments and the full one. Short segments from the start of the range would give 2.5.
-	if expected := 40 * chain.CheckpointLedgers * 7 / 4; h.replayCount > expected || h.replayCount < expected-int(testSize) {
+	// Four short segments and the full one. Short segments from the start of the range would give 2.5.
+	if expected := 40 * chain.CheckpointLedgers * 2; h.replayCount > expected || h.replayCount < expected-int(testSize) {
 		t.Fatalf("ledgers replayed: expected about %d, actual %d", expected, h.replayCount)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -152,7 +153,17 @@ func TestMirrorFaults(t *testing.T) {
 
 	t.Run("five fast mirrors on another chain", func(t *testing.T) {
 		t.Parallel()
-		_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 10})
+		good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 10})
+		// The good mirror answers only once each fork is rejected. Otherwise a hedge can
+		// win against a fork's only request, whose file is then rightly never judged.
+		forksRejected := make(chan struct{})
+		goodURL := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			select {
+			case <-forksRejected:
+				good.ServeHTTP(writer, request)
+			case <-request.Context().Done():
+			}
+		})
 		urls := []string{goodURL}
 		fork := generatortest.Generate(t, 1023, 2)
 		for range 5 {
@@ -160,6 +171,16 @@ func TestMirrorFaults(t *testing.T) {
 			urls = append(urls, url)
 		}
 		pool := newPool(t, newConfig(urls...))
+		result := make(chan error, 1)
+		go func() {
+			_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchors[1].Ledger, Anchor: &anchors[1]})
+			result <- err
+		}()
+		testutil.WaitUntil(t, "each fork is rejected", func() bool {
+			return !slices.ContainsFunc(pool.GetStats()[1:], func(stats protocol.MirrorStats) bool { return stats.RejectedCount == 0 })
+		})
+		close(forksRejected)
+		requireNoError(t, <-result)
 		for range 4 {
 			for _, anchor := range anchors {
 				_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})

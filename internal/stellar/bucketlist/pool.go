@@ -7,18 +7,24 @@ import (
 
 const (
 	minBufferSizeBytes = 256
-	maxPooledSizeBytes = 48 << 20
 	classesPerDoubling = 4
 )
 
-var buffers bufferPool
+var buffers = bufferPool{maxIdleBytes: 48 << 20}
+
+// SetMaxIdleBytes bounds the buffers that the process keeps for reuse. The default is 48 MiB.
+func SetMaxIdleBytes(sizeBytes int) {
+	buffers.mutex.Lock()
+	defer buffers.mutex.Unlock()
+	buffers.maxIdleBytes = sizeBytes
+}
 
 // bufferPool recycles buffers by size class. Unlike sync.Pool it bounds the idle
 // bytes of the process, whatever the number of threads.
 type bufferPool struct {
-	mutex     sync.Mutex
-	idle      [64 * classesPerDoubling][][]byte
-	idleBytes int
+	mutex                   sync.Mutex
+	idle                    [64 * classesPerDoubling][][]byte
+	idleBytes, maxIdleBytes int
 }
 
 // getSizeClass returns the smallest class that holds size bytes, and its capacity.
@@ -48,13 +54,13 @@ func (p *bufferPool) get(size int) []byte {
 
 // put recycles a buffer from get. A full pool is emptied, so that unused classes do not persist.
 func (p *bufferPool) put(buffer []byte) {
-	if buffer == nil || cap(buffer) > maxPooledSizeBytes/2 {
-		return
-	}
 	class, _ := getSizeClass(cap(buffer))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.idleBytes+cap(buffer) > maxPooledSizeBytes {
+	if buffer == nil || cap(buffer) > p.maxIdleBytes/2 {
+		return
+	}
+	if p.idleBytes+cap(buffer) > p.maxIdleBytes {
 		clear(p.idle[:])
 		p.idleBytes = 0
 	}
