@@ -43,7 +43,7 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 
 // flagValues lists the values of each flag that has a fixed set.
 var flagValues = map[string][]string{
-	"engine":     {engine.NameReplay, engine.NameNone},
+	"engine":     engine.ListNames(),
 	"log-format": {"text", "json"},
 	"log-level":  {"debug", "info", "warn", "error"},
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -16,6 +17,12 @@ const (
 	NameMeta   = "meta"
 	NameNone   = "none"
 )
+
+// ListNames returns the names of the engines, the default first.
+func ListNames() []string { return []string{NameReplay, NameMeta, NameNone} }
+
+// RequiresMetaSource reports whether the named engine closes every ledger from outside meta.
+func RequiresMetaSource(name string) bool { return name == NameMeta }
 
 // GetCapabilities returns what the segments of the named engine can answer.
 func GetCapabilities(name string) chain.Capabilities {
@@ -112,6 +119,14 @@ type Prefetcher interface {
 	Prefetch(ctx context.Context, input []chain.Ledger)
 }
 
+const metaSourceAdvice = "; give --meta-source URL to prove its meta instead"
+
+// DescribeFailure returns the message of a failure of execution, without the advice to give a meta source.
+func DescribeFailure(err error) string {
+	message, _, _ := strings.Cut(err.Error(), metaSourceAdvice)
+	return message
+}
+
 // UnsupportedError reports a protocol version or feature that an engine does not implement.
 type UnsupportedError struct {
 	Ledger  chain.Sequence
@@ -119,7 +134,7 @@ type UnsupportedError struct {
 }
 
 func (e *UnsupportedError) Error() string {
-	return fmt.Sprintf("ledger %d uses %s, which the replay engine does not implement; give --meta-source URL to prove its meta, or use --engine none", e.Ledger, e.Feature)
+	return fmt.Sprintf("ledger %d uses %s, which the replay engine does not implement", e.Ledger, e.Feature) + metaSourceAdvice + ", or use --engine none"
 }
 
 // DivergenceError reports that replay of anchored input did not produce the anchored header.
@@ -129,5 +144,5 @@ type DivergenceError struct {
 }
 
 func (e *DivergenceError) Error() string {
-	return fmt.Sprintf("replay of ledger %d diverged from the anchored header: %s; give --meta-source URL to prove its meta instead", e.Ledger, e.Detail)
+	return fmt.Sprintf("replay of ledger %d diverged from the anchored header: %s", e.Ledger, e.Detail) + metaSourceAdvice
 }

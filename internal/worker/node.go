@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/none"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
@@ -20,6 +22,7 @@ type node struct {
 	identity  protocol.Identity
 	networkID chain.Hash
 	source    *source
+	meta      *datalake.Source
 	engine    engine.Engine
 	// network is nil until a network URL is configured.
 	network     atomic.Pointer[tip.Client]
@@ -40,15 +43,23 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 		return nil, err
 	}
 	n := &node{identity: identity, networkID: archive.ComputeNetworkID(identity.Passphrase), source: &source{worker: w, pool: pool}}
+	n.meta = datalake.NewSource(identity.Passphrase)
+	options := meta.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, Source: n.source, Meta: n.meta, Warn: func(warning error) {
+		w.problems.clearProblem(problemMeta) // so that each warning is logged
+		w.problems.raiseProblem(problemMeta, warning)
+	}}
 	switch identity.Engine {
+	case engine.NameMeta:
+		n.engine = meta.New(options)
 	case engine.NameReplay:
-		n.engine = replay.NewEngine(replay.Options{
+		options.Executor = replay.NewEngine(replay.Options{
 			Passphrase: identity.Passphrase, Buckets: w.buckets, CacheBytes: w.memory.entryCacheBytes, KeyCacheBytes: w.memory.keyCacheBytes,
 		}, n.source)
+		n.engine = meta.New(options)
 	case engine.NameNone:
 		n.engine = none.New(none.Options{Source: n.source, Passphrase: identity.Passphrase, SpoolDirectory: w.options.Directory, MemoryBytes: w.memory.fetchedBucketBytes})
 	default:
-		pool.Close()
+		n.close()
 		return nil, fmt.Errorf("engine %q is unknown", identity.Engine)
 	}
 	return n, nil
@@ -70,6 +81,9 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 			previous.Close()
 		}
 	}
+	if err := n.meta.Configure(datalake.Settings{Sources: settings.MetaSources, NetworkURLs: settings.NetworkURLs, TransientTimeout: settings.TransientTimeout}); err != nil {
+		return err
+	}
 	return n.source.pool.Configure(makeMirrorConfig(settings))
 }
 
@@ -79,6 +93,7 @@ func (n *node) close() {
 		return
 	}
 	n.source.pool.Close()
+	n.meta.Close()
 	if client := n.network.Load(); client != nil {
 		client.Close()
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// pageBytes is the intended size of a page's transactions. Its meta is some eight times as large.
-	pageBytes          = 512 << 10
+	// pageBytes is the intended size of a page, most of which is meta.
+	pageBytes          = 4 << 20
 	minPageLedgers     = 2
 	initialPageLedgers = 8
 	maxQueuedPages     = 1024

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -20,6 +21,7 @@ const (
 	initialWindow     = 4
 	smallWindowBytes  = 512 << 10 // a window of this size is always allowed
 	bytesPerOperation = 320       // in a transactions file, roughly
+	metaSizeFactor    = 6         // the size of a ledger with meta over that of its transactions, roughly
 )
 
 // prefetchedCheckpoint is the input of one checkpoint. Its results are set when done is closed.
@@ -134,6 +136,10 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	ledgers, err := l.node.source.getHeaders(ctx, anchor)
 	if err != nil {
 		return nil, err
+	}
+	if prover, ok := l.node.engine.(*meta.Engine); ok && prover.NeedsMeta(ledgers) {
+		reserve(metaSizeFactor * estimateInputBytes(ledgers))
+		return ledgers, l.node.meta.GetMeta(ctx, ledgers)
 	}
 	reserve(estimateInputBytes(ledgers))
 	return ledgers, l.node.source.pool.GetTransactions(ctx, ledgers)

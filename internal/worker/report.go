@@ -68,7 +68,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	if w.node == nil {
 		return report
 	}
-	stats := w.node.source.pool.GetStats()
+	stats := append(w.node.source.pool.GetStats(), w.node.meta.GetStats()...)
 	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
 		report.Leases = append(report.Leases, w.leases[id].sampleProgress())
 	}

@@ -206,10 +206,10 @@ func formatValues(flag *pflag.Flag, key string, value any) ([]string, error) {
 		case string, bool, int64, float64:
 			values[index] = fmt.Sprint(element)
 		case map[string]any:
-			if flag.Name != MirrorFlag {
+			if flag.Name != MirrorFlag && flag.Name != MetaSourceFlag {
 				return nil, fmt.Errorf("%s is a table, expected a value of type %s", key, flag.Value.Type())
 			}
-			values[index], err = formatMirrorTable(element)
+			values[index], err = formatMirrorTable(key, element)
 		default:
 			err = fmt.Errorf("%s has the value %.80v, expected a string, number or boolean", key, element)
 		}

@@ -4,29 +4,42 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/wire/protocol"
 )
 
-// MirrorFlag is the flag whose values ParseMirror reads. In the file, a value
-// may also be a table with the keys url, max_concurrency and max_mbit_s.
-const MirrorFlag = "mirror"
+// The flags whose values ParseMirror and ParseMetaSource read. In the file, a
+// value may also be a table with the key url and the keys of the suffix.
+const (
+	MirrorFlag     = "mirror"
+	MetaSourceFlag = "meta-source"
+)
 
 const (
 	concurrencyKey = "max_concurrency"
 	bandwidthKey   = "max_mbit_s"
+	trustedKey     = "trusted"
 )
 
 // ParseMirror parses a URL or path with optional caps, as in
 // https://archive.example#max_concurrency=8&max_mbit_s=100. A path becomes an
 // absolute file URL. Errors contain no credentials.
-func ParseMirror(text string) (protocol.MirrorConfig, error) {
+func ParseMirror(text string) (protocol.MirrorConfig, error) { return parseSource(text, false) }
+
+// ParseMetaSource is ParseMirror for a meta source, whose suffix may also have trusted=true.
+func ParseMetaSource(text string) (protocol.MirrorConfig, error) { return parseSource(text, true) }
+
+func parseSource(text string, isMetaSource bool) (protocol.MirrorConfig, error) {
 	location, caps := strings.TrimSpace(text), ""
-	if index := strings.LastIndex(location, "#max_"); index >= 0 {
+	if index := max(strings.LastIndex(location, "#max_"), strings.LastIndex(location, "#trust")); index >= 0 {
 		location, caps = location[:index], location[index+1:]
 	}
 	name, err := mirror.NormalizeURL(location)
@@ -46,11 +59,31 @@ func ParseMirror(text string) (protocol.MirrorConfig, error) {
 			parsed.MaxConcurrency = int(number)
 		case key == bandwidthKey && isPositive:
 			parsed.MaxMbitPerSecond = number
+		case key == trustedKey && isMetaSource && (value == "true" || value == "false"):
+			parsed.IsTrusted = value == "true"
+		case isMetaSource:
+			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT or %s=RATE", pair, trustedKey, concurrencyKey, bandwidthKey)
 		default:
 			return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT or %s=RATE with a positive number", pair, concurrencyKey, bandwidthKey)
 		}
 	}
 	return parsed, nil
+}
+
+// CheckLakeDirectory returns an error if a meta source is a local path without the manifest of a SEP-54 data lake.
+func CheckLakeDirectory(source protocol.MirrorConfig) error {
+	parsed, err := url.Parse(source.URL)
+	if err != nil || parsed.Scheme != "file" {
+		return nil
+	}
+	data, err := os.ReadFile(filepath.Join(parsed.Path, datalake.ConfigPath))
+	if err == nil {
+		_, err = datalake.ParseConfig(data)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is not a SEP-54 data lake: %w", parsed.Path, err)
+	}
+	return nil
 }
 
 // formatMirror is the inverse of ParseMirror.
@@ -61,6 +94,9 @@ func formatMirror(config protocol.MirrorConfig) string {
 	}
 	if config.MaxMbitPerSecond > 0 {
 		caps = append(caps, bandwidthKey+"="+strconv.FormatFloat(config.MaxMbitPerSecond, 'f', -1, 64))
+	}
+	if config.IsTrusted {
+		caps = append(caps, trustedKey+"=true")
 	}
 	return joinCaps(config.URL, caps)
 }
@@ -73,20 +109,20 @@ func joinCaps(location string, caps []string) string {
 }
 
 // formatMirrorTable converts a table of the file to the text that ParseMirror reads.
-func formatMirrorTable(table map[string]any) (string, error) {
+func formatMirrorTable(name string, table map[string]any) (string, error) {
 	var caps []string
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		switch key {
 		case "url":
-		case concurrencyKey, bandwidthKey:
+		case concurrencyKey, bandwidthKey, trustedKey:
 			caps = append(caps, fmt.Sprint(key, "=", table[key]))
 		default:
-			return "", fmt.Errorf("unknown keys: %q", MirrorFlag+"."+key)
+			return "", fmt.Errorf("unknown keys: %q", name+"."+key)
 		}
 	}
 	location, _ := table["url"].(string)
 	if location == "" {
-		return "", fmt.Errorf("a [[%s]] table has no url", MirrorFlag)
+		return "", fmt.Errorf("a [[%s]] table has no url", name)
 	}
 	return joinCaps(location, caps), nil
 }

@@ -26,6 +26,7 @@ const MaxProcesses = 4096
 // zero count or duration selects its default.
 type Node struct {
 	Mirrors           []string // as ParseMirror reads them
+	MetaSources       []string // as ParseMetaSource reads them
 	TrustedHashesFile string
 	TrustedHashes     []string // LEDGER:HASH
 	NetworkURLs       []string
@@ -43,10 +44,11 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 		n.Engine = engine.NameReplay
 	}
 	flags.StringArrayVar(&n.Mirrors, MirrorFlag, n.Mirrors, "archive mirror: an http, https, s3 or file `URL` or a path, optionally with #max_concurrency=N&max_mbit_s=N (repeatable)")
+	flags.StringArrayVar(&n.MetaSources, MetaSourceFlag, n.MetaSources, "source of ledger meta: the `URL` or path of a SEP-54 data lake, or a Stellar RPC endpoint, with the caps of --mirror and #trusted=true (repeatable)")
 	flags.StringVar(&n.TrustedHashesFile, "trusted-hashes", n.TrustedHashesFile, "`file` of trusted ledger hashes, as written by stellar-core verify-checkpoints")
 	flags.StringArrayVar(&n.TrustedHashes, "trusted-hash", n.TrustedHashes, "trusted ledger hash as `LEDGER:HASH` (repeatable)")
 	flags.StringArrayVar(&n.NetworkURLs, "network", n.NetworkURLs, "`URL` of a trusted Stellar RPC endpoint whose tip the node follows (repeatable)")
-	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes every transaction, none only proves files by hash")
+	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes what it can and proves the rest from --meta-source, meta proves every ledger from it, none only proves files by hash")
 	flags.StringVar(&n.Passphrase, "network-passphrase", n.Passphrase, "network `passphrase` (default: found from the mirrors and the trust source)")
 	flags.IntVar(&n.SegmentLedgers, "segment-ledgers", n.SegmentLedgers, "ledgers in a segment, a multiple of 64, fixed when the node is created (default 256)")
 	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores (default 1)")
@@ -55,13 +57,13 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&n.TransientTimeout, "transient-timeout", n.TransientTimeout, "how long a file may fail without a definite answer before the sync halts (default 5m)")
 	flags.DurationVar(&n.PublishGrace, "publish-grace", n.PublishGrace, "how long a trusted checkpoint may be absent from the mirrors before it counts as missing (default 5m)")
 	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default 1m)")
-	MarkPaths(flags, MirrorFlag, "trusted-hashes")
+	MarkPaths(flags, MirrorFlag, MetaSourceFlag, "trusted-hashes")
 }
 
 // Sources is the parsed mirrors and trusted hashes of a Node.
 type Sources struct {
-	Mirrors []protocol.MirrorConfig
-	Anchors []chain.Anchor // ascending
+	Mirrors, MetaSources []protocol.MirrorConfig
+	Anchors              []chain.Anchor // ascending
 }
 
 // Resolve validates n, sets the default counts of stores and replicas, makes the
@@ -75,6 +77,14 @@ func (n *Node) Resolve() (sources Sources, err error) {
 	}
 	if sources.Mirrors, err = n.ResolveMirrors(); err != nil {
 		return sources, err
+	}
+	switch sources.MetaSources, err = n.resolveMetaSources(); {
+	case err != nil:
+		return sources, err
+	case len(sources.MetaSources) == 0 && engine.RequiresMetaSource(n.Engine):
+		return sources, errors.New("--engine meta needs --meta-source; give the URL or path of a SEP-54 data lake, or a Stellar RPC endpoint")
+	case len(sources.MetaSources) > 0 && !engine.GetCapabilities(n.Engine).Has(chain.CapabilityMeta):
+		return sources, fmt.Errorf("--engine %s stores no meta; remove it or --meta-source", n.Engine)
 	}
 	if n.TrustedHashesFile == "" && len(n.TrustedHashes) == 0 && len(n.NetworkURLs) == 0 {
 		return sources, errors.New("no source of trust: give --trusted-hashes FILE, --trusted-hash LEDGER:HASH or --network URL, since mirrors alone prove nothing")
@@ -110,8 +120,8 @@ func extractHost(text string) string {
 
 // ResolveCounts validates the engine, counts and timeouts, and sets the default counts of stores and replicas.
 func (n *Node) ResolveCounts() error {
-	if n.Engine != "" && n.Engine != engine.NameReplay && n.Engine != engine.NameNone {
-		return fmt.Errorf("--engine is %.60q, expected %s or %s", n.Engine, engine.NameReplay, engine.NameNone)
+	if n.Engine != "" && !slices.Contains(engine.ListNames(), n.Engine) {
+		return fmt.Errorf("--engine is %.60q, expected one of %s", n.Engine, strings.Join(engine.ListNames(), ", "))
 	}
 	if n.SegmentLedgers < 0 || n.SegmentLedgers > segment.MaxLedgerCount || n.SegmentLedgers%chain.CheckpointLedgers != 0 {
 		return fmt.Errorf("--segment-ledgers is %d, expected a multiple of %d up to %d", n.SegmentLedgers, chain.CheckpointLedgers, segment.MaxLedgerCount)
@@ -138,19 +148,29 @@ func (n *Node) ResolveCounts() error {
 
 // ResolveMirrors parses n.Mirrors and rewrites them in absolute form. A repeated URL is kept once.
 func (n *Node) ResolveMirrors() ([]protocol.MirrorConfig, error) {
-	var mirrors []protocol.MirrorConfig
+	return resolveSources(&n.Mirrors, MirrorFlag, ParseMirror)
+}
+
+// resolveMetaSources is ResolveMirrors for n.MetaSources.
+func (n *Node) resolveMetaSources() ([]protocol.MirrorConfig, error) {
+	n.MetaSources = slices.DeleteFunc(n.MetaSources, func(text string) bool { return text == "" })
+	return resolveSources(&n.MetaSources, MetaSourceFlag, ParseMetaSource)
+}
+
+func resolveSources(values *[]string, flagName string, parse func(string) (protocol.MirrorConfig, error)) ([]protocol.MirrorConfig, error) {
+	var configs []protocol.MirrorConfig
 	var texts []string
-	for _, text := range n.Mirrors {
-		parsed, err := ParseMirror(text)
+	for _, text := range *values {
+		parsed, err := parse(text)
 		if err != nil {
-			return nil, fmt.Errorf("--mirror: %w", err)
+			return nil, fmt.Errorf("--%s: %w", flagName, err)
 		}
-		if !slices.ContainsFunc(mirrors, func(other protocol.MirrorConfig) bool { return other.URL == parsed.URL }) {
-			mirrors, texts = append(mirrors, parsed), append(texts, formatMirror(parsed))
+		if !slices.ContainsFunc(configs, func(other protocol.MirrorConfig) bool { return other.URL == parsed.URL }) {
+			configs, texts = append(configs, parsed), append(texts, formatMirror(parsed))
 		}
 	}
-	n.Mirrors = texts
-	return mirrors, nil
+	*values = texts
+	return configs, nil
 }
 
 // CheckMirrorDirectory returns an error if a mirror is a local path that is not a directory.

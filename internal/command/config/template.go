@@ -49,6 +49,9 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 	if err != nil {
 		return err
 	}
+	if _, err := node.resolveMetaSources(); err != nil {
+		return err
+	}
 	if node.TrustedHashesFile != "" {
 		if node.TrustedHashesFile, err = filepath.Abs(node.TrustedHashesFile); err != nil {
 			return err

@@ -69,7 +69,8 @@ func Run(ctx context.Context, options Options) error {
 
 	warnings := make(chan string, len(sources.Mirrors)+3) // one for each mirror, the network, the trusted hash and the disk
 	checks := preflight.Options{
-		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
+		HasMetaSource: len(sources.MetaSources) > 0,
+		Mirrors:       sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
 		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",
 		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: stored.Record.Watermark.Ledger,
 		Warn: func(message string) { warnings <- message },
@@ -125,6 +126,11 @@ func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, e
 	for _, mirror := range sources.Mirrors {
 		if err := config.CheckMirrorDirectory(mirror); err != nil {
 			return sources, fmt.Errorf("--mirror %w", err)
+		}
+	}
+	for _, source := range sources.MetaSources {
+		if err := config.CheckLakeDirectory(source); err != nil {
+			return sources, fmt.Errorf("--meta-source %w", err)
 		}
 	}
 	spec.Anchors = sources.Anchors

@@ -32,6 +32,9 @@ func (f *fetch) includesMirror(m *mirror) bool {
 	if f.piece != nil {
 		return m.servesPieces() && f.piece.stripe.excluded[m] == ""
 	}
+	if f.object != nil {
+		return f.object.Includes(m.name)
+	}
 	return f.only == nil || f.only == m
 }
 
@@ -125,16 +128,18 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 	switch kind {
 	case protocol.AnswerMissing:
 		m.consecutiveFailures = 0
-		if answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
+		if f.object != nil && f.object.IsDue(m.name) {
+			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
+		} else if f.object == nil && answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
 			f.pool.recordMissingFile(m, f.File, reason)
 		}
 	case protocol.AnswerInvalid:
 		m.consecutiveFailures = 0
 		if isBlamed && f.path != archive.RootStatePath {
-			m.recordRejection(protocol.RejectedFile{Path: f.path, Reason: reason})
+			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
 		}
 	case protocol.AnswerTransient:
-		m.recordTransientError(f.path, reason)
+		m.recordTransientError(t.request.path, reason)
 		if errors.Is(err, errTooSlow) {
 			answer.wasAbandoned = true
 			f.pool.hedging.duplicateBytes += t.progress.receivedBytes

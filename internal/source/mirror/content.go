@@ -9,14 +9,14 @@ import (
 
 const gzipMagic = "\x1f\x8b"
 
-// readContent calls f.verify with the uncompressed form of content, the body of reply.
+// readContent calls f.verify with the uncompressed form of content, the body of t.
 //
 // Content-Encoding: gzip on an .xdr.gz file may label the file's own
 // compression or add a second layer. No record stream starts with the gzip
 // magic number, so the inflated bytes tell which.
-func (f *fetch) readContent(content io.Reader, reply *response) error {
-	isCompressed := f.File.Category != archive.CategoryHistory
-	if reply.isGzipEncoded {
+func (f *fetch) readContent(content io.Reader, t *transfer) error {
+	isCompressed := f.File.Category != archive.CategoryHistory && f.object == nil
+	if t.progress.response.isGzipEncoded {
 		decoder := archive.NewDecompressor(content)
 		defer decoder.Close()
 		decoded := bufio.NewReader(decoder)
@@ -27,6 +27,9 @@ func (f *fetch) readContent(content io.Reader, reply *response) error {
 		decompressor := archive.NewDecompressor(content)
 		defer decompressor.Close()
 		content = decompressor
+	}
+	if f.object != nil {
+		return f.object.Verify(t.mirror.name, t.request.path, content)
 	}
 	return f.verify(content)
 }

@@ -37,6 +37,8 @@ type fetch struct {
 	start  time.Time
 	// piece, if set, is the part of the file to fetch. It replaces verify.
 	piece *piece
+	// object, if set, is fetched instead of File. Its Verify replaces verify.
+	object *ObjectRequest
 	// statedBytes, if set, receives the size of the file. It replaces verify.
 	statedBytes *int64
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
@@ -147,6 +149,8 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		maxBytes: archive.GetMaxFileBytes(f.File.Category), isRecheck: f.isSettled(f.answers[m], now),
 	}
 	switch {
+	case f.object != nil:
+		t.object, t.maxBytes = f.object, archive.MaxCheckpointFileBytes
 	case f.piece != nil:
 		t.request.piece = byteRange{f.piece.first, pieceBytes}
 		t.request.fileBytes = f.piece.stripe.fileBytes
@@ -204,10 +208,10 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	}
 	content := io.MultiReader(bytes.NewReader(t.prefix), t)
 	if f.failedStripe == nil {
-		return f.readContent(content, t.progress.response)
+		return f.readContent(content, t)
 	}
 	var checksums pieceChecksums
-	err := f.readContent(io.TeeReader(content, &checksums), t.progress.response)
+	err := f.readContent(io.TeeReader(content, &checksums), t)
 	if err == nil {
 		f.failedStripe.blameWrongPiece(&checksums)
 	}

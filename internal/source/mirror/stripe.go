@@ -101,7 +101,7 @@ func (f *fetch) verifyStripe(head *transfer) error {
 	head.recordTiming()
 	f.pool.mutex.Unlock()
 	s.fillWindow()
-	err := f.readContent(io.MultiReader(bytes.NewReader(head.prefix), s), head.progress.response)
+	err := f.readContent(io.MultiReader(bytes.NewReader(head.prefix), s), head)
 	s.close()
 	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError {
 		return err

@@ -35,6 +35,7 @@ type transfer struct {
 	mirror       *mirror
 	location     *location
 	request      fileRequest
+	object       *ObjectRequest // nil for an archive file
 	maxBytes     int64
 	noteProgress func()
 	isRecheck    bool // see fetch.needsRecheck
@@ -123,7 +124,7 @@ func (t *transfer) connect() error {
 	t.request.offset, t.request.previous = t.progress.receivedBytes, t.progress.response
 	t.mirror.requestCount.Add(1)
 	t.beginWait()
-	opened, err := t.location.openFile(ctx, t.pool.client, t.request)
+	opened, err := t.open(ctx)
 	t.endWait(0, opened)
 	if err != nil {
 		return err

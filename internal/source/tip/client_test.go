@@ -72,6 +72,13 @@ func TestClientAgreesWithTheArchive(t *testing.T) {
 	requireNoError(t, archive.ReadTransactions(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryTransactions, 191), expected))
 	actual, err := client.GetLedgers(t.Context(), 128, 64)
 	requireNoError(t, err)
+	requireNoError(t, archive.ReadResults(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryResults, 191), expected))
+	for index := range actual {
+		if !bytes.Contains(actual[index].Meta, actual[index].Header) {
+			t.Fatalf("ledger %d lacks its meta", actual[index].Sequence)
+		}
+		actual[index].Meta = nil
+	}
 	requireEqual(t, "ledgers", expected, actual)
 
 	for _, ledger := range []chain.Sequence{100, 201} {

@@ -10,11 +10,16 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 )
 
-// extractInput returns the header and the canonical transactions record of an
-// encoded LedgerCloseMeta, verified against each other. It retains nothing of meta.
+// extractInput returns the canonical form of an encoded LedgerCloseMeta, verified
+// against its header. If only the header and the set are valid, it has no Results
+// and no Meta, since execution needs neither. It retains nothing of meta.
 func extractInput(meta []byte) (chain.Ledger, error) {
+	if ledger, err := ledgermeta.Canonicalize(meta); err == nil {
+		return ledger, nil
+	}
 	const wordBytes = 4
 	if len(meta) < wordBytes {
 		return chain.Ledger{}, errors.New("its meta is empty")

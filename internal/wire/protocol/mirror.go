@@ -6,7 +6,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// MirrorConfig is one archive mirror. A zero cap means the default.
+// MirrorConfig is one archive mirror or meta source. A zero cap means the default.
 type MirrorConfig struct {
 	URL string `toml:"url"` // may contain credentials
 	// MaxConcurrency caps the requests in flight from one process.
@@ -14,11 +14,17 @@ type MirrorConfig struct {
 	// MaxMbitPerSecond caps the bandwidth: of the cluster in configuration, and
 	// of the receiving process in Settings.
 	MaxMbitPerSecond float64 `toml:"max_mbit_s,omitempty"`
+	// IsTrusted applies to a meta source: its meta is accepted where the state cannot be recomputed from it.
+	IsTrusted bool `toml:"trusted,omitempty"`
 }
+
+// KindMetaSource is the MirrorStats.Kind of a source of LedgerCloseMeta.
+const KindMetaSource = "meta_source"
 
 // MirrorStats counts the use of one mirror since the process started.
 type MirrorStats struct {
-	URL             string `json:"url"` // without credentials
+	URL             string `json:"url"`            // without credentials
+	Kind            string `json:"kind,omitempty"` // empty for an archive mirror
 	Requests        uint64 `json:"requests"`
 	BytesFetched    uint64 `json:"bytes_fetched"`
 	FilesVerified   uint64 `json:"files_verified"`

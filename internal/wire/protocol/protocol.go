@@ -76,6 +76,8 @@ type Settings struct {
 	Identity Identity
 	Replicas int
 	Mirrors  []MirrorConfig
+	// MetaSources lists the SEP-54 data lakes and Stellar RPC endpoints that supply LedgerCloseMeta.
+	MetaSources []MirrorConfig
 	// NetworkURLs lists the trusted Stellar RPC endpoints, if any.
 	NetworkURLs []string
 	// TransientTimeout is how long a file may fail without a definite answer

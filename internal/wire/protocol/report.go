@@ -34,6 +34,8 @@ type Audit struct {
 
 	Ranges            []RangeStatus `json:"ranges"`
 	UnavailableRanges []chain.Range `json:"unavailable_ranges"`
+	// Provenance tells how each range of ledgers up to BoundariesThrough was obtained.
+	Provenance []chain.Provenance `json:"provenance"`
 	// BoundariesThrough is the last ledger with known segment boundaries. It is
 	// below Watermark only while a lost catalog is rebuilt from the stores.
 	BoundariesThrough chain.Sequence `json:"boundaries_through"`

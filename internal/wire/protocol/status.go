@@ -37,6 +37,8 @@ type Status struct {
 	Progress  Progress      `json:"progress"`
 	// Ranges covers ledgers 1 to Target in ascending order, in at most MaxStatusRanges elements.
 	Ranges []RangeStatus `json:"ranges"`
+	// Provenance covers the stitched ledgers in ascending order. Beyond MaxStatusRanges elements it lists the first.
+	Provenance []chain.Provenance `json:"provenance"`
 	// Halt is the lowest point that the watermark cannot pass, if there is one.
 	Halt *Halt `json:"halt,omitempty"`
 }

@@ -1,0 +1,186 @@
+package datalake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// pageLedgers is the page size for Stellar RPC. A ledger of the public network takes a few MiB.
+const pageLedgers = 16
+
+// keyPattern matches a path element that may be the API key of an RPC provider.
+var keyPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{24,}$`)
+
+// GetName returns the name of a meta source in status and errors, which has no credentials. It is empty for an invalid URL.
+func GetName(url string) string {
+	name, _ := mirror.NormalizeURL(url)
+	if !isHTTP(name) {
+		return name
+	}
+	elements := strings.Split(name, "/")
+	for index := 3; index < len(elements); index++ { // after the scheme and the host
+		if keyPattern.MatchString(elements[index]) && strings.ContainsAny(elements[index], "0123456789") {
+			elements[index] = "***"
+		}
+	}
+	return strings.Join(elements, "/")
+}
+
+func isHTTP(name string) bool { return strings.HasPrefix(name, "http") }
+
+// member is one meta source.
+type member struct {
+	config protocol.MirrorConfig
+	name   string // in status and errors
+	// isNetwork marks an endpoint of --network, which is asked only for what the other sources lack.
+	isNetwork bool
+	// layout is nil until the source has answered.
+	layout atomic.Pointer[layout]
+	// lowestServed and highestServed bound the ledgers that the source should have.
+	lowestServed, highestServed atomic.Uint32
+}
+
+// layout is what a source has turned out to be. It is immutable.
+type layout struct {
+	endpoint *tip.Client // nil for a lake
+	lake     Config
+	// styles holds the path styles that the lake may have. It has one element once an object was found.
+	styles []pathStyle
+}
+
+// getBatchSize returns the number of ledgers that one request yields, or 0 if that is not known yet.
+func (m *member) getBatchSize() uint32 {
+	switch known := m.layout.Load(); {
+	case known == nil:
+		return 0
+	case known.endpoint != nil:
+		return pageLedgers
+	default:
+		return known.lake.LedgersPerBatch
+	}
+}
+
+// noteServed widens the served range. A lost update only delays blame for a missing object.
+func (m *member) noteServed(ledger chain.Sequence) {
+	if lowest := m.lowestServed.Load(); lowest == 0 || uint32(ledger) < lowest {
+		m.lowestServed.Store(uint32(ledger))
+	}
+	m.highestServed.Store(max(m.highestServed.Load(), uint32(ledger)))
+}
+
+// isDue reports whether m has served ledgers on both sides of ledger. A lake may start late or lag.
+func (m *member) isDue(ledger chain.Sequence) bool {
+	return !m.isNetwork && m.lowestServed.Load() < uint32(ledger) && uint32(ledger) < m.highestServed.Load()
+}
+
+// locate implements mirror.ObjectRequest.Locate for the batch with the first of ledgers.
+func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphrase string, ledgers chain.Range) (path string, content []byte, err error) {
+	known := m.layout.Load()
+	if known == nil {
+		if known, err = m.discoverLayout(ctx, endpoint, passphrase); err != nil {
+			return ConfigPath, nil, err
+		}
+		if !m.layout.CompareAndSwap(nil, known) {
+			known.close()
+			known = m.layout.Load()
+		}
+	}
+	switch {
+	case known.endpoint != nil:
+		return requestPage(ctx, known.endpoint, ledgers)
+	case len(known.styles) == 1:
+		return known.lake.formatPath(ledgers.First, known.styles[0]), nil, nil
+	}
+	for _, style := range known.styles {
+		path = known.lake.formatPath(ledgers.First, style)
+		if content, err = endpoint.ReadFile(ctx, path, maxBatchBytes); !mirror.IsMissingError(err) {
+			// An error page with the status 200 says nothing about the style.
+			if err == nil && bytes.HasPrefix(content, []byte(zstdMagic)) {
+				m.layout.Store(&layout{lake: known.lake, styles: []pathStyle{style}})
+			}
+			return path, content, err
+		}
+	}
+	return known.lake.GetPath(ledgers.First), nil, err
+}
+
+// discoverLayout reads the manifest of a lake. An HTTP source without one must be Stellar RPC.
+func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, passphrase string) (*layout, error) {
+	var lakeErr error
+	if !m.isNetwork {
+		var data []byte
+		var config Config
+		if data, lakeErr = endpoint.ReadFile(ctx, ConfigPath, archive.MaxStateBytes); lakeErr == nil {
+			config, lakeErr = ParseConfig(data)
+		}
+		if lakeErr == nil {
+			return &layout{lake: config, styles: pathStyles}, checkPassphrase(config.NetworkPassphrase, passphrase)
+		}
+		if !isHTTP(endpoint.URL) {
+			return nil, describeLayoutError(lakeErr, data != nil, "it is not a SEP-54 data lake: "+lakeErr.Error())
+		}
+	}
+	client, err := tip.NewClient(m.config.URL)
+	if err != nil {
+		return nil, err
+	}
+	actual, err := client.GetPassphrase(ctx)
+	switch {
+	case err == nil:
+		err = checkPassphrase(actual, passphrase)
+	case lakeErr != nil:
+		// Both kinds of server fail in many ways on the other's request, so neither answer is definite.
+		err = fmt.Errorf("it is neither a SEP-54 data lake (%s: %s) nor Stellar RPC (%s)", ConfigPath, lakeErr.Error(), err.Error())
+	}
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+	return &layout{endpoint: client}, nil
+}
+
+// describeLayoutError returns a definite answer if the manifest is absent or was read, and otherwise cause.
+func describeLayoutError(cause error, wasRead bool, reason string) error {
+	if wasRead || mirror.IsMissingError(cause) {
+		return mirror.NewMissingError(reason + "; expected the directory with " + ConfigPath)
+	}
+	return cause
+}
+
+func checkPassphrase(actual, expected string) error {
+	if actual != "" && expected != "" && actual != expected {
+		return mirror.NewMissingError(fmt.Sprintf("it has the network passphrase %.80q, expected %.80q", actual, expected))
+	}
+	return nil
+}
+
+// requestPage returns a page of getLedgers as an uncompressed batch.
+func requestPage(ctx context.Context, endpoint *tip.Client, ledgers chain.Range) (path string, content []byte, err error) {
+	path = fmt.Sprintf("getLedgers from %d", ledgers.First)
+	records, err := endpoint.GetRawMeta(ctx, ledgers.First, min(ledgers.Count(), pageLedgers))
+	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside {
+		err = mirror.NewMissingError(fmt.Sprintf("missing (the endpoint has ledgers %s)", outside.Window))
+	}
+	if err != nil {
+		return path, nil, err
+	}
+	return path, joinBatch(ledgers.First, records), nil
+}
+
+// close closes idle connections. A nil l is allowed.
+func (l *layout) close() {
+	if l != nil && l.endpoint != nil {
+		l.endpoint.Close()
+	}
+}

@@ -1,0 +1,318 @@
+package datalake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// maxFetches bounds the fetches that wait in the pool, since a lake may have one object for each ledger.
+	maxFetches = 256
+	// originCount is the number of recent ledgers whose origin is kept for blame. It exceeds a worker's prefetch window.
+	originCount = 1 << 15
+)
+
+// Settings is the part of a Source that can change while it runs.
+type Settings struct {
+	Sources []protocol.MirrorConfig
+	// NetworkURLs are the trusted endpoints. If there are Sources, they supply the ledgers that those lack.
+	NetworkURLs      []string
+	TransientTimeout time.Duration
+}
+
+// Source fetches meta through a mirror pool, with its failover, limits and
+// blame. It is safe for concurrent use and implements engine.MetaSource.
+type Source struct {
+	passphrase string
+	pool       *mirror.Pool
+	members    atomic.Pointer[memberSet]
+	fetches    *semaphore.Weighted
+	cache      batchCache
+
+	mutex sync.Mutex
+	// origins holds the origin of each recent ledger, at its sequence modulo originCount.
+	origins map[chain.Sequence]ledgerOrigin
+	// downloads holds a channel for each batch that is larger than a checkpoint and in flight. It is closed when the fetch ends.
+	downloads map[chain.Range]chan struct{}
+}
+
+var _ engine.MetaSource = (*Source)(nil)
+
+// memberSet holds the sources by their name in the pool. It is immutable.
+type memberSet map[string]*member
+
+type ledgerOrigin struct {
+	origin
+	ledger chain.Sequence
+}
+
+// NewSource returns a source without members for the network with the given passphrase, which may be empty.
+func NewSource(passphrase string) *Source {
+	pool, _ := mirror.NewPool(mirror.Config{}) // An empty configuration is valid.
+	s := &Source{
+		passphrase: passphrase, pool: pool, fetches: semaphore.NewWeighted(maxFetches),
+		origins: map[chain.Sequence]ledgerOrigin{}, downloads: map[chain.Range]chan struct{}{},
+	}
+	s.members.Store(&memberSet{})
+	return s
+}
+
+// Configure replaces the settings. It is not safe for concurrent use with itself. On error nothing changes.
+func (s *Source) Configure(settings Settings) error {
+	configs := slices.Clone(settings.Sources)
+	for index := 0; len(settings.Sources) > 0 && index < len(settings.NetworkURLs); index++ {
+		configs = append(configs, protocol.MirrorConfig{URL: settings.NetworkURLs[index], MaxConcurrency: 2})
+	}
+	previous, members := *s.members.Load(), memberSet{}
+	for index, config := range configs {
+		name, err := mirror.NormalizeURL(config.URL)
+		if err != nil {
+			return err
+		}
+		added := &member{config: config, name: GetName(config.URL), isNetwork: index >= len(settings.Sources)}
+		if parsed, err := url.Parse(config.URL); err == nil && added.isNetwork {
+			added.name = httpclient.GetOrigin(parsed)
+		}
+		if known := previous[name]; known != nil && known.config.URL == config.URL && known.config.IsTrusted == config.IsTrusted && known.isNetwork == added.isNetwork {
+			added = known
+		}
+		if members[name] == nil {
+			members[name] = added
+		}
+	}
+	if err := s.pool.Configure(mirror.Config{Mirrors: configs, TransientTimeout: settings.TransientTimeout}); err != nil {
+		return err
+	}
+	s.members.Store(&members)
+	return nil
+}
+
+// Close closes idle connections.
+func (s *Source) Close() {
+	s.pool.Close()
+	for _, m := range *s.members.Load() {
+		m.layout.Load().close()
+	}
+}
+
+// GetStats returns the cumulative statistics of Settings.Sources, under the names that GetName gives.
+func (s *Source) GetStats() (stats []protocol.MirrorStats) {
+	members := *s.members.Load()
+	for _, current := range s.pool.GetStats() {
+		if m := members[current.URL]; m != nil && !m.isNetwork {
+			current.URL, current.Kind = m.name, protocol.KindMetaSource
+			stats = append(stats, current)
+		}
+	}
+	return stats
+}
+
+// HasSources implements engine.MetaSource.
+func (s *Source) HasSources() (hasAny, hasTrusted bool) {
+	for _, m := range *s.members.Load() {
+		hasAny, hasTrusted = true, hasTrusted || m.config.IsTrusted
+	}
+	return hasAny, hasTrusted
+}
+
+// GetMeta sets canonical Transactions, Results and Meta in ledgers, consecutive
+// anchored ledgers of one checkpoint. They match the header, apart from the
+// state, which the engine checks. The error is a *mirror.NoGoodCopyError, or the cause of ctx.
+func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
+	if ledgers[0].Sequence < FirstLedger {
+		ledgers = ledgers[1:]
+	}
+	var largest uint32
+	for _, m := range *s.members.Load() {
+		if !m.isNetwork {
+			largest = max(largest, m.getBatchSize())
+		}
+	}
+	return s.fillLedgers(ctx, ledgers, largest)
+}
+
+// fillLedgers fetches the part of ledgers in each batch of batchSize in parallel.
+// Where a source with smaller batches answers, it fetches the rest of that part in the same way.
+func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for len(ledgers) > 0 {
+		part := ledgers
+		if batchSize > 0 {
+			part = ledgers[:min(len(ledgers), int(alignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
+		}
+		ledgers = ledgers[len(part):]
+		group.Go(func() error {
+			var filledCount int
+			served, err := s.fetch(ctx, request{ledgers: part, batchSize: batchSize, accept: func(extracted []chain.Ledger) error {
+				filledCount = copy(part, extracted)
+				return nil
+			}})
+			if err != nil || filledCount == len(part) {
+				return err
+			}
+			return s.fillLedgers(ctx, part[filledCount:], served.getBatchSize())
+		})
+	}
+	return group.Wait()
+}
+
+// FindMeta implements engine.MetaSource.
+func (s *Source) FindMeta(ctx context.Context, metaRequest engine.MetaRequest) error {
+	ledger := metaRequest.Ledger.Sequence
+	r := request{ledgers: []chain.Ledger{*metaRequest.Ledger}, onlyTrusted: metaRequest.OnlyTrusted}
+	r.accept = func(extracted []chain.Ledger) error { return metaRequest.Accept(&extracted[0]) }
+	s.mutex.Lock()
+	previous := s.origins[ledger%originCount]
+	s.mutex.Unlock()
+	if metaRequest.Rejection != nil && previous.ledger == ledger {
+		s.reject(previous.origin, metaRequest.Rejection)
+		r.avoided = previous.mirrorURL
+	}
+	_, err := s.fetch(ctx, r)
+	return err
+}
+
+func (s *Source) reject(from origin, cause error) {
+	s.cache.remove(from)
+	s.pool.RejectObject(from.mirrorURL, from.path, cause.Error())
+}
+
+// request asks for one batch that has the first of ledgers.
+type request struct {
+	ledgers []chain.Ledger
+	// batchSize, unless it is 0, makes sources with larger batches a last resort. So is avoided.
+	batchSize   uint32
+	avoided     string
+	onlyTrusted bool
+	// accept receives the leading ledgers that a batch has. It rejects them with an *engine.InvalidMetaError.
+	accept func(extracted []chain.Ledger) error
+}
+
+// fetch serves r from the cache or the pool, and returns the member whose batch was accepted.
+func (s *Source) fetch(ctx context.Context, r request) (served *member, err error) {
+	members := *s.members.Load()
+	needed := chain.Range{First: r.ledgers[0].Sequence, Last: r.ledgers[len(r.ledgers)-1].Sequence}
+	includes := func(name string) bool {
+		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted)
+	}
+	if r.batchSize > chain.CheckpointLedgers {
+		release, err := s.lockDownload(ctx, alignRange(needed.First, r.batchSize))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	if cached := s.cache.find(func(b *batch) bool { return b.ledgers.Contains(needed.First) && includes(b.mirrorURL) }); cached != nil {
+		contentErr, localErr := s.offerBatch(ctx, cached, r)
+		if contentErr == nil {
+			return members[cached.mirrorURL], localErr
+		}
+		s.reject(cached.origin, contentErr)
+		r.avoided = cached.mirrorURL
+	}
+	object := mirror.ObjectRequest{
+		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes,
+		IsDue: func(name string) bool { return members[name].isDue(needed.First) },
+		Locate: func(ctx context.Context, endpoint mirror.Endpoint) (string, []byte, error) {
+			return members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
+		},
+		Verify: func(name, path string, content io.Reader) error {
+			served = members[name]
+			received, err := readBatch(content, int(served.getBatchSize()))
+			if err != nil {
+				return err
+			}
+			received.origin = origin{name, path}
+			contentErr, localErr := s.offerBatch(ctx, received, r)
+			if localErr != nil {
+				return mirror.NewLocalError(localErr)
+			}
+			if served.noteServed(needed.First); contentErr == nil && !needed.Covers(received.ledgers) {
+				s.cache.add(received)
+			}
+			return contentErr
+		},
+	}
+	for name, m := range members {
+		if m.isNetwork || name == r.avoided || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
+			object.AvoidMirrors = append(object.AvoidMirrors, name)
+		}
+	}
+	if err := s.fetches.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer s.fetches.Release(1)
+	err = s.pool.FetchObject(ctx, object)
+	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure {
+		for index := range failure.Failure.Answers {
+			answer := &failure.Failure.Answers[index]
+			answer.URL = members[answer.URL].name
+		}
+	}
+	return served, err
+}
+
+// offerBatch passes the ledgers of offered to r.accept. It tells an error of the content from any other.
+func (s *Source) offerBatch(ctx context.Context, offered *batch, r request) (contentErr, localErr error) {
+	extracted, err := offered.extractLedgers(r.ledgers)
+	if err != nil {
+		return err, nil
+	}
+	if err := r.accept(extracted); err != nil {
+		if _, isInvalid := errors.AsType[*engine.InvalidMetaError](err); isInvalid {
+			return err, nil
+		}
+		return nil, err
+	}
+	activity.Note(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range extracted {
+		ledger := extracted[index].Sequence
+		s.origins[ledger%originCount] = ledgerOrigin{offered.origin, ledger}
+	}
+	return nil, nil
+}
+
+// lockDownload waits until no other call holds ledgers, so that the checkpoints of one batch share a download.
+func (s *Source) lockDownload(ctx context.Context, ledgers chain.Range) (release func(), err error) {
+	for {
+		s.mutex.Lock()
+		done, isHeld := s.downloads[ledgers]
+		if !isHeld {
+			done = make(chan struct{})
+			s.downloads[ledgers] = done
+		}
+		s.mutex.Unlock()
+		if !isHeld {
+			return func() {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				delete(s.downloads, ledgers)
+				close(done)
+			}, nil
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
