@@ -81,7 +81,7 @@ func replaySample(ctx context.Context, archiveDirectory, bucketDirectory string,
 func replayWindow(ctx context.Context, source generator.DirectorySource, buckets *bucketlist.Directory, manifest *generator.Manifest, start chain.Sequence) (ledgers []chain.Ledger, err error) {
 	var header *chain.Ledger
 	if start > 0 {
-		if header, err = source.ReadHeader(start); err != nil {
+		if header, err = source.ReadHeader(ctx, start); err != nil {
 			return nil, err
 		}
 	}
@@ -93,11 +93,11 @@ func replayWindow(ctx context.Context, source generator.DirectorySource, buckets
 	last := min(start+windowLedgers, manifest.Tip.LastCheckpoint())
 	for checkpoint := (start + 1).Checkpoint(); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
 		var input []chain.Ledger
-		err := source.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) (err error) {
+		err := source.ReadCompressedFile(ctx, archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) (err error) {
 			if input, err = archive.ReadHeaders(content, checkpoint, nil); err != nil {
 				return err
 			}
-			return source.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryTransactions, checkpoint), func(content io.Reader) error {
+			return source.ReadCompressedFile(ctx, archive.GetCheckpointPath(archive.CategoryTransactions, checkpoint), func(content io.Reader) error {
 				return archive.ReadTransactions(content, input)
 			})
 		})

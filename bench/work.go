@@ -154,7 +154,7 @@ func readFileSample(directory string, files []archiveFile, totalBytes float64) (
 	var passedBytes float64
 	for _, file := range files {
 		for passedBytes += float64(file.plainBytes); passedBytes > totalBytes*(float64(len(sample))+0.5)/fileSampleCount; {
-			err := generator.DirectorySource{directory}.ReadCompressedFile(file.path, func(reader io.Reader) error {
+			err := generator.DirectorySource{directory}.ReadCompressedFile(context.Background(), file.path, func(reader io.Reader) error {
 				content, err := io.ReadAll(io.LimitReader(reader, maxSampleBytes))
 				sample = append(sample, content)
 				return err

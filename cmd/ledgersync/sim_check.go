@@ -56,6 +56,7 @@ then checks the history and the final data against the chain. Start it before th
 	flags.StringVar(&options.ChainDirectory, "chain", "", "output `directory` of sim generate")
 	flags.StringSliceVar(&options.Endpoints, "node", nil, "query `URL` of a store (repeatable, or separated by commas)")
 	flags.StringVar(&options.NetworkURL, "network", "", "`URL` of the sim network that the cluster follows, which supplies the live ledgers of the reference")
+	flags.StringVar(&options.ArchiveURL, "archive-url", "", "`URL` of a mirror without faults, if --chain holds one shard")
 	flags.Float64Var(&options.Queries.PerSecond, "per-second", 100, "requests a second to all stores together; 0 only polls the status")
 	flags.Float64Var(&options.Queries.Zipf, "zipf", 1.2, "skew of key popularity")
 	flags.DurationVar(&options.MinDuration, "duration", 0, "query for at least this long")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -38,6 +39,7 @@ type simMirrorOptions struct {
 	dataDirectory, scenarioPath, listenAddress   string
 	overlayDirectory, upstreamURL, forkDirectory string
 	indexes                                      []int
+	peerURLs                                     []string
 }
 
 func newSimMirrorCommand() *cobra.Command {
@@ -65,6 +67,7 @@ process for each.
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.overlayDirectory, "overlay", "", "--publish `directory` of sim network, to serve as well")
 	flags.StringVar(&options.upstreamURL, "upstream", "", "archive `URL` that supplies newer checkpoints, such as /archive of sim network")
+	flags.StringSliceVar(&options.peerURLs, "peer", nil, "`URL` of this mirror on the machine of each shard, in order, if DIR is from sim generate --shard")
 	flags.StringVar(&options.forkDirectory, "fork-data", "", "`directory` that keeps the forks of fork_from mirrors (default DIR/forks)")
 	cobra.CheckErr(command.MarkFlagRequired("data"))
 	return command
@@ -102,6 +105,14 @@ func newSimMirrorServer(command *cobra.Command, options simMirrorOptions, descri
 		archiveDirectory = options.dataDirectory
 	}
 	serverOptions := mirrorserver.NewOptions(description, index, archiveDirectory)
+	if manifest, err := generator.ReadManifest(options.dataDirectory); err == nil && manifest.Shard.Count > 0 || len(options.peerURLs) > 0 {
+		if err == nil {
+			err = spanShards(&serverOptions, manifest.Shard, &options)
+		}
+		if err != nil {
+			return nil, newUsageError("--peer: %w", err)
+		}
+	}
 	overlayDirectory := options.overlayDirectory
 	if fraction := serverOptions.Mirror.ForkFrom; fraction != nil {
 		var err error
@@ -119,6 +130,29 @@ func newSimMirrorServer(command *cobra.Command, options simMirrorOptions, descri
 		return nil, newUsageError("%w", err)
 	}
 	return server, nil
+}
+
+// spanShards makes a mirror redirect to the machines of the other shards, which share its bandwidth.
+func spanShards(serverOptions *mirrorserver.Options, shard generator.Shard, options *simMirrorOptions) error {
+	if len(options.peerURLs) != shard.Count {
+		return fmt.Errorf("%d URLs are given, expected one for each of the %d shards of %s", len(options.peerURLs), shard.Count, options.dataDirectory)
+	}
+	if len(options.indexes) > 1 || serverOptions.Mirror.ForkFrom != nil {
+		return errors.New("a mirror on several machines needs one --index for each process, and cannot have fork_from")
+	}
+	for _, peerURL := range options.peerURLs {
+		if parsed, err := url.Parse(peerURL); err != nil || parsed.Scheme != "http" || parsed.Host == "" {
+			return fmt.Errorf("%q is invalid, expected http://HOST:PORT", peerURL)
+		}
+	}
+	serverOptions.Mirror.MegabitsPerSecond /= float64(shard.Count)
+	serverOptions.FindPeer = func(path string) string {
+		if owner := shard.FindOwner(path); owner != shard.Index {
+			return options.peerURLs[owner]
+		}
+		return ""
+	}
+	return nil
 }
 
 func hasRootState(directory string) bool {

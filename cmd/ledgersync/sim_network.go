@@ -39,6 +39,7 @@ publishes each checkpoint, and serves the archive under /archive/.`,
 	flags.DurationVar(&options.closeInterval, "close-interval", 5*time.Second, "`time` between ledgers; 0 closes none")
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.PublishDirectory, "publish", "", "`directory` for new checkpoints, so that DIR stays unmodified (default DIR/archive)")
+	flags.StringVar(&options.ArchiveURL, "archive-url", "", "`URL` of a mirror without faults, if DIR holds one shard")
 	flags.IntVar(&options.RetentionLedgers, "retention", network.DefaultRetentionLedgers, "number of recent `ledgers` that getLedgers serves")
 	cobra.CheckErr(command.MarkFlagRequired("data"))
 	return command

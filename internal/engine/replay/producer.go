@@ -100,3 +100,8 @@ func (p *Producer) GetEntry(key []byte) ([]byte, error) { return p.closer.state.
 
 // Close releases the buckets. Returned ledgers and snapshots stay valid.
 func (p *Producer) Close() { p.closer.close() }
+
+// VisitOffers calls visit for each offer that sells one xdr(Asset) for another, as of the last closed ledger.
+func (p *Producer) VisitOffers(selling, buying []byte, visit func(seller [32]byte, id int64)) error {
+	return p.closer.state.VisitOffers(selling, buying, visit)
+}

@@ -53,6 +53,9 @@ func (d *drawer) drawChain(seed int64) {
 		Seed: seed, Ledgers: chain.Sequence(2500 + d.IntN(3500)), Accounts: choose(d, 200, 2000), Zipf: 1.1, FailedTxFraction: d.drawFloat(0, 0.3),
 		Load: []scenario.LoadPoint{{0, d.drawFloat(0, 1)}, {d.drawFloat(0.2, 0.8), d.drawFloat(0.2, 3)}, {1, d.drawFloat(0.2, 3)}},
 	}
+	if seed%2 == 1 { // drawn without the generator, so that the rest of a seed's scenario does not depend on it
+		d.Chain.Mix, d.Chain.Upgrades = scenario.MixPublic, scenario.PublicUpgrades
+	}
 	if d.drawChance(0.3) {
 		d.Chain.Ledgers = d.Chain.Ledgers.LastCheckpoint()
 	}

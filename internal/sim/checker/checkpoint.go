@@ -21,10 +21,12 @@ type checkpointCheck struct {
 	ledgers      map[chain.Sequence]*referenceLedger
 	// expected holds the reference's value of each fact, or else that of the final data.
 	expected map[Fact]chain.Hash
+	// lastMeta is that of the last ledger with transactions, if the node serves meta.
+	lastMeta *xdr.LedgerCloseMetaV0
 }
 
 func (c *checkpointCheck) run(ctx context.Context) error {
-	return c.runSteps(ctx, c.lookUpTransaction, c.deriveTransactions, c.readLedgers, c.readArchive, c.deriveFilesAndAccounts)
+	return c.runSteps(ctx, c.lookUpTransaction, c.deriveTransactions, c.readLedgers, c.checkParticipants, c.readArchive, c.deriveFilesAndAccounts)
 }
 
 // runSteps reads the reference, lets each step add expected values and observations, and compares them.
@@ -184,6 +186,9 @@ func (c *checkpointCheck) addMeta(operation *Operation, sequence chain.Sequence,
 	if count, err := xdr.NewBytesDecoder().DecodeBytes(&meta, encoded); err != nil || count != len(encoded) || meta.V0 == nil {
 		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta of version 0", operation)
 		return
+	}
+	if len(meta.V0.TxProcessing) > 0 {
+		c.lastMeta = meta.V0
 	}
 	operation.Claims = append(operation.Claims, extractRecords(meta.V0).listClaims(sequence)...)
 	if c.hasTransactionClaims(sequence) {

@@ -10,15 +10,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/stellar/go-stellar-sdk/clients/rpcclient"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -27,7 +25,9 @@ type Reference struct {
 	// HasNoMeta is true if the node runs the engine none, which serves no meta and no accounts.
 	HasNoMeta        bool
 	ArchiveDirectory string
-	Passphrase       string
+	// ArchiveURL, if set, is a mirror without faults that supplies the files of other shards.
+	ArchiveURL string
+	Passphrase string
 	// NetworkURL, if set, is the sim network. It supplies the checkpoints that
 	// ArchiveDirectory lacks and the ledgers after the last checkpoint.
 	NetworkURL string
@@ -50,26 +50,14 @@ func getCheckpointPath(category string, checkpoint chain.Sequence) string {
 
 // openFile opens a file of the archive. The error matches fs.ErrNotExist if it is not published.
 func (r *Reference) openFile(ctx context.Context, path string) (io.ReadCloser, error) {
-	file, err := os.Open(filepath.Join(r.ArchiveDirectory, path))
-	if !errors.Is(err, fs.ErrNotExist) || r.NetworkURL == "" {
-		return file, err
+	file, err := generator.OpenFile(ctx, r.ArchiveDirectory, path)
+	if errors.Is(err, fs.ErrNotExist) && r.ArchiveURL != "" {
+		file, err = generator.OpenFile(ctx, r.ArchiveURL, path)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(r.NetworkURL, "/")+"/archive/"+path, nil)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) && r.NetworkURL != "" {
+		file, err = generator.OpenFile(ctx, strings.TrimSuffix(r.NetworkURL, "/")+"/archive", path)
 	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	response.Body.Close()
-	if response.StatusCode == http.StatusNotFound {
-		return nil, fmt.Errorf("reference file %s: %w", path, fs.ErrNotExist)
-	}
-	return nil, fmt.Errorf("reference file %s: the network replied %s", path, response.Status)
+	return file, err
 }
 
 // computeFileDigest returns the SHA-256 of a file as it is served.

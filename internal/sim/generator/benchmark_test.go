@@ -17,3 +17,12 @@ func BenchmarkGenerate(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkGeneratePublic generates about 1M transactions of the public mix at the public network's density.
+func BenchmarkGeneratePublic(b *testing.B) {
+	for b.Loop() {
+		parameters := generatortest.NewPublicParameters(8_000, 125)
+		parameters.Upgrades = nil
+		generatortest.GenerateFrom(b, parameters)
+	}
+}

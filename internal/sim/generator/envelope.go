@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -24,44 +25,62 @@ type envelopeBuilder struct {
 	source  rand.PCG
 	random  *rand.Rand
 	payload []byte
+	// catalog is set for the public mix, and offers before the first transaction that needs it.
+	catalog *marketCatalog
+	offers  makerOffers
+
+	// These describe the transaction being built.
+	ledger     *ledgerPlan
+	plan       *transactionPlan
+	operations []xdr.Operation
+	parties    []party
 }
 
-func newEnvelopeBuilder(keys *keyring) *envelopeBuilder {
-	builder := &envelopeBuilder{keys: keys, encoder: xdr.NewEncodingBuffer()}
+func newEnvelopeBuilder(keys *keyring, catalog *marketCatalog) *envelopeBuilder {
+	builder := &envelopeBuilder{keys: keys, catalog: catalog, encoder: xdr.NewEncodingBuffer()}
 	builder.random = rand.New(&builder.source)
 	return builder
 }
 
 // buildEnvelope returns xdr(TransactionEnvelope) and the number of signatures in it.
-func (b *envelopeBuilder) buildEnvelope(plan *transactionPlan, closeTime uint64) (encoded []byte, signatureCount int, err error) {
-	b.source.Seed(plan.variation, closeTime)
+func (b *envelopeBuilder) buildEnvelope(ledger *ledgerPlan, plan *transactionPlan) (encoded []byte, signatureCount int, err error) {
+	b.source.Seed(plan.variation, ledger.closeTime)
+	b.ledger, b.plan = ledger, plan
+	b.operations, b.parties = b.operations[:0], append(b.parties[:0], plan.source)
 	inner := &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
 		SourceAccount: b.keys.getMuxedAccount(plan.source.account),
-		Fee:           xdr.Uint32(plan.feeRate * uint32(len(plan.operations))),
 		SeqNum:        xdr.SequenceNumber(plan.sequenceNumber),
-		Cond:          b.drawPreconditions(closeTime),
+		Cond:          b.drawPreconditions(),
 		Memo:          b.drawMemo(),
-		Operations:    make([]xdr.Operation, len(plan.operations)),
 	}}
-	for index, operation := range plan.operations {
-		inner.Tx.Operations[index].Body = b.buildOperationBody(plan.source.account, operation)
+	for _, operation := range plan.operations {
+		source := plan.source
 		if operation.bySecondary {
-			inner.Tx.Operations[index].SourceAccount = new(b.keys.getMuxedAccount(plan.secondary.account))
+			source = plan.secondary
 		}
+		b.addOperationBy(source, b.buildOperationBody(plan.source.account, operation))
 	}
-	parties := []party{plan.source, plan.secondary}
-	if !plan.hasSecondary {
-		parties = parties[:1]
+	if plan.script.build != nil {
+		plan.script.build(b, &plan.script)
 	}
-	if inner.Signatures, err = b.signTransaction(xdr.EnvelopeTypeEnvelopeTypeTx, &inner.Tx, parties...); err != nil {
+	if plan.isDeposit {
+		b.nameBeneficiary(&inner.Tx.Memo, b.operations[0].Body.PaymentOp)
+	}
+	inner.Tx.Operations, inner.Tx.Fee = b.operations, xdr.Uint32(plan.feeRate*uint32(len(b.operations)))
+	if inner.Signatures, err = b.signTransaction(xdr.EnvelopeTypeEnvelopeTypeTx, &inner.Tx, b.parties...); err != nil {
 		return nil, 0, err
 	}
 	signatureCount = len(inner.Signatures)
 	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: inner}
-	if plan.isFeeBump {
+	switch tx := &inner.Tx; {
+	case ledger.protocol < protocolFeeBumps: // A V0 transaction has the hash of its V1 form.
+		envelope = xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTxV0, V0: &xdr.TransactionV0Envelope{Signatures: inner.Signatures, Tx: xdr.TransactionV0{
+			SourceAccountEd25519: *tx.SourceAccount.Ed25519, Fee: tx.Fee, SeqNum: tx.SeqNum, TimeBounds: tx.Cond.TimeBounds, Memo: tx.Memo, Operations: tx.Operations,
+		}}}
+	case plan.isFeeBump:
 		outer := &xdr.FeeBumpTransactionEnvelope{Tx: xdr.FeeBumpTransaction{
 			FeeSource: b.keys.getMuxedAccount(plan.feeSource.account),
-			Fee:       xdr.Int64(plan.getFeeBid()),
+			Fee:       xdr.Int64(plan.getFeeBid(len(b.operations))),
 			InnerTx:   xdr.FeeBumpTransactionInnerTx{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: inner},
 		}}
 		if outer.Signatures, err = b.signTransaction(xdr.EnvelopeTypeEnvelopeTypeTxFeeBump, &outer.Tx, plan.feeSource); err != nil {
@@ -72,6 +91,35 @@ func (b *envelopeBuilder) buildEnvelope(plan *transactionPlan, closeTime uint64)
 	}
 	encoded, err = b.encoder.MarshalBinary(&envelope)
 	return encoded, signatureCount, err
+}
+
+// addOperationBy appends an operation, and makes its source sign.
+func (b *envelopeBuilder) addOperationBy(source party, body xdr.OperationBody) {
+	operation := xdr.Operation{Body: body}
+	if source != b.plan.source {
+		operation.SourceAccount = new(b.keys.getMuxedAccount(source.account))
+	}
+	if !slices.Contains(b.parties, source) {
+		b.parties = append(b.parties, source)
+	}
+	b.operations = append(b.operations, operation)
+}
+
+// nameBeneficiary identifies one of an exchange's customers, who deposit repeatedly.
+func (b *envelopeBuilder) nameBeneficiary(memo *xdr.Memo, payment *xdr.PaymentOp) {
+	customer := 1000 + b.random.Uint64N(1<<b.random.UintN(16))
+	key := *payment.Destination.ToAccountId().Ed25519
+	*memo, payment.Destination = xdr.MemoID(customer), xdr.MuxedAccount{Type: xdr.CryptoKeyTypeKeyTypeEd25519, Ed25519: &key}
+	switch {
+	case customer%3 == 0:
+		*memo = xdr.MemoText("customer " + strconv.FormatUint(customer, 10))
+	case customer%3 == 1 && b.ledger.protocol >= protocolFeeBumps:
+		*memo, payment.Destination = xdr.Memo{}, newMuxedAccount(key, customer)
+	}
+}
+
+func newMuxedAccount(key xdr.Uint256, id uint64) xdr.MuxedAccount {
+	return xdr.MuxedAccount{Type: xdr.CryptoKeyTypeKeyTypeMuxedEd25519, Med25519: &xdr.MuxedAccountMed25519{Id: xdr.Uint64(id), Ed25519: key}}
 }
 
 // signTransaction returns exactly the signatures that parties need, since an
@@ -99,13 +147,13 @@ func (b *envelopeBuilder) signTransaction(envelopeType xdr.EnvelopeType, transac
 	return signatures, nil
 }
 
-func (b *envelopeBuilder) drawPreconditions(closeTime uint64) xdr.Preconditions {
-	choice := b.random.IntN(20)
-	if choice < 5 {
+func (b *envelopeBuilder) drawPreconditions() xdr.Preconditions {
+	choice, closeTime := b.random.IntN(20), b.ledger.closeTime
+	if choice < 1 || choice < 5 && b.catalog == nil {
 		return xdr.Preconditions{}
 	}
 	bounds := &xdr.TimeBounds{MaxTime: xdr.TimePoint(closeTime + 20 + b.random.Uint64N(300))}
-	if choice < 19 {
+	if choice < 19 || b.ledger.protocol < protocolLedgerBounds {
 		return xdr.Preconditions{Type: xdr.PreconditionTypePrecondTime, TimeBounds: bounds}
 	}
 	bounds.MinTime = xdr.TimePoint(closeTime - 60)
@@ -115,7 +163,11 @@ func (b *envelopeBuilder) drawPreconditions(closeTime uint64) xdr.Preconditions 
 }
 
 func (b *envelopeBuilder) drawMemo() xdr.Memo {
-	switch choice := b.random.IntN(50); {
+	choiceCount := 50
+	if b.catalog != nil {
+		choiceCount = 900
+	}
+	switch choice := b.random.IntN(choiceCount); {
 	case choice < 7:
 		return xdr.MemoText("invoice " + strconv.Itoa(b.random.IntN(1_000_000)))
 	case choice < 12:
@@ -138,12 +190,10 @@ func (b *envelopeBuilder) drawBytes(length int) []byte {
 // drawDestination returns the address of an account, sometimes a multiplexed one.
 func (b *envelopeBuilder) drawDestination(account uint32) xdr.MuxedAccount {
 	address := b.keys.getMuxedAccount(account)
-	if b.random.IntN(50) > 0 {
+	if b.random.IntN(50) > 0 || b.ledger.protocol < protocolFeeBumps {
 		return address
 	}
-	return xdr.MuxedAccount{Type: xdr.CryptoKeyTypeKeyTypeMuxedEd25519, Med25519: &xdr.MuxedAccountMed25519{
-		Id: xdr.Uint64(b.random.Uint32()), Ed25519: *address.Ed25519,
-	}}
+	return newMuxedAccount(*address.Ed25519, uint64(b.random.Uint32()))
 }
 
 func (b *envelopeBuilder) buildAsset(asset uint8) xdr.Asset {
@@ -151,12 +201,16 @@ func (b *envelopeBuilder) buildAsset(asset uint8) xdr.Asset {
 	if asset == unissuedAsset {
 		issuer = absentAccount
 	}
+	return b.keys.buildCredit(code, issuer)
+}
+
+func (k *keyring) buildCredit(code string, issuer uint32) xdr.Asset {
 	if len(code) <= len(xdr.AssetCode4{}) {
-		credit := &xdr.AlphaNum4{Issuer: b.keys.getAccountID(issuer)}
+		credit := &xdr.AlphaNum4{Issuer: k.getAccountID(issuer)}
 		copy(credit.AssetCode[:], code)
 		return xdr.Asset{Type: xdr.AssetTypeAssetTypeCreditAlphanum4, AlphaNum4: credit}
 	}
-	credit := &xdr.AlphaNum12{Issuer: b.keys.getAccountID(issuer)}
+	credit := &xdr.AlphaNum12{Issuer: k.getAccountID(issuer)}
 	copy(credit.AssetCode[:], code)
 	return xdr.Asset{Type: xdr.AssetTypeAssetTypeCreditAlphanum12, AlphaNum12: credit}
 }

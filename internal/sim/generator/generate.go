@@ -1,4 +1,4 @@
-// Package generator produces a synthetic Stellar chain at protocol 19 and its
+// Package generator produces a synthetic Stellar chain and its
 // history archive. The chain is a function of its parameters alone.
 //
 // Generation is a pipeline: a planner decides transactions from a compact model
@@ -8,10 +8,13 @@ package generator
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 
@@ -20,6 +23,7 @@ import (
 
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -27,6 +31,9 @@ import (
 // ErrDirectoryNotEmpty reports an output directory that holds something other
 // than the requested chain.
 var ErrDirectoryNotEmpty = errors.New("output directory is not empty")
+
+// maxMemoryBucketBytes bounds the memory of the buckets to about five times as much. Larger ones are files.
+const maxMemoryBucketBytes = 256 << 20
 
 // ledgerWork is the cost of closing an empty ledger, in transactions.
 const ledgerWork = 1.5
@@ -42,17 +49,28 @@ type Progress struct {
 // directory, which must be absent, empty or from the same parameters. If
 // progress is not nil, it is called on this goroutine after each checkpoint.
 func Generate(ctx context.Context, parameters scenario.Chain, directory string, progress func(Progress)) (*Manifest, error) {
+	return GenerateShard(ctx, parameters, Shard{}, directory, progress)
+}
+
+// GenerateShard is Generate for one shard of the archive. It executes the whole chain.
+func GenerateShard(ctx context.Context, parameters scenario.Chain, shard Shard, directory string, progress func(Progress)) (*Manifest, error) {
 	if err := parameters.Validate(); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Version: formatVersion, Chain: parameters, Passphrase: GetPassphrase(parameters)}
+	manifest := &Manifest{Version: formatVersion, Chain: parameters, Passphrase: GetPassphrase(parameters), Shard: shard}
 	lock, err := claimDirectory(directory, manifest)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
+	statePath := filepath.Join(directory, "state")
+	defer os.RemoveAll(statePath)
+	buckets, err := bucketlist.OpenDirectory(statePath, bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1, MaxMemoryBucketBytes: maxMemoryBucketBytes})
+	if err != nil {
+		return nil, err
+	}
 	var anchors []chain.Anchor
-	manifest.ArchiveBytes, err = writeArchive(ctx, StreamOptions{Chain: parameters}, GetArchiveDirectory(directory), progress, func(ledger *ClosedLedger) {
+	totals, err := writeArchive(ctx, StreamOptions{Chain: parameters, Buckets: buckets}, shard, GetArchiveDirectory(directory), progress, func(ledger *ClosedLedger) {
 		manifest.addLedger(ledger)
 		if ledger.Sequence.IsCheckpoint() {
 			anchors = append(anchors, chain.Anchor{Ledger: ledger.Sequence, Hash: ledger.Hash})
@@ -64,7 +82,7 @@ func Generate(ctx context.Context, parameters scenario.Chain, directory string, 
 	if _, err := writeFile(GetTrustedHashesPath(directory), func(file io.Writer) error { return archive.WriteTrustedHashes(file, anchors) }); err != nil {
 		return nil, err
 	}
-	manifest.IsComplete = true
+	manifest.IsComplete, manifest.ArchiveBytes, manifest.FailedTransactionCount = true, totals.sizeBytes.Load(), totals.failureCount.Load()
 	return manifest, writeManifest(directory, manifest)
 }
 
@@ -81,7 +99,7 @@ func GenerateFork(ctx context.Context, directory string, fraction float64, overl
 	_, err = writeArchive(ctx, StreamOptions{
 		Chain: manifest.Chain, Start: (forkLedger - 1).LastCheckpoint(), ForkLedger: forkLedger,
 		ArchiveDirectories: []string{GetArchiveDirectory(directory)},
-	}, overlayDirectory, progress, func(*ClosedLedger) {})
+	}, Shard{}, overlayDirectory, progress, func(*ClosedLedger) {})
 	return err
 }
 
@@ -96,8 +114,8 @@ func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 	}
 	entries, err := os.ReadDir(directory)
 	if err == nil && len(entries) > 0 {
-		if existing, readErr := decodeManifest(directory); readErr != nil || existing.Passphrase != manifest.Passphrase {
-			err = fmt.Errorf("%w: %s holds another chain or other files; remove it or choose another directory", ErrDirectoryNotEmpty, directory)
+		if existing, readErr := decodeManifest(directory); readErr != nil || existing.Passphrase != manifest.Passphrase || existing.Shard != manifest.Shard {
+			err = fmt.Errorf("%w: %s holds another chain, another shard or other files; remove it or choose another directory", ErrDirectoryNotEmpty, directory)
 		}
 	}
 	if err == nil {
@@ -110,18 +128,21 @@ func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 	return lock, nil
 }
 
+// archiveTotals describes what writeArchive wrote.
+type archiveTotals struct{ sizeBytes, failureCount atomic.Int64 }
+
 // writeArchive closes the ledgers after options.Start up to the end of the
 // chain, passes each to observe, and writes the complete checkpoints.
-func writeArchive(ctx context.Context, options StreamOptions, directory string, progress func(Progress), observe func(*ClosedLedger)) (int64, error) {
+func writeArchive(ctx context.Context, options StreamOptions, shard Shard, directory string, progress func(Progress), observe func(*ClosedLedger)) (*archiveTotals, error) {
 	stream, err := OpenStream(ctx, options)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer stream.Close()
 	writers, writerContext := errgroup.WithContext(ctx)
 	writers.SetLimit(4 * runtime.GOMAXPROCS(0))
 	var (
-		archiveBytes atomic.Int64
+		totals       archiveTotals
 		rootState    []byte
 		last         = options.Chain.Ledgers
 		totalWork    = sumLoad(options.Chain, options.Start+1, last) + ledgerWork*float64(last-options.Start)
@@ -133,12 +154,12 @@ func writeArchive(ctx context.Context, options StreamOptions, directory string, 
 		for checkpoint.Snapshot == nil && sequence < last {
 			ledger, err := stream.CloseLedger(ctx)
 			if err != nil {
-				return 0, errors.Join(err, writers.Wait())
+				return nil, errors.Join(err, writers.Wait())
 			}
 			observe(&ledger)
 			sequence, checkpoint.Snapshot = ledger.Sequence, ledger.Snapshot
 			checkpoint.Ledgers = append(checkpoint.Ledgers, ledger.Ledger)
-			plannedFailureCount += ledger.FailedTransactionCount
+			plannedFailureCount += ledger.PlannedFailureCount
 			finishedWork += ledgerWork + options.Chain.GetMeanLoad(sequence)
 		}
 		if checkpoint.Snapshot != nil {
@@ -146,11 +167,15 @@ func writeArchive(ctx context.Context, options StreamOptions, directory string, 
 		}
 		writers.Go(func() error {
 			defer checkpoint.Snapshot.Release()
-			if err := checkFailureCount(checkpoint.Ledgers, plannedFailureCount); err != nil || checkpoint.Snapshot == nil {
+			failureCount, err := countFailures(checkpoint.Ledgers)
+			if err == nil && options.Chain.Mix != scenario.MixPublic && failureCount != plannedFailureCount {
+				err = fmt.Errorf("failed transactions from ledger %d: planned %d, actual %d", checkpoint.Ledgers[0].Sequence, plannedFailureCount, failureCount)
+			}
+			if totals.failureCount.Add(int64(failureCount)); err != nil || checkpoint.Snapshot == nil {
 				return err
 			}
-			sizeBytes, err := WriteCheckpoint(directory, checkpoint)
-			archiveBytes.Add(sizeBytes)
+			sizeBytes, err := shard.writeCheckpoint(directory, checkpoint)
+			totals.sizeBytes.Add(sizeBytes)
 			return err
 		})
 		if progress != nil {
@@ -158,32 +183,33 @@ func writeArchive(ctx context.Context, options StreamOptions, directory string, 
 		}
 	}
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return archiveBytes.Load(), WriteRootState(directory, rootState)
+	return &totals, WriteRootState(directory, rootState)
 }
 
-// checkFailureCount compares the engine's results with the plan. A difference
-// means that the planner's model or the engine is wrong.
-func checkFailureCount(ledgers []chain.Ledger, expected int) error {
-	actual := 0
-	decoder := xdr.NewBytesDecoder()
-	var entry xdr.TransactionHistoryResultEntry
+// countFailures returns the failed transactions of ledgers. A transaction that consensus would not
+// have accepted is an error, since the planner's model or the engine is wrong.
+func countFailures(ledgers []chain.Ledger) (count int, err error) {
+	const codeOffset, innerCodeOffset = sha256.Size + 8, 2*(sha256.Size+8) + 4
 	for index := range ledgers {
-		if ledgers[index].Results == nil {
-			continue
-		}
-		if _, err := decoder.DecodeBytes(&entry, ledgers[index].Results); err != nil {
-			return fmt.Errorf("decode the results of ledger %d: %w", ledgers[index].Sequence, err)
-		}
-		for _, pair := range entry.TxResultSet.Results {
-			if !pair.Result.Successful() {
-				actual++
+		record := ledgers[index].Results
+		for remaining, offset := archive.CountResults(record), 8; remaining > 0; remaining-- {
+			pair, err := xdr.TransactionResultPairView(record[offset:]).Raw()
+			if err != nil {
+				return 0, fmt.Errorf("decode the results of ledger %d: %w", ledgers[index].Sequence, err)
 			}
+			code := xdr.TransactionResultCode(binary.BigEndian.Uint32(pair[codeOffset:]))
+			if code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed {
+				code = xdr.TransactionResultCode(binary.BigEndian.Uint32(pair[innerCodeOffset:]))
+			}
+			if code == xdr.TransactionResultCodeTxFailed {
+				count++
+			} else if code != xdr.TransactionResultCodeTxSuccess {
+				return 0, fmt.Errorf("transaction %x of ledger %d has the unplanned result %s", pair[:sha256.Size], ledgers[index].Sequence, code)
+			}
+			offset += len(pair)
 		}
 	}
-	if actual != expected {
-		return fmt.Errorf("failed transactions in ledgers %d..%d: planned %d, actual %d", ledgers[0].Sequence, ledgers[len(ledgers)-1].Sequence, expected, actual)
-	}
-	return nil
+	return count, nil
 }

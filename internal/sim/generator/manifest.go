@@ -22,6 +22,7 @@ type Manifest struct {
 	Version    int            `json:"version"`
 	Chain      scenario.Chain `json:"chain"`
 	Passphrase string         `json:"passphrase"`
+	Shard      Shard          `json:"shard,omitzero"`
 	// IsComplete is false, and the fields below are zero, until generation ends.
 	IsComplete  bool       `json:"complete"`
 	GenesisHash chain.Hash `json:"genesis_hash"`
@@ -58,7 +59,12 @@ func GetTrustedHashesPath(directory string) string {
 // GetPassphrase returns the network passphrase of a chain. It covers every
 // parameter, so that different chains have different genesis hashes.
 func GetPassphrase(parameters scenario.Chain) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v", formatVersion, parameters))
+	text := fmt.Appendf(nil, "%d {%v %v %v %v %v %v}", formatVersion,
+		parameters.Seed, parameters.Ledgers, parameters.Accounts, parameters.Zipf, parameters.FailedTxFraction, parameters.Load)
+	if parameters.Mix == scenario.MixPublic || len(parameters.Upgrades) > 0 {
+		text = fmt.Appendf(text, " %t %v", parameters.Mix == scenario.MixPublic, parameters.Upgrades)
+	}
+	digest := sha256.Sum256(text)
 	return fmt.Sprintf("Ledgersync Simulation Network ; %x", digest[:16])
 }
 
@@ -103,7 +109,6 @@ func (m *Manifest) addLedger(ledger *ClosedLedger) {
 	counts.Transactions += ledger.TransactionCount
 	counts.Signatures += ledger.SignatureCount
 	m.TransactionCount += int64(ledger.TransactionCount)
-	m.FailedTransactionCount += int64(ledger.FailedTransactionCount)
 	m.SignatureCount += int64(ledger.SignatureCount)
 	m.Tip, m.TipHash, m.TipStateHash = ledger.Sequence, ledger.Hash, ledger.StateHash
 	if ledger.Sequence == 1 {

@@ -2,8 +2,19 @@ package generator
 
 import "ledgersync/internal/stellar/chain"
 
-// ProtocolVersion is the protocol of a generated chain from ledger 2 on.
-const ProtocolVersion = 19
+// The first protocol with each feature that a generated chain uses.
+const (
+	protocolData         = 2
+	protocolWithoutData  = 3  // the only one in which ManageData is an internal error
+	protocolLiabilities  = 10 // also BumpSequence, and signature checks before the first operation
+	protocolBuyOffers    = 11
+	protocolStrictSend   = 12 // also the first without Inflation
+	protocolFeeBumps     = 13 // also V1 envelopes, muxed accounts and AUTHORIZED_TO_MAINTAIN_LIABILITIES
+	protocolSponsorship  = 14 // also claimable balances
+	protocolClawback     = 17 // also SetTrustLineFlags
+	protocolPools        = 18
+	protocolLedgerBounds = 19
+)
 
 // Network parameters of a generated chain.
 const (
@@ -69,26 +80,31 @@ type party struct {
 // transactionPlan is everything that depends on ledger state in a transaction.
 type transactionPlan struct {
 	source, secondary, feeSource party
-	hasSecondary, isFeeBump      bool
+	isFeeBump                    bool
 	fails                        bool
-	feeRate                      uint32 // bid per operation
-	sequenceNumber               int64
+	// isDeposit is a payment that names its beneficiary by a memo or a muxed account.
+	isDeposit      bool
+	feeRate        uint32 // bid per operation
+	sequenceNumber int64
 	// variation seeds the details that affect no outcome, such as the memo.
-	variation  uint64
+	variation uint64
+	// A transaction has either operations or a script.
 	operations []operationPlan
+	script     scriptPlan
 }
 
 // getFeeBid returns the most that the fee source of t pays.
-func (t *transactionPlan) getFeeBid() int64 {
+func (t *transactionPlan) getFeeBid(operationCount int) int64 {
 	if t.isFeeBump {
-		return 2 * int64(t.feeRate) * int64(len(t.operations)+1)
+		return 2 * int64(t.feeRate) * int64(operationCount+1)
 	}
-	return int64(t.feeRate) * int64(len(t.operations))
+	return int64(t.feeRate) * int64(operationCount)
 }
 
 // ledgerPlan is one ledger before signing.
 type ledgerPlan struct {
 	sequence     chain.Sequence
 	closeTime    uint64
+	protocol     uint32 // under which the transactions execute
 	transactions []transactionPlan
 }

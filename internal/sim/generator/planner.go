@@ -1,9 +1,12 @@
 package generator
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
@@ -22,6 +25,9 @@ type planner struct {
 	accountsPerTransaction float64
 	transactionCount       int
 	current                transactionPlan
+	protocol               uint32
+	closeTime              uint64
+	market                 market // used only by the public mix
 }
 
 // newPlanner returns a planner whose next ledger follows genesis.
@@ -57,7 +63,11 @@ func getMaxSetSize(parameters scenario.Chain) uint32 {
 	for _, point := range parameters.Load {
 		peak = max(peak, point[1])
 	}
-	return max(1000, 100+(maxOperationCount+1)*2*uint32(math.Ceil(peak)))
+	operationCount := uint32(maxOperationCount)
+	if parameters.Mix == scenario.MixPublic {
+		operationCount = xdr.MaxOpsPerTx
+	}
+	return max(1000, 100+(operationCount+1)*2*uint32(math.Ceil(peak)))
 }
 
 // planLedger plans the next ledger.
@@ -87,7 +97,9 @@ func (p *planner) startLedger() ledgerPlan {
 		p.source.Seed(uint64(p.parameters.Seed), uint64(p.forkLedger))
 		closeTime += 2 // the fork differs here even if both ledgers are empty
 	}
-	return ledgerPlan{sequence: p.ledger, closeTime: closeTime}
+	p.protocol, p.closeTime = p.parameters.GetProtocolAfter(p.ledger-1), closeTime
+	p.market.startLedger(p.ledger)
+	return ledgerPlan{sequence: p.ledger, closeTime: closeTime, protocol: p.protocol}
 }
 
 // drawTransactionCount varies the mean load by a triangular factor between 0.5
@@ -102,13 +114,15 @@ func (p *planner) drawTransactionCount() int {
 	return int((mean*factor/unit + p.random.Uint64N(unit*unit)) / (unit * unit))
 }
 
-// transactionMix lists the kinds of successful transactions other than the
-// creation of new accounts, with weights that sum to 1000. A function returns
-// false, without adding an operation, if no account is eligible.
-var transactionMix = []struct {
+// transactionMix lists kinds of transactions with their weights. A function returns
+// false, without planning anything, if no account is eligible or the protocol lacks the kind.
+type transactionMix []struct {
 	weight int
 	plan   func(*planner) bool
-}{
+}
+
+// paymentsMix holds the successful transactions of scenario.MixPayments, other than the creation of new accounts.
+var paymentsMix = transactionMix{
 	{540, (*planner).planNativePayments},
 	{240, (*planner).planCreditPayment},
 	{60, (*planner).planTrustLine},
@@ -121,8 +135,11 @@ var transactionMix = []struct {
 	{12, (*planner).planRecreation},
 }
 
-// feeBumpPercent is the share of transactions whose fee another account pays.
-const feeBumpPercent = 5
+// The share of transactions whose fee another account pays.
+const (
+	paymentsFeeBumpPercent = 5
+	publicFeeBumpPercent   = 2
+)
 
 // planTransaction plans one transaction into p.current.
 func (p *planner) planTransaction() {
@@ -134,22 +151,34 @@ func (p *planner) planTransaction() {
 		feeRate:    baseFee << p.random.UintN(4),
 		fails:      p.random.Float64() < p.parameters.FailedTxFraction,
 	}
-	if transaction.fails {
+	feeBumpPercent := paymentsFeeBumpPercent
+	switch {
+	case p.parameters.Mix == scenario.MixPublic:
+		feeBumpPercent = publicFeeBumpPercent
+		p.planPublicTransaction()
+	case transaction.fails:
 		p.planFailure()
-	} else if !p.planCreations() && !p.planFromMix() {
+	case !p.planCreations() && !p.planFromMix(paymentsMix):
 		p.planNativePayments()
 	}
 	transaction.feeSource = transaction.source
-	if p.random.IntN(100) < feeBumpPercent {
+	if p.random.IntN(100) < feeBumpPercent && p.protocol >= protocolFeeBumps {
 		transaction.isFeeBump = true
 		transaction.feeSource = p.getParty(p.drawPayer(0))
 	}
-	p.accounts[transaction.feeSource.account].balance -= transaction.getFeeBid()
+	if payer := transaction.feeSource.account; payer < oneTimeAccount {
+		// A script's length is decided later, so its bid is bounded by that of the longest transaction.
+		p.accounts[payer].balance -= transaction.getFeeBid(cmp.Or(len(transaction.operations), xdr.MaxOpsPerTx))
+	}
 }
 
-func (p *planner) planFromMix() bool {
-	point := p.random.IntN(1000)
-	for _, kind := range transactionMix {
+func (p *planner) planFromMix(mix transactionMix) bool {
+	totalWeight := 0
+	for _, kind := range mix {
+		totalWeight += kind.weight
+	}
+	point := p.random.IntN(totalWeight)
+	for _, kind := range mix {
 		if point -= kind.weight; point < 0 {
 			return kind.plan(p)
 		}

@@ -1,12 +1,16 @@
 package generator
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // planCreations creates up to four accounts if the population is below its
 // target. It takes at most 3 of 4 transactions, so that the other kinds occur too.
 func (p *planner) planCreations() bool {
 	target := int(math.Ceil(float64(p.transactionCount) * p.accountsPerTransaction))
-	deficit := min(max(target, 2*assetCount), p.parameters.Accounts) - (len(p.accounts) - 1)
+	otherCount := p.market.countAccounts()
+	deficit := min(max(min(target, p.parameters.Accounts)-otherCount, 2*assetCount), p.parameters.Accounts) - (len(p.accounts) - 1)
 	if deficit <= 0 || p.random.IntN(4) == 0 {
 		return false
 	}
@@ -64,7 +68,7 @@ func (p *planner) planNativePayments() bool {
 	if p.random.IntN(30) == 0 {
 		amount = p.drawAmount()
 		if secondary := p.drawPayer(amount); secondary != source {
-			p.current.hasSecondary, p.current.secondary = true, p.getParty(secondary)
+			p.current.secondary = p.getParty(secondary)
 			p.accounts[secondary].balance -= amount
 			p.addDeposit(source, nativeAsset, amount)
 			p.addOperation(operationPlan{kind: payNative, bySecondary: true, destination: source, amount: amount})
@@ -139,7 +143,7 @@ func (p *planner) addTrustLineRemovals(source *account) {
 // because the transactions of one source apply in sequence order.
 func (p *planner) planDataEntry() bool {
 	index := p.drawAnyAccount()
-	if !p.usePayer(index, 0) {
+	if !p.hasData() || !p.usePayer(index, 0) {
 		return false
 	}
 	source, name := p.setSource(index), uint8(p.random.IntN(dataNameCount))
@@ -151,6 +155,10 @@ func (p *planner) planDataEntry() bool {
 		p.addOperation(operationPlan{kind: setData, item: name})
 	}
 	return true
+}
+
+func (p *planner) hasData() bool {
+	return p.protocol >= protocolData && p.protocol != protocolWithoutData
 }
 
 func (p *planner) planHomeDomain() bool {
@@ -182,12 +190,15 @@ func (p *planner) planSigners() bool {
 		p.addOperation(operationPlan{kind: setSigner, item: 1 + signer, amount: weight})
 	}
 	p.addOperation(operationPlan{kind: setThresholds, amount: 2 * weight})
+	if weight == 0 && p.protocol < protocolLiabilities {
+		slices.Reverse(p.current.operations) // each operation is authorized by the signers that remain
+	}
 	return true
 }
 
 func (p *planner) planSequenceBump() bool {
 	index, found := p.lockAccount()
-	if !found {
+	if !found || p.protocol < protocolLiabilities {
 		return false
 	}
 	source := p.setSource(index)
@@ -199,7 +210,7 @@ func (p *planner) planSequenceBump() bool {
 // planMerge removes the subentries of an account and merges it.
 func (p *planner) planMerge() bool {
 	index, found := p.lockAccount()
-	if !found {
+	if !found || p.accounts[index].dataMask != 0 && !p.hasData() {
 		return false
 	}
 	source := p.setSource(index)
@@ -240,7 +251,7 @@ func (p *planner) planFailure() {
 		p.addOperation(operationPlan{kind: createAccount, destination: absent, amount: baseReserve})
 	case choice < 18: // NO_ISSUER
 		p.addOperation(operationPlan{kind: changeTrust, item: unissuedAsset, amount: math.MaxInt64})
-	case choice < 19: // NAME_NOT_FOUND
+	case choice < 19 && p.hasData(): // NAME_NOT_FOUND
 		p.addOperation(operationPlan{kind: deleteData, item: dataNameCount})
 	default: // NO_ACCOUNT
 		p.addOperation(operationPlan{kind: mergeAccount, destination: absent})

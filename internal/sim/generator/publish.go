@@ -62,8 +62,12 @@ func writeBytes(path string, data []byte) (int64, error) {
 // directory and returns their size. Each file appears atomically, and the state
 // file last. It does not release the snapshot, and is safe for concurrent use.
 func WriteCheckpoint(directory string, checkpoint chain.Batch) (totalBytes int64, err error) {
+	return Shard{}.writeCheckpoint(directory, checkpoint)
+}
+
+func (s Shard) writeCheckpoint(directory string, checkpoint chain.Batch) (totalBytes int64, err error) {
 	write := func(path string, content func(io.Writer) error) {
-		if err == nil {
+		if err == nil && s.FindOwner(path) == s.Index {
 			var sizeBytes int64
 			sizeBytes, err = writeFile(filepath.Join(directory, path), content)
 			totalBytes += sizeBytes

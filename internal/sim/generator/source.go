@@ -6,20 +6,45 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
 // DirectorySource is an engine.Source over archive directories that the
-// generator wrote. The first directory that has a file supplies it.
+// generator wrote, or http URLs that serve one. The first that has a file supplies it.
 type DirectorySource []string
 
-func (d DirectorySource) readFile(path string, consume func(io.Reader) error) error {
+// OpenFile opens a file of the archive at root, a directory or an http URL. The error matches fs.ErrNotExist if it is absent.
+func OpenFile(ctx context.Context, root, path string) (io.ReadCloser, error) {
+	if !strings.HasPrefix(root, "http://") && !strings.HasPrefix(root, "https://") {
+		return os.Open(filepath.Join(root, path))
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(root, "/")+"/"+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("get %s: %w", request.URL, fs.ErrNotExist)
+	}
+	return nil, fmt.Errorf("get %s: %s", request.URL, response.Status)
+}
+
+func (d DirectorySource) readFile(ctx context.Context, path string, consume func(io.Reader) error) error {
 	for _, directory := range d {
-		file, err := os.Open(filepath.Join(directory, path))
+		file, err := OpenFile(ctx, directory, path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
@@ -27,7 +52,7 @@ func (d DirectorySource) readFile(path string, consume func(io.Reader) error) er
 		}
 		defer file.Close()
 		if err := consume(file); err != nil {
-			return fmt.Errorf("read %s: %w", file.Name(), err)
+			return fmt.Errorf("read %s in %s: %w", path, directory, err)
 		}
 		return nil
 	}
@@ -35,8 +60,8 @@ func (d DirectorySource) readFile(path string, consume func(io.Reader) error) er
 }
 
 // ReadCompressedFile calls consume with the uncompressed content of the file at path.
-func (d DirectorySource) ReadCompressedFile(path string, consume func(io.Reader) error) error {
-	return d.readFile(path, func(file io.Reader) error {
+func (d DirectorySource) ReadCompressedFile(ctx context.Context, path string, consume func(io.Reader) error) error {
+	return d.readFile(ctx, path, func(file io.Reader) error {
 		content := archive.NewDecompressor(file)
 		defer content.Close()
 		return consume(content)
@@ -44,8 +69,8 @@ func (d DirectorySource) ReadCompressedFile(path string, consume func(io.Reader)
 }
 
 // ReadHeader returns the header of a checkpoint ledger.
-func (d DirectorySource) ReadHeader(checkpoint chain.Sequence) (ledger *chain.Ledger, err error) {
-	err = d.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) error {
+func (d DirectorySource) ReadHeader(ctx context.Context, checkpoint chain.Sequence) (ledger *chain.Ledger, err error) {
+	err = d.ReadCompressedFile(ctx, archive.GetCheckpointPath(archive.CategoryLedger, checkpoint), func(content io.Reader) error {
 		ledgers, err := archive.ReadHeaders(content, checkpoint, nil)
 		if err == nil {
 			ledger = &ledgers[len(ledgers)-1]
@@ -56,8 +81,8 @@ func (d DirectorySource) ReadHeader(checkpoint chain.Sequence) (ledger *chain.Le
 }
 
 // GetState implements engine.Source.
-func (d DirectorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
-	err = d.readFile(archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence), func(file io.Reader) error {
+func (d DirectorySource) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
+	err = d.readFile(ctx, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence), func(file io.Reader) error {
 		if data, err = io.ReadAll(io.LimitReader(file, archive.MaxStateBytes)); err == nil {
 			_, err = archive.VerifyState(data, checkpoint)
 		}
@@ -67,15 +92,15 @@ func (d DirectorySource) GetState(_ context.Context, checkpoint *chain.Ledger) (
 }
 
 // GetResults implements engine.Source.
-func (d DirectorySource) GetResults(_ context.Context, ledgers []chain.Ledger) error {
-	return d.ReadCompressedFile(archive.GetCheckpointPath(archive.CategoryResults, ledgers[0].Sequence), func(content io.Reader) error {
+func (d DirectorySource) GetResults(ctx context.Context, ledgers []chain.Ledger) error {
+	return d.ReadCompressedFile(ctx, archive.GetCheckpointPath(archive.CategoryResults, ledgers[0].Sequence), func(content io.Reader) error {
 		return archive.ReadResults(content, ledgers)
 	})
 }
 
 // GetBucket implements engine.Source.
-func (d DirectorySource) GetBucket(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-	return d.ReadCompressedFile(archive.GetBucketPath(hash), func(content io.Reader) error {
+func (d DirectorySource) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return d.ReadCompressedFile(ctx, archive.GetBucketPath(hash), func(content io.Reader) error {
 		return consume(archive.NewBucketReader(content, hash))
 	})
 }

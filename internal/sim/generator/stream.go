@@ -6,21 +6,19 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/stellar/go-stellar-sdk/xdr"
-
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
-	// A signing batch ends with the ledger that reaches either limit.
-	batchTransactionCount = 256
-	batchLedgerCount      = 256
 	// cacheBytesPerAccount lets the engine's entry cache hold most of the state.
 	cacheBytesPerAccount = 600
 	maxCacheBytes        = 1 << 30
+	// minQueuedBatches keeps signing ahead while compression takes the cores.
+	minQueuedBatches = 64
 )
 
 // StreamOptions selects a chain and a position in it.
@@ -34,6 +32,8 @@ type StreamOptions struct {
 	ForkLedger chain.Sequence
 	// HasMeta makes the stream compute chain.Ledger.Meta.
 	HasMeta bool
+	// Buckets, if set, holds the large buckets, so that the state need not fit in memory.
+	Buckets *bucketlist.Directory
 }
 
 // ClosedLedger is one ledger of a Stream.
@@ -42,27 +42,18 @@ type ClosedLedger struct {
 	// Snapshot is set for a checkpoint ledger. The caller releases it.
 	Snapshot *chain.Snapshot
 
-	TransactionCount, FailedTransactionCount, SignatureCount int
-}
-
-// signedLedger is a ledger that is ready to close.
-type signedLedger struct {
-	proposal                    replay.Proposal
-	failedCount, signatureCount int
-}
-
-// signedBatch is consecutive ledgers. Its other fields are valid once done is closed.
-type signedBatch struct {
-	done    chan struct{}
-	ledgers []signedLedger
-	err     error
+	TransactionCount, SignatureCount int
+	// PlannedFailureCount is exact for scenario.MixPayments. In a market, some outcomes depend on the apply order.
+	PlannedFailureCount int
 }
 
 // Stream closes the ledgers of a chain in order and without end. One goroutine
 // plans ahead and others sign. It is not safe for concurrent use.
 type Stream struct {
 	producer *replay.Producer
-	genesis  *chain.Ledger // until it is returned
+	keys     *keyring
+	catalog  *marketCatalog // nil for scenario.MixPayments
+	genesis  *chain.Ledger  // until it is returned
 	batches  chan *signedBatch
 	pending  []signedLedger
 	cancel   context.CancelFunc
@@ -74,7 +65,13 @@ func OpenStream(ctx context.Context, options StreamOptions) (*Stream, error) {
 	if err := options.Chain.Validate(); err != nil {
 		return nil, err
 	}
-	stream := &Stream{batches: make(chan *signedBatch, 2*runtime.GOMAXPROCS(0))}
+	stream := &Stream{
+		batches: make(chan *signedBatch, max(2*runtime.GOMAXPROCS(0), minQueuedBatches)),
+		keys:    newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), options.Chain.Accounts),
+	}
+	if options.Chain.Mix == scenario.MixPublic {
+		stream.catalog = newMarketCatalog(stream.keys)
+	}
 	var lifetime context.Context
 	lifetime, stream.cancel = context.WithCancel(context.Background())
 	stream.group.Go(func() { stream.planBatches(lifetime, options) })
@@ -87,6 +84,7 @@ func OpenStream(ctx context.Context, options StreamOptions) (*Stream, error) {
 
 func (s *Stream) openProducer(ctx context.Context, options StreamOptions) (err error) {
 	engineOptions := replay.Options{
+		Buckets:         options.Buckets,
 		Passphrase:      GetPassphrase(options.Chain),
 		CacheBytes:      min(64<<20+cacheBytesPerAccount*int64(options.Chain.Accounts), maxCacheBytes),
 		TrustSignatures: true,
@@ -98,7 +96,7 @@ func (s *Stream) openProducer(ctx context.Context, options StreamOptions) (err e
 		return err
 	}
 	source := DirectorySource(options.ArchiveDirectories)
-	start, err := source.ReadHeader(options.Start)
+	start, err := source.ReadHeader(ctx, options.Start)
 	if err == nil {
 		s.producer, err = replay.OpenProducer(ctx, engineOptions, source, start)
 	}
@@ -108,77 +106,8 @@ func (s *Stream) openProducer(ctx context.Context, options StreamOptions) (err e
 	return nil
 }
 
-// planBatches sends batches to s.batches in order, and signs each on its own goroutine.
-func (s *Stream) planBatches(ctx context.Context, options StreamOptions) {
-	planner := newPlanner(options.Chain, options.ForkLedger)
-	for planner.ledger < options.Start && ctx.Err() == nil {
-		planner.skipLedger()
-	}
-	keys := newKeyring(archive.ComputeNetworkID(GetPassphrase(options.Chain)), options.Chain.Accounts)
-	for {
-		var plans []ledgerPlan
-		for count := 0; count < batchTransactionCount && len(plans) < batchLedgerCount; {
-			plan := planner.planLedger()
-			plans, count = append(plans, plan), count+len(plan.transactions)
-		}
-		batch := &signedBatch{done: make(chan struct{})}
-		select {
-		case s.batches <- batch:
-		case <-ctx.Done():
-			return
-		}
-		s.group.Go(func() {
-			defer close(batch.done)
-			batch.ledgers, batch.err = signLedgers(options.Chain, keys, plans)
-		})
-	}
-}
-
-func signLedgers(parameters scenario.Chain, keys *keyring, plans []ledgerPlan) (ledgers []signedLedger, err error) {
-	builder := newEnvelopeBuilder(keys)
-	ledgers = make([]signedLedger, len(plans))
-	for ledgerIndex, plan := range plans {
-		ledger := &ledgers[ledgerIndex]
-		ledger.proposal = replay.Proposal{CloseTime: plan.closeTime, Transactions: make([]*replay.Transaction, len(plan.transactions))}
-		if plan.sequence == upgradeLedger {
-			if ledger.proposal.Upgrades, err = encodeUpgrades(parameters); err != nil {
-				return nil, err
-			}
-		}
-		for index := range plan.transactions {
-			envelope, signatureCount, err := builder.buildEnvelope(&plan.transactions[index], plan.closeTime)
-			if err == nil {
-				ledger.proposal.Transactions[index], err = replay.ParseTransaction(keys.networkID, envelope)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("build transaction %d of ledger %d: %w", index, plan.sequence, err)
-			}
-			ledger.signatureCount += signatureCount
-			if plan.transactions[index].fails {
-				ledger.failedCount++
-			}
-		}
-	}
-	return ledgers, nil
-}
-
-func encodeUpgrades(parameters scenario.Chain) (encoded [][]byte, err error) {
-	for _, upgrade := range []xdr.LedgerUpgrade{
-		{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: new(xdr.Uint32(ProtocolVersion))},
-		{Type: xdr.LedgerUpgradeTypeLedgerUpgradeMaxTxSetSize, NewMaxTxSetSize: new(xdr.Uint32(getMaxSetSize(parameters)))},
-		{Type: xdr.LedgerUpgradeTypeLedgerUpgradeBaseReserve, NewBaseReserve: new(xdr.Uint32(baseReserve))},
-	} {
-		data, err := upgrade.MarshalBinary()
-		if err != nil {
-			return nil, fmt.Errorf("encode upgrade %s: %w", upgrade.Type, err)
-		}
-		encoded = append(encoded, data)
-	}
-	return encoded, nil
-}
-
 // CloseLedger closes the next ledger. After an error only Close may follow.
-func (s *Stream) CloseLedger(ctx context.Context) (ClosedLedger, error) {
+func (s *Stream) CloseLedger(ctx context.Context) (_ ClosedLedger, err error) {
 	if genesis := s.genesis; genesis != nil {
 		s.genesis = nil
 		return ClosedLedger{Ledger: *genesis}, nil
@@ -186,6 +115,12 @@ func (s *Stream) CloseLedger(ctx context.Context) (ClosedLedger, error) {
 	if len(s.pending) == 0 {
 		select {
 		case batch := <-s.batches:
+			if batch.startsCheckpoint && s.catalog != nil {
+				if batch.offers.value, err = s.catalog.listOffers(s.producer); err != nil {
+					return ClosedLedger{}, err
+				}
+				close(batch.offers.ready)
+			}
 			<-batch.done
 			if batch.err != nil {
 				return ClosedLedger{}, batch.err
@@ -203,7 +138,7 @@ func (s *Stream) CloseLedger(ctx context.Context) (ClosedLedger, error) {
 	}
 	return ClosedLedger{
 		Ledger: ledger, Snapshot: snapshot, TransactionCount: len(signed.proposal.Transactions),
-		FailedTransactionCount: signed.failedCount, SignatureCount: signed.signatureCount,
+		PlannedFailureCount: signed.failedCount, SignatureCount: signed.signatureCount,
 	}, nil
 }
 

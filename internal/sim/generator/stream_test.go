@@ -168,8 +168,8 @@ func (m *consensusModel) checkLedger(ledger ClosedLedger) error {
 			m.applyChanges(operation.Changes)
 		}
 	}
-	if failedCount != ledger.FailedTransactionCount {
-		return fmt.Errorf("failed transactions: planned %d, actual %d", ledger.FailedTransactionCount, failedCount)
+	if failedCount != ledger.PlannedFailureCount {
+		return fmt.Errorf("failed transactions: planned %d, actual %d", ledger.PlannedFailureCount, failedCount)
 	}
 	m.counts["failed"] += failedCount
 	m.counts["transactions"] += len(meta.V0.TxProcessing)

@@ -72,7 +72,7 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 	case fault == scenario.FaultWrongCheckpoint:
 		data, err = s.readOtherFile(reply.ctx, reply.file, original)
 	case reply.file.Category == archive.CategoryHistory || reply.path == archive.RootStatePath:
-		data, err = mutateState(original, fault)
+		data, err = mutateState(original, fault, variation)
 	case fault == scenario.FaultBitFlip:
 		data = flipBit(original, int(variation))
 	default:
@@ -121,9 +121,33 @@ func (s *Server) readOtherFile(ctx context.Context, file archive.File, original 
 	return data, err
 }
 
-// mutateState changes a state file within the hash of its first bucket, since
-// no hash covers most other bytes.
-func mutateState(data []byte, fault scenario.FaultKind) ([]byte, error) {
+// falsifyPendingMerge replaces the output of one pending merge by another bucket or
+// by a hash that names none. It returns nil if the state file has no such output.
+func falsifyPendingMerge(data []byte, variation uint64) []byte {
+	state, err := archive.ParseState(data)
+	if err != nil {
+		return nil
+	}
+	level := &state.Levels[2+variation%3]
+	if level.Next.State != archive.NextOutput {
+		return nil
+	}
+	if other := state.Levels[1].Curr; variation%2 == 0 && other != level.Next.Output {
+		level.Next.Output = other
+	} else {
+		level.Next.Output[0] ^= 1
+	}
+	return state.Encode()
+}
+
+// mutateState changes a pending merge of a state file, or else the hash of its
+// first bucket, since most other bytes have no effect.
+func mutateState(data []byte, fault scenario.FaultKind, variation uint64) ([]byte, error) {
+	if fault == scenario.FaultTampered {
+		if falsified := falsifyPendingMerge(data, variation); falsified != nil {
+			return falsified, nil
+		}
+	}
 	_, value, _ := bytes.Cut(data, []byte(`"curr"`))
 	_, digits, found := bytes.Cut(value, []byte(`"`))
 	switch {

@@ -33,6 +33,8 @@ type Options struct {
 	// UpstreamURL, if set, is the archive that supplies the root state and
 	// every file that Directories lack.
 	UpstreamURL string
+	// FindPeer, if set, returns the URL of the machine of this mirror that holds a file, or "" for this one.
+	FindPeer func(path string) string
 	// Seed and Index select the files that have permanent faults.
 	Seed  int64
 	Index int
@@ -126,6 +128,14 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Allow", "GET, HEAD")
 		http.Error(writer, "the archive is read-only", http.StatusMethodNotAllowed)
 		return
+	}
+	if s.options.FindPeer != nil {
+		// The peer applies the faults and the latency, and counts the request.
+		if peerURL := s.options.FindPeer(strings.TrimPrefix(strings.TrimPrefix(request.URL.Path, "/"), redirectPrefix)); peerURL != "" {
+			writer.Header().Set("Location", strings.TrimSuffix(peerURL, "/")+request.URL.RequestURI())
+			writer.WriteHeader(http.StatusTemporaryRedirect)
+			return
+		}
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()

@@ -37,6 +37,8 @@ const maxCloseCount = 1 << 20
 type Options struct {
 	// Directory is the output of generator.Generate.
 	Directory string
+	// ArchiveURL is a mirror without faults that supplies the other shards, if Directory holds one.
+	ArchiveURL string
 	// PublishDirectory gets the checkpoints after the generated ones, as an
 	// overlay of the archive. If empty, they go into the archive itself.
 	PublishDirectory string
@@ -82,6 +84,9 @@ func Open(ctx context.Context, options Options) (*Network, error) {
 		return nil, fmt.Errorf("a retention of %d ledgers is out of range, expected %d to %d", options.RetentionLedgers, MinRetentionLedgers, MaxRetentionLedgers)
 	}
 	manifest, err := generator.ReadManifest(options.Directory)
+	if err == nil {
+		err = manifest.CheckComplete(options.ArchiveURL)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +106,9 @@ func Open(ctx context.Context, options Options) (*Network, error) {
 	network := &Network{options: options, manifest: manifest}
 	if network.archive, err = mirrorserver.New(mirrorserver.Options{Directories: directories}); err != nil {
 		return nil, err
+	}
+	if options.ArchiveURL != "" {
+		directories = append(directories, options.ArchiveURL)
 	}
 	start := (tip - min(tip, chain.Sequence(options.RetentionLedgers))).LastCheckpoint()
 	network.stream, err = generator.OpenStream(ctx, generator.StreamOptions{

@@ -12,7 +12,6 @@ import (
 	"github.com/creachadair/jrpc2/jhttp"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
-	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -61,7 +60,7 @@ func (n *Network) getHealth(context.Context, rpc.GetHealthRequest) (rpc.GetHealt
 }
 
 func (n *Network) getNetwork(context.Context, rpc.GetNetworkRequest) (rpc.GetNetworkResponse, error) {
-	return rpc.GetNetworkResponse{Passphrase: n.manifest.Passphrase, ProtocolVersion: generator.ProtocolVersion}, nil
+	return rpc.GetNetworkResponse{Passphrase: n.manifest.Passphrase, ProtocolVersion: int(n.manifest.Chain.GetProtocolAfter(n.GetTip().Sequence))}, nil
 }
 
 func (n *Network) getLatestLedger(context.Context, rpc.GetLatestLedgerRequest) (rpc.GetLatestLedgerResponse, error) {

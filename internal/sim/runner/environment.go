@@ -99,7 +99,10 @@ var ErrWrongChain = errors.New("not the output of sim generate for this scenario
 // prepareChain sets e.manifest and returns the directory of the chain.
 func (e *environment) prepareChain(ctx context.Context, options *Options) (directory string, err error) {
 	if directory = options.ChainDirectory; directory != "" {
-		if e.manifest, err = generator.ReadManifest(directory); err != nil {
+		if e.manifest, err = generator.ReadManifest(directory); err == nil {
+			err = e.manifest.CheckComplete("")
+		}
+		if err != nil {
 			return "", fmt.Errorf("%s is %w: %w", directory, ErrWrongChain, err)
 		}
 		if !reflect.DeepEqual(e.manifest.Chain, options.Scenario.Chain) {

@@ -16,6 +16,7 @@ import (
 // ObserveOptions configures Observe.
 type ObserveOptions struct {
 	ChainDirectory string
+	ArchiveURL     string // see checker.Reference
 	NetworkURL     string // empty if the cluster follows no network
 	Endpoints      []string
 	Queries        scenario.Queries // a zero rate only polls the status
@@ -41,10 +42,15 @@ type ObserveReport struct {
 // Observe runs the clients and the checker against a cluster that something else runs and disturbs.
 func Observe(ctx context.Context, options ObserveOptions) (*ObserveReport, error) {
 	manifest, err := generator.ReadManifest(options.ChainDirectory)
+	if err == nil {
+		err = manifest.CheckComplete(options.ArchiveURL)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is %w: %w", options.ChainDirectory, ErrWrongChain, err)
 	}
-	reference := &checker.Reference{ArchiveDirectory: generator.GetArchiveDirectory(options.ChainDirectory), Passphrase: manifest.Passphrase, NetworkURL: options.NetworkURL}
+	reference := &checker.Reference{
+		ArchiveDirectory: generator.GetArchiveDirectory(options.ChainDirectory), ArchiveURL: options.ArchiveURL, Passphrase: manifest.Passphrase, NetworkURL: options.NetworkURL,
+	}
 	var workload *checker.Workload
 	if options.Queries.PerSecond > 0 {
 		if workload, err = checker.NewWorkload(ctx, reference, manifest.Tip.LastCheckpoint(), options.Queries.Zipf, manifest.Chain.Seed); err != nil {

@@ -53,6 +53,7 @@ func Parse(data []byte) (*Scenario, error) {
 	if parsed.Chain.Load == nil {
 		parsed.Chain.Load = []LoadPoint{{0, 1}}
 	}
+	parsed.Chain.clearDefaults()
 	if parsed.Mirrors == nil {
 		parsed.Mirrors = []Mirror{{}}
 	}

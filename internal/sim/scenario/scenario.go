@@ -39,7 +39,15 @@ type Chain struct {
 	Zipf             float64        `json:"zipf"`
 	FailedTxFraction float64        `json:"failed_tx_fraction"`
 	Load             []LoadPoint    `json:"load"`
+	Mix              string         `json:"mix,omitempty"`      // empty means MixPayments
+	Upgrades         []Upgrade      `json:"upgrades,omitempty"` // empty means MaxProtocol from ledger 2
 }
+
+// Values of Chain.Mix.
+const (
+	MixPayments = "payments"
+	MixPublic   = "public" // every classic operation, in the public network's proportions
+)
 
 // LoadPoint is a fraction of the chain and the mean transactions per ledger there.
 type LoadPoint [2]float64

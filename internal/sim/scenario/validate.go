@@ -106,6 +106,8 @@ func (c *Chain) Validate() error {
 			v.fail("chain.load[%d][0]=%v is below the previous fraction %v, expected ascending order", index, point[0], c.Load[index-1][0])
 		}
 	}
+	checkChoice(v, "chain.mix", cmp.Or(c.Mix, MixPayments), MixPayments, MixPublic)
+	c.validateUpgrades(v)
 	return v.err
 }
 

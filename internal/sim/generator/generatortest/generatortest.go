@@ -26,6 +26,14 @@ func Generate(t testing.TB, ledgers chain.Sequence, transactionsPerLedger float6
 	})
 }
 
+// NewPublicParameters returns a chain with the public mix, every protocol of the public network and a constant mean load.
+func NewPublicParameters(ledgers chain.Sequence, transactionsPerLedger float64) scenario.Chain {
+	return scenario.Chain{
+		Seed: 1, Ledgers: ledgers, Accounts: 10 + int(float64(ledgers)*transactionsPerLedger/10), Zipf: 1.1, FailedTxFraction: 0.35,
+		Load: []scenario.LoadPoint{{0, transactionsPerLedger}}, Mix: scenario.MixPublic, Upgrades: scenario.PublicUpgrades,
+	}
+}
+
 // GenerateFrom generates the chain with the given parameters.
 func GenerateFrom(t testing.TB, parameters scenario.Chain) *Chain {
 	t.Helper()

@@ -1,0 +1,146 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/network"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	// checkedParticipantCount is the number of account histories that are read for each checkpoint.
+	checkedParticipantCount = 3
+	historyPageSize         = 200
+)
+
+// listNamedAccounts returns the addresses that an envelope names as a source or a counterparty.
+func listNamedAccounts(envelope *xdr.TransactionEnvelope) (addresses []string) {
+	add := func(account xdr.AccountId) { addresses = append(addresses, account.Address()) }
+	add(envelope.SourceAccount().ToAccountId())
+	add(envelope.FeeAccount().ToAccountId())
+	for _, operation := range envelope.Operations() {
+		if operation.SourceAccount != nil {
+			add(operation.SourceAccount.ToAccountId())
+		}
+		switch body := operation.Body; body.Type {
+		case xdr.OperationTypeCreateAccount:
+			add(body.CreateAccountOp.Destination)
+		case xdr.OperationTypePayment:
+			add(body.PaymentOp.Destination.ToAccountId())
+		case xdr.OperationTypePathPaymentStrictReceive:
+			add(body.PathPaymentStrictReceiveOp.Destination.ToAccountId())
+		case xdr.OperationTypePathPaymentStrictSend:
+			add(body.PathPaymentStrictSendOp.Destination.ToAccountId())
+		case xdr.OperationTypeAllowTrust:
+			add(body.AllowTrustOp.Trustor)
+		case xdr.OperationTypeAccountMerge:
+			add(body.Destination.ToAccountId())
+		case xdr.OperationTypeBeginSponsoringFutureReserves:
+			add(body.BeginSponsoringFutureReservesOp.SponsoredId)
+		case xdr.OperationTypeClawback:
+			add(body.ClawbackOp.From.ToAccountId())
+		case xdr.OperationTypeSetTrustLineFlags:
+			add(body.SetTrustLineFlagsOp.Trustor)
+		case xdr.OperationTypeRevokeSponsorship: // A generated chain revokes only trust lines.
+			if key := body.RevokeSponsorshipOp.LedgerKey; key != nil && key.TrustLine != nil {
+				add(key.TrustLine.AccountId)
+			}
+		case xdr.OperationTypeCreateClaimableBalance:
+			for _, claimant := range body.CreateClaimableBalanceOp.Claimants {
+				add(claimant.V0.Destination)
+			}
+		}
+	}
+	return addresses
+}
+
+// listChangedAccounts returns the addresses whose balance of any asset differs after changes.
+func listChangedAccounts(changes xdr.LedgerEntryChanges) (addresses []string) {
+	type holding struct{ address, asset string }
+	differences := map[holding]xdr.Int64{}
+	for _, change := range changes {
+		entry, isPresent := change.GetLedgerEntry()
+		sign := xdr.Int64(1)
+		if change.State != nil {
+			sign = -1
+		}
+		if account := entry.Data.Account; isPresent && account != nil {
+			differences[holding{account.AccountId.Address(), ""}] += sign * account.Balance
+		} else if line := entry.Data.TrustLine; isPresent && line != nil {
+			differences[holding{line.AccountId.Address(), string(encodeXDR(&line.Asset))}] += sign * line.Balance
+		}
+	}
+	for changed, difference := range differences {
+		if difference != 0 {
+			addresses = append(addresses, changed.address)
+		}
+	}
+	return addresses
+}
+
+// groupByParticipant returns the transactions of a ledger in the history of each address, in apply order.
+func groupByParticipant(meta *xdr.LedgerCloseMetaV0, passphrase string) (map[string][]chain.Hash, error) {
+	named := map[xdr.Hash][]string{}
+	for index, envelope := range meta.TxSet.Txs {
+		hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
+		if err != nil {
+			return nil, err
+		}
+		named[hash] = listNamedAccounts(&meta.TxSet.Txs[index])
+	}
+	histories := map[string][]chain.Hash{}
+	for _, processing := range meta.TxProcessing {
+		addresses := named[processing.Result.TransactionHash]
+		if applied := processing.TxApplyProcessing.V2; applied != nil {
+			for _, operation := range applied.Operations {
+				addresses = append(addresses, listChangedAccounts(operation.Changes)...)
+			}
+		}
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
+			histories[address] = append(histories[address], chain.Hash(processing.Result.TransactionHash))
+		}
+	}
+	return histories, nil
+}
+
+// checkParticipants compares the histories of some accounts in one ledger with its envelopes and meta.
+// It prefers the accounts with the most transactions, which include the owners of the offers that were taken.
+func (c *checkpointCheck) checkParticipants(ctx context.Context) error {
+	if c.lastMeta == nil {
+		return nil
+	}
+	histories, err := groupByParticipant(c.lastMeta, c.Reference.Passphrase)
+	if err != nil {
+		return err
+	}
+	addresses := slices.Sorted(maps.Keys(histories))
+	slices.SortStableFunc(addresses, func(a, b string) int { return len(histories[b]) - len(histories[a]) })
+	sequence := chain.Sequence(c.lastMeta.LedgerHeader.Header.LedgerSeq)
+	for index := 0; index < len(addresses); index += 1 + len(addresses)/checkedParticipantCount {
+		address := addresses[index]
+		var reply struct {
+			Transactions []struct{ Hash chain.Hash }
+		}
+		path := fmt.Sprintf("/v1/accounts/%s/transactions?from=%d&to=%[2]d&limit=%d", address, sequence, historyPageSize)
+		operation, err := c.request(ctx, func(c client, ctx context.Context) *Operation {
+			return c.sendJSON(ctx, kindAccountHistory, path, nil, &reply)
+		})
+		if err != nil {
+			return err
+		}
+		var actual []chain.Hash
+		for _, transaction := range reply.Transactions {
+			actual = append(actual, transaction.Hash)
+		}
+		if expected := histories[address][:min(len(histories[address]), historyPageSize)]; !slices.Equal(expected, actual) {
+			c.violations.add(ViolationGap, "%s: transactions: expected %v, actual %v", operation, expected, actual)
+		}
+	}
+	return nil
+}
