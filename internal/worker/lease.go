@@ -29,8 +29,7 @@ type lease struct {
 	isLoading                atomic.Bool
 	activity                 atomic.Uint64
 	uploadCount              atomic.Int32 // unfinished ones
-	// isQueued is true while the lease waits for the memory of another, whose progress then counts as its own.
-	isQueued atomic.Bool
+	stage                    atomic.Int32
 	// sampledLedgerCount is worker.closedLedgerCount at the last report.
 	sampledLedgerCount atomic.Uint64
 }
@@ -60,7 +59,7 @@ func (l *lease) noteActivity() {
 
 // sampleProgress returns the state to report.
 func (l *lease) sampleProgress() protocol.LeaseProgress {
-	if count := l.worker.closedLedgerCount.Load(); l.sampledLedgerCount.Swap(count) != count && l.isQueued.Load() {
+	if count := l.worker.closedLedgerCount.Load(); l.sampledLedgerCount.Swap(count) != count && l.getStage() == stageMemory {
 		l.noteActivity()
 	}
 	return protocol.LeaseProgress{

@@ -91,6 +91,7 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
 			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
 	}
+	l.setStage(stageEngine)
 	batches, err := r.advanceProvisionally(func() ([]chain.Batch, error) {
 		if len(inputs) > 1 {
 			return r.session.(engine.GroupAdvancer).AdvanceGroup(l.ctx, inputs, horizon)
@@ -98,6 +99,7 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		batch, err := r.session.Advance(l.ctx, inputs[0], horizon)
 		return []chain.Batch{batch}, err
 	})
+	l.setStage(stageOutput)
 	for _, batch := range batches {
 		if len(batch.Ledgers) > 0 {
 			last := &batch.Ledgers[len(batch.Ledgers)-1]
@@ -186,14 +188,14 @@ func (l *lease) replaySegment(r *replayer, input *prefetcher, sink *segmentSink)
 	aligned, reservedBytes := segmentSize.Range(segmentSize.Index(r.ledger+1)), int64(0)
 	defer func() { budget.releaseBytes(reservedBytes) }()
 	for end := l.getEnd(r.ledger); r.ledger < min(end, aligned.Last); end = l.getEnd(r.ledger) {
+		l.setStage(stageInput)
 		ledgers, err := input.takeCheckpoint(end)
 		if err != nil {
 			return err
 		}
 		if ledgers[0].Sequence == aligned.First {
-			l.isQueued.Store(true)
+			l.setStage(stageMemory)
 			reservedBytes = budget.reserveBytes(l.ctx, workingSetFactor*countBytes(ledgers))
-			l.isQueued.Store(false)
 		}
 		ledgers = ledgers[:min(len(ledgers), int(end-r.ledger))]
 		r.announceInput(ledgers, input)

@@ -146,7 +146,8 @@ func TestInvalidLeaseIsRefused(t *testing.T) {
 	f := newFixture(t, 255)
 	f.startWorker()
 	for _, assignment := range []protocol.Lease{
-		{Kind: protocol.LeaseReplay, Range: chain.Range{First: 64, Last: 127}},
+		{Kind: protocol.LeaseReplay, Range: chain.Range{First: 64, Last: 255}},
+		{Kind: protocol.LeaseReplay, Range: chain.Range{First: 65, Last: 127}},
 		{Kind: protocol.LeaseReplay, Range: chain.Range{First: 128, Last: 127}},
 		{Kind: protocol.LeaseReplay, Range: chain.Range{First: 1, Last: 127}, Anchors: f.anchors[1:]},
 		{Kind: protocol.LeaseFollow, Range: chain.Range{First: 128}},

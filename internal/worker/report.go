@@ -72,7 +72,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
 		report.Leases = append(report.Leases, w.leases[id].sampleProgress())
 	}
-	report.Results = slices.Clone(w.results)
+	report.Results, report.Waits = slices.Clone(w.results), w.sampleWaits()
 	report.VerifiedCheckpoint = chain.Sequence(w.node.source.verifiedCheckpoint.Load())
 	if w.retained != nil {
 		report.RetainedLedger = w.retained.ledger

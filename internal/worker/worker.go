@@ -52,9 +52,11 @@ type worker struct {
 	storesChanged chan struct{} // closed and replaced when stores changes
 	leases        map[protocol.LeaseID]*lease
 	// endedIDs holds recent leases, whose late updates must not start them again.
-	endedIDs []protocol.LeaseID
-	results  []protocol.LeaseResult // not yet sent
-	retained *replayer
+	endedIDs  []protocol.LeaseID
+	results   []protocol.LeaseResult // not yet sent
+	retained  *replayer
+	waits     protocol.WorkerWaits
+	waitsTime time.Time
 }
 
 // Run runs a worker until ctx ends, or with Options.ExitWhenIdle until no work

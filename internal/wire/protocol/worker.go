@@ -1,6 +1,10 @@
 package protocol
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
@@ -79,10 +83,19 @@ type WorkerReport struct {
 	VerifiedCheckpoint chain.Sequence
 	// Problems lists the errors that persist, such as a full disk.
 	Problems []Problem
+	Waits    WorkerWaits
 	// Leaving is true after SIGTERM: the worker takes no more leases.
 	Leaving bool
 	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.
 	ExitsWhenIdle bool
+}
+
+// WorkerWaits is the time that a worker's chunks have spent in each stage since the process started.
+type WorkerWaits struct {
+	Mirrors   time.Duration // waiting for headers and transactions
+	Snapshots time.Duration // loading start snapshots
+	Uploads   time.Duration // waiting for the segment writer and the stores
+	Replay    time.Duration // in the engine
 }
 
 // LeaseProgress is the state of a running lease.
