@@ -117,6 +117,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	})
 	h.mux.HandleFunc("POST /rpc", h.serveRPC)
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
+	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta)
 	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
 	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
 	h.addReportRoutes()

@@ -58,6 +58,9 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 	examples := strings.NewReplacer("{sequence}", "100", "{id}", node.getRootAddress(), "/segments", "/segments?from=1&to=63",
 		"{hash}", node.listTransactions(t, 1, 100)[0].Hash.HexString())
 	for path := range description.Paths.Map() {
+		if path == "/v1/meta" { // It is not JSON.
+			continue
+		}
 		node.getJSON(examples.Replace(path), new(map[string]any))
 	}
 }

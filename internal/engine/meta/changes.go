@@ -104,8 +104,8 @@ func (c *changeSet) applyMeta(parsed *ledgermeta.Ledger) error {
 		changes := *list
 		// amended is non-nil once the list differs from changes.
 		var amended []ledgermeta.Change
-		for start, end := 0, 0; start < len(changes); start = end {
-			for end = start + 1; end < len(changes) && bytes.Equal(changes[end].Key, changes[start].Key); {
+		for start, end := 0, 1; start < len(changes); start, end = end, end+1 {
+			for end < len(changes) && bytes.Equal(changes[end].Key, changes[start].Key) {
 				end++
 			}
 			replacement, err := c.applyKeyChanges(changes[start:end], parsed.IsGeneralized)

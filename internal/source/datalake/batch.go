@@ -37,6 +37,18 @@ func EncodeBatch(first chain.Sequence, records [][]byte) []byte {
 	return encoder.EncodeAll(joinBatch(first, records), nil)
 }
 
+// DecodeBatch returns the unchecked LedgerCloseMeta of each ledger in an object, which must hold exactly ledgers.
+func DecodeBatch(content io.Reader, ledgers chain.Range) ([][]byte, error) {
+	decoded, err := readBatch(content, ledgers.Count())
+	if err != nil {
+		return nil, err
+	}
+	if decoded.ledgers != ledgers {
+		return nil, fmt.Errorf("the batch has ledgers %s, expected %s", decoded.ledgers, ledgers)
+	}
+	return decoded.records, nil
+}
+
 func joinBatch(first chain.Sequence, records [][]byte) []byte {
 	prefix := ledgermeta.AppendBatchPrefix(nil, chain.Range{First: first, Last: first + chain.Sequence(len(records)) - 1})
 	return bytes.Join(append([][]byte{prefix}, records...), nil)

@@ -10,6 +10,12 @@ import (
 
 const batchPrefixBytes = 3 * wordBytes
 
+// GetLedgerHash returns the ledger hash that a LedgerCloseMeta states.
+func GetLedgerHash(meta []byte) (chain.Hash, error) {
+	hash, err := xdr.LedgerCloseMetaView(meta).LedgerHash()
+	return chain.Hash(hash), err
+}
+
 // AppendBatchPrefix appends the part of a LedgerCloseMetaBatch that precedes the meta of ledgers.
 func AppendBatchPrefix(destination []byte, ledgers chain.Range) []byte {
 	batch := encoder(destination)

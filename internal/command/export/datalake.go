@@ -1,0 +1,236 @@
+package export
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/wire/nodeclient"
+)
+
+// The default layout of a data lake is that of Galexie.
+const (
+	DefaultLedgersPerBatch     = 1
+	DefaultBatchesPerPartition = 64000
+)
+
+// lakeGroupLedgers is the least number of ledgers that one goroutine checks against
+// one content digest. It holds their compressed objects in memory until then.
+const lakeGroupLedgers = 2 * chain.CheckpointLedgers
+
+// LakeLayout is the layout of a data lake. A zero field selects that of the existing lake, or the default.
+type LakeLayout struct{ LedgersPerBatch, BatchesPerPartition uint32 }
+
+type lakeExporter struct {
+	exporter
+	config datalake.Config
+}
+
+// RunDataLake exports the meta of ledgers 2 to the watermark, in whole batches,
+// as a SEP-54 data lake, and checks it against the node's content digests.
+// Running it again keeps the valid objects and adds the rest. Summary.Checkpoint is the last ledger.
+func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options, layout LakeLayout) (Summary, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	if !engine.GetCapabilities(status.Identity.Engine).Has(chain.CapabilityMeta) {
+		return Summary{}, fmt.Errorf("the node has no meta, because it runs with --engine %s; use --format archive", status.Identity.Engine)
+	}
+	store, err := objectstore.Open(options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	e := &lakeExporter{exporter: exporter{client: client, options: options}}
+	if e.output, err = objectstore.OpenOutput(store); err != nil {
+		return Summary{}, err
+	}
+	defer e.output.Close()
+	if err := e.resolveConfig(ctx, status.Identity.Passphrase, layout); err != nil {
+		return Summary{}, fmt.Errorf("%s: %w", store, err)
+	}
+	batchSize := chain.Sequence(e.config.LedgersPerBatch)
+	last := max((status.Watermark+1)/batchSize*batchSize, 1) - 1
+	if last < datalake.FirstLedger {
+		return Summary{}, fmt.Errorf("the node has no complete batch of %d ledgers; its watermark is %d", batchSize, status.Watermark)
+	}
+	e.summary.Checkpoint = last
+	if err := objectstore.WriteAll(ctx, e.output, datalake.ConfigPath, e.config.Encode()); err != nil {
+		return Summary{}, err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(options.Concurrency, min(2*runtime.GOMAXPROCS(0), 64)))
+	// Ascending order lets a reader follow the export.
+	size := (lakeGroupLedgers + batchSize - 1) / batchSize * batchSize
+	for first := chain.Sequence(0); first <= last && groupContext.Err() == nil; first += size {
+		ledgers := chain.Range{First: max(first, datalake.FirstLedger), Last: min(first+size-1, last)}
+		group.Go(func() error { return e.exportLakeGroup(groupContext, ledgers) })
+	}
+	err = cmp.Or(group.Wait(), ctx.Err(), e.output.Flush())
+	return e.summary, err
+}
+
+func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, layout LakeLayout) error {
+	existing := datalake.NewConfig(passphrase, DefaultLedgersPerBatch, DefaultBatchesPerPartition)
+	data, err := objectstore.ReadAll(ctx, e.output, datalake.ConfigPath, archive.MaxStateBytes)
+	isNew := errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 // A power loss may leave it empty.
+	if err == nil && !isNew {
+		existing, err = datalake.ParseConfig(data)
+	}
+	if err != nil && !isNew {
+		return err
+	}
+	e.config = datalake.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
+	switch {
+	case existing.NetworkPassphrase != passphrase:
+		return fmt.Errorf("it holds a lake of the network %.100q, expected %q", existing.NetworkPassphrase, passphrase)
+	case !isNew && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition):
+		return fmt.Errorf("it holds a lake with --ledgers-per-batch %d and --batches-per-partition %d", existing.LedgersPerBatch, existing.BatchesPerPartition)
+	}
+	return e.config.Validate()
+}
+
+// digestChain computes the content digest of consecutive ledgers from the start of a checkpoint.
+type digestChain struct {
+	next                                 chain.Sequence
+	previousCheckpoint, running, content chain.Hash
+}
+
+func (d *digestChain) addLedger(meta []byte) error {
+	hash, err := ledgermeta.GetLedgerHash(meta)
+	if err != nil {
+		return fmt.Errorf("meta of ledger %d: %w", d.next, err)
+	}
+	d.running = chain.ComputeRunningDigest(d.running, &chain.Ledger{Sequence: d.next, Hash: hash, Meta: meta})
+	if d.content = chain.ComputeContentDigest(d.previousCheckpoint, d.running); d.next.IsCheckpoint() {
+		d.previousCheckpoint = d.content
+	}
+	d.next++
+	return nil
+}
+
+// readMeta adds the node's meta up to last to digests, and passes each record to visit.
+func (e *lakeExporter) readMeta(ctx context.Context, digests *digestChain, last chain.Sequence, visit func(meta []byte)) error {
+	first := digests.next
+	if first > last {
+		return nil
+	}
+	return e.client.Get(ctx, fmt.Sprintf("/v1/meta?from=%d&to=%d", first, last), func(body io.Reader) error {
+		records := archive.NewRecordReader(bufio.NewReader(body), archive.MaxRecordBytes)
+		for ledger := first; ledger <= last; ledger++ {
+			meta, err := records.AppendNext(nil)
+			if err == nil && ledger == digests.next { // A repeated request starts from first again.
+				if err = digests.addLedger(meta); err == nil {
+					visit(meta)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// exportLakeGroup exports whole batches.
+func (e *lakeExporter) exportLakeGroup(ctx context.Context, ledgers chain.Range) error {
+	top, err := e.client.GetHeader(ctx, ledgers.Last)
+	if err != nil {
+		return err
+	}
+	base, err := e.client.GetHeader(ctx, ledgers.First.CheckpointRange().First-1)
+	if err != nil {
+		return err
+	}
+	digests := digestChain{next: base.Sequence + 1, previousCheckpoint: base.ContentDigest}
+	if err := e.readMeta(ctx, &digests, ledgers.First-1, func([]byte) {}); err != nil {
+		return err
+	}
+	if !e.keepIfComplete(ctx, digests, ledgers, top.ContentDigest) {
+		err = e.writeObjects(ctx, digests, ledgers, top.ContentDigest)
+	}
+	if err == nil {
+		e.reportProgress(ledgers.Count())
+	}
+	return err
+}
+
+// keepIfComplete reports whether the lake already has the objects of ledgers, with the expected content digest.
+func (e *lakeExporter) keepIfComplete(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) bool {
+	objectCount := 0
+	for ; digests.next <= ledgers.Last; objectCount++ {
+		records, err := e.readObject(ctx, digests.next)
+		for index := 0; err == nil && index < len(records); index++ {
+			err = digests.addLedger(records[index])
+		}
+		if err != nil {
+			return false
+		}
+	}
+	for ; digests.content == expected && objectCount > 0; objectCount-- {
+		e.countKept()
+	}
+	return digests.content == expected
+}
+
+// readObject returns the records of the lake's batch that starts at first.
+func (e *lakeExporter) readObject(ctx context.Context, first chain.Sequence) ([][]byte, error) {
+	content, _, err := e.output.Get(ctx, e.config.GetPath(first), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return datalake.DecodeBatch(content, e.config.GetBatchRange(first))
+}
+
+func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
+	type object struct {
+		first     chain.Sequence
+		firstHash chain.Hash
+		content   []byte
+	}
+	var objects []object
+	var records [][]byte
+	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) {
+		records = append(records, meta)
+		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
+			hash, _ := ledgermeta.GetLedgerHash(records[0]) // addLedger has read it.
+			objects, records = append(objects, object{batch.First, hash, datalake.EncodeBatch(batch.First, records)}), records[:0]
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if digests.content != expected {
+		return fmt.Errorf("the node's meta of ledgers %s gives the content digest %s, expected %s", ledgers, digests.content, expected)
+	}
+	for _, current := range objects {
+		path := e.config.GetPath(current.first)
+		// An intact object may be another writer's, with events that the node does not store.
+		if existing, err := e.readObject(ctx, current.first); err == nil {
+			if hash, err := ledgermeta.GetLedgerHash(existing[0]); err != nil || hash != current.firstHash {
+				return fmt.Errorf("%s has the object %s of another chain", e.output, path)
+			}
+			e.countKept()
+			continue
+		}
+		if err := objectstore.WriteAll(ctx, e.output, path, current.content); err != nil {
+			return err
+		}
+		e.countWritten(len(current.content))
+	}
+	return nil
+}
