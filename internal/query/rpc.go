@@ -33,6 +33,7 @@ var rpcMethods = map[string]rpcMethod{
 	rpc.GetLedgerEntriesMethodName: {call: bindParameters((*Handler).getRPCLedgerEntries), cost: costOfParallelReads, needsMeta: true},
 	rpc.GetLedgersMethodName:       {writePage: bindPage((*Handler).writeRPCLedgers), listName: "ledgers", cost: costOfScan, needsMeta: true},
 	rpc.GetTransactionsMethodName:  {writePage: bindPage((*Handler).writeRPCTransactions), listName: "transactions", cost: costOfScan, needsMeta: true},
+	rpc.GetEventsMethodName:        {writePage: bindPage((*Handler).writeRPCEvents), listName: "events", cost: costOfLedger, needsMeta: true},
 }
 
 // decodeParameters decodes JSON parameters, which must be named or absent.
@@ -152,6 +153,9 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter
 		err = h.requireMeta(request.Method)
 	}
 	var admitted *replyWriter
+	if request.Method == rpc.GetLedgersMethodName && bytes.Contains(request.Params, []byte(rpc.FormatJSON)) {
+		method.cost.ledgerCount += jsonExpansion
+	}
 	if err == nil {
 		admitted, err = h.admitRequest(ctx, writer, method.cost)
 	}
@@ -184,11 +188,4 @@ func convertToRPCError(err error) *jrpc2.Error {
 		code = jrpc2.InvalidParams
 	}
 	return (&jrpc2.Error{Code: code, Message: failure.Message}).WithData(failure.Code)
-}
-
-func checkRPCFormat(format string) error {
-	if format != "" && format != rpc.FormatBase64 {
-		return newArgumentError("xdrFormat is %.40q, but only %q is supported", format, rpc.FormatBase64)
-	}
-	return nil
 }

@@ -1,31 +1,51 @@
 package query
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/xdrjson"
+	"ledgersync/internal/storage/index"
 )
 
 const maxLedgerEntryKeys = 200
 
-func parseRPCLedgerKey(text string, position int) ([]byte, error) {
+var settingsOutsideMeta = []xdr.ConfigSettingId{
+	xdr.ConfigSettingIdConfigSettingLiveSorobanStateSizeWindow, xdr.ConfigSettingIdConfigSettingEvictionIterator,
+}
+
+func parseRPCLedgerKey(text string, keyIndex int) ([]byte, error) {
 	ledgerKey, err := base64.StdEncoding.DecodeString(text)
 	view := xdr.LedgerKeyView(ledgerKey)
 	if err != nil || view.ValidateFull() != nil || len(view.MustRaw()) != len(ledgerKey) {
-		return nil, newArgumentError("cannot unmarshal key value %.200s at index %d", text, position)
+		return nil, newArgumentError("cannot unmarshal key value %.200s at index %d", text, keyIndex)
 	}
-	if view.MustType() == xdr.LedgerEntryTypeTtl {
+	switch view.MustType() {
+	case xdr.LedgerEntryTypeTtl:
 		return nil, newArgumentError("ledger ttl entries cannot be queried directly")
+	case xdr.LedgerEntryTypeConfigSetting:
+		if id := view.MustConfigSetting().MustConfigSettingId().MustValue(); slices.Contains(settingsOutsideMeta, id) {
+			return nil, newArgumentError("the key at index %d is config setting %d, whose changes are in no ledger meta", keyIndex, id)
+		}
 	}
 	return ledgerKey, nil
 }
 
 func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedgerEntriesRequest) (any, error) {
-	err := checkRPCFormat(request.Format)
+	formatter, err := newXDRFormatter(request.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -33,8 +53,8 @@ func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedge
 		return nil, newArgumentError("key count (%d) exceeds maximum supported (%d)", len(request.Keys), maxLedgerEntryKeys)
 	}
 	ledgerKeys := make([][]byte, len(request.Keys))
-	for position, text := range request.Keys {
-		if ledgerKeys[position], err = parseRPCLedgerKey(text, position); err != nil {
+	for keyIndex, text := range request.Keys {
+		if ledgerKeys[keyIndex], err = parseRPCLedgerKey(text, keyIndex); err != nil {
 			return nil, err
 		}
 	}
@@ -43,27 +63,88 @@ func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedge
 		return nil, err
 	}
 
-	results := make([]rpc.LedgerEntryResult, len(ledgerKeys))
+	entries, liveUntil := make([][]byte, len(ledgerKeys)), make([]*uint32, len(ledgerKeys))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelReads)
-	for position, ledgerKey := range ledgerKeys {
-		group.Go(func() error {
-			entry, err := h.findEntry(ctx, ledgerKey, watermark.Ledger)
-			if entry == nil {
-				return err
-			}
-			return xdr.TryVoid(func() {
-				view := xdr.LedgerEntryView(entry)
-				results[position] = rpc.LedgerEntryResult{
-					KeyXDR:             request.Keys[position],
-					DataXDR:            base64.StdEncoding.EncodeToString(view.MustData().MustRaw()),
-					ExtensionXDR:       base64.StdEncoding.EncodeToString(view.MustExt().MustRaw()),
-					LastModifiedLedger: view.MustLastModifiedLedgerSeq().MustValue(),
-				}
-			})
+	for keyIndex, ledgerKey := range ledgerKeys {
+		group.Go(func() (err error) {
+			entries[keyIndex], liveUntil[keyIndex], err = h.findEntryWithTTL(ctx, ledgerKey, watermark.Ledger)
+			entries[keyIndex] = bytes.Clone(entries[keyIndex]) // so that the ledger is not retained
+			return err
 		})
 	}
-	err = group.Wait()
-	results = slices.DeleteFunc(results, func(result rpc.LedgerEntryResult) bool { return result.DataXDR == "" })
-	return rpc.GetLedgerEntriesResponse{Entries: results, LatestLedger: uint32(watermark.Ledger)}, err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	results := []rpc.LedgerEntryResult{}
+	err = xdr.TryVoid(func() {
+		for keyIndex, entry := range entries {
+			if entry == nil {
+				continue
+			}
+			view := xdr.LedgerEntryView(entry)
+			result := rpc.LedgerEntryResult{LastModifiedLedger: view.MustLastModifiedLedgerSeq().MustValue(), LiveUntilLedgerSeq: liveUntil[keyIndex]}
+			result.KeyXDR, result.KeyJSON = formatter.formatValue(xdrjson.LedgerKey, ledgerKeys[keyIndex])
+			result.DataXDR, result.DataJSON = formatter.formatValue(xdrjson.LedgerEntryData, view.MustData().MustRaw())
+			result.ExtensionXDR, result.ExtensionJSON = formatter.formatValue(xdrjson.LedgerEntryExtension, view.MustExt().MustRaw())
+			results = append(results, result)
+		}
+	})
+	return rpc.GetLedgerEntriesResponse{Entries: results, LatestLedger: uint32(watermark.Ledger)}, errors.Join(err, formatter.err)
+}
+
+// findEntryWithTTL is findEntry as Stellar RPC answers: contract data and code come with the last
+// ledger of their TTL. That is 0 for an archived entry, and an expired temporary entry does not exist.
+func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entry []byte, liveUntil *uint32, err error) {
+	view := xdr.LedgerKeyView(ledgerKey)
+	if entry, err = h.findEntry(ctx, ledgerKey, asOf); err != nil || view.MustType() != xdr.LedgerEntryTypeContractData && view.MustType() != xdr.LedgerEntryTypeContractCode {
+		return entry, nil, err
+	}
+	isTemporary := view.MustType() == xdr.LedgerEntryTypeContractData &&
+		view.MustContractData().MustDurability().MustValue() == xdr.ContractDataDurabilityTemporary
+	if entry == nil {
+		if !isTemporary {
+			entry, err = h.findEvictedEntry(ctx, ledgerKey, asOf)
+		}
+		return entry, new(uint32), err
+	}
+	keyHash := sha256.Sum256(ledgerKey)
+	ttl, err := h.findEntry(ctx, append(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeTtl)), keyHash[:]...), asOf)
+	if err != nil || ttl == nil {
+		return nil, nil, cmp.Or(err, fmt.Errorf("the entry with key hash %x has no TTL at ledger %d", keyHash, asOf))
+	}
+	lastLive := xdr.LedgerEntryView(ttl).MustData().MustTtl().MustLiveUntilLedgerSeq().MustValue()
+	switch {
+	case chain.Sequence(lastLive) > asOf: // it can be used in the next ledger
+		return entry, &lastLive, nil
+	case isTemporary:
+		return nil, nil, nil
+	}
+	return entry, new(uint32), nil
+}
+
+// findEvictedEntry returns the last value of an absent entry if it was evicted, and nil if it was deleted or never existed.
+func (h *Handler) findEvictedEntry(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) ([]byte, error) {
+	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
+		if err != nil {
+			return nil, err
+		}
+		ledger, err := h.backend.ReadLedger(ctx, sequence)
+		if err != nil {
+			return nil, err
+		}
+		var isChanged, isEvicted bool
+		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
+			if bytes.Equal(change.Key, ledgerKey) {
+				isChanged, isEvicted = true, change.Stage == ledgerview.StageEviction
+			}
+		}})
+		switch {
+		case err == nil && isEvicted:
+			return h.findEntry(ctx, ledgerKey, sequence-1)
+		case err != nil || isChanged:
+			return nil, err
+		}
+	}
+	return nil, nil
 }

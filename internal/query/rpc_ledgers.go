@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrjson"
 	"ledgersync/internal/store/reader"
 )
 
@@ -25,9 +26,9 @@ type rpcLatestLedger struct {
 	Meta   []byte `json:"metadataXdr,omitempty"`
 }
 
-// rpcLedger omits the XDR, which the page writes.
+// rpcLedger omits the base64 fields, which the page writes.
 type rpcLedger struct {
-	rpc.LedgerInfo
+	*rpc.LedgerInfo
 	Header []byte `json:"headerXdr,omitempty"`
 	Meta   []byte `json:"metadataXdr,omitempty"`
 }
@@ -103,14 +104,22 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 		first = chain.Sequence(previous + 1)
 	}
 	last := chain.Sequence(min(uint64(first)+uint64(page.limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
+	formatter := &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}
 	var ledger *reader.Ledger
 	for ledger, err = range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
 		if err != nil {
 			break
 		}
-		page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)))
-		item := &rpcLedger{LedgerInfo: rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}}
-		if !page.addItem(ctx, item, xdrField{"headerXdr", ledger.Header}, xdrField{"metadataXdr", ledger.Meta}) {
+		item := &rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}
+		var fields []xdrField
+		if formatter.isJSON {
+			_, item.LedgerHeaderJSON = formatter.formatValue(xdrjson.LedgerHeaderHistoryEntry, ledger.Header)
+			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, ledger.Meta)
+		} else {
+			fields = []xdrField{{"headerXdr", ledger.Header}, {"metadataXdr", ledger.Meta}}
+			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)))
+		}
+		if err = formatter.err; err != nil || !page.addItem(ctx, &rpcLedger{LedgerInfo: item}, fields...) {
 			break
 		}
 	}

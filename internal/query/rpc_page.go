@@ -110,10 +110,10 @@ func (p *rpcPage) applyPagination(start uint32, pagination *rpc.LedgerPagination
 		return "", jrpc2.Errorf(jrpc2.InvalidRequest, "%.300s", err.Error())
 	}
 	if pagination == nil {
-		return "", checkRPCFormat(format)
+		return "", nil
 	}
 	if pagination.Limit > 0 {
 		p.limit.itemCount = int(pagination.Limit)
 	}
-	return pagination.Cursor, checkRPCFormat(format)
+	return pagination.Cursor, nil
 }

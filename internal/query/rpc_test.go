@@ -133,6 +133,7 @@ func TestRPCPagesCoverHistoryOnce(t *testing.T) {
 			page, err := client.GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: start, Pagination: pagination})
 			requireNoError(t, err)
 			for _, actual := range page.Transactions {
+				actual.Events = rpc.Events{} // compared in TestEventsAgreeWithTransactionsAndFilters
 				requireEqual(t, rpc.TransactionInfo{TransactionDetails: newExpectedDetails(t, remaining[0]), LedgerCloseTime: remaining[0].Ledger.LedgerCloseTime()}, actual)
 				remaining = remaining[1:]
 			}
@@ -175,6 +176,7 @@ func TestRPCGetTransaction(t *testing.T) {
 			}
 			actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.TransactionHash})
 			requireNoError(t, err)
+			actual.Events = rpc.Events{} // compared in TestEventsAgreeWithTransactionsAndFilters
 			requireEqual(t, expected, actual)
 		}
 	})
@@ -216,7 +218,12 @@ func TestRPCErrors(t *testing.T) {
 			{"getLedgers", `{"startLedger":1,"pagination":{"limit":201}}`, -32600, "limit must not exceed 200"},
 			{"getLedgers", `{"startLedger":1,"pagination":{"cursor":"5"}}`, -32600, "cannot both be set"},
 			{"getLedgers", `{"pagination":{"cursor":"4294967295"}}`, -32602, "oldest ledger: 1"},
-			{"getLedgers", `{"startLedger":1,"xdrFormat":"json"}`, -32602, "xdrFormat"},
+			{"getTransaction", `{"hash":"00","xdrFormat":"yaml"}`, -32602, "yaml"},
+			{"getEvents", `{"filters":[]}`, -32602, "startLedger must be positive"},
+			{"getEvents", `{"startLedger":201}`, -32600, "within the ledger range: 1 - 200"},
+			{"getEvents", `{"startLedger":1,"pagination":{"limit":10001}}`, -32602, "limit must not exceed 10000"},
+			{"getEvents", `{"startLedger":1,"filters":[{"contractIds":["C"]}]}`, -32602, "contract ID 1 invalid"},
+			{"getLedgerEntries", `{"keys":["AAAACAAAAA0="]}`, -32602, "config setting 13"},
 			{"getTransactions", `{}`, -32600, "start ledger (0)"},
 			{"getTransactions", `{"pagination":{"cursor":"5"}}`, -32602, "cursor"},
 			{"getTransaction", `{"hash":"ab"}`, -32602, "64 hex digits"},

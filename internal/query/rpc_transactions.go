@@ -8,40 +8,47 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/xdrjson"
 	"ledgersync/internal/store/reader"
 )
 
 // maxScannedLedgers ends a page of getTransactions early in nearly empty history.
 const maxScannedLedgers = 10_000
 
-// rpcTransactionXDR shadows the XDR strings of rpc.TransactionDetails.
-type rpcTransactionXDR struct {
-	Envelope []byte `json:"envelopeXdr,omitempty"`
-	Result   []byte `json:"resultXdr,omitempty"`
-	Meta     []byte `json:"resultMetaXdr,omitempty"`
-}
-
-type rpcTransaction struct {
-	rpc.GetTransactionResponse
-	rpcTransactionXDR
-}
-
-func describeRPCTransaction(transaction *ledgerview.Transaction, ledger chain.Sequence) (rpc.TransactionDetails, rpcTransactionXDR) {
-	details := rpc.TransactionDetails{
+func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (*rpc.TransactionDetails, error) {
+	details := &rpc.TransactionDetails{
 		Status: rpc.TransactionStatusFailed, TransactionHash: transaction.Hash.String(),
-		ApplicationOrder: int32(transaction.Index + 1), Ledger: uint32(ledger),
+		ApplicationOrder: int32(transaction.Index + 1), Ledger: uint32(transaction.Ledger),
 		FeeBump: xdr.TransactionEnvelopeView(transaction.Envelope).MustType() == xdr.EnvelopeTypeEnvelopeTypeTxFeeBump,
 	}
-	if isSuccessful(transaction) {
+	if transaction.IsSuccessful() {
 		details.Status = rpc.TransactionStatusSuccess
 	}
-	return details, rpcTransactionXDR{transaction.Envelope, transaction.Result, transaction.Meta}
+	derived, err := listEvents(&transaction.Transaction, transaction.ProtocolVersion, networkID)
+	if err != nil {
+		return nil, err
+	}
+	events := &details.Events
+	events.TransactionEventsXDR, events.TransactionEventsJSON = formatter.formatValues(xdrjson.TransactionEvent, encodeAll(formatter, derived.Transaction))
+	for _, list := range derived.Operations {
+		if texts, objects := formatter.formatValues(xdrjson.ContractEvent, encodeAll(formatter, list)); formatter.isJSON {
+			events.ContractEventsJSON = append(events.ContractEventsJSON, objects)
+		} else {
+			events.ContractEventsXDR = append(events.ContractEventsXDR, texts)
+		}
+	}
+	details.EnvelopeXDR, details.EnvelopeJSON = formatter.formatValue(xdrjson.TransactionEnvelope, transaction.Envelope)
+	details.ResultXDR, details.ResultJSON = formatter.formatValue(xdrjson.TransactionResult, transaction.Result)
+	details.ResultMetaXDR, details.ResultMetaJSON = formatter.formatValue(xdrjson.TransactionMeta, transaction.Meta)
+	return details, formatter.err
 }
 
 func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransactionRequest) (any, error) {
-	if err := checkRPCFormat(request.Format); err != nil {
+	formatter, err := newXDRFormatter(request.Format)
+	if err != nil {
 		return nil, err
 	}
 	hash, err := chain.ParseHash(request.Hash)
@@ -63,13 +70,18 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 	if errors.Is(err, reader.ErrNotFound) && watermark.Ledger > known {
 		transaction, err = h.backend.FindTransactionUpTo(ctx, hash, watermark.Ledger)
 	}
-	response := &rpcTransaction{GetTransactionResponse: rpc.GetTransactionResponse{
-		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
-	}}
+	response := &rpc.GetTransactionResponse{LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger}
 	switch {
 	case err == nil:
-		response.TransactionDetails, response.rpcTransactionXDR = describeRPCTransaction(&transaction.Transaction, transaction.Ledger)
-		response.LedgerCloseTime = transaction.CloseTime
+		networkID, err := h.getNetworkID()
+		if err != nil {
+			return nil, err
+		}
+		details, err := describeRPCTransaction(transaction, networkID, formatter)
+		if err != nil {
+			return nil, err
+		}
+		response.TransactionDetails, response.LedgerCloseTime = *details, transaction.CloseTime
 	case errors.Is(err, reader.ErrNotFound):
 		response.Status = rpc.TransactionStatusNotFound
 	default:
@@ -97,7 +109,7 @@ func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTran
 		first, skipCount = chain.Sequence(previous.LedgerSequence), int(previous.TransactionOrder)
 	}
 	if first <= watermark.Ledger {
-		cursor, err = h.writeTransactionItems(ctx, page, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount)
+		cursor, err = h.writeTransactionItems(ctx, page, &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount)
 	}
 	return page.finish(rpc.GetTransactionsResponse{
 		Transactions: []rpc.TransactionInfo{}, Cursor: cursor,
@@ -107,13 +119,17 @@ func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTran
 
 // writeTransactionItems adds the transactions of ledgers, after the first skipCount
 // of the first ledger. The cursor is valid also with an error, if the page has an item.
-func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, ledgers chain.Range, skipCount int) (cursor string, err error) {
+func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, formatter *xdrFormatter, ledgers chain.Range, skipCount int) (cursor string, err error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return "", err
 	}
 	var transactions []ledgerview.Transaction
 	for ledger, err := range h.backend.ReadLedgers(ctx, ledgers) {
+		var header archive.Header
+		if err == nil {
+			header, err = archive.ParseHeader(ledger.Header)
+		}
 		if err == nil {
 			transactions, err = ledger.GetTransactions(networkID)
 		}
@@ -121,10 +137,13 @@ func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, ledg
 			return cursor, err
 		}
 		for index := skipCount; index < len(transactions); index++ {
-			details, encoded := describeRPCTransaction(&transactions[index], ledger.Sequence)
+			transaction := &reader.Transaction{Transaction: transactions[index], Ledger: ledger.Sequence, ProtocolVersion: header.Version}
+			details, err := describeRPCTransaction(transaction, networkID, formatter)
+			if err != nil {
+				return cursor, err
+			}
 			cursor = formatCursor(ledger.Sequence, index+1)
-			if !page.addItem(ctx, &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime},
-				xdrField{"envelopeXdr", encoded.Envelope}, xdrField{"resultXdr", encoded.Result}, xdrField{"resultMetaXdr", encoded.Meta}) {
+			if !page.addItem(ctx, &rpc.TransactionInfo{TransactionDetails: *details, LedgerCloseTime: ledger.CloseTime}) {
 				return cursor, nil
 			}
 		}

@@ -2,10 +2,12 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -16,8 +18,9 @@ const maxSearchBatchSize = 4096
 // Transaction is a stitched transaction. Its byte slices are immutable.
 type Transaction struct {
 	ledgerview.Transaction
-	Ledger    chain.Sequence
-	CloseTime int64 // Unix seconds
+	Ledger          chain.Sequence
+	CloseTime       int64  // Unix seconds
+	ProtocolVersion uint32 // of the ledger
 }
 
 type findHashRequest struct {
@@ -40,7 +43,8 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 		ledger := ledgers[0]
 		found, isFound, err := ledger.findTransaction(e.networkID, request.Hash)
 		if err != nil || isFound {
-			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime}, err
+			header, headerErr := archive.ParseHeader(ledger.Header)
+			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.Version}, errors.Join(err, headerErr)
 		}
 	}
 	return &Transaction{}, nil

@@ -15,6 +15,9 @@ assert.equal((await server.getTransaction("0".repeat(64))).status, "NOT_FOUND");
 const { ledgers } = await server.getLedgers({ startLedger: 150, pagination: { limit: 3 } });
 assert.deepEqual(ledgers.map((ledger) => ledger.metadataXdr.value().ledgerHeader().header().ledgerSeq()), [150, 151, 152]);
 
+const { events } = await server.getEvents({ startLedger: 150, filters: [{ type: "contract" }], limit: 3 });
+assert.deepEqual(events.map((event) => event.topic[0].sym().toString()), ["fee", "fee", "fee"]);
+
 let actualCount = 0;
 let page = await server.getTransactions({ startLedger: 1, pagination: { limit: 200 } });
 while (page.transactions.length > 0) {
