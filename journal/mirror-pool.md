@@ -43,6 +43,28 @@ Two weaknesses remained after version 3. With 480 requests queued at saturated m
 a real stall then cost 15 to 32 s. Eight pools that shared a mirror limited to four requests starved one another for 8 s.
 [mirror-bound.md](mirror-bound.md) has the fixes.
 
+## One hedge rule
+
+The monitor had grown to two kinds of window, an idle limit, a tolerance, a growth factor and a race resolver: 228 lines and
+14 constants. It is now one rule in `hedge.go`, 140 lines and 8 constants: a transfer is late when its next 32 KiB take four times
+the median of the last 16 first blocks. A late block is itself a sample, so the delay rises under saturation without a rule for
+it. A high quantile was considered and not built: with 15% silent requests, late samples would feed it until the stall timeout.
+
+Measured, three runs each, old then new (the first pair side by side), on a machine with a load of 10 to 230:
+
+| Case | Old | New |
+|---|---|---|
+| Saturated, depth 4: time over floor | 1.08, 1.07, 1.08 | 1.11, 1.08, 1.07 |
+| The same: bytes over needed | 1.016 | 1.027 to 1.029 |
+| Saturated, depth 16: time over floor | 1.60, 1.32, 1.57 | 1.11, 1.10, 2.59 |
+| The same: bytes over needed | 1.007 to 1.012 | 1.036 to 1.057 |
+| `standard`: seconds | 1.11, 1.17, 1.15 | 0.62, 0.88, 0.64 |
+| 3% stalls: slowest checkpoint in seconds | 1.87, 1.72, 1.32 | 0.51, 0.51, 0.62 |
+
+The rule costs 1 to 5 points of bytes on saturated mirrors and shortens the tail elsewhere. One saturated run waited 23 s for a
+checkpoint, because a real stall is hedged only at the stall timeout there. The 429 window, the selection and the blame rules are
+unchanged. The pool keeps its own stall check, which needs a minimum rate and excludes the consumer's time.
+
 ## Review of the permanent-fault test
 
 The gated form of `TestMirrorFaults` was compared with the original, independently of its author.

@@ -1,0 +1,14 @@
+# Following real endpoints
+
+**Problem.** Public Stellar RPC endpoints limit the page size and the request rate. The follower asked for 32 ledgers forever
+against a limit of 20, ignored `Retry-After`, and sent 18 requests a second while idle.
+
+- **Page limit.** The client takes the number from the error, or halves until a request succeeds, and keeps the limit for that endpoint.
+- **Rate limit.** A call waits for `Retry-After` plus jitter, four times at most. An adaptive spacing between all requests was
+  considered and dropped: three processes share one limit, so each would settle near 3 s, and the coordinator's two calls
+  would never fit its 5 s timeout.
+- **Polls.** The old schedule polled every 20 ms from nine tenths of the shortest gap, and every 200 ms otherwise. The new one sleeps until just before
+  the lower quartile of the last eight gaps and spends four polls up to their median. In the schedule's test (emulated time) that is under
+  7 polls a close, with a mean delay below 0.1 s at steady 5 s closes and below 0.3 s at closes of 4.5 to 6.5 s. The price is that delay: it was about 0.01 s.
+- **Several endpoints.** Round robin would put a dead endpoint's 5 s stall into every other poll, so the follower stays with one until it
+  fails or shows no new ledger for 10 s. The coordinator asks all at once and takes the highest, so a lagging endpoint cannot make the node look current.

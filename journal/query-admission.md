@@ -1,0 +1,23 @@
+# Admitting queries by bytes
+
+**Problem.** At 1,000 transactions a ledger, ordinary clients exhausted a store: 16 clients paging history took it to 4.7 GiB,
+2,000 slow readers of `/v1/ledgers` to 7.5 GiB, 200 slow readers of `getLedgers` held every page slot, and 1,100 idle connections
+took the descriptors that the sync needed. Five semaphores counted requests, and a request's memory varies a thousandfold.
+
+The history case was not a missing limit. Each listed transaction was a slice of its ledger, so a page of 300 KB kept 200 ledgers alive.
+
+## Options
+
+| Option | Why not, or what it costs |
+|---|---|
+| Spool slow replies to disk | Needs free disk to answer, and a full disk must not stop queries |
+| Charge each ledger when it is read | A request that holds bytes and waits for more can deadlock with others |
+| Shorten pages under pressure | Fast clients get pages of one item because of slow ones |
+| **One charge at admission, lowered to the real size while sending** | The charge is an estimate: a count of ledgers times the largest ledger read so far |
+
+Only the last was built. Two rules keep it fair. A request is admitted only if as much again stays free, so downloads cannot
+lock out lookups. While requests wait, slowly read replies keep half of the budget and the newest beyond it are aborted. Aborting the
+oldest instead would let no slow reader ever finish.
+
+RPC pages are written item by item. An error after the first item ends the page, which is a valid reply with a cursor.
+`TCP_NOTSENT_LOWAT` bounds the kernel's share, which a cgroup also counts.
