@@ -110,3 +110,44 @@ within 1.1 times a sequential replay.
 - A test expected two trusted checkpoint hashes of different chains to conflict during the header walk. They cannot: the
   walk never reads a file whose link is already trusted. The contradiction appears when the ledger after the lower hash is
   replayed. The test looped without end, because its fake mirror ignored anchors; it now covers the conflict check itself.
+
+## One rule for a copy, and two equal followers
+
+This replaces the chunk limit, the standby, and the rules of [hung-leases.md](hung-leases.md).
+
+Those rules existed because a lease's activity was inferred from the CPU time and mirror bytes of its whole process, so a hung lease could look
+active. Now each lease has a counter that its context carries to the mirror pool, the store client and the bucket list. A merge counts each block,
+and a wait for another process's download counts that file's growth; their absence was why this option had been rejected. One rule remains: a lease
+whose counter stands still for 6 s is copied.
+
+| Question | Answer |
+|---|---|
+| Two uploading followers had been rejected, because deleting one's superseded short segments could break the other's chain | Each short segment now starts its range or holds one ledger. Every ledger is then a boundary of each follower |
+| A blocked `fsync` revoked five healthy followers in turn | A stalled follower is cancelled only after two others have uploaded more. If the stores are at fault, none has. Each further copy doubles the timeout: 7 copies in 5 minutes, and no lease lost (emulated) |
+| Wrong guess: closing a ledger is progress | A follower whose uploads hang goes on closing one every 5 s, until 32 are queued. While it has an unfinished upload, only the oldest one counts |
+| Wrong guess: a stalled follower is passed once the stores hold its next ledger | A new copy has uploaded nothing, so it was "passed" at once and the timeout never grew: 12 leases lost in the same test |
+| A follower at 0.8 times the tip's rate fell behind without end | Once it has lost 64 ledgers against its own least lag and the tip is in a later range, it counts as stalled, but keeps its present range. Lag over 50,000 ledgers: at most 463 with 2 or 6 workers, where one follower would end 10,000 behind (emulated) |
+| Why not a limit on the lag itself? | A fast follower is far behind after a load of 20 minutes. It would be replaced by another that loads as long |
+
+| Scheduler without tests | b07d963 | After |
+|---|---|---|
+| Lines | 1,976 | 1,812 |
+| Constants | 30 | 23 |
+
+The goal of half the constants is missed. Thirteen of those left describe the cost of a split; each had been added for a measured loss of time or mirror bytes.
+
+### Campaign seed 1170
+
+With `--engine none` and emulated replay, a checkpoint takes 3.6 s and the next closes after 3.2. Four causes kept the run from ending:
+
+| Cause | Change |
+|---|---|
+| Each new checkpoint replayed its range from the start | The short segment holds only the new checkpoints. The full one follows, and the watermark does not wait for it |
+| A finished lease held its range for 2 s, although the stores had reported it | The hold ends with the report |
+| A halt settles when no work remains, and the tip always had work | Ledgers that closed after the block do not count |
+| `synced` needed the watermark to equal the target, which it never can at that speed | The previous checkpoint suffices for 5 s after a new one closes |
+
+The first three were fixed first, and the run still did not end. With the fourth it passed in 29 s (measured, one run).
+
+`TestMirrorFaults/five_fast_mirrors_on_another_chain` expected a rejection from each fork. A hedge can win against a fork's only request, whose file is
+then rightly never judged; that is inferred from the one recorded failure, not reproduced. The good mirror now waits until each fork is rejected.

@@ -54,9 +54,13 @@ shortest recent close interval on, and every 200 ms otherwise. Measured over 40 
 0.5 s: from the close to the short segment's arrival at the store, 35 ms at the median and 52 ms at most. The store's
 sync and the watermark are not included.
 
-## Activity
+## Small budgets
 
-The coordinator detects stalls by a counter. The engine reports nothing during a large merge or while another worker
-downloads a shared bucket, so time in the engine counts as activity while the process uses CPU or loads a snapshot,
-unless the engine is waiting for a file. A loop that burns CPU without progress is therefore not detected. Mirror bytes
-are counted for the process, so one lease's downloads can hide another's stall until they end.
+With a budget of 128 MiB, a worker peaked at 168 MiB on a chain of 100 to 250 transactions a ledger and 6 million accounts. Heap profiles showed
+parts that ignored the budget: up to 48 MiB of idle bucket buffers, and 1 MiB or more for each of 22 buckets that arrived at once.
+
+| Change, each including the rows above (measured, 6 workers, loaded machine) | Peak, MiB |
+|---|---|
+| None | 168 |
+| Idle buffers 1/16, arriving buckets 1/4, entry cache 1/32 and buckets in memory 1/128 of the budget | 134 |
+| The collector's limit 32 MiB below the budget | 140, 128 |
