@@ -35,6 +35,16 @@ func (u *Upgrade) UnmarshalJSON(data []byte) error {
 // GetProtocolAfter returns the ledgerVersion in the header of a ledger. The transactions of the next ledger
 // execute under it. Before the first upgrade it is 0, as at genesis.
 func (c *Chain) GetProtocolAfter(sequence chain.Sequence) uint32 {
+	// With offers, stellar-core refuses an upgrade past the protocol that introduces liabilities.
+	const liabilitiesProtocol = 10
+	protocol := c.findUpgrade(sequence)
+	if c.Mix == MixPublic && sequence >= firstUpgradeLedger && protocol < liabilitiesProtocol && c.findUpgrade(sequence+1) > liabilitiesProtocol {
+		return liabilitiesProtocol
+	}
+	return protocol
+}
+
+func (c *Chain) findUpgrade(sequence chain.Sequence) uint32 {
 	if sequence < firstUpgradeLedger {
 		return 0
 	}

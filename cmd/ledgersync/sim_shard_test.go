@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/sim/generator"
+)
+
+func TestMirrorSpansTheShardsOfAnArchive(t *testing.T) {
+	t.Parallel()
+	const shardCount = 3
+	scenarioPath := writeTestFile(t, "scenario.json", `{"chain": {"ledgers": 1000, "mix": "public", "upgrades": [[0, 9], [0.5, 19]]}}`)
+	var directories, peerURLs []string
+	var listeners []net.Listener
+	for index := range shardCount {
+		directories = append(directories, t.TempDir())
+		startCommand(t, "sim", "generate", "--scenario", scenarioPath, "--output", directories[index], "--shard", fmt.Sprint(index, "/", shardCount)).requireExit(t, 0)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners, peerURLs = append(listeners, listener), append(peerURLs, "http://"+listener.Addr().String())
+	}
+	headerCount := 0
+	for index, directory := range directories {
+		paths, _ := filepath.Glob(filepath.Join(directory, "archive/ledger/*/*/*/*"))
+		headerCount += len(paths)
+		if _, err := os.Stat(filepath.Join(directory, "state")); err == nil {
+			t.Errorf("shard %d keeps its temporary state", index)
+		}
+		listeners[index].Close()
+		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", listeners[index].Addr().String(), "--peer", strings.Join(peerURLs, ","))
+	}
+	if headerCount != 15 {
+		t.Errorf("header files of all shards: expected 15, actual %d", headerCount)
+	}
+	startCommand(t, "sim", "generate", "--scenario", scenarioPath, "--output", directories[0], "--shard", "1/3").requireExit(t, 2, "another shard")
+	startCommand(t, "sim", "generate", "--scenario", scenarioPath, "--output", t.TempDir(), "--shard", "3/3").requireExit(t, 2, "INDEX/COUNT")
+	startCommand(t, "sim", "mirror", "--data", directories[0]).requireExit(t, 2, "each of the 3 shards")
+	startCommand(t, "sim", "network", "--data", directories[0]).requireExit(t, 1, "--archive-url")
+	networkURL := startSimServer(t, "sim", "network", "--data", directories[0], "--archive-url", peerURLs[0], "--close-interval", "0")
+	startCommand(t, "sync", "--data", t.TempDir(), "--mirror", peerURLs[1], "--network", networkURL, "--trusted-hashes", generator.GetTrustedHashesPath(directories[2]),
+		"--workers", "2", "--listen", "127.0.0.1:0", "--exit-when-synced").requireExit(t, 0)
+}
