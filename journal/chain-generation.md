@@ -37,6 +37,37 @@ The CPU profile of the package's two benchmarks has 44% in building and signing,
 and 10% in closing ledgers. Closing is sequential and takes 6.3 s of `BenchmarkGenerate`'s 6.8 s, so above about ten
 cores only a faster engine shortens generation. The first version met the goal, and nothing was tuned.
 
+## The public mix
+
+Measured on the 13 ledgers of `pubnet-protocol-19` (5,574 transactions, 10,256 operations, 71% failed):
+
+| Kind | Transactions | Operations |
+|---|---|---|
+| Successful offers: 622 created, 1,496 updated, 687 deleted, 1,131 filled at once; 46% as buy offers | 1,251 | 3,936 |
+| Successful path payments; with the offers they took 1,255 offers and 677 pool trades | 214 | 228 |
+| Payments, 98% of credits and mostly in batches | 79 | 1,163 |
+| Claimable balances created; claimed | 7; 8 | 403; 48 |
+| Other successful | 51 | 188 |
+| Failed path payments with 1 to 5 intermediate assets (13, 35, 34, 16 and 2%), 29% for too few offers | 3,856 | 3,856 |
+| Other failed | 108 | 434 |
+
+The generator differs in two ways. It has 1.17 signatures a transaction, where the sample has 1.75, so replay of real
+ledgers costs about half a verification more. And it has 128 makers, where the sample has 912 accounts with offers.
+
+An offer update names an offer ID, which depends on the apply order. Options:
+
+| Option | Why not |
+|---|---|
+| Predict IDs, by creating offers from one account in a ledger | One wrong prediction shifts every later ID. Not built |
+| Read results with a fixed lag | A stream could resume only by reading every results file, which a shard lacks. Not built |
+| Read the makers' offers from the engine at each checkpoint | Chosen: any snapshot supplies them. Signing waits once in 64 ledgers, and only for the makers' transactions |
+
+Market accounts are too rich to need a model, and the population exchanges only lumens with them, so no outcome in the
+market can invalidate a later transaction. Generation fails on any result other than success or `txFAILED`.
+
+A wrong guess: that any upgrade can be skipped. From 9 to 19 with offers, the rebuild of liabilities runs under the rules
+of 19, which forbid an increase, so stellar-core and the engine drop the upgrade.
+
 ## Resuming
 
 The live network and forks need the planner's state in the middle of a chain. The engine's state comes from the

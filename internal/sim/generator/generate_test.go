@@ -51,11 +51,22 @@ func verifyWithArchivist(t *testing.T, directory string) {
 }
 
 func TestGenerateIsIndependentOfCoreCount(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	expected := hashFiles(t, generatortest.GenerateFrom(t, testParameters).Directory)
-	runtime.GOMAXPROCS(7)
-	if actual := hashFiles(t, generatortest.GenerateFrom(t, testParameters).Directory); !maps.Equal(expected, actual) {
-		t.Errorf("the %d files of GOMAXPROCS=1 differ from the %d files of GOMAXPROCS=7", len(expected), len(actual))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, parameters := range []scenario.Chain{testParameters, generatortest.NewPublicParameters(testParameters.Ledgers, 5)} {
+		runtime.GOMAXPROCS(1)
+		expected := hashFiles(t, generatortest.GenerateFrom(t, parameters).Directory)
+		runtime.GOMAXPROCS(7)
+		if actual := hashFiles(t, generatortest.GenerateFrom(t, parameters).Directory); !maps.Equal(expected, actual) {
+			t.Errorf("the %d files of GOMAXPROCS=1 differ from the %d files of GOMAXPROCS=7", len(expected), len(actual))
+		}
+	}
+}
+
+// The hash is that of the first release, whose chains users have kept.
+func TestPaymentsChainKeepsItsBytes(t *testing.T) {
+	const expected = "ece8534118bb5a8ac9bc0162502c38f4d5d21f4a463a1d10bfd737902f941690"
+	if actual := generatortest.GenerateFrom(t, testParameters).Manifest.TipHash.String(); actual != expected {
+		t.Errorf("tip hash: expected %s, actual %s", expected, actual)
 	}
 }
 
@@ -85,10 +96,16 @@ func TestChainAndForkPassArchivist(t *testing.T) {
 }
 
 func TestStreamResumesFromEveryCheckpoint(t *testing.T) {
-	generated := generatortest.GenerateFrom(t, testParameters)
+	checkResumption(t, testParameters)
+	checkResumption(t, generatortest.NewPublicParameters(testParameters.Ledgers, 8))
+}
+
+func checkResumption(t *testing.T, parameters scenario.Chain) {
+	t.Helper()
+	generated := generatortest.GenerateFrom(t, parameters)
 	closeUpTo := func(start, last chain.Sequence) chain.Hash {
 		stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{
-			Chain: testParameters, Start: start, ArchiveDirectories: []string{generated.ArchiveDirectory},
+			Chain: parameters, Start: start, ArchiveDirectories: []string{generated.ArchiveDirectory},
 		})
 		if err != nil {
 			t.Fatal(err)
