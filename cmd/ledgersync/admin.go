@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,24 +55,37 @@ func newMirrorRemoveCommand() *cobra.Command {
 }
 
 func newStoreDrainCommand() *cobra.Command {
-	return newAdminCommand(&cobra.Command{
-		Use:     "drain NAME",
-		Short:   "Move a store's segments to the other stores and remove it from the cluster",
+	var cancels bool
+	command := newAdminCommand(&cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a store's segments to the other stores and remove it from the cluster",
+		Long: `A store that is not connected is removed at once: draining it states that it is gone for good.
+A drain is refused if the remaining connected stores could not advance the watermark.`,
 		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
 	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
+		switch {
+		case name == "":
+			return protocol.AdminRequest{}, errors.New("NAME is empty, expected a store that 'ledgersync status' lists")
+		case cancels:
+			return protocol.AdminRequest{CancelDrain: name}, nil
+		}
 		return protocol.AdminRequest{DrainStore: name}, nil
 	})
+	command.Flags().BoolVar(&cancels, "cancel", false, "cancel the drain, or let a drained store join again")
+	return command
 }
 
-// newAdminCommand completes a command that turns its one argument into a request to the leading coordinator.
+// newAdminCommand completes a command that turns its arguments, joined by spaces, into a request to the leading coordinator.
 func newAdminCommand(command *cobra.Command, confirmation string, parseRequest func(string) (protocol.AdminRequest, error)) *cobra.Command {
 	var membership config.Membership
 	var dataDirectory string
 	membership.AddFlags(command.Flags())
 	command.Flags().StringVar(&dataDirectory, "data", "", "data `directory` of a running sync command, in place of the addresses and the secret")
-	command.Args = cobra.ExactArgs(1)
+	if command.Args == nil {
+		command.Args = cobra.ExactArgs(1)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request, err := parseRequest(arguments[0])
+		request, err := parseRequest(strings.Join(arguments, " "))
 		if err == nil && dataDirectory != "" && len(membership.CoordinatorAddresses) == 0 {
 			membership, err = cluster.ReadMembership(dataDirectory)
 		}
@@ -92,6 +107,9 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		defer cancel()
 		if _, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](ctx, leader, protocol.AdministerProcedure, &request); err != nil {
 			return err
+		}
+		if request.CancelDrain != "" {
+			confirmation = "The store is not drained."
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), confirmation)
 		return err

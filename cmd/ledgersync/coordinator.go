@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,11 +20,11 @@ func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }
 
 type coordinatorOptions struct {
 	roleOptions
-	node                       config.Node
-	index                      int
-	internalListen, peerListen string
-	peerAddresses              []string
-	reform, readThrough        bool
+	node                                  config.Node
+	index                                 int
+	internalListen, peerListen            string
+	peerAddresses                         []string
+	reform, readThrough, replacesSettings bool
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -48,6 +49,7 @@ once with --reform, and then start the other two as usual.`,
 	flags.StringVar(&options.peerListen, "peer-listen", "", "`HOST:PORT` to bind for etcd (default: the port of its peer address, on every interface)")
 	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinator disks")
 	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each snapshot bucket once for all workers; turn it off if the workers share one bucket directory")
+	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
 	return makeConfigurable(command)
 }
 
@@ -57,6 +59,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 		return err
 	}
 	node := &options.node
+	replicaCount := node.Replicas // 0 leaves it to the node
 	sources, err := node.Resolve()
 	if err != nil {
 		return newUsageError("%w", err)
@@ -80,18 +83,22 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	}
 	defer lock.Close()
 	return options.run(ctx, func(ctx context.Context) error {
-		return coordinator.Run(ctx, coordinator.Options{
+		err := coordinator.Run(ctx, coordinator.Options{
 			Name: self.Name, Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Catalog: catalog.Options{
 				Name: self.Name, Directory: options.directory, Peers: peers, Credentials: credentials, Reform: options.reform,
 				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
 			},
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
-			Replicas: node.Replicas, Stores: node.Stores, Workers: node.Workers,
+			Replicas: replicaCount, Stores: node.Stores, Workers: node.Workers,
 			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
-			ReadThrough: options.readThrough,
+			ReadThrough: options.readThrough, ReplacesSettings: options.replacesSettings,
 		})
+		if _, isMisconfigured := errors.AsType[*coordinator.ConfigurationError](err); isMisconfigured {
+			return newUsageError("%w", err)
+		}
+		return err
 	})
 }
 

@@ -2,66 +2,68 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
 )
 
-// administer applies request and returns once the catalog has the change.
+// administer applies request, and returns once the catalog and a majority of the stores have the change.
+// A drain needs no such majority, since it is how an operator restores one.
 func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest) (*protocol.Empty, error) {
-	if err := l.awaitLinearizable(ctx); err != nil {
-		return nil, err
+	isMembershipChange := request.DrainStore != "" || request.CancelDrain != ""
+	err := l.term.Confirm(ctx)
+	if err == nil && !isMembershipChange {
+		err = l.awaitLinearizable(ctx)
 	}
-	l.mutex.Lock()
-	var err error
-	switch {
-	case request.SetMirror != nil:
-		err = l.setMirror(*request.SetMirror)
-	case request.RemoveMirror != "":
-		err = l.removeMirror(request.RemoveMirror)
-	default:
-		err = l.drainStore(request.DrainStore)
+	if err == nil {
+		err = l.applyRequest(request)
 	}
-	l.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
-	l.wakeStep.Notify()
-	for !l.areSettingsSaved() {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-l.ctx.Done():
+	for l.wakeStep.Notify(); !l.isChangeDurable(); {
+		if !wait.Sleep(ctx, tickInterval/5) || l.ctx.Err() != nil {
 			return nil, errNotLeader
-		case <-time.After(tickInterval / 5):
 		}
 	}
 	return &protocol.Empty{}, nil
 }
 
-func (l *leader) areSettingsSaved() bool {
+func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	expected := l.metadata
-	expected.Record = l.saved.Record
-	return reflect.DeepEqual(expected, l.saved)
+	switch name := request.DrainStore; {
+	case name != "" && l.stores.sessions[name] == nil && time.Since(l.startTime) < peerSilenceTimeout:
+		// The caller tries again. A running store must not be taken for a gone one.
+		return fmt.Errorf("store %s may not have found this leader yet", name)
+	case name != "":
+		err = l.machine.Drain(name, l.nodeSettings.Replicas)
+	case request.CancelDrain != "":
+		err = l.machine.CancelDrain(request.CancelDrain)
+	case request.ChangeSettings != nil && l.options.ReplacesSettings:
+		err = fmt.Errorf("%s takes these settings from its flags; restart it, or the sync command, with the new ones", l.options.Name)
+	default:
+		record := l.machine.GetState().Record
+		var settings protocol.NodeSettings
+		if settings, err = changeSettings(record.Settings, request, len(record.Members)-len(record.Draining)); err == nil {
+			l.machine.SetSettings(settings)
+			err = l.updateNodeSettings()
+		}
+	}
+	if err != nil {
+		return newRefusal("%v", err)
+	}
+	l.stores.updateRoles(time.Now())
+	return nil
 }
 
-func (l *leader) drainStore(name string) error {
-	store := l.stores[name]
-	if store == nil {
-		if slices.Contains(l.metadata.Drained, name) {
-			return nil
-		}
-		return newRefusal("store %q is not a member; the members are %v", name, l.listMembers())
-	}
-	draining := addName(l.metadata.Draining, name)
-	if remaining := len(l.stores) - len(draining); remaining < l.options.Replicas {
-		return newRefusal("draining store %s would leave %d stores for %d replicas; add a store first", name, remaining, l.options.Replicas)
-	}
-	l.metadata.Draining = draining
-	l.table.SetUsage(store.Store, true, store.DiskFull)
-	return nil
+func (l *leader) isChangeDurable() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	expected, saved := l.machine.GetState(), l.writer.saved.State
+	expected.Record.Watermark = saved.Record.Watermark
+	return reflect.DeepEqual(expected, saved) && (l.machine.IsCommitted() || !l.machine.IsRecovered() || !l.machine.HasConnectedMajority())
 }

@@ -29,19 +29,19 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 		Ranges: status.Ranges, UnavailableRanges: status.UnavailableRanges,
 		BoundariesThrough: status.Watermark, CountersSince: counters.Since,
 		Retries: protocol.Retries{LeasesLost: counters.LeasesLost, SegmentsRedone: counters.SegmentsRedone},
-		Errors:  status.Errors, Halt: status.Halt,
+		Errors:  append(status.Errors, status.ResolvedErrors...), Halt: status.Halt, LostLeases: status.LostLeases,
 	}
-	if firstIncomplete := l.size.Range(len(l.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
+	if firstIncomplete := l.prefix.size.Range(len(l.prefix.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
 		audit.BoundariesThrough = firstIncomplete.First - 1
 	}
-	if len(l.options.NetworkURLs) > 0 {
-		audit.Trust.NetworkURL = l.survey.network.String()
+	if l.network != nil {
+		audit.Trust.NetworkURL = l.network.client.String()
 	}
 	highest := &audit.Trust.HighestAnchor
-	highest.Ledger = l.anchors.GetHighest()
-	highest.Hash, _ = l.anchors.GetHash(highest.Ledger)
+	highest.Ledger = l.prefix.anchors.GetHighest()
+	highest.Hash, _ = l.prefix.anchors.GetHash(highest.Ledger)
 
-	mirrors := l.listMirrors()
+	mirrors := listMirrors(&l.nodeSettings)
 	for _, url := range slices.Sorted(maps.Keys(l.mirrorUse.totals)) {
 		if len(withoutMirror(mirrors, url)) == len(mirrors) {
 			mirrors = append(mirrors, protocol.MirrorConfig{URL: url})
@@ -72,12 +72,12 @@ func (l *leader) listTrustedHashes(_ context.Context, within *chain.Range) (*pro
 // no quorum and any leadership continues the list of another.
 func (l *leader) listBoundaries(_ context.Context, within *chain.Range) (*protocol.Page[protocol.SegmentBoundaries], error) {
 	l.mutex.Lock()
-	receipts, digests := l.stitcher.GetReceipts(), l.stitcher.GetDigests()
+	receipts, digests := l.prefix.stitcher.GetReceipts(), l.prefix.stitcher.GetDigests()
 	l.mutex.Unlock()
 	page := new(protocol.Page[protocol.SegmentBoundaries])
-	for index := l.size.Index(within.First); l.size.Range(index).Last <= within.Last && len(page.Items) < protocol.MaxBatchItems; index++ {
+	for index := l.prefix.size.Index(within.First); l.prefix.size.Range(index).Last <= within.Last && len(page.Items) < protocol.MaxBatchItems; index++ {
 		if index >= len(receipts) {
-			return nil, fmt.Errorf("the receipt of segment %s is not restored yet", l.size.Range(index))
+			return nil, fmt.Errorf("the receipt of segment %s is not restored yet", l.prefix.size.Range(index))
 		}
 		receipt := receipts[index]
 		page.Items = append(page.Items, protocol.SegmentBoundaries{

@@ -3,16 +3,15 @@ package coordinator
 import (
 	"testing"
 
-	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
 func TestAuditListsArePaged(t *testing.T) {
 	const size, segmentCount = chain.SegmentSize(chain.CheckpointLedgers), protocol.MaxBatchItems + 10
-	l := &leader{server: new(server), size: size, stitcher: stitcher.New(size, func(chain.Anchor) error { return nil })}
+	l := &leader{server: new(server), hub: new(hub), prefix: newPrefix(size, nil)}
 	for index := range segmentCount {
-		if err := l.stitcher.Extend(&chain.Receipt{Range: size.Range(index), CheckpointDigests: make([]chain.Hash, 1)}); err != nil {
+		if err := l.prefix.stitcher.Extend(&chain.Receipt{Range: size.Range(index), CheckpointDigests: make([]chain.Hash, 1)}); err != nil {
 			t.Fatal(err)
 		}
 		l.options.TrustedHashes = append(l.options.TrustedHashes, chain.Anchor{Ledger: size.Range(index).Last})

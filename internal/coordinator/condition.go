@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// invalidGrace replaces Options.PublishGrace when every mirror serves wrong content for the file.
+	// invalidGrace replaces PublishGrace when every mirror serves wrong content for the file.
 	invalidGrace = 15 * time.Second
 	// haltDelay is how long a halt above the watermark leaves the state at syncing.
 	haltDelay = 20 * time.Second
@@ -19,83 +20,119 @@ const (
 	// Without replay it must wait for the mirrors to publish each checkpoint.
 	maxFollowerLag = 32
 	maxArchiveLag  = 4 * chain.CheckpointLedgers
-	// progressInterval is how often the progress is measured.
-	progressInterval = 200 * time.Millisecond
-	// rateWindow is the time constant of the smoothed rates.
-	rateWindow = 3 * time.Second
 )
+
+// conditionInput is what the state of the node depends on.
+type conditionInput struct {
+	settings *protocol.NodeSettings
+	// reported is 0 until the watermark may be reported.
+	reported, target, maxLag chain.Sequence
+	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
+	verifiedCheckpoint chain.Sequence
+	blocks             []scheduler.Block
+	// isTipKnown is false while a network is configured and there is no recent evidence of its tip.
+	isTipKnown, isRepairing, isScheduling bool
+}
 
 // condition is the state of the node, as derived at the last step.
 type condition struct {
 	state protocol.NodeState
-	halt  *protocol.Halt
 	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
 	// those that are not due although a mirror serves wrong content for them.
 	dueBlocks, listedBlocks []scheduler.Block
-	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
-	verifiedCheckpoint chain.Sequence
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
 	caughtUpLedger chain.Sequence
 	caughtUpTime   time.Time
 	checkpoints    checkpointTarget
-
-	measureTime       time.Time
-	hasWork           bool
-	progress          protocol.Progress
-	fractionPerSecond float64
+	// hasWork is true while more can be done than to follow the tip and to retry blocked ranges.
+	hasWork bool
 }
 
+// updateCondition derives the state, and measures the progress at intervals.
 func (l *leader) updateCondition(now time.Time) {
-	c := &l.condition
-	target := l.getTarget()
-	isTargetKnown := len(l.options.NetworkURLs) == 0 || l.network.tip > 0
-	dueTarget := target
-	if isTargetKnown && l.options.Engine == engine.NameNone {
-		dueTarget = c.checkpoints.getDueTarget(now, target)
+	c, workers := &l.condition, l.workers
+	input := conditionInput{
+		settings: &l.nodeSettings, reported: l.reported.Ledger, target: l.getTarget(), maxLag: maxFollowerLag,
+		verifiedCheckpoint: workers.verifiedCheckpoint, blocks: workers.scheduler.ListBlocks(),
+		isTipKnown: l.network == nil || l.tip.describeDoubt(now) == "", isScheduling: workers.isScheduling,
+		isRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0,
 	}
-	if l.isReady() && isTargetKnown && l.reported.Ledger >= dueTarget && l.reported.Ledger > c.caughtUpLedger {
-		c.caughtUpLedger, c.caughtUpTime = l.reported.Ledger, now
+	if l.identity.Engine == engine.NameNone {
+		input.maxLag = maxArchiveLag
+		if input.isTipKnown {
+			input.target = max(input.reported, c.checkpoints.getDueTarget(now, input.target))
+		}
 	}
-	maxLag := chain.Sequence(maxFollowerLag)
-	if l.options.Engine == engine.NameNone {
-		maxLag = maxArchiveLag
+	search := l.finder.getSearch()
+	if search.block != nil {
+		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.block}, search.block.File.VerifiedCheckpoint
 	}
-	c.listedBlocks = slices.DeleteFunc(l.scheduler.ListBlocks(), func(block scheduler.Block) bool {
-		return !l.isDue(now, &block) && !block.File.HasAnswer(protocol.AnswerInvalid)
+	previous := c.state
+	if c.update(now, &input); c.state != previous || l.progress.isDue(now) {
+		c.hasWork = search.block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
+		workers.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
+		l.measureProgress(now, l.getTarget())
+	}
+	if l.isReportable {
+		l.timeline.addSample(l.sampleProgress(now))
+	}
+}
+
+func (c *condition) update(now time.Time, input *conditionInput) {
+	isAtTarget := input.isTipKnown && input.reported >= input.target && input.reported > 0
+	if isAtTarget && input.reported > c.caughtUpLedger {
+		c.caughtUpLedger, c.caughtUpTime = input.reported, now
+	}
+	c.listedBlocks = slices.DeleteFunc(input.blocks, func(block scheduler.Block) bool {
+		return !input.isDue(now, &block) && !block.File.HasAnswer(protocol.AnswerInvalid)
 	})
-	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), func(block scheduler.Block) bool { return !l.isDue(now, &block) })
+	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), func(block scheduler.Block) bool { return !input.isDue(now, &block) })
 
 	state := protocol.StateSyncing
 	switch {
-	case len(l.listUnavailableRanges(1)) > 0:
+	case input.isRepairing:
 		state = protocol.StateRepairing
-	case len(c.dueBlocks) > 0 && (l.reported.Ledger >= c.dueBlocks[0].Boundary || now.Sub(c.dueBlocks[0].Since) > haltDelay):
+	case len(c.dueBlocks) > 0 && (input.reported >= c.dueBlocks[0].Boundary || now.Sub(c.dueBlocks[0].Since) > haltDelay):
 		state = protocol.StateHalted
-	case l.reported.Ledger >= dueTarget && l.reported.Ledger == c.caughtUpLedger && c.caughtUpLedger > 0,
-		c.state == protocol.StateSynced && target-l.reported.Ledger <= maxLag:
+	case isAtTarget, c.state == protocol.StateSynced && input.isTipKnown && input.target-input.reported <= input.maxLag:
 		state = protocol.StateSynced
-	case !l.isScheduling:
+	case !input.isScheduling:
 		state = protocol.StateStarting
 	}
-	if state != c.state || now.Sub(c.measureTime) >= progressInterval {
-		if state != c.state {
-			l.logger.Info("state changed", "state", state, "watermark", l.reported.Ledger, "target", target)
-		}
-		c.state = state
-		l.measureProgress(now, target)
+	if state != c.state {
+		slog.Info("state changed", "state", state, "watermark", input.reported, "target", input.target)
 	}
-	c.halt = nil
-	if len(c.dueBlocks) > 0 {
-		block := &c.dueBlocks[0]
-		c.halt = &protocol.Halt{
-			Cause: block.Cause, Message: block.Message, File: block.File, Boundary: max(block.Boundary, l.reported.Ledger),
-			Settled: state == protocol.StateHalted && l.reported.Ledger >= block.Boundary && !c.hasWork,
-		}
+	c.state = state
+}
+
+// getHalt returns the lowest point that the watermark cannot pass, or nil.
+func (c *condition) getHalt(reported chain.Sequence) *protocol.Halt {
+	if len(c.dueBlocks) == 0 {
+		return nil
+	}
+	block := &c.dueBlocks[0]
+	return &protocol.Halt{
+		Cause: block.Cause, Message: block.Message, File: block.File, Boundary: max(block.Boundary, reported),
+		Settled: c.state == protocol.StateHalted && reported >= block.Boundary && !c.hasWork,
 	}
 }
 
+func (c *condition) listProblems() (problems []protocol.Problem) {
+	for _, block := range c.listedBlocks[:min(len(c.listedBlocks), maxProblems)] {
+		problem := protocol.Problem{Party: protocol.PartyReplay, Message: block.Message, Time: block.Since}
+		if block.File != nil {
+			problem.Party = protocol.PartyMirror
+			if block.File.Range.First > 0 {
+				problem.Range = &block.File.Range
+			}
+		}
+		problems = append(problems, problem)
+	}
+	return problems
+}
+
 // isDue reports whether a blocked point is an error, and not a file that is yet to be published.
-func (l *leader) isDue(now time.Time, block *scheduler.Block) bool {
+func (input *conditionInput) isDue(now time.Time, block *scheduler.Block) bool {
 	if block.Cause != protocol.OutcomeNoGoodCopy || block.File == nil {
 		return true
 	}
@@ -103,66 +140,19 @@ func (l *leader) isDue(now time.Time, block *scheduler.Block) bool {
 	// checkpoint, so only the next attempt decides. Transient failures were retried until their timeout.
 	verified := block.File.VerifiedCheckpoint
 	if block.File.HasAnswer(protocol.AnswerTransient) {
-		verified = l.condition.verifiedCheckpoint
+		verified = input.verifiedCheckpoint
 	}
 	if verified > max(block.File.Range.Last, (block.Boundary+1).Checkpoint()) {
 		return true
 	}
-	grace, age := min(invalidGrace, l.options.PublishGrace), now.Sub(block.Since)
+	grace, age := min(invalidGrace, input.settings.PublishGrace), now.Sub(block.Since)
 	for _, answer := range block.File.Answers {
 		if answer.Kind != protocol.AnswerInvalid {
-			grace = l.options.PublishGrace
+			grace = input.settings.PublishGrace
 		}
 		if answer.Kind == protocol.AnswerTransient {
-			age = now.Sub(block.Since) + l.options.TransientTimeout
+			age = now.Sub(block.Since) + input.settings.TransientTimeout
 		}
 	}
 	return age >= grace
-}
-
-func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
-	c := &l.condition
-	c.hasWork = !l.isScheduling || l.scheduler.HasWork(now)
-	l.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
-
-	previous, elapsed := c.progress, now.Sub(c.measureTime).Seconds()
-	c.progress.LedgersCommitted, c.progress.Fraction = l.scheduler.MeasureCommitted(target)
-	c.measureTime = now
-	if !l.isScheduling || elapsed <= 0 {
-		return
-	}
-	// The window grows with the age of the sync, so that long estimates are steady.
-	age := now.Sub(l.startTime)
-	weight := min(1, elapsed/max(min(rateWindow, age), min(age/10, 5*time.Minute)).Seconds())
-	smooth := func(rate *float64, increase float64) { *rate += (max(0, increase)/elapsed - *rate) * weight }
-	smooth(&c.progress.LedgersPerSecond, float64(c.progress.LedgersCommitted)-float64(previous.LedgersCommitted))
-	smooth(&c.fractionPerSecond, c.progress.Fraction-previous.Fraction)
-	for _, total := range l.mirrorUse.totals {
-		smooth(&total.BytesPerSecond, float64(total.BytesFetched-total.measuredBytes))
-		total.measuredBytes = total.BytesFetched
-	}
-	c.progress.SecondsLeft = 0
-	if c.hasWork && c.fractionPerSecond > 1e-9 {
-		c.progress.SecondsLeft = (1 - c.progress.Fraction) / c.fractionPerSecond
-	}
-}
-
-// listUnavailableRanges returns the first limit runs of reported ledgers that no connected store has.
-func (l *leader) listUnavailableRanges(limit int) []chain.Range {
-	ranges := []chain.Range{}
-	for iterator := l.unavailable.Iterator(); iterator.HasNext(); {
-		ledgers := l.size.Range(int(iterator.Next()))
-		ledgers.Last = min(ledgers.Last, l.reported.Ledger)
-		switch count := len(ranges); {
-		case ledgers.Count() == 0:
-			return ranges
-		case count > 0 && ranges[count-1].Last+1 == ledgers.First:
-			ranges[count-1].Last = ledgers.Last
-		case count == limit:
-			return ranges
-		default:
-			ranges = append(ranges, ledgers)
-		}
-	}
-	return ranges
 }

@@ -1,11 +1,10 @@
 // Package coordinator is the role that schedules workers, stitches receipts and
 // reports the watermark. It carries no bulk data. The decisions are made by the
-// pure packages trust, scheduler, inventory and stitcher; this package connects
-// them to sessions and to the catalog.
+// pure packages trust, scheduler, inventory, stitcher and recovery; this package
+// connects them to sessions and to the catalog.
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +27,10 @@ import (
 const (
 	DefaultTransientTimeout = 5 * time.Minute
 	DefaultPublishGrace     = 5 * time.Minute
-	DefaultStoreTimeout     = time.Minute
 )
 
-// Options configures one coordinator. All coordinators of a cluster need the
-// same values, apart from Name, Listener and Catalog.
+// Options configures one coordinator. The values that protocol.NodeSettings holds create a new
+// node. For an existing one they only add mirrors and network endpoints, unless ReplacesSettings is set.
 type Options struct {
 	Name        string
 	Listener    net.Listener
@@ -46,7 +44,7 @@ type Options struct {
 	Passphrase  string
 	SegmentSize chain.SegmentSize
 	Replicas    int
-	// Stores is the number of stores that the node is created with.
+	// Stores is the number of stores that a leader waits for after a cold start, and admits.
 	Stores int
 	// Workers is the number of workers expected at the start, or 0 if unknown.
 	Workers int
@@ -60,35 +58,34 @@ type Options struct {
 	TransientTimeout time.Duration
 	// PublishGrace is how long the newest checkpoint may be missing before the sync halts.
 	PublishGrace time.Duration
-	// StoreTimeout is how long a store may be away before its segments are replaced.
+	// StoreTimeout is how long a store may be away before its segments are replaced. With 0 it depends on their size.
 	StoreTimeout time.Duration
+	// ReplacesSettings makes the sources and each value other than zero replace the node's settings.
+	ReplacesSettings bool
 }
+
+// ConfigurationError reports that the node cannot start without a change of its configuration.
+type ConfigurationError struct{ error }
 
 // server hands requests to the present leadership, if this coordinator has one.
 type server struct {
 	options Options
-	logger  *slog.Logger
 	survey  *surveyor
 	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
 
-	mutex   sync.Mutex
-	leader  *leader
-	elected chan struct{} // closed when leader is set
+	leaderMutex sync.Mutex
+	leader      *leader
+	elected     chan struct{} // closed when leader is set
 }
 
 var errNotLeader = errors.New("this coordinator does not lead")
 
 // Run runs the coordinator until ctx ends, and then returns nil. It returns a
-// transport.RefusedError if the stored node contradicts options.
+// transport.RefusedError if the stored node contradicts options, or a ConfigurationError.
 func Run(parent context.Context, options Options) error {
-	options.SegmentSize = cmp.Or(options.SegmentSize, chain.DefaultSegmentSize)
 	options.Stores = max(options.Stores, 1)
-	options.Replicas = cmp.Or(options.Replicas, min(2, options.Stores))
-	options.TransientTimeout = cmp.Or(options.TransientTimeout, DefaultTransientTimeout)
-	options.PublishGrace = cmp.Or(options.PublishGrace, DefaultPublishGrace)
-	options.StoreTimeout = cmp.Or(options.StoreTimeout, DefaultStoreTimeout)
 	survey, err := newSurveyor(options)
 	if err != nil {
 		return err
@@ -96,7 +93,7 @@ func Run(parent context.Context, options Options) error {
 
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	s := &server{options: options, logger: slog.Default(), survey: survey, stop: stop, elected: make(chan struct{})}
+	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
 	s.metrics = newMetrics(s)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { survey.run(groupContext); return nil })
@@ -118,17 +115,18 @@ func (s *server) lead(ctx context.Context, term *catalog.Term) error {
 		err = l.run()
 		s.setLeader(nil)
 	}
-	if _, refused := errors.AsType[*transport.RefusedError](err); refused {
+	_, isMisconfigured := errors.AsType[*ConfigurationError](err)
+	if _, isRefused := errors.AsType[*transport.RefusedError](err); isRefused || isMisconfigured {
 		s.stop(err)
 	} else if ctx.Err() == nil {
-		s.logger.Warn("leadership ended", "error", err)
+		slog.Warn("leadership ended", "error", err)
 	}
 	return err
 }
 
 func (s *server) setLeader(l *leader) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.leaderMutex.Lock()
+	defer s.leaderMutex.Unlock()
 	if s.leader = l; l != nil {
 		close(s.elected)
 	} else {
@@ -137,8 +135,8 @@ func (s *server) setLeader(l *leader) {
 }
 
 func (s *server) getLeader() (*leader, <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.leaderMutex.Lock()
+	defer s.leaderMutex.Unlock()
 	return s.leader, s.elected
 }
 
@@ -153,8 +151,8 @@ func (s *server) newHandler() http.Handler {
 			return errNotLeader
 		}
 	})
-	handleSession(s, mux, protocol.WorkerSessionProcedure, (*leader).runWorkerSession)
-	handleSession(s, mux, protocol.StoreSessionProcedure, (*leader).runStoreSession)
+	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })
+	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.stores.runSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
@@ -165,13 +163,19 @@ func (s *server) newHandler() http.Handler {
 	return mux
 }
 
-func handleSession[Report, Command any](s *server, mux *http.ServeMux, procedure string, run func(*leader, context.Context, transport.Stream[Command, Report]) error) {
+type (
+	sessionFunc[Report, Command any] func(context.Context, transport.Stream[Command, Report]) error
+	workerSessionFunc                = sessionFunc[protocol.WorkerReport, protocol.WorkerCommand]
+	storeSessionFunc                 = sessionFunc[protocol.StoreReport, protocol.StoreCommand]
+)
+
+func handleSession[Report, Command any](s *server, mux *http.ServeMux, procedure string, getRunner func(*leader) sessionFunc[Report, Command]) {
 	transport.HandleSession(mux, procedure, func(ctx context.Context, stream transport.Stream[Command, Report]) error {
 		l, _ := s.getLeader()
 		if l == nil {
 			return errNotLeader
 		}
-		return run(l, ctx, stream)
+		return getRunner(l)(ctx, stream)
 	})
 }
 
@@ -184,6 +188,9 @@ func handleCall[Request, Reply any](s *server, mux *http.ServeMux, procedure str
 		return call(l, ctx, request)
 	})
 }
+
+// getProcessName names this coordinator's own use of the mirrors.
+func (s *server) getProcessName() string { return "coordinator " + s.options.Name }
 
 func newRefusal(format string, arguments ...any) error {
 	return &transport.RefusedError{Reason: fmt.Sprintf(format, arguments...)}

@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,11 +21,13 @@ const (
 	workerPrefix   = "worker "
 )
 
-// auditCounters is the part of the audit report that outlasts a leadership.
+// auditCounters is the part of status and of the audit report that outlasts a leadership.
 type auditCounters struct {
-	Since                      time.Time
-	LeasesLost, SegmentsRedone int
-	Mirrors                    []protocol.MirrorStats
+	Since time.Time
+	scheduler.Counters
+	// LostLeases holds the latest of Counters.LeasesLost, at most maxProblems, oldest first.
+	LostLeases []protocol.LostLease
+	Mirrors    []protocol.MirrorStats
 	// LastStats lets a later leader subtract what a running process has reported before.
 	LastStats map[statsKey]protocol.MirrorStats
 }
@@ -31,59 +36,63 @@ type auditCounters struct {
 type counterState struct {
 	// loaded is what the earlier leaderships have saved.
 	loaded, saved auditCounters
-	checkTime     time.Time
-	checkedState  protocol.NodeState
+	// lostLeases is replaced, never modified.
+	lostLeases   []protocol.LostLease
+	checkTime    time.Time
+	checkedState protocol.NodeState
 }
 
-func (l *leader) restoreCounters(stored auditCounters) error {
-	l.counters.loaded, l.counters.saved = stored, stored
-	l.mirrorUse.restoreStats(stored.Mirrors, stored.LastStats)
-	if l.term.IsColdStart() {
-		l.mirrorUse.forgetProcess(l.getProcessName())
-	}
-	return nil
+func (c *counterState) restore(stored auditCounters, use *mirrorUse) {
+	c.loaded, c.saved, c.lostLeases = stored, stored, stored.LostLeases
+	use.restoreStats(stored.Mirrors, stored.LastStats)
 }
 
-// getProcessName names the leader's own use of the mirrors.
-func (l *leader) getProcessName() string { return "coordinator " + l.options.Name }
-
-// sumCounters adds the counters of this leadership to those of the earlier ones.
-func (l *leader) sumCounters() auditCounters {
-	sum, current := l.counters.loaded, l.scheduler.GetCounters()
-	if sum.Since.IsZero() {
-		sum.Since = l.startTime
+func (c *counterState) addLostLeases(leases []protocol.LostLease) {
+	if len(leases) > 0 {
+		all := slices.Concat(c.lostLeases, leases)
+		c.lostLeases = all[max(0, len(all)-maxProblems):]
 	}
+}
+
+// sum adds the counters of this leadership, which began at startTime, to those of the earlier ones.
+func (c *counterState) sum(startTime time.Time, current scheduler.Counters) auditCounters {
+	sum := c.loaded
+	sum.Since, sum.LostLeases = cmp.Or(sum.Since, startTime), c.lostLeases
+	sum.Leases += current.Leases
+	sum.Splits += current.Splits
 	sum.LeasesLost += current.LeasesLost
 	sum.SegmentsRedone += current.SegmentsRedone
-	sum.Mirrors, sum.LastStats = l.mirrorUse.copyStats()
 	return sum
+}
+
+func (l *leader) sumCounters() auditCounters {
+	return l.counters.sum(l.startTime, l.workers.scheduler.GetCounters())
 }
 
 // pruneAbsentWorkers forgets the last statistics of the workers without a session, if they
 // exceed maxAbsentStats. The totals stay, and count such a worker again if it reconnects.
-func (l *leader) pruneAbsentWorkers() {
-	present := maps.Clone(l.mirrorUse.last)
+func (u *mirrorUse) pruneAbsentWorkers(sessions map[string]*workerSession) {
+	present := maps.Clone(u.last)
 	maps.DeleteFunc(present, func(key statsKey, _ protocol.MirrorStats) bool {
 		name, isWorker := strings.CutPrefix(key[0], workerPrefix)
-		return isWorker && l.workers[name] == nil
+		return isWorker && sessions[name] == nil
 	})
-	if len(l.mirrorUse.last)-len(present) > maxAbsentStats {
-		l.mirrorUse.last = present
+	if len(u.last)-len(present) > maxAbsentStats {
+		u.last = present
 	}
 }
 
-// takeUnsavedCounters returns the counters if they have changed, at intervals and at each change of the node's state.
+// takeUnsavedCounters returns the counters if they have changed: at intervals, at each change of the node's state, and when a lease is lost.
 func (l *leader) takeUnsavedCounters(now time.Time) *auditCounters {
-	c := &l.counters
-	if !l.hasEpoch || now.Sub(c.checkTime) < counterSaveInterval && c.checkedState == l.condition.state {
+	c, sum := &l.counters, l.sumCounters()
+	if !l.isWorking || now.Sub(c.checkTime) < counterSaveInterval && c.checkedState == l.condition.state && sum.LeasesLost == c.saved.LeasesLost {
 		return nil
 	}
 	c.checkTime, c.checkedState = now, l.condition.state
-	if l.isScheduling { // the running workers have had time to reconnect
-		l.pruneAbsentWorkers()
+	if l.workers.isScheduling { // the running workers have had time to reconnect
+		l.mirrorUse.pruneAbsentWorkers(l.workers.sessions)
 	}
-	sum := l.sumCounters()
-	if reflect.DeepEqual(sum, c.saved) {
+	if sum.Mirrors, sum.LastStats = l.mirrorUse.copyStats(); reflect.DeepEqual(sum, c.saved) {
 		return nil
 	}
 	c.saved = sum // a failed save ends the leadership

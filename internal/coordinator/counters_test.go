@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -25,16 +26,16 @@ func (n *testNode) startFetchingWorker(name string, sizeBytes, expectedBytes uin
 	w.mutex.Lock()
 	w.mirrors = []protocol.MirrorStats{{URL: "https://mirror.example", BytesFetched: sizeBytes}}
 	w.mutex.Unlock()
-	waitUntil(n.T, "the audit has the fetched bytes", func() bool { return n.getAudit().MirrorBytesFetched == expectedBytes })
+	testutil.WaitUntil(n.T, "the audit has the fetched bytes", func() bool { return n.getAudit().MirrorBytesFetched == expectedBytes })
 	return w
 }
 
 func TestAuditCountersSurviveARestart(t *testing.T) {
 	n, stores := newTestNode(t, 1)
 	ended := n.startFetchingWorker("worker-a", 100, 100)
-	waitUntil(t, "the worker has a lease", func() bool { return len(ended.listLeases()) > 0 })
+	testutil.WaitUntil(t, "the worker has a lease", func() bool { return len(ended.listLeases()) > 0 })
 	_ = ended.stop()
-	waitUntil(t, "the lease is lost", func() bool { return n.getAudit().Retries.LeasesLost > 0 })
+	testutil.WaitUntil(t, "the lease is lost", func() bool { return n.getAudit().Retries.LeasesLost > 0 })
 	running := n.startFetchingWorker("worker-b", 20, 120)
 	// The state synced saves the counters. A change of the mirrors returns after a later save.
 	upload(listReceipts(0, testSegmentCount-1), stores[0])
@@ -57,8 +58,8 @@ func TestAuditCountersSurviveARestart(t *testing.T) {
 func TestSavedCountersDoNotGrowWithWorkerRestarts(t *testing.T) {
 	const restartCount = 100_000
 	l := &leader{
-		scheduler: scheduler.New(scheduler.Config{}), workers: map[string]*workerSession{"running": {}},
-		hasEpoch: true, isScheduling: true,
+		hub: new(hub), isWorking: true,
+		workers: &workerSet{scheduler: scheduler.New(scheduler.Config{}), sessions: map[string]*workerSession{"running": {}}, isScheduling: true},
 	}
 	stats := []protocol.MirrorStats{{URL: "https://mirror.example", BytesFetched: 1}}
 	l.mirrorUse.applyStats(workerPrefix+"running", stats)
@@ -73,7 +74,7 @@ func TestSavedCountersDoNotGrowWithWorkerRestarts(t *testing.T) {
 	}
 	l.mirrorUse.applyStats(workerPrefix+"running", stats)
 	l.mirrorUse.applyStats("store a", stats)
-	if actual := l.sumCounters().Mirrors[0].BytesFetched; actual != restartCount+2 {
+	if actual := l.mirrorUse.totals[stats[0].URL].BytesFetched; actual != restartCount+2 {
 		t.Errorf("fetched bytes: expected %d, actual %d", restartCount+2, actual)
 	}
 }

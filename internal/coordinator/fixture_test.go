@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -42,15 +43,6 @@ func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > testTimeout {
-			t.Fatalf("timed out waiting until %s", description)
-		}
 	}
 }
 
@@ -167,9 +159,12 @@ func (n *testNode) getStatus(timeout time.Duration) (*protocol.Status, error) {
 
 func (n *testNode) waitForStatus(description string, condition func(*protocol.Status) bool) (status *protocol.Status) {
 	n.Helper()
-	waitUntil(n.T, description, func() bool {
+	testutil.WaitUntil(n.T, description, func() bool {
 		var err error
 		status, err = n.getStatus(testTimeout)
+		if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
+			return false
+		}
 		requireNoError(n.T, err)
 		return condition(status)
 	})
@@ -198,11 +193,17 @@ func (n *testNode) requireWatermark(expected chain.Sequence) (status *protocol.S
 	})
 }
 
-func (n *testNode) requireUnavailable(duration time.Duration) {
+// requireUnavailable requires that status is withheld for duration and until its cause has text.
+func (n *testNode) requireUnavailable(duration time.Duration, text string) {
 	n.Helper()
-	if status, err := n.getStatus(duration); err == nil {
-		n.Fatalf("expected no status, actual one with watermark %d", status.Watermark)
-	}
+	start := time.Now()
+	testutil.WaitUntil(n.T, "status is withheld because of "+text, func() bool {
+		status, err := n.getStatus(testTimeout)
+		if err == nil {
+			n.Fatalf("expected no status, actual one with watermark %d", status.Watermark)
+		}
+		return time.Since(start) > duration && strings.Contains(err.Error(), text)
+	})
 }
 
 func (n *testNode) waitForProblem(party protocol.Party, text string) *protocol.Status {
@@ -216,7 +217,7 @@ func (n *testNode) waitForProblem(party protocol.Party, text string) *protocol.S
 
 func requireRefusal(t *testing.T, done <-chan struct{}, stop func() error, text string) {
 	t.Helper()
-	waitUntil(t, "the process ends", func() bool { return isClosed(done) })
+	testutil.WaitUntil(t, "the process ends", func() bool { return isClosed(done) })
 	if refusal, ok := errors.AsType[*transport.RefusedError](stop()); !ok || !strings.Contains(refusal.Reason, text) {
 		t.Fatalf("expected a refusal with %q, actual %v", text, stop())
 	}
@@ -235,6 +236,7 @@ type fakeStore struct {
 	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
 	isRecordStuck bool
 	isDrained     bool
+	ignoresCopies bool
 	unpublished   *protocol.Record
 	pending       protocol.StoreReport
 }
@@ -294,7 +296,9 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 		s.record, s.pending.Record, s.unpublished = *s.unpublished, s.unpublished, nil
 	}
 	for _, request := range command.Copy {
-		s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
+		if !s.ignoresCopies {
+			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
+		}
 	}
 	for _, ledgers := range command.Delete {
 		delete(s.receipts, ledgers)
@@ -387,7 +391,7 @@ func (w *fakeWorker) listLeases() []protocol.LeaseProgress {
 
 func (w *fakeWorker) waitForLease(t *testing.T, expected chain.Range) {
 	t.Helper()
-	waitUntil(t, "a worker has the lease of "+expected.String(), func() bool {
+	testutil.WaitUntil(t, "a worker has the lease of "+expected.String(), func() bool {
 		return slices.ContainsFunc(w.listLeases(), func(lease protocol.LeaseProgress) bool { return lease.Range == expected })
 	})
 }

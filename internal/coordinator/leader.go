@@ -1,21 +1,17 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"ledgersync/internal/coordinator/catalog"
-	"ledgersync/internal/coordinator/inventory"
-	"ledgersync/internal/coordinator/scheduler"
-	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
-	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -27,94 +23,83 @@ const (
 	idleFactor = 2
 )
 
-// leader is the state of one leadership. mutex guards every field below it.
+// leader is one leadership. Its parts own their state, and step passes data between them.
+// hub.mutex guards every part but network and finder, which have their own.
 type leader struct {
 	*server
-	term      *catalog.Term
-	ctx       context.Context
-	end       context.CancelCauseFunc
-	size      chain.SegmentSize
-	startTime time.Time
-	wakeStep  wait.Signal
-	wakeSave  wait.Signal
-	// ready is closed once the watermark may be reported.
-	ready chan struct{}
+	*hub
+	term       *catalog.Term
+	background sync.WaitGroup
 
-	mutex sync.Mutex
+	machine *recovery.Machine
+	prefix  *prefix
+	stores  *storeSet
+	workers *workerSet
+	writer  *catalogWriter
+	network *networkMonitor // nil without a trusted network
+	finder  *passphraseFinder
 
-	// metadata is what the catalog should hold, and saved what it does hold.
-	metadata, saved   metadata
-	savedReceiptCount int
-	unsavedAnchors    [][]chain.Anchor
-	// hasEpoch is true once metadata.Record.Epoch is this leadership's.
-	hasEpoch bool
-	// reported is the highest watermark that the catalog and a majority of stores have persisted.
-	reported chain.Watermark
+	// nodeSettings is the machine's settings with what this coordinator's configuration adds.
+	nodeSettings protocol.NodeSettings
+	tip          tipView
+	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
+	reported     chain.Watermark
+	isReportable bool
+	reportable   chan struct{}
+	// isWorking is true once the leader has given the stores time to connect.
+	isWorking bool
 
-	anchors   *trust.Anchors
-	scheduler *scheduler.Scheduler
-	table     *inventory.Table
-	stitcher  *stitcher.Stitcher
-	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
-	unavailable *roaring.Bitmap
-	// hasCheckedInventories is true once all stores have been connected at the same time.
-	hasCheckedInventories bool
-
-	workers map[string]*workerSession
-	stores  map[string]*member
-	// settings and storeList are replaced when they change, never modified.
-	settings  *protocol.Settings
-	storeList []protocol.StoreInfo
-
-	network      networkState
-	isScheduling bool
-	condition    condition
-	mirrorUse    mirrorUse
-	counters     counterState
-	problems     problemLog
-	timeline     timeline
+	condition condition
+	progress  progressMeter
+	counters  counterState
+	timeline  timeline
 }
 
 func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, error) {
-	size := s.options.SegmentSize
-	l := &leader{
-		server: s, term: term, size: size, wakeStep: wait.NewSignal(), wakeSave: wait.NewSignal(), ready: make(chan struct{}),
-		anchors: new(trust.Anchors), table: inventory.NewTable(size, s.options.Replicas), unavailable: roaring.New(),
-		workers: map[string]*workerSession{}, stores: map[string]*member{},
-	}
-	l.stitcher = stitcher.New(size, l.anchors.Check)
-	l.scheduler = scheduler.New(scheduler.Config{
-		SegmentSize: size, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: s.options.Workers,
-		WholeCheckpoints: s.options.Engine == engine.NameNone, Anchors: l.anchors,
-	})
-	if err := l.anchors.Add(s.options.TrustedHashes...); err != nil {
+	stored, err := loadMetadata(ctx, term, s.options)
+	if err != nil {
 		return nil, err
 	}
-	if err := l.loadCatalog(ctx); err != nil {
+	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
+	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
+	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
+	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}
-	l.startTime = time.Now()
-	for _, stored := range l.metadata.Record.Members {
-		l.addMember(l.startTime, stored)
+	if err := loadPrefix(ctx, term, l.prefix); err != nil {
+		return nil, err
 	}
-	l.updateSettings()
+	if err := loadValues(ctx, term, countersKey, func(counters auditCounters) error { l.counters.restore(counters, &l.mirrorUse); return nil }); err != nil {
+		return nil, err
+	}
+	if term.IsColdStart() {
+		l.mirrorUse.forgetProcess(s.getProcessName())
+	}
 	l.ctx, l.end = context.WithCancelCause(ctx)
+	l.startTime = time.Now()
+	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
+	l.workers = newWorkerSet(l.hub, l.prefix.anchors, s.options.Workers)
+	l.writer = &catalogWriter{term: term, wake: wait.NewSignal(), saved: stored, savedReceiptCount: len(l.prefix.stitcher.GetReceipts())}
 	return l, nil
 }
 
 // run leads until the term or the leadership ends.
 func (l *leader) run() error {
-	l.logger.Info("leading", "watermark", l.metadata.Record.Watermark.Ledger, "cold_start", l.term.IsColdStart())
-	var background sync.WaitGroup
-	defer background.Wait()
-	background.Go(func() { l.end(l.saveCatalog()) })
-	if len(l.options.NetworkURLs) > 0 {
-		background.Go(l.pollNetwork)
-	}
+	l.logger.Info("leading", "watermark", l.machine.GetState().Record.Watermark.Ledger, "cold_start", l.term.IsColdStart())
+	defer l.background.Wait()
+	l.background.Go(func() { l.end(l.saveCatalog()) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	surveyDone := l.survey.done
 	for {
+		l.mutex.Lock()
+		now := time.Now()
+		if err := l.step(now); err != nil {
+			l.end(err)
+		}
+		l.mutex.Unlock()
+		l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
+		time.Sleep(min(idleFactor*time.Since(now), tickInterval))
 		select {
 		case <-l.ctx.Done():
 			return context.Cause(l.ctx)
@@ -123,38 +108,175 @@ func (l *leader) run() error {
 		case <-ticker.C:
 		case <-l.wakeStep:
 		}
-		l.mutex.Lock()
-		now := time.Now()
-		l.step(now)
-		l.mutex.Unlock()
-		l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
-		time.Sleep(min(idleFactor*time.Since(now), tickInterval))
 	}
 }
 
-// step advances every state machine and queues the resulting messages.
-func (l *leader) step(now time.Time) {
-	l.updateMembers(now)
-	if !l.hasEpoch && !l.chooseEpoch(now) {
-		return
+// step advances every part and queues the resulting messages. An error ends the leadership.
+func (l *leader) step(now time.Time) error {
+	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updateWatermark(now)); err != nil {
+		return err
 	}
-	l.stitchSegments(now)
-	l.updateReported(now)
-	if l.isReady() {
-		l.blameLostSegments(now)
-		l.executeRepairs(now)
+	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
+	l.isWorking = l.isWorking || l.stores.isSettled(now)
+	l.updateReported()
+	l.updateSettings()
+	if l.isWorking && l.hasIdentity() {
+		l.stores.executeRepairs(now, l.workers.scheduler.ListUploads(now), l.isReportable)
 		l.scheduleWorkers(now)
 	}
 	l.updateCondition(now)
-	if l.isReady() {
-		l.timeline.addSample(l.sampleProgress(now))
-	}
-	l.updateSettings()
-	l.unsavedAnchors = append(l.unsavedAnchors, l.scheduler.GetWalker().TakeProven()...)
-	l.wakeSave.Notify()
+	l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, l.workers.scheduler.GetWalker().TakeProven()...)
+	l.writer.wake.Notify()
+	return nil
 }
 
-func (l *leader) isReady() bool { return isClosed(l.ready) }
+// updateNodeSettings adds this coordinator's configuration to the node's settings, and follows a change of the network.
+func (l *leader) updateNodeSettings() (err error) {
+	record := l.machine.GetState().Record
+	l.nodeSettings = mergeSettings(record.Settings, l.options, len(record.Members))
+	if l.machine.IsRecovered() && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
+		l.machine.SetSettings(l.nodeSettings)
+	}
+	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
+	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
+		l.network.stop()
+		l.network, l.tip = nil, tipView{}
+	}
+	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
+		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.nodeSettings.NetworkURLs, l.wakeStep)
+	}
+	return err
+}
+
+// updateTip takes the latest view of the network, and anchors its newest checkpoint.
+func (l *leader) updateTip(now time.Time) error {
+	if l.network == nil {
+		return nil
+	}
+	previous := l.tip
+	l.tip = l.network.getView()
+	if err := cmp.Or(l.prefix.anchors.Check(l.tip.latest), l.prefix.anchors.Add(l.tip.checkpoint)); err != nil {
+		return newRefusal("network %s: %v", l.network.client, err)
+	}
+	if l.tip.checkpoint != previous.checkpoint {
+		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, []chain.Anchor{l.tip.checkpoint})
+	}
+	l.workers.scheduler.SetNetworkDown(now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > networkDownDelay)
+	if l.identity.Engine != engine.NameNone {
+		l.workers.scheduler.SetTip(l.tip.latest.Ledger)
+	}
+	return nil
+}
+
+// updateIdentity looks for the passphrase until the catalog, a store or a source has given it.
+func (l *leader) updateIdentity() error {
+	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
+		return &ConfigurationError{l.survey.intervalError}
+	}
+	if !l.hasIdentity() {
+		if l.finder == nil {
+			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.nodeSettings, l.wakeStep)
+		}
+		search := l.finder.update(l.nodeSettings)
+		if l.identity.Passphrase = search.passphrase; !search.isFinal || !l.machine.IsRecovered() { // an absent store may know it
+			return nil
+		}
+		return &ConfigurationError{search.err}
+	}
+	if l.finder != nil {
+		l.finder.stop()
+		l.finder = nil
+	}
+	if l.network != nil {
+		l.network.client.RequirePassphrase(l.identity.Passphrase)
+	}
+	return nil
+}
+
+// updateWatermark stitches the stores' segments, and gives the end of the prefix to the machine.
+func (l *leader) updateWatermark(now time.Time) error {
+	if err := l.prefix.raiseFloor(l.machine.GetState().Record.Watermark); err != nil {
+		return err
+	}
+	if err := l.prefix.stitchSegments(now, l.workers.scheduler.SetCoverage); err != nil {
+		return err
+	}
+	l.machine.Advance(l.prefix.floor)
+	if ledger := l.prefix.floor.Ledger; !l.machine.IsRecovered() && ledger > 0 && ledger >= l.getTarget() && (l.network == nil || l.tip.describeDoubt(now) == "") {
+		l.machine.ReachTip()
+	}
+	wasRecovered := l.machine.IsRecovered()
+	if l.machine.Step(); l.machine.IsRecovered() != wasRecovered {
+		return l.updateNodeSettings() // so that the first record of the epoch has them
+	}
+	return nil
+}
+
+func (l *leader) updateReported() {
+	reported, isReportable := l.machine.GetReported()
+	// Without a passphrase, status is held back until it can name the cause.
+	isReportable = isReportable && l.isWorking && (l.hasIdentity() || l.finder.getSearch().err != nil)
+	if isReportable && reported != l.reported {
+		l.reported = reported
+		l.stores.setReported(reported.Ledger)
+	}
+	switch {
+	case isReportable && !l.isReportable:
+		close(l.reportable)
+		l.logger.Info("ready", "epoch", l.machine.GetState().Record.Epoch, "watermark", l.reported.Ledger)
+	case !isReportable && l.isReportable:
+		l.reportable = make(chan struct{})
+	}
+	l.isReportable = isReportable
+}
+
+// scheduleWorkers runs the scheduler once it knows the chain and the running leases.
+func (l *leader) scheduleWorkers(now time.Time) {
+	if !l.workers.isScheduling {
+		isNewNode := l.machine.IsRecovered() && l.machine.GetState().Record.Epoch == 1
+		if !isNewNode && l.workers.isAdopting(now, l.term.IsColdStart()) || !isClosed(l.survey.done) || l.network != nil && !l.tip.wasPolled {
+			return
+		}
+		l.workers.startScheduling(l.survey.estimate, l.survey.findVerifiedCheckpoint(l.prefix.anchors))
+	}
+	var heldThrough chain.Sequence
+	if l.prefix.table.HasUnknownStore() {
+		heldThrough = l.prefix.floor.Ledger
+	}
+	l.workers.schedule(now, heldThrough)
+}
+
+// updateSettings replaces what the sessions distribute if it is out of date, and then wakes them.
+func (l *leader) updateSettings() {
+	if !l.hasIdentity() {
+		return
+	}
+	node := &l.nodeSettings
+	settings := &protocol.Settings{
+		Identity: l.identity, Replicas: node.Replicas, Mirrors: listMirrors(node), NetworkURLs: node.NetworkURLs,
+		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough,
+	}
+	fetcherCount := max(1, len(l.workers.sessions))
+	if l.options.ReadThrough {
+		fetcherCount += len(l.stores.members)
+	}
+	for i := range settings.Mirrors {
+		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
+	}
+	if l.distribute(settings, l.prefix.table.ListStores()) {
+		l.stores.wakeSessions()
+		l.workers.wakeSessions()
+	}
+}
+
+// getTarget returns the ledger that the node is syncing to.
+func (l *leader) getTarget() chain.Sequence {
+	target := max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)
+	if l.identity.Engine == engine.NameNone {
+		target = target.LastCheckpoint()
+	}
+	return max(target, l.reported.Ledger)
+}
 
 func isClosed(channel <-chan struct{}) bool {
 	select {
@@ -163,52 +285,4 @@ func isClosed(channel <-chan struct{}) bool {
 	default:
 		return false
 	}
-}
-
-// updateSettings replaces settings and storeList if they are out of date, and then wakes every session.
-func (l *leader) updateSettings() {
-	settings := &protocol.Settings{
-		Identity: l.metadata.Identity, Replicas: l.options.Replicas, Mirrors: l.listMirrors(), NetworkURLs: l.options.NetworkURLs,
-		TransientTimeout: l.options.TransientTimeout, ReadThrough: l.options.ReadThrough,
-	}
-	fetcherCount := max(1, len(l.workers))
-	if l.options.ReadThrough {
-		fetcherCount += len(l.stores)
-	}
-	for i := range settings.Mirrors {
-		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
-	}
-	storeList := l.table.ListStores()
-	settingsChanged, storesChanged := !reflect.DeepEqual(settings, l.settings), !reflect.DeepEqual(storeList, l.storeList)
-	if settingsChanged {
-		l.settings = settings
-	}
-	if storesChanged {
-		l.storeList = storeList
-	}
-	if settingsChanged || storesChanged {
-		l.wakeStores()
-		for _, session := range l.workers {
-			session.wake.Notify()
-		}
-	}
-}
-
-// awaitLinearizable returns nil once the leader's state may be reported: no
-// later leadership had begun at some moment after the call started.
-func (l *leader) awaitLinearizable(ctx context.Context) error {
-	select {
-	case <-l.ready:
-	case <-l.ctx.Done():
-		return errNotLeader
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := l.term.Confirm(ctx); err != nil {
-		return err
-	}
-	if l.ctx.Err() != nil {
-		return errNotLeader
-	}
-	return nil
 }

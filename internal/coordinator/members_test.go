@@ -8,13 +8,12 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/transport"
 )
 
 func (n *testNode) drainStore(name string) error {
-	_, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](n.Context(), n.client, protocol.AdministerProcedure, &protocol.AdminRequest{DrainStore: name})
-	return err
+	return n.administer(protocol.AdminRequest{DrainStore: name})
 }
 
 func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
@@ -22,7 +21,7 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 	upload(listReceipts(0, 3), stores[0], stores[1])
 	n.waitForWatermark(255)
 	requireNoError(t, n.drainStore("store-a"))
-	waitUntil(t, "the store is drained", func() (isDrained bool) {
+	testutil.WaitUntil(t, "the store is drained", func() (isDrained bool) {
 		stores[0].update(func() { isDrained = stores[0].isDrained })
 		return isDrained
 	})
@@ -32,7 +31,7 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 	if err := n.drainStore("store-b"); err == nil || !strings.Contains(err.Error(), "would leave 1 stores for 2 replicas") {
 		t.Fatalf("expected a refusal, actual %v", err)
 	}
-	waitUntil(t, "the catalog has the new membership", func() bool { return len(stores[1].getRecord().Members) == 2 })
+	testutil.WaitUntil(t, "the catalog has the new membership", func() bool { return len(stores[1].getRecord().Members) == 2 })
 	n.restart("")
 	if status := n.requireWatermark(255); len(status.Stores) != 2 {
 		t.Fatalf("expected 2 stores after the restart, actual %+v", status.Stores)

@@ -27,11 +27,14 @@ func newMetrics(s *server) metrics {
 	if s.options.Registerer != nil {
 		s.options.Registerer.MustRegister(nodemetrics.NewCollector(func() *protocol.Status {
 			l, _ := s.getLeader()
-			if l == nil || !l.isReady() {
+			if l == nil {
 				return nil
 			}
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
+			if !l.isReportable {
+				return nil
+			}
 			return l.buildStatus()
 		}))
 	}

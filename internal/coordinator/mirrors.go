@@ -2,66 +2,19 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
-	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/wire/protocol"
 )
 
 // maxListedFiles limits the rejected files that status lists for one mirror.
 const maxListedFiles = 2 * protocol.MaxRejectedFiles
 
-// listMirrors returns the configured mirrors with the changes made while running.
-func (l *leader) listMirrors() []protocol.MirrorConfig {
-	mirrors := slices.Clone(l.options.Mirrors)
-	for _, url := range l.metadata.RemovedMirrors {
-		mirrors = withoutMirror(mirrors, url)
-	}
-	for _, changed := range l.metadata.SetMirrors {
-		mirrors = append(withoutMirror(mirrors, changed.URL), changed)
-	}
-	return mirrors
-}
-
-// withoutMirror returns a copy of mirrors that lacks url, whatever its credentials.
-func withoutMirror(mirrors []protocol.MirrorConfig, url string) []protocol.MirrorConfig {
-	name := getMirrorName(url)
-	return slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return getMirrorName(config.URL) == name })
-}
-
-// getMirrorName returns the URL by which statistics name a mirror. It is empty for an invalid URL.
-func getMirrorName(url string) string {
-	name, _ := mirror.NormalizeURL(url)
-	return name
-}
-
-func (l *leader) setMirror(config protocol.MirrorConfig) error {
-	name, err := mirror.NormalizeURL(config.URL)
-	if err != nil {
-		return newRefusal("%v", err)
-	}
-	l.metadata.SetMirrors = append(withoutMirror(l.metadata.SetMirrors, name), config)
-	l.metadata.RemovedMirrors = removeName(l.metadata.RemovedMirrors, name)
-	return nil
-}
-
-func (l *leader) removeMirror(url string) error {
-	name, err := mirror.NormalizeURL(url)
-	if err != nil {
-		return newRefusal("%v", err)
-	}
-	mirrors := l.listMirrors()
-	switch remaining := withoutMirror(mirrors, name); {
-	case len(remaining) == len(mirrors) && !slices.Contains(l.metadata.RemovedMirrors, name):
-		return newRefusal("%s is not a mirror of this node", name)
-	case len(remaining) == 0:
-		return newRefusal("%s is the only mirror; add another first", name)
-	}
-	l.metadata.SetMirrors = withoutMirror(l.metadata.SetMirrors, name)
-	l.metadata.RemovedMirrors = addName(l.metadata.RemovedMirrors, name)
-	return nil
-}
+// outageDelay is how long every mirror fails before status reports that none answers.
+const outageDelay = 3 * time.Second
 
 // mirrorUse sums the statistics that processes report. The zero value is empty.
 type mirrorUse struct {
@@ -75,6 +28,8 @@ type statsKey [2]string
 type mirrorTotal struct {
 	protocol.MirrorStatus
 	measuredBytes uint64 // BytesFetched when BytesPerSecond was last updated
+	// failingSince is the time of the first transient error after the last received byte, or zero.
+	failingSince time.Time
 }
 
 func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
@@ -100,6 +55,10 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 		total.RejectedCount += stats.RejectedCount - last.RejectedCount
 		if stats.TransientErrors > last.TransientErrors {
 			total.LastError = cmp.Or(stats.LastError, total.LastError)
+			total.failingSince = cmp.Or(total.failingSince, time.Now())
+		}
+		if stats.FilesVerified > last.FilesVerified || stats.BytesFetched > last.BytesFetched {
+			total.failingSince = time.Time{}
 		}
 		newCount := min(uint64(len(stats.RejectedFiles)), stats.RejectedCount-last.RejectedCount)
 		for _, file := range stats.RejectedFiles[len(stats.RejectedFiles)-int(newCount):] {
@@ -150,8 +109,39 @@ func (u *mirrorUse) listStatus(mirrors []protocol.MirrorConfig) []protocol.Mirro
 		name := getMirrorName(config.URL)
 		if total := u.totals[name]; total != nil {
 			list[i] = total.MirrorStatus
+			list[i].FailingSince = total.failingSince
 		}
+		list[i].MaxConcurrency, list[i].MaxMbitPerSecond = config.MaxConcurrency, config.MaxMbitPerSecond
 		list[i].URL, list[i].RejectedFiles = name, append([]protocol.RejectedFile{}, list[i].RejectedFiles...)
 	}
 	return list
+}
+
+// updateRates moves each mirror's rate toward that of the last elapsed by weight.
+func (u *mirrorUse) updateRates(elapsed time.Duration, weight float64) {
+	for _, total := range u.totals {
+		total.BytesPerSecond += (float64(total.BytesFetched-total.measuredBytes)/elapsed.Seconds() - total.BytesPerSecond) * weight
+		total.measuredBytes = total.BytesFetched
+	}
+}
+
+// findOutage returns a problem if every mirror has done nothing but fail for outageDelay.
+func (u *mirrorUse) findOutage(now time.Time, mirrors []protocol.MirrorConfig) *protocol.Problem {
+	var latest *mirrorTotal
+	for _, config := range mirrors {
+		total := u.totals[getMirrorName(config.URL)]
+		if total == nil || total.failingSince.IsZero() || now.Sub(total.failingSince) < outageDelay {
+			return nil
+		}
+		if latest == nil || total.failingSince.After(latest.failingSince) {
+			latest = total
+		}
+	}
+	if latest == nil {
+		return nil
+	}
+	return &protocol.Problem{
+		Party: protocol.PartyMirror, Time: latest.failingSince,
+		Message: fmt.Sprintf("no mirror answers: all %d fail; check them and the network path to them. The sync resumes by itself", len(mirrors)),
+	}
 }

@@ -3,62 +3,123 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
 	"time"
 
-	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
 )
 
 const (
 	// The follower polls for ledgers itself; the leader needs the tip only for the target and for anchors.
-	syncingPollInterval = 250 * time.Millisecond
-	syncedPollInterval  = time.Second
-	pollTimeout         = 5 * time.Second
-	// networkDownDelay is how long polls fail before chunks take over from the follower, which costs a snapshot.
-	networkDownDelay = 5 * time.Second
+	pollInterval   = time.Second
+	healthInterval = 5 * time.Second
+	// networkDownDelay is how long polls fail before the lag is unknown and chunks take over from the follower.
+	networkDownDelay = 4 * time.Second
+	// evidenceLifetime is how long an answer shows that the node knows the tip. It outlasts a call that waits for a rate limit.
+	evidenceLifetime = 15 * time.Second
+	// frozenTipDelay is how long a tip that has moved before may stand still. Stellar RPC calls itself unhealthy after the same time.
+	frozenTipDelay = 30 * time.Second
 )
 
-// networkState is what the leader knows of the trusted network.
-type networkState struct {
+// tipView is what the leader knows of the trusted network.
+type tipView struct {
 	wasPolled bool
-	tip       chain.Sequence
-	err       error // of the last poll
+	// latest is the highest ledger that the network has given, and checkpoint its newest anchored checkpoint.
+	latest, checkpoint chain.Anchor
+	// answerTime is that of the last answer, and advanceTime that of the last which raised an earlier latest.
+	answerTime, advanceTime time.Time
+	// err is that of the last poll, which has recurred since errorTime.
+	err       error
+	errorTime time.Time
+	// unhealthy is set while the endpoint says that it is behind the network itself.
+	unhealthy error
 }
 
-// pollNetwork tracks the tip and anchors its newest checkpoint, until the leadership ends.
-func (l *leader) pollNetwork() {
-	var anchored chain.Sequence
-	for answerTime := time.Now(); ; {
-		latest, anchor, err := fetchTip(l.ctx, l.survey.network, anchored)
-		if err == nil {
-			answerTime = time.Now()
+// describeDoubt returns why latest may not be the network's tip, or "". The text holds no address.
+func (v *tipView) describeDoubt(now time.Time) string {
+	switch {
+	case v.answerTime.IsZero():
+		return "the network has not answered yet"
+	case now.Sub(v.answerTime) > evidenceLifetime:
+		return fmt.Sprintf("the network has not answered for over %v", evidenceLifetime)
+	case v.unhealthy != nil:
+		return "the network endpoint reports that it is not current"
+	case !v.advanceTime.IsZero() && v.answerTime.Sub(v.advanceTime) > frozenTipDelay:
+		return fmt.Sprintf("the network endpoint has had no new ledger for over %v", frozenTipDelay)
+	}
+	return ""
+}
+
+// networkMonitor polls the trusted network. It is safe for concurrent use.
+type networkMonitor struct {
+	urls   []string
+	client *tip.Client
+	stop   context.CancelFunc
+
+	mutex sync.Mutex
+	view  tipView
+}
+
+// startNetworkMonitor polls urls in background until ctx ends or stop is called, and notifies changed after each poll.
+func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls []string, changed wait.Signal) (*networkMonitor, error) {
+	client, err := tip.NewClient(urls...)
+	if err != nil {
+		return nil, &ConfigurationError{err}
+	}
+	m := &networkMonitor{urls: urls, client: client}
+	ctx, m.stop = context.WithCancel(ctx)
+	background.Go(func() {
+		defer client.Close()
+		for view, healthTime := (tipView{}), (time.Time{}); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+			checksHealth := view.unhealthy != nil || view.err != nil || time.Since(healthTime) >= healthInterval
+			if checksHealth {
+				healthTime = time.Now()
+			}
+			m.poll(ctx, &view, checksHealth)
+			m.mutex.Lock()
+			m.view = view
+			m.mutex.Unlock()
+			changed.Notify()
 		}
-		l.mutex.Lock()
-		l.scheduler.SetNetworkDown(time.Since(answerTime) > networkDownDelay)
-		if err != nil && l.network.err == nil && l.ctx.Err() == nil {
-			l.logger.Warn("the network endpoint failed", "error", err)
-		}
-		l.network = networkState{wasPolled: true, tip: max(l.network.tip, latest.Ledger), err: err}
-		if conflict := errors.Join(l.anchors.Check(latest), l.anchors.Add(anchor)); conflict != nil {
-			l.end(newRefusal("network %s: %v", l.survey.network, conflict))
-		} else if anchor.Ledger > 0 {
-			anchored = anchor.Ledger
-			l.unsavedAnchors = append(l.unsavedAnchors, []chain.Anchor{anchor})
-		}
-		if l.options.Engine != engine.NameNone {
-			l.scheduler.SetTip(l.network.tip)
-		}
-		interval := syncingPollInterval
-		if !l.condition.caughtUpTime.IsZero() {
-			interval = syncedPollInterval
-		}
-		l.mutex.Unlock()
-		l.wakeStep.Notify()
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-time.After(interval):
+	})
+	return m, nil
+}
+
+func (m *networkMonitor) getView() tipView {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.view
+}
+
+func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealth bool) {
+	ctx, cancel := context.WithTimeout(parent, evidenceLifetime/2)
+	defer cancel()
+	view.wasPolled = true
+	latest, checkpoint, err := fetchTip(ctx, m.client, view.checkpoint.Ledger)
+	if err != nil && view.err == nil && parent.Err() == nil {
+		view.errorTime = time.Now()
+		slog.Warn("the network endpoint failed", "error", err)
+	}
+	if view.err = err; latest.Ledger == 0 {
+		return
+	}
+	if view.answerTime = time.Now(); latest.Ledger > view.latest.Ledger && view.latest.Ledger > 0 {
+		view.advanceTime = view.answerTime
+	}
+	if latest.Ledger >= view.latest.Ledger {
+		view.latest = latest
+	}
+	if checkpoint.Ledger > 0 {
+		view.checkpoint = checkpoint
+	}
+	if checksHealth {
+		err := m.client.CheckHealth(ctx)
+		if _, isUnhealthy := errors.AsType[*tip.UnhealthyError](err); isUnhealthy || err == nil {
+			view.unhealthy = err
 		}
 	}
 }
@@ -66,8 +127,6 @@ func (l *leader) pollNetwork() {
 // fetchTip returns the newest ledger, and the newest checkpoint if it is above
 // anchored and the endpoint still retains it.
 func fetchTip(ctx context.Context, network *tip.Client, anchored chain.Sequence) (latest, checkpoint chain.Anchor, err error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	if latest, err = network.GetLatestAnchor(ctx); err != nil {
 		return chain.Anchor{}, chain.Anchor{}, err
 	}
@@ -84,13 +143,4 @@ func fetchTip(ctx context.Context, network *tip.Client, anchored chain.Sequence)
 		}
 	}
 	return latest, checkpoint, err
-}
-
-// getTarget returns the ledger that the node is syncing to.
-func (l *leader) getTarget() chain.Sequence {
-	target := max(l.anchors.GetHighest(), l.network.tip)
-	if l.options.Engine == engine.NameNone {
-		target = target.LastCheckpoint()
-	}
-	return max(target, l.reported.Ledger)
 }

@@ -1,108 +1,195 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stellar/go-stellar-sdk/network"
 
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
-// passphraseTimeout bounds one attempt, so that a silent mirror does not prevent the next.
+// passphraseTimeout bounds one request, so that a silent source does not prevent the next.
 const passphraseTimeout = 5 * time.Second
 
 // publicPassphrases are tried for archives whose state files name none.
 var publicPassphrases = []string{network.PublicNetworkPassphrase, network.TestNetworkPassphrase, network.FutureNetworkPassphrase}
 
-// awaitPassphrase returns the passphrase once findPassphrase has it.
-func (s *surveyor) awaitPassphrase(ctx context.Context) (string, error) {
-	select {
-	case <-s.passphraseFound:
-		return s.passphrase, nil
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
+// passphraseSearch is the outcome of the latest attempt.
+type passphraseSearch struct {
+	passphrase string
+	// err is why there is no passphrase. Attempts have failed since since.
+	err   error
+	party protocol.Party
+	since time.Time
+	// isFinal is true if only a change of the configuration can end err.
+	isFinal bool
+	// block is set if a header file has no good copy.
+	block *scheduler.Block
 }
 
-// findPassphrase tries until it has the passphrase or ctx ends.
-func (s *surveyor) findPassphrase(ctx context.Context) {
-	for delay := 100 * time.Millisecond; ctx.Err() == nil; delay = min(2*delay, 5*time.Second) {
-		attemptContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
-		passphrase, err := s.fetchPassphrase(attemptContext)
-		cancel()
-		if err == nil {
-			s.passphrase = passphrase
-			close(s.passphraseFound)
+// passphraseFinder finds the passphrase of a new node. It is safe for concurrent use.
+type passphraseFinder struct {
+	survey *surveyor
+	stop   context.CancelFunc
+	// anchor is the lowest ledger with a proven hash, or zero. Only the search uses it.
+	anchor chain.Anchor
+
+	mutex    sync.Mutex
+	settings protocol.NodeSettings
+	search   passphraseSearch
+}
+
+// startPassphraseFinder searches in background until it succeeds, ctx ends or stop is called. It notifies changed after each attempt.
+func startPassphraseFinder(ctx context.Context, background *sync.WaitGroup, survey *surveyor, settings protocol.NodeSettings, changed wait.Signal) *passphraseFinder {
+	f := &passphraseFinder{survey: survey, settings: settings}
+	if hashes := survey.options.TrustedHashes; len(hashes) > 0 {
+		f.anchor = hashes[0]
+	}
+	ctx, f.stop = context.WithCancel(ctx)
+	background.Go(func() {
+		for delay := 100 * time.Millisecond; !f.runAttempt(ctx); delay = min(2*delay, passphraseTimeout) {
+			if changed.Notify(); !wait.Sleep(ctx, delay) {
+				return
+			}
+		}
+		changed.Notify()
+	})
+	return f
+}
+
+// update gives the next attempt the sources of settings, and returns the latest outcome.
+func (f *passphraseFinder) update(settings protocol.NodeSettings) passphraseSearch {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.settings = settings
+	return f.search
+}
+
+// getSearch returns the latest outcome. It is zero for a nil finder.
+func (f *passphraseFinder) getSearch() passphraseSearch {
+	if f == nil {
+		return passphraseSearch{}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.search
+}
+
+// runAttempt reports whether the search has ended.
+func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
+	f.mutex.Lock()
+	settings, previous := f.settings, f.search
+	f.mutex.Unlock()
+	search := passphraseSearch{since: cmp.Or(previous.since, time.Now())}
+	var verifiedCheckpoint chain.Sequence
+	if isClosed(f.survey.done) {
+		verifiedCheckpoint = f.survey.findVerifiedCheckpoint(&f.survey.anchors)
+	}
+	isExpired := time.Since(search.since) >= settings.TransientTimeout
+	f.askSources(ctx, &settings, &search, isExpired)
+	if ctx.Err() != nil {
+		return true
+	}
+	if failure, ok := errors.AsType[*mirror.NoGoodCopyError](search.err); ok && (isExpired || !failure.Failure.HasAnswer(protocol.AnswerTransient)) {
+		search.block = &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Message: failure.Error(), File: new(failure.Failure), Since: search.since}
+		search.block.File.VerifiedCheckpoint = verifiedCheckpoint
+	}
+	if search.err != nil {
+		search.err = fmt.Errorf("the network passphrase is not known: %w", search.err)
+		if previous.err == nil || previous.err.Error() != search.err.Error() {
+			slog.Warn("waiting for the network passphrase", "error", search.err)
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.search = search
+	return search.err == nil
+}
+
+// askSources asks the trusted network, or else takes the candidate that yields the hash of ledger 1.
+func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.NodeSettings, search *passphraseSearch, isExpired bool) {
+	isNetworkDown := false
+	if len(settings.NetworkURLs) > 0 {
+		search.party = protocol.PartyTrust
+		search.passphrase, isNetworkDown, search.err = f.askNetwork(ctx, settings.NetworkURLs)
+		if _, search.isFinal = errors.AsType[*tip.MixedNetworksError](search.err); search.err == nil || search.isFinal || f.anchor.Ledger == 0 {
 			return
 		}
-		if ctx.Err() == nil {
-			slog.Warn("the network passphrase is not known yet; set it with --network-passphrase if this persists", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+	}
+	search.party = protocol.PartyMirror
+	mirrors := listMirrors(settings)
+	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: mirrors, TransientTimeout: settings.TransientTimeout}); search.err != nil {
+		return
+	}
+	var first []chain.Ledger
+	if first, search.err = f.fetchFirstCheckpoint(ctx, mirrors); search.err != nil {
+		return
+	}
+	var isDefinite bool
+	if search.passphrase, isDefinite = f.findCandidate(ctx, first); search.passphrase == "" {
+		search.isFinal = isDefinite && !isNetworkDown || isExpired
+		search.err = fmt.Errorf("no mirror's state file names a passphrase that gives the genesis hash %s; set --network-passphrase", first[0].Hash)
 	}
 }
 
-// fetchPassphrase asks the trusted network, or else takes the candidate that
-// yields the hash of ledger 1.
-func (s *surveyor) fetchPassphrase(ctx context.Context) (string, error) {
-	var networkError error
-	if s.network != nil {
-		passphrase, err := s.network.GetPassphrase(ctx)
-		if _, isAnchored := s.anchors.GetHighestInCheckpoint(1); err == nil || !isAnchored {
-			return passphrase, err
-		}
-		networkError = err
+// askNetwork returns the network's passphrase. If an endpoint that answers has none, its newest checkpoint becomes the anchor.
+func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passphrase string, isDown bool, err error) {
+	client, err := tip.NewClient(urls...)
+	if err != nil {
+		return "", true, err
 	}
-	first, genesisError := s.fetchFirstCheckpoint(ctx)
-	if genesisError != nil {
-		return "", errors.Join(networkError, genesisError)
-	}
-	matches := func(passphrase string) bool { return replay.ComputeGenesisHash(passphrase) == first[0].Hash }
-	if position := slices.IndexFunc(publicPassphrases, matches); position >= 0 {
-		return publicPassphrases[position], nil
-	}
-	if data, err := s.pool.GetState(ctx, &first[len(first)-1]); err == nil {
-		if state, err := archive.ParseState(data); err == nil && matches(state.NetworkPassphrase) {
-			return state.NetworkPassphrase, nil
-		}
-	}
-	for _, root := range s.pool.GetRootStates(ctx, false) {
-		if root.State != nil && matches(root.State.NetworkPassphrase) {
-			return root.State.NetworkPassphrase, nil
-		}
-	}
-	return "", fmt.Errorf("no mirror names a passphrase that gives the genesis hash %s", first[0].Hash)
-}
-
-// fetchFirstCheckpoint returns the headers from genesis on. Without a trusted
-// hash among them, every mirror that answers must have the same genesis. A false one
-// that they share makes the sync fail; it cannot make it accept wrong ledgers.
-func (s *surveyor) fetchFirstCheckpoint(ctx context.Context) ([]chain.Ledger, error) {
-	first, mirrorURL, isProven, err := s.fetchHeaders(ctx, 1, nil)
-	if err != nil || isProven {
-		return first, err
-	}
-	compareContext, cancel := context.WithTimeout(ctx, passphraseTimeout/5)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	for asked := []string{mirrorURL}; len(asked) < len(s.options.Mirrors); {
-		other, otherURL, _, err := s.fetchHeaders(compareContext, 1, asked)
-		if err != nil || slices.Contains(asked, otherURL) {
-			break
-		}
-		if other[0].Hash != first[0].Hash {
-			return nil, fmt.Errorf("mirrors %s and %s hold different networks", mirrorURL, otherURL)
-		}
-		asked = append(asked, otherURL)
+	if passphrase, err = client.GetPassphrase(ctx); err == nil {
+		return passphrase, false, nil
 	}
-	return first, nil
+	_, checkpoint, tipError := fetchTip(ctx, client, 0)
+	f.anchor = cmp.Or(f.anchor, checkpoint)
+	return "", tipError != nil, err
+}
+
+// findCandidate returns the passphrase that gives the genesis of first, or "" and whether every mirror has answered.
+func (f *passphraseFinder) findCandidate(ctx context.Context, first []chain.Ledger) (passphrase string, isDefinite bool) {
+	matches := func(passphrase string) bool { return replay.ComputeGenesisHash(passphrase) == first[0].Hash }
+	if index := slices.IndexFunc(publicPassphrases, matches); index >= 0 {
+		return publicPassphrases[index], true
+	}
+	stateContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
+	defer cancel()
+	if data, err := f.survey.pool.GetState(stateContext, &first[len(first)-1]); err == nil {
+		if state, err := archive.ParseState(data); err == nil && matches(state.NetworkPassphrase) {
+			return state.NetworkPassphrase, true
+		}
+	}
+	rootContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
+	defer cancel()
+	isDefinite = true
+	for _, root := range f.survey.pool.GetRootStates(rootContext, false) {
+		if root.State != nil && matches(root.State.NetworkPassphrase) {
+			return root.State.NetworkPassphrase, true
+		}
+		isDefinite = isDefinite && isDefiniteAnswer(root.Err)
+	}
+	return "", isDefinite
+}
+
+// isDefiniteAnswer reports whether err is nil, or says that no mirror has a good copy and none failed transiently.
+func isDefiniteAnswer(err error) bool {
+	failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
+	return err == nil || isAnswered && !failure.Failure.HasAnswer(protocol.AnswerTransient)
 }

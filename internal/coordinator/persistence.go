@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/coordinator/recovery"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -30,12 +32,34 @@ const (
 // metadata is the mutable part of the catalog. Its slices are replaced, never modified.
 type metadata struct {
 	Identity protocol.Identity
-	Record   protocol.Record
-	// Draining and Drained name stores.
+	recovery.State
+}
+
+// storedMetadata is metadata with the fields that format 1 had outside the record.
+type storedMetadata struct {
+	metadata
 	Draining, Drained []string
-	// SetMirrors and RemovedMirrors are the changes made to the configured mirrors while running.
-	SetMirrors     []protocol.MirrorConfig
-	RemovedMirrors []string
+	SetMirrors        []protocol.MirrorConfig
+	RemovedMirrors    []string
+}
+
+func (s *storedMetadata) convert() metadata {
+	converted := s.metadata
+	record := &converted.Record
+	record.Draining, record.Drained = append(record.Draining, s.Draining...), append(record.Drained, s.Drained...)
+	record.Settings.SetMirrors = append(record.Settings.SetMirrors, s.SetMirrors...)
+	record.Settings.RemovedMirrors = append(record.Settings.RemovedMirrors, s.RemovedMirrors...)
+	return converted
+}
+
+// catalogWriter tracks what the catalog lacks.
+type catalogWriter struct {
+	term *catalog.Term
+	wake wait.Signal
+
+	saved             metadata
+	savedReceiptCount int
+	unsavedAnchors    [][]chain.Anchor
 }
 
 // loadValues decodes the values under prefix and passes them to apply in key order.
@@ -56,75 +80,84 @@ func loadValues[Value any](ctx context.Context, term *catalog.Term, prefix strin
 	return nil
 }
 
-// loadCatalog restores the metadata, the anchors and the stitched prefix, or creates the identity of a new node.
-func (l *leader) loadCatalog(ctx context.Context) error {
-	identity := protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: l.options.Engine, Passphrase: l.options.Passphrase, SegmentSize: l.size}
-	err := loadValues(ctx, l.term, metadataKey, func(stored metadata) error {
-		l.metadata, l.saved = stored, stored
-		identity.Passphrase = cmp.Or(identity.Passphrase, stored.Identity.Passphrase)
-		return identity.CheckMatch(stored.Identity)
-	})
-	if err != nil {
-		return err
-	}
-	if identity.Passphrase == "" {
-		if identity.Passphrase, err = l.survey.awaitPassphrase(ctx); err != nil {
-			return err
+// loadMetadata returns the stored metadata, or that of a new node. Its passphrase may be empty.
+func loadMetadata(ctx context.Context, term *catalog.Term, options Options) (loaded metadata, err error) {
+	identity := protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: options.Engine, Passphrase: options.Passphrase, SegmentSize: options.SegmentSize}
+	err = loadValues(ctx, term, metadataKey, func(stored storedMetadata) error {
+		loaded = stored.convert()
+		if loaded.Identity.Passphrase == "" {
+			return nil // no store has received this identity
 		}
-	}
-	l.metadata.Identity = identity
-	if err := loadValues(ctx, l.term, countersKey, l.restoreCounters); err != nil {
+		identity.Passphrase = cmp.Or(identity.Passphrase, loaded.Identity.Passphrase)
+		identity.SegmentSize = cmp.Or(identity.SegmentSize, loaded.Identity.SegmentSize)
+		// The catalog of an earlier format holds nothing that needs a conversion.
+		loaded.Identity.FormatVersion = max(loaded.Identity.FormatVersion, protocol.FormatVersion)
+		return identity.CheckMatch(loaded.Identity)
+	})
+	identity.SegmentSize = cmp.Or(identity.SegmentSize, chain.DefaultSegmentSize)
+	loaded.Identity = identity
+	return loaded, err
+}
+
+// loadPrefix restores the anchors and the stitched receipts.
+func loadPrefix(ctx context.Context, term *catalog.Term, p *prefix) error {
+	if err := loadValues(ctx, term, anchorPrefix, func(page []chain.Anchor) error { return p.anchors.Add(page...) }); err != nil {
 		return err
 	}
-	if err := loadValues(ctx, l.term, anchorPrefix, func(page []chain.Anchor) error { return l.anchors.Add(page...) }); err != nil {
-		return err
-	}
-	err = loadValues(ctx, l.term, receiptPrefix, func(page []*chain.Receipt) error {
+	return loadValues(ctx, term, receiptPrefix, func(page []*chain.Receipt) error {
 		for _, receipt := range page {
-			if err := l.stitcher.Extend(receipt); err != nil {
+			if err := p.stitcher.Extend(receipt); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	l.savedReceiptCount = len(l.stitcher.GetReceipts())
-	return err
 }
 
 // saveCatalog writes changes to the catalog until the leadership ends. Stores
 // receive a record only after the catalog has it.
 func (l *leader) saveCatalog() error {
-	for {
+	for w := l.writer; ; {
 		select {
 		case <-l.ctx.Done():
 			return nil
-		case <-l.wakeSave:
+		case <-w.wake:
 		}
 		l.mutex.Lock()
-		current, receipts, anchors := l.metadata, l.stitcher.GetReceipts()[l.savedReceiptCount:], l.unsavedAnchors
-		counters := l.takeUnsavedCounters(time.Now())
-		isDue := l.hasEpoch && (counters != nil || len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, l.saved))
-		if isDue {
-			l.unsavedAnchors = nil
+		current, isRecovered := metadata{l.identity, l.machine.GetState()}, l.machine.IsRecovered()
+		var anchors [][]chain.Anchor
+		if l.hasIdentity() { // until then, a corrected configuration may name another chain
+			anchors, w.unsavedAnchors = w.unsavedAnchors, nil
+		}
+		receipts, counters := l.prefix.stitcher.GetReceipts()[w.savedReceiptCount:], l.takeUnsavedCounters(time.Now())
+		// A leader that has heard no store saves nothing, so its configuration can still be corrected.
+		isDue := (isRecovered || l.isWorking || len(current.Gone)+len(w.saved.Gone) > 0) &&
+			(counters != nil || len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, w.saved))
+		if !isDue {
+			w.unsavedAnchors = append(anchors, w.unsavedAnchors...)
 		}
 		l.mutex.Unlock()
 		if !isDue {
 			continue
 		}
-		if err := l.writeEntries(current, counters, receipts, anchors); err != nil {
+		if err := w.writeEntries(l.ctx, current, counters, receipts, anchors); err != nil {
 			return fmt.Errorf("save the catalog: %w", err)
 		}
+		if isRecovered {
+			l.term.MarkRecovered()
+		}
 		l.mutex.Lock()
-		l.saved = current
-		l.savedReceiptCount += len(receipts)
-		l.wakeStores()
+		w.saved = current
+		w.savedReceiptCount += len(receipts)
+		l.machine.MarkSaved(current.State)
+		l.stores.wakeSessions()
 		l.mutex.Unlock()
-		l.wakeSave.Notify()
+		w.wake.Notify()
 	}
 }
 
 // writeEntries saves pages in order, and the metadata in the last transaction. counters may be nil.
-func (l *leader) writeEntries(current metadata, counters *auditCounters, receipts []*chain.Receipt, anchors [][]chain.Anchor) error {
+func (w *catalogWriter) writeEntries(ctx context.Context, current metadata, counters *auditCounters, receipts []*chain.Receipt, anchors [][]chain.Anchor) error {
 	var entries []catalog.Entry
 	var sizeBytes int
 	add := func(key string, value any) error {
@@ -134,7 +167,7 @@ func (l *leader) writeEntries(current metadata, counters *auditCounters, receipt
 		}
 		entries, sizeBytes = append(entries, catalog.Entry{Key: key, Value: encoded}), sizeBytes+len(encoded)
 		if key == metadataKey || sizeBytes >= maxSaveBytes || len(entries) == catalog.MaxSaveEntries {
-			err = l.term.Save(l.ctx, entries...)
+			err = w.term.Save(ctx, entries...)
 			entries, sizeBytes = nil, 0
 		}
 		return err
@@ -150,7 +183,7 @@ func (l *leader) writeEntries(current metadata, counters *auditCounters, receipt
 			return err
 		}
 	}
-	receiptBytes := 300 + 34*int(l.size)/chain.CheckpointLedgers
+	receiptBytes := 300 + 34*int(current.Identity.SegmentSize)/chain.CheckpointLedgers
 	for page := range slices.Chunk(receipts, max(1, pageBytes/receiptBytes)) {
 		if err := add(fmt.Sprintf("%s%010d", receiptPrefix, page[0].Range.First), page); err != nil {
 			return err

@@ -1,8 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"reflect"
+	"sync"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -19,50 +23,89 @@ var (
 	errNoHello    = errors.New("the first report has no hello")
 )
 
+// hub is what the parts of a leadership and their sessions share.
+type hub struct {
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	logger    *slog.Logger
+	startTime time.Time
+	wakeStep  wait.Signal
+
+	mutex sync.Mutex
+	// identity has no passphrase until that is found.
+	identity protocol.Identity
+	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase.
+	settings  *protocol.Settings
+	storeList []protocol.StoreInfo
+	problems  problemLog
+	mirrorUse mirrorUse
+}
+
+func newHub(identity protocol.Identity) *hub {
+	return &hub{logger: slog.Default(), wakeStep: wait.NewSignal(), identity: identity}
+}
+
+func (h *hub) hasIdentity() bool { return h.identity.Passphrase != "" }
+
+// distribute sets what every session sends, and reports whether that has changed.
+func (h *hub) distribute(settings *protocol.Settings, storeList []protocol.StoreInfo) (hasChanged bool) {
+	if !reflect.DeepEqual(settings, h.settings) {
+		h.settings, hasChanged = settings, true
+	}
+	if !reflect.DeepEqual(storeList, h.storeList) {
+		h.storeList, hasChanged = storeList, true
+	}
+	return hasChanged
+}
+
 // session is what worker and store sessions share.
 type session struct {
 	ctx  context.Context
 	end  context.CancelCauseFunc
 	wake wait.Signal
+	// build is the version of the peer's binary.
+	build string
 
 	sentSettings  *protocol.Settings
 	sentStoreList []protocol.StoreInfo
 	problems      []protocol.Problem
 }
 
-func newSession(ctx context.Context) session {
-	s := session{wake: wait.NewSignal()}
+func newSession(ctx context.Context, hello *protocol.Hello) session {
+	s := session{wake: wait.NewSignal(), build: hello.Build}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
 
 // takeUpdates returns the settings and the store list if the session has not sent them yet.
-func (s *session) takeUpdates(l *leader) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
-	if s.sentSettings != l.settings {
-		settings, s.sentSettings = l.settings, l.settings
+func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
+	if s.sentSettings != h.settings {
+		settings, s.sentSettings = h.settings, h.settings
 	}
-	if len(l.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &l.storeList[0]) {
-		storeList, s.sentStoreList = l.storeList, l.storeList
+	if len(h.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &h.storeList[0]) {
+		storeList, s.sentStoreList = h.storeList, h.storeList
 	}
 	return settings, storeList
 }
 
 // checkHello refuses a process of another version, chain or engine.
-func (l *leader) checkHello(hello *protocol.Hello) error {
+func (h *hub) checkHello(hello *protocol.Hello) error {
 	switch {
 	case hello.Version != protocol.Version:
 		return newRefusal("%s has protocol version %d, the coordinator %d", hello.Name, hello.Version, protocol.Version)
 	case hello.FormatVersion != protocol.FormatVersion:
 		return newRefusal("%s has format version %d, the coordinator %d", hello.Name, hello.FormatVersion, protocol.FormatVersion)
 	case hello.Identity != nil:
-		if err := l.metadata.Identity.CheckMatch(*hello.Identity); err != nil {
+		identity := h.identity
+		identity.Passphrase = cmp.Or(identity.Passphrase, hello.Identity.Passphrase)
+		if err := identity.CheckMatch(*hello.Identity); err != nil {
 			return newRefusal("%s belongs to another node: %v", hello.Name, err)
 		}
 	}
 	return nil
 }
 
-// sessionHandler is the part of a session that depends on the role. The leader's
+// sessionHandler is the part of a session that depends on the role. The hub's
 // mutex is held during each call.
 type sessionHandler[Report, Command any] interface {
 	applyReport(now time.Time, report *Report)
@@ -72,14 +115,14 @@ type sessionHandler[Report, Command any] interface {
 }
 
 // serveSession exchanges messages until the peer, the session or the leadership ends.
-func serveSession[Report, Command any](l *leader, s *session, stream transport.Stream[Command, Report], handler sessionHandler[Report, Command]) error {
-	defer context.AfterFunc(l.ctx, func() { s.end(errNotLeader) })()
+func serveSession[Report, Command any](h *hub, s *session, stream transport.Stream[Command, Report], handler sessionHandler[Report, Command]) error {
+	defer context.AfterFunc(h.ctx, func() { s.end(errNotLeader) })()
 	// Send blocks while a paused peer reads nothing, so the disconnection does not wait for it.
 	context.AfterFunc(s.ctx, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
 		handler.disconnect(time.Now(), context.Cause(s.ctx))
-		l.wakeStep.Notify()
+		h.wakeStep.Notify()
 	})
 	go func() {
 		silence := time.AfterFunc(peerSilenceTimeout, func() { s.end(errPeerSilent) })
@@ -91,20 +134,20 @@ func serveSession[Report, Command any](l *leader, s *session, stream transport.S
 				return
 			}
 			silence.Stop()
-			l.mutex.Lock()
+			h.mutex.Lock()
 			if s.ctx.Err() == nil {
 				handler.applyReport(time.Now(), report)
 			}
-			l.mutex.Unlock()
+			h.mutex.Unlock()
 			silence.Reset(peerSilenceTimeout)
 		}
 	}()
 	heartbeat := time.NewTicker(protocol.HeartbeatInterval)
 	defer heartbeat.Stop()
 	for {
-		l.mutex.Lock()
+		h.mutex.Lock()
 		command := handler.buildCommand()
-		l.mutex.Unlock()
+		h.mutex.Unlock()
 		if err := stream.Send(command); err != nil {
 			s.end(err)
 		}

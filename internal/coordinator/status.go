@@ -1,63 +1,74 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// problemLifetime is how long status lists an error that has not recurred.
-	problemLifetime = time.Hour
-	maxProblems     = 100
-)
+// reportableWait is how long a request waits for a leader that cannot report yet, before it gets the cause.
+const reportableWait = 1500 * time.Millisecond
 
-// problemLog holds recent errors, oldest first.
-type problemLog []protocol.Problem
-
-// addProblem records and logs an error, or renews an equal one.
-func (l *leader) addProblem(now time.Time, problem protocol.Problem) {
-	problem.Time = now
-	position := slices.IndexFunc(l.problems, func(other protocol.Problem) bool { return other.Message == problem.Message })
-	if position < 0 {
-		l.logger.Error(problem.Message, "party", problem.Party, "source", problem.Source)
-	} else {
-		l.problems = slices.Delete(l.problems, position, position+1)
+// awaitLinearizable returns nil once the leader's state may be reported: no later leadership had
+// begun at some moment after the call started. A refusal names what the leader is waiting for.
+func (l *leader) awaitLinearizable(ctx context.Context) error {
+	l.mutex.Lock()
+	reportable := l.reportable
+	l.mutex.Unlock()
+	if !isClosed(reportable) {
+		select {
+		case <-reportable:
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(reportableWait):
+		}
 	}
-	l.problems = append(l.problems[max(0, len(l.problems)+1-maxProblems):], problem)
+	if err := l.term.Confirm(ctx); err != nil {
+		return err
+	}
+	if l.ctx.Err() != nil {
+		return errNotLeader
+	}
+	if !isClosed(reportable) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return newRefusal("%s", l.describeWait())
+	}
+	return nil
 }
 
-func (l *leader) listProblems(now time.Time) []protocol.Problem {
-	problems := []protocol.Problem{}
-	for _, block := range l.condition.listedBlocks[:min(len(l.condition.listedBlocks), maxProblems)] {
-		problem := protocol.Problem{Party: protocol.PartyReplay, Message: block.Message, Time: block.Since}
-		if block.File != nil {
-			problem.Party = protocol.PartyMirror
-			if block.File.Range.First > 0 {
-				problem.Range = &block.File.Range
-			}
-		}
-		problems = append(problems, problem)
+// describeWait returns why the watermark is not reported, and after protocol.ProgressSeparator the progress.
+func (l *leader) describeWait() string {
+	cause := l.stores.describeWait()
+	if err := l.finder.getSearch().err; err != nil {
+		cause += ". Also, " + err.Error()
+	} else if l.finder != nil && l.machine.IsRecovered() {
+		cause = "looking for the network passphrase"
+	} else if halt := l.condition.getHalt(0); halt != nil {
+		cause += ". Also, the sync is halted: " + halt.Message
 	}
-	if isClosed(l.survey.done) && l.survey.unsupported != nil {
-		problems = append(problems, protocol.Problem{Party: protocol.PartyReplay, Message: l.survey.unsupported.Error(), Time: l.startTime})
+	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed", cause, protocol.ProgressSeparator, 100*l.progress.Fraction, l.getTarget())
+}
+
+func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol.WatermarkReply, error) {
+	if err := l.awaitLinearizable(ctx); err != nil {
+		return nil, err
 	}
-	if l.network.err != nil {
-		problems = append(problems, protocol.Problem{Party: protocol.PartyTrust, Message: l.network.err.Error(), Time: now})
-	}
-	problems = append(problems, l.listStoreProblems(now)...)
-	for _, name := range slices.Sorted(maps.Keys(l.workers)) {
-		problems = append(problems, l.workers[name].problems...)
-	}
-	for _, problem := range slices.Backward(l.problems) {
-		if now.Sub(problem.Time) < problemLifetime {
-			problems = append(problems, problem)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.state, Target: l.getTarget(), Following: l.network != nil}
+	if reply.Following {
+		if reply.NotCurrent = l.tip.describeDoubt(time.Now()); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
+			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
 	}
-	return problems[:min(len(problems), 4*maxProblems)]
+	return reply, nil
 }
 
 func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.Status, error) {
@@ -70,38 +81,86 @@ func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.St
 }
 
 func (l *leader) buildStatus() *protocol.Status {
-	now, target, counters := time.Now(), l.getTarget(), l.scheduler.GetCounters()
+	now, target, counters, mirrors := time.Now(), l.getTarget(), l.sumCounters(), listMirrors(&l.nodeSettings)
 	l.mirrorUse.applyStats(l.getProcessName(), l.survey.pool.GetStats())
 	status := &protocol.Status{
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
-		UnavailableRanges: l.listUnavailableRanges(protocol.MaxStatusRanges),
+		UnavailableRanges: l.prefix.listUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
-		Errors: l.listProblems(now), Mirrors: l.mirrorUse.listStatus(l.listMirrors()), Workers: l.scheduler.ListWorkers(),
-		Identity: l.metadata.Identity, Replicas: l.options.Replicas, Leader: l.options.Name, Epoch: l.metadata.Record.Epoch,
-		Following: len(l.options.NetworkURLs) > 0, Progress: l.condition.progress, Ranges: l.scheduler.ListRanges(l.reported.Ledger, target),
-		Halt: l.condition.halt,
+		Mirrors: l.mirrorUse.listStatus(mirrors), Workers: l.workers.listStatus(), Stores: l.stores.listStatus(),
+		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.machine.GetState().Record.Epoch,
+		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, l.options.Stores),
+		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
+		Halt: l.condition.getHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
 	}
+	if !l.tip.answerTime.IsZero() {
+		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.answerTime).Seconds())
+	}
+	if l.network == nil || l.tip.describeDoubt(now) == "" && now.Sub(l.tip.answerTime) <= networkDownDelay {
+		status.LagLedgers = new(target - l.reported.Ledger)
+	}
+	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)
 	progress := &status.Progress
 	progress.LedgersCommitted = l.countCommitted()
-	progress.LedgersAnchored, progress.Transactions = l.anchors.CountLedgers(), l.stitcher.CountTransactions()
+	progress.LedgersAnchored, progress.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
 	progress.Leases, progress.Splits, progress.LeasesLost, progress.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost, counters.SegmentsRedone
-	progress.SegmentsUnderReplicated = l.table.CountUnderReplicated()
-	for _, address := range l.listMembers() {
-		store := l.stores[address.Name]
-		status.Stores = append(status.Stores, protocol.StoreStatus{
-			Name: store.Name, Address: store.Address, Connected: store.session != nil, Draining: store.Draining, DiskFull: store.DiskFull,
-			Segments: store.SegmentCount, StoredBytes: store.storedBytes, FreeBytes: store.freeBytes,
-		})
-	}
+	progress.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()
 	return status
+}
+
+func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
+	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Version: buildinfo.GetInfo().String(), Connected: true}}
+	for _, peer := range l.term.ListPeers() {
+		list = append(list, protocol.CoordinatorStatus{Name: peer.Name, Version: peer.Build, Connected: peer.HasAnswered})
+	}
+	slices.SortFunc(list, func(a, b protocol.CoordinatorStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}
+
+func describeSettings(settings *protocol.NodeSettings, storeCount int) protocol.SettingsStatus {
+	return protocol.SettingsStatus{
+		Stores: storeCount, TransientTimeoutSeconds: settings.TransientTimeout.Seconds(),
+		PublishGraceSeconds: settings.PublishGrace.Seconds(), StoreTimeoutSeconds: settings.StoreTimeout.Seconds(),
+	}
+}
+
+// listProblems returns the errors whose cause remains, and the recent ones whose cause is gone.
+func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (present, resolved []protocol.Problem) {
+	present = append([]protocol.Problem{}, l.condition.listProblems()...)
+	add := func(party protocol.Party, since time.Time, message string) {
+		present = append(present, protocol.Problem{Party: party, Message: message, Time: since})
+	}
+	if outage := l.mirrorUse.findOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
+		present = append(present, *outage)
+	}
+	if search := l.finder.getSearch(); search.err != nil && len(l.condition.listedBlocks) == 0 {
+		add(search.party, search.since, search.err.Error())
+	}
+	if isClosed(l.survey.done) && l.survey.unsupported != nil {
+		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())
+	}
+	switch doubt := l.tip.describeDoubt(now); {
+	case l.tip.err != nil:
+		add(protocol.PartyTrust, l.tip.errorTime, l.tip.err.Error())
+	case l.tip.unhealthy != nil:
+		add(protocol.PartyTrust, l.tip.answerTime, l.tip.unhealthy.Error())
+	case l.tip.wasPolled && doubt != "":
+		add(protocol.PartyTrust, cmp.Or(l.tip.advanceTime, l.tip.answerTime), doubt)
+	}
+	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options, len(l.machine.GetState().Record.Members)) {
+		add(protocol.PartyCluster, l.startTime, message)
+	}
+	logged, resolved := l.problems.list(now)
+	present = slices.Concat(present, l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems(), logged)
+	return present[:min(len(present), 4*maxProblems)], resolved
 }
 
 // countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.
 func (l *leader) countCommitted() uint64 {
-	if !l.unavailable.IsEmpty() {
-		return l.condition.progress.LedgersCommitted
+	if !l.prefix.unavailable.IsEmpty() {
+		return l.progress.LedgersCommitted
 	}
-	return max(l.condition.progress.LedgersCommitted, uint64(l.reported.Ledger))
+	return max(l.progress.LedgersCommitted, uint64(l.reported.Ledger))
 }
 
 // getTipAge returns the time since the watermark ledger closed, or since the
@@ -112,7 +171,7 @@ func (l *leader) getTipAge(now time.Time) time.Duration {
 		return 0
 	}
 	age := now.Sub(time.Unix(l.reported.CloseTime, 0))
-	if len(l.options.NetworkURLs) > 0 && !l.condition.caughtUpTime.IsZero() {
+	if l.network != nil && !l.condition.caughtUpTime.IsZero() {
 		age = min(age, now.Sub(l.condition.caughtUpTime))
 	}
 	return max(age, 0)

@@ -1,214 +1,249 @@
 package coordinator
 
 import (
-	"context"
+	"cmp"
 	"fmt"
-	"reflect"
+	"maps"
 	"slices"
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/transport"
 )
 
-type storeSession struct {
-	session
-	leader *leader
-	// member is nil if the store has been drained.
-	member *member
-	// pending collects the requests for the next command.
-	pending protocol.StoreCommand
+const (
+	// A leader starts to work once a majority of the stores is connected and the others have had this
+	// long to follow. Neither decides a watermark. Without any record, the first uploads decide the placement.
+	storeGrace        = 300 * time.Millisecond
+	unknownStoreGrace = 5 * time.Second
 
-	// held and changes collect the inventory until it is complete.
-	held    []chain.Range
-	changes []protocol.SegmentChange
+	// By default a store may be away for as long as a copy of its data would take, within these bounds.
+	// A restart then never costs more than it saves.
+	minStoreTimeout    = time.Minute
+	maxStoreTimeout    = time.Hour
+	copyBytesPerSecond = 100e6
+)
 
-	digestCount, sentDigestCount int
-	sentRecord                   protocol.Record
+// storeSet is the stores' sessions, and the members that they belong to.
+type storeSet struct {
+	*hub
+	machine *recovery.Machine
+	prefix  *prefix
+
+	// members holds the active and the draining stores, connected or not.
+	members map[string]*member
+	// sessions also holds those of the waiting and the drained stores.
+	sessions map[string]*storeSession
+	reported chain.Sequence
+	// inventoryCount is the number of inventories that have arrived.
+	inventoryCount int
+	// hasCheckedInventories is true once all stores have been connected at the same time.
+	hasCheckedInventories bool
 }
 
-func (l *leader) runStoreSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
-	report, err := stream.Receive()
-	if err != nil {
-		return err
-	}
-	if report.Hello == nil || report.Record == nil {
-		return errNoHello
-	}
-	s := &storeSession{session: newSession(ctx), leader: l, sentDigestCount: report.DigestCount}
-	defer s.end(nil)
-	l.mutex.Lock()
-	if err = l.checkHello(&report.Hello.Hello); err == nil {
-		err = s.connect(time.Now(), report)
-	}
-	l.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return serveSession(l, &s.session, stream, s)
+type member struct {
+	*inventory.Store
+	absentSince time.Time
+	freeBytes   uint64
+	build       string
 }
 
-func (s *storeSession) connect(now time.Time, report *protocol.StoreReport) error {
-	l, hello := s.leader, report.Hello
-	if slices.Contains(l.metadata.Drained, hello.Name) {
-		if report.Record.Epoch > 0 {
-			return nil
+func newStoreSet(h *hub, machine *recovery.Machine, p *prefix) *storeSet {
+	return &storeSet{hub: h, machine: machine, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}}
+}
+
+func (s *storeSet) wakeSessions() {
+	for _, session := range s.sessions {
+		session.wake.Notify()
+	}
+}
+
+func (s *storeSet) setReported(ledger chain.Sequence) {
+	s.reported = ledger
+	s.wakeSessions()
+}
+
+// updateRoles makes the members and the sessions agree with the machine.
+func (s *storeSet) updateRoles(now time.Time) {
+	listed, draining := s.machine.ListStores(), s.machine.GetState().Record.Draining
+	for _, address := range listed {
+		store := s.members[address.Name]
+		if store == nil {
+			store = &member{Store: s.prefix.table.AddStore(address), absentSince: now}
+			s.members[address.Name] = store
 		}
-		l.metadata.Drained = removeName(l.metadata.Drained, hello.Name) // an empty store reuses the name
+		store.Address = address.Address
+		s.prefix.table.SetUsage(store.Store, slices.Contains(draining, address.Name), store.DiskFull)
 	}
-	if !l.hasEpoch && report.Record.Epoch >= l.metadata.Record.Epoch {
-		// The catalog may be behind, also within its epoch, and so may its membership.
-		for _, address := range report.Record.Members {
-			if l.stores[address.Name] == nil && !slices.Contains(l.metadata.Drained, address.Name) {
-				l.addMember(now, address)
+	if len(s.members) > len(listed) {
+		for name, store := range s.members {
+			if !slices.ContainsFunc(listed, func(address protocol.Member) bool { return address.Name == name }) {
+				s.prefix.table.RemoveStore(store.Store)
+				delete(s.members, name)
+				s.logger.Info("store has left the cluster", "store", name)
 			}
 		}
 	}
-	if s.member = l.stores[hello.Name]; s.member == nil {
-		s.member = l.addMember(now, protocol.Member{Name: hello.Name})
+	for name, session := range s.sessions {
+		session.setMember(s.members[name])
 	}
-	if previous := s.member.session; previous != nil {
-		if s.member.Address != hello.Address {
-			return fmt.Errorf("store name %s is in use at %s", hello.Name, s.member.Address)
+}
+
+// updateMembers gives up on stores that stay away, and removes a drained one.
+func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
+	for name, store := range s.members {
+		if s.sessions[name] == nil && store.Condition != inventory.Lost {
+			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(store.absentSince) > timeout {
+				s.prefix.table.SetCondition(store.Store, inventory.Lost)
+				s.logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
+			}
 		}
-		previous.end(errReplaced)
-		previous.disconnect(now, errReplaced)
-	}
-	s.member.session, s.member.Address = s, hello.Address
-	s.pending.Inventory = &protocol.InventoryRequest{ReceiptsFrom: l.size.Range(len(l.stitcher.GetReceipts())).First}
-	s.applyReport(now, report)
-	l.updateSettings()
-	return nil
-}
-
-func (s *storeSession) disconnect(now time.Time, cause error) {
-	l, store := s.leader, s.member
-	if store == nil || store.session != s {
-		return
-	}
-	store.session, store.absentSince = nil, now
-	if store.Condition == inventory.Connected {
-		l.table.SetCondition(store.Store, inventory.Absent)
-	}
-	if l.ctx.Err() == nil {
-		l.logger.Warn("store disconnected", "store", store.Name, "cause", cause)
-	}
-}
-
-func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) {
-	l, store := s.leader, s.member
-	if store == nil {
-		return
-	}
-	s.problems, store.freeBytes, store.storedBytes = report.Problems, report.FreeBytes, report.StoredBytes
-	l.table.SetUsage(store.Store, store.Draining, report.DiskFull)
-	l.mirrorUse.applyReport("store "+store.Name, report.Hello != nil, report.Mirrors)
-	if report.DigestCount < s.digestCount {
-		s.sentDigestCount = report.DigestCount
-	}
-	s.digestCount = report.DigestCount
-	if report.Record != nil {
-		s.applyRecord(*report.Record)
-	}
-	s.held, s.changes = append(s.held, report.Held...), append(s.changes, report.Changes...)
-	var previousCopies []chain.Range
-	if report.InventoryComplete {
-		previousCopies = l.table.ListCopies(store.Store)
-		l.table.ClearStore(store.Store)
-		l.table.SetCondition(store.Store, inventory.Connected)
-	}
-	if store.Condition == inventory.Connected {
-		s.applySegments(now)
-	}
-	if lost := slices.DeleteFunc(previousCopies, func(ledgers chain.Range) bool { return l.table.HasCopy(store.Store, ledgers) }); len(lost) > 0 {
-		l.addProblem(now, protocol.Problem{
-			Party: protocol.PartyLocalDisk, Source: store.Name, Range: &lost[0],
-			Message: fmt.Sprintf("store %s has returned without %d of its segments, starting with %s; they are copied or replayed again", store.Name, len(lost), lost[0]),
-		})
-	}
-	for _, ledgers := range report.Conflicts {
-		l.resolveConflict(now, store.Name, ledgers)
-	}
-	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
-		l.wakeStep.Notify()
-	}
-}
-
-// applyRecord records an acknowledgement, and handles a store that arrives late with more than the leader knew.
-func (s *storeSession) applyRecord(record protocol.Record) {
-	l := s.leader
-	s.member.record = record
-	switch {
-	case !l.hasEpoch:
-	case record.Epoch > l.metadata.Record.Epoch:
-		l.end(fmt.Errorf("store %s has epoch %d, above this leader's %d", s.member.Name, record.Epoch, l.metadata.Record.Epoch))
-	case record.Watermark.Ledger > l.metadata.Record.Watermark.Ledger:
-		l.raiseFloor(record.Watermark)
-		l.updateCondition(time.Now()) // a status before the next step must agree with the unavailable ranges
-	}
-}
-
-func (s *storeSession) applySegments(now time.Time) {
-	l, store := s.leader, s.member.Store
-	for _, run := range s.held {
-		for index := l.size.Index(run.First); index <= l.size.Index(run.Last); index++ {
-			l.table.AddCopy(now, store, l.size.Range(index), nil)
+		if store.Draining && s.machine.IsCommitted() && s.prefix.unavailable.IsEmpty() && s.prefix.table.IsDispensable(store.Store) {
+			s.machine.RemoveDrainingStore(name)
 		}
 	}
-	stitched := l.stitcher.GetReceipts()
-	for _, change := range s.changes {
-		receipt := change.Receipt
-		if receipt == nil {
-			l.table.RemoveCopy(store, change.Removed)
+	s.updateRoles(now)
+}
+
+func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
+	storedBytes := store.StoredBytes
+	if store.Condition == inventory.Unknown {
+		for _, other := range s.members {
+			storedBytes = max(storedBytes, other.StoredBytes)
+		}
+	}
+	return min(max(time.Duration(float64(storedBytes)/copyBytesPerSecond)*time.Second, minStoreTimeout), maxStoreTimeout)
+}
+
+// isSettled reports whether a new leader knows enough of the stores to work.
+func (s *storeSet) isSettled(now time.Time) bool {
+	age, state := now.Sub(s.startTime), s.machine.GetState()
+	isComplete := s.machine.IsRecovered()
+	for name, store := range s.members {
+		if s.sessions[name] == nil {
+			isComplete = false
+		} else if s.hasIdentity() && store.Condition != inventory.Connected && (age < unknownStoreGrace || !s.prefix.unavailable.IsEmpty()) {
+			return false // its inventory is on the way
+		}
+	}
+	grace := storeGrace
+	if state.Record.Epoch == 0 {
+		grace = unknownStoreGrace
+	}
+	return s.machine.HasConnectedMajority() && (isComplete || age > grace)
+}
+
+// executeRepairs sends the copies and deletions that the table plans. Until isReportable, the replicas may be more than the leader knows.
+func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReportable bool) {
+	if isReportable {
+		s.blameLostSegments(now)
+	}
+	s.prefix.table.KeepSurplus(!isReportable)
+	s.prefix.table.SetUploading(uploads)
+	for _, action := range s.prefix.table.Plan(now, s.prefix.floor.Ledger) {
+		session := s.sessions[action.Store.Name]
+		if session == nil || session.member == nil || action.Store.Condition != inventory.Connected {
 			continue
 		}
-		index := l.size.Index(receipt.Range.First)
-		isStitched := index < len(stitched) && l.size.IsFull(receipt.Range)
-		if (isStitched && !stitched[index].Equal(receipt)) || !l.table.AddCopy(now, store, receipt.Range, receipt) {
-			l.table.DeleteCopy(store, receipt.Range)
-			l.resolveConflict(now, store.Name, receipt.Range)
+		if pending := &session.pending; len(action.Sources) > 0 {
+			pending.Copy = append(pending.Copy, protocol.CopyRequest{Range: action.Range, Sources: action.Sources})
+		} else {
+			pending.Delete = append(pending.Delete, action.Range)
+		}
+		session.wake.Notify()
+	}
+}
+
+// blameLostSegments reports stitched ledgers that no store has although all are connected. Their
+// files were lost while no leader ran, so that no store's inventory could be compared with an earlier one.
+func (s *storeSet) blameLostSegments(now time.Time) {
+	if s.hasCheckedInventories || slices.ContainsFunc(s.prefix.table.ListStores(), func(store protocol.StoreInfo) bool { return !store.Connected }) {
+		return
+	}
+	s.hasCheckedInventories = true
+	if ranges := s.prefix.listUnavailableRanges(s.reported, 1); len(ranges) > 0 {
+		s.problems.add(now, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Range: &ranges[0],
+			Message: fmt.Sprintf("the stores' disks lack %d stitched segments, starting with ledgers %s; they are replayed again", s.prefix.unavailable.GetCardinality(), ranges[0]),
+		}, s.prefix.unavailable.IsEmpty)
+	}
+}
+
+// listStatus returns the members by name, and then the waiting stores that could replace the disconnected ones.
+func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
+	absentCount := 0
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		store := s.members[name]
+		list = append(list, protocol.StoreStatus{
+			Name: name, Address: store.Address, Version: store.build, Connected: s.sessions[name] != nil, Draining: store.Draining, DiskFull: store.DiskFull,
+			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.freeBytes,
+		})
+		if s.sessions[name] == nil {
+			absentCount++
 		}
 	}
-	s.held, s.changes = nil, nil
+	waiting := s.machine.ListWaiting()
+	for _, store := range waiting[:min(len(waiting), absentCount)] {
+		list = append(list, protocol.StoreStatus{Name: store.Name, Address: store.Address, Version: s.sessions[store.Name].build, Connected: true, Waiting: true})
+	}
+	return list
 }
 
-// resolveConflict handles two different contents for one range. Stitched content
-// stands. Otherwise neither is trusted, and the range is replayed again.
-func (l *leader) resolveConflict(now time.Time, source string, ledgers chain.Range) {
-	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept", ledgers)
-	if ledgers.First > max(l.stitcher.GetWatermark().Ledger, l.metadata.Record.Watermark.Ledger) {
-		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)
-		l.table.DeleteSegment(ledgers)
+// listProblems describes the stores that are away or cannot join, and what that prevents.
+func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) {
+	connectedCount, lastLossTime := 0, s.startTime
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		store := s.members[name]
+		if session := s.sessions[name]; session != nil {
+			connectedCount++
+			problems = append(problems, session.problems...)
+			continue
+		}
+		if store.absentSince.After(lastLossTime) {
+			lastLossTime = store.absentSince
+		}
+		problems = append(problems, protocol.Problem{
+			Party: protocol.PartyCluster, Time: store.absentSince,
+			Message: fmt.Sprintf("store %s at %s is not connected; restart it, replace it under the same name, or drain it", name, store.Address),
+		})
 	}
-	l.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Source: source, Message: message, Range: &ledgers})
+	for _, store := range s.machine.ListWaiting() {
+		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeWaiting(store.Name)})
+	}
+	if required := max(replicaCount, len(s.machine.GetState().Record.Members)/2+1); connectedCount < required {
+		problems = append(problems, protocol.Problem{
+			Party: protocol.PartyCluster, Time: lastLossTime,
+			Message: fmt.Sprintf("the watermark cannot advance: %d stores are connected, and %d are required", connectedCount, required),
+		})
+	}
+	return problems
 }
 
-func (s *storeSession) buildCommand() *protocol.StoreCommand {
-	l := s.leader
-	command := s.pending
-	s.pending = protocol.StoreCommand{}
-	command.Settings, command.Stores = s.takeUpdates(l)
-	command.Reported = l.reported.Ledger
-	if s.member == nil {
-		command.Drained = true
-		return &command
+func (s *storeSet) describeWaiting(name string) string {
+	return fmt.Sprintf("store %s cannot join: the node has %d stores, and --stores is %d; raise it on every coordinator, or drain a store", name, len(s.members), s.machine.GetState().StoreCount)
+}
+
+// describeWait returns why a leader that cannot report its watermark waits for the stores.
+func (s *storeSet) describeWait() string {
+	absence := s.machine.GetAbsence()
+	if s.machine.IsRecovered() || absence.IsEmpty() {
+		var absent []string
+		for _, store := range s.listStatus() {
+			if !store.Connected {
+				absent = append(absent, store.Name)
+			}
+		}
+		if s.machine.HasConnectedMajority() {
+			return "waiting for the stores to list their segments and to persist the watermark"
+		}
+		return fmt.Sprintf("waiting for a majority of the %d stores: %v are not connected; start them, or drain those that are gone", len(s.members), absent)
 	}
-	if !l.hasEpoch || l.saved.Record.Epoch != l.metadata.Record.Epoch {
-		return &command
+	missing := ""
+	if len(absence.Names) > 0 {
+		missing = fmt.Sprintf(", not %v", absence.Names)
 	}
-	command.Epoch = l.saved.Record.Epoch
-	digests := l.stitcher.GetDigests()
-	if start := s.sentDigestCount; start < len(digests) {
-		s.sentDigestCount = min(len(digests), start+protocol.MaxBatchItems)
-		command.DigestStart, command.Digests = start, digests[start:s.sentDigestCount]
-	}
-	if s.sentDigestCount < len(digests) {
-		s.wake.Notify() // a store acknowledges a watermark only after it has the digests below it
-	} else if !reflect.DeepEqual(s.sentRecord, l.saved.Record) {
-		s.sentRecord = l.saved.Record
-		command.Publish = new(s.sentRecord)
-	}
-	return &command
+	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so none is reported until they connect, "+
+		"the node reaches the tip, or 'ledgersync store drain' declares them gone", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing)
 }

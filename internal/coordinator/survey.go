@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -30,16 +31,13 @@ const (
 	stragglerShare = 0.1
 )
 
-// surveyor samples header files to estimate the work of the chain, and finds its
-// passphrase. It runs while the catalog elects a leader.
+// surveyor samples header files to estimate the work of the chain.
+// It runs while the catalog elects a leader.
 type surveyor struct {
 	options Options
 	pool    *mirror.Pool
 	network *tip.Client // nil without a trusted network
 	anchors trust.Anchors
-
-	passphrase      string
-	passphraseFound chan struct{}
 
 	// The fields below done may be read once it is closed.
 	done     chan struct{}
@@ -48,28 +46,27 @@ type surveyor struct {
 	samples []*headerSample
 	// unsupported is set if a header has a protocol that the engine cannot replay.
 	unsupported error
+	// intervalError is set if the mirrors have checkpoints of another length.
+	intervalError error
 }
 
 func newSurveyor(options Options) (*surveyor, error) {
-	s := &surveyor{options: options, passphraseFound: make(chan struct{}), done: make(chan struct{})}
+	s := &surveyor{options: options, done: make(chan struct{})}
 	err := s.anchors.Add(options.TrustedHashes...)
 	if err == nil && len(options.NetworkURLs) > 0 {
 		s.network, err = tip.NewClient(options.NetworkURLs...)
 	}
 	if err == nil {
-		s.pool, err = mirror.NewPool(mirror.Config{Mirrors: options.Mirrors, TransientTimeout: options.TransientTimeout})
+		s.pool, err = mirror.NewPool(mirror.Config{Mirrors: options.Mirrors, TransientTimeout: cmp.Or(options.TransientTimeout, DefaultTransientTimeout)})
 	}
 	return s, err
 }
 
 func (s *surveyor) run(ctx context.Context) {
-	var background sync.WaitGroup
-	if s.options.Passphrase == "" {
-		background.Go(func() { s.findPassphrase(ctx) })
+	if s.sampleHeaders(ctx); len(s.samples) == 0 {
+		s.intervalError = s.checkCheckpointInterval(ctx)
 	}
-	s.sampleHeaders(ctx)
 	close(s.done)
-	background.Wait()
 	<-ctx.Done()
 	s.pool.Close()
 	if s.network != nil {

@@ -42,7 +42,7 @@ func (t *timeline) addSample(sample protocol.TimelineSample) {
 
 func (l *leader) sampleProgress(now time.Time) protocol.TimelineSample {
 	return protocol.TimelineSample{
-		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: l.countCommitted(), LedgersPerSecond: l.condition.progress.LedgersPerSecond,
+		Time: now, Watermark: l.reported.Ledger, Target: l.getTarget(), LedgersCommitted: l.countCommitted(), LedgersPerSecond: l.progress.LedgersPerSecond,
 	}
 }
 

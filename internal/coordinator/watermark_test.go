@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -16,7 +17,7 @@ func TestWatermarkWaitsForAMajorityOfRecords(t *testing.T) {
 		s.update(func() { s.isRecordStuck = true })
 	}
 	upload(listReceipts(0, 1), stores[0], stores[1])
-	waitUntil(t, "one store has the record", func() bool { return stores[0].getRecord().Watermark.Ledger == 127 })
+	testutil.WaitUntil(t, "one store has the record", func() bool { return stores[0].getRecord().Watermark.Ledger == 127 })
 	n.requireWatermark(0)
 	stores[2].update(func() { stores[2].isRecordStuck = false })
 	if status := n.waitForWatermark(127); status.StateHash != newBoundary(127).StateHash {
@@ -62,7 +63,7 @@ func TestEmptyOrOldCatalogIsRebuiltFromTheStores(t *testing.T) {
 // The watermark is on two of three stores. One of them is wiped and the other is late.
 func TestOldCatalogAndAWipedStoreWaitForTheLateStore(t *testing.T) {
 	n, stores := newTestNode(t, 3)
-	waitUntil(t, "every store has a record", func() bool { return stores[2].getRecord().Epoch > 0 })
+	testutil.WaitUntil(t, "every store has a record", func() bool { return stores[2].getRecord().Epoch > 0 })
 	directory := n.copyCatalog()
 	_ = stores[2].stop()
 	upload(listReceipts(0, 1), stores[0], stores[1])
@@ -72,23 +73,28 @@ func TestOldCatalogAndAWipedStoreWaitForTheLateStore(t *testing.T) {
 	n.restart(directory)
 	stores[0].start()
 	stores[2].start()
-	n.requireUnavailable(coldStoreWait + 2*time.Second)
+	n.requireUnavailable(unknownStoreGrace+2*time.Second, "not [store-b]")
 	stores[1].start()
 	n.requireWatermark(127)
 }
 
 func TestOldCatalogLearnsTheStoresThatJoinedInItsEpoch(t *testing.T) {
 	n, stores := newTestNode(t, 1)
+	n.options.Stores = 3
+	n.restart("")
 	directory := n.copyCatalog()
 	stores = append(stores, n.startStore("store-b"), n.startStore("store-c"))
-	waitUntil(t, "the first store knows the others", func() bool { return len(stores[0].getRecord().Members) == 3 })
+	testutil.WaitUntil(t, "the first store knows the others", func() bool {
+		return len(stores[0].getRecord().Members) == 3 && stores[0].getRecord().PreviousMembers == nil
+	})
 	_ = stores[0].stop()
 	upload(listReceipts(0, 1), stores[1])
 	n.waitForWatermark(127)
 	_, _ = stores[1].stop(), stores[2].stop()
+	n.options.Stores = 1
 	n.restart(directory)
 	stores[0].start()
-	n.requireUnavailable(2 * time.Second)
+	n.requireUnavailable(2*time.Second, "not [store-b store-c]")
 	stores[1].start()
 	stores[2].start()
 	n.requireWatermark(127)
@@ -102,16 +108,16 @@ func TestLateStoreWithAHigherEpochStartsANewLeadership(t *testing.T) {
 	n.waitForStatus("the epoch is above the late store's", func(status *protocol.Status) bool { return status.Epoch > 7 })
 }
 
-func TestFailoverWithAStoreDownContinuesAfterShortSegments(t *testing.T) {
+func TestColdStartWithAStoreDownContinuesAfterShortSegmentsAndReportsAtTheTip(t *testing.T) {
 	n, stores := newTestNode(t, 3)
 	upload([]*chain.Receipt{newReceipt(1, 10)}, stores[0], stores[2])
 	n.waitForWatermark(10)
 	_ = stores[2].stop()
-	n.options.StoreTimeout = 2 * testTimeout
+	n.options.StoreTimeout, n.options.ReplacesSettings = 2*testTimeout, true
 	n.restart("")
-	n.requireWatermark(10)
-	upload([]*chain.Receipt{newReceipt(11, 20)}, stores[0], stores[1])
-	n.waitForWatermark(20)
+	n.requireUnavailable(0, "not [store-c]")
+	upload(append([]*chain.Receipt{newReceipt(11, 63)}, listReceipts(1, testSegmentCount-1)...), stores[0], stores[1])
+	n.waitForWatermark(511)
 }
 
 func TestWipedOnlyStoreIsRepairedBelowAnUnchangedWatermark(t *testing.T) {
@@ -153,7 +159,7 @@ func TestConflictingContentIsNeverStitched(t *testing.T) {
 	upload(listReceipts(1, 1), stores[0])
 	upload(other, stores[1])
 	n.waitForProblem(protocol.PartyReplay, "both are deleted")
-	waitUntil(t, "both copies are deleted", func() bool { return stores[0].countSegments()+stores[1].countSegments() == 0 })
+	testutil.WaitUntil(t, "both copies are deleted", func() bool { return stores[0].countSegments()+stores[1].countSegments() == 0 })
 	upload(listReceipts(0, 0), stores...)
 	n.waitForWatermark(63)
 	upload(listReceipts(1, 1), stores...)
@@ -171,6 +177,6 @@ func TestSegmentFromAnotherStateIsDeleted(t *testing.T) {
 	receipts[1].Start.StateHash[31] = 1
 	upload(receipts, stores[0])
 	n.waitForProblem(protocol.PartyReplay, "starts from state hash")
-	waitUntil(t, "the segment is deleted", func() bool { return stores[0].countSegments() == 1 })
+	testutil.WaitUntil(t, "the segment is deleted", func() bool { return stores[0].countSegments() == 1 })
 	n.waitForWatermark(63)
 }

@@ -2,9 +2,15 @@ package coordinator
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -16,16 +22,36 @@ const (
 	coldWorkerWait = 400 * time.Millisecond
 )
 
+// workerSet is the workers' sessions and the scheduler of their leases.
+type workerSet struct {
+	*hub
+	scheduler     *scheduler.Scheduler
+	sessions      map[string]*workerSession
+	expectedCount int // 0 if unknown
+
+	isScheduling bool
+	estimate     scheduler.Estimate
+	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
+	verifiedCheckpoint chain.Sequence
+}
+
 type workerSession struct {
 	session
-	leader *leader
-	name   string
+	workers *workerSet
+	name    string
 	// pending collects the leases and cancellations for the next command.
 	pending    protocol.WorkerCommand
 	noWorkLeft bool
 }
 
-func (l *leader) runWorkerSession(ctx context.Context, stream transport.Stream[protocol.WorkerCommand, protocol.WorkerReport]) error {
+func newWorkerSet(h *hub, anchors *trust.Anchors, expectedCount int) *workerSet {
+	return &workerSet{hub: h, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
+		SegmentSize: h.identity.SegmentSize, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
+		WholeCheckpoints: h.identity.Engine == engine.NameNone, Anchors: anchors,
+	})}
+}
+
+func (s *workerSet) runSession(ctx context.Context, stream transport.Stream[protocol.WorkerCommand, protocol.WorkerReport]) error {
 	report, err := stream.Receive()
 	if err != nil {
 		return err
@@ -33,89 +59,101 @@ func (l *leader) runWorkerSession(ctx context.Context, stream transport.Stream[p
 	if report.Hello == nil {
 		return errNoHello
 	}
-	w := &workerSession{session: newSession(ctx), leader: l, name: report.Hello.Name}
+	w := &workerSession{session: newSession(ctx, report.Hello), workers: s, name: report.Hello.Name}
 	defer w.end(nil)
-	l.mutex.Lock()
-	if err = l.checkHello(report.Hello); err == nil {
-		if previous := l.workers[w.name]; previous != nil {
+	s.mutex.Lock()
+	if err = s.checkHello(report.Hello); err == nil {
+		if previous := s.sessions[w.name]; previous != nil {
 			previous.end(errReplaced)
 		}
-		l.workers[w.name] = w
+		s.sessions[w.name] = w
 		w.applyReport(time.Now(), report)
 	}
-	l.mutex.Unlock()
+	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return serveSession(l, &w.session, stream, w)
+	return serveSession(s.hub, &w.session, stream, w)
 }
 
 func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport) {
-	l := w.leader
+	s := w.workers
 	w.problems = report.Problems
-	l.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
-	l.condition.verifiedCheckpoint = max(l.condition.verifiedCheckpoint, report.VerifiedCheckpoint)
+	s.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
+	s.verifiedCheckpoint = max(s.verifiedCheckpoint, report.VerifiedCheckpoint)
 	for i := range report.Results {
 		w.logResult(now, &report.Results[i])
 	}
-	if err := l.scheduler.ApplyReport(now, w.name, report); err != nil {
-		l.end(newRefusal("%v", err))
+	if err := s.scheduler.ApplyReport(now, w.name, report); err != nil {
+		s.end(newRefusal("%v", err))
 	}
 	if report.Hello != nil || len(report.Results) > 0 {
-		l.wakeStep.Notify()
+		s.wakeStep.Notify()
 	}
 }
 
 func (w *workerSession) logResult(now time.Time, result *protocol.LeaseResult) {
-	l := w.leader
-	l.logger.Debug("lease ended", "worker", w.name, "kind", result.Kind, "range", result.Range.String(), "outcome", result.Outcome, "message", result.Message)
-	problem := protocol.Problem{Source: w.name, Message: result.Message}
+	s := w.workers
+	s.logger.Debug("lease ended", "worker", w.name, "kind", result.Kind, "range", result.Range.String(), "outcome", result.Outcome, "message", result.Message)
 	switch {
 	case result.Outcome == protocol.OutcomeLocalError:
-		problem.Party = protocol.PartyLocalDisk
-	case result.Outcome == protocol.OutcomeBadSnapshot && result.File != nil && result.Range.First <= l.condition.verifiedCheckpoint:
-		problem.Party, problem.Message = protocol.PartyMirror, "a start snapshot is unusable, so an earlier chunk replays through it: "+result.Message
-	default:
-		return
+		// Each failed attempt renews it, and the worker lists an error that persists.
+		s.problems.add(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message}, isAlwaysResolved)
+	case result.Outcome == protocol.OutcomeBadSnapshot && result.File != nil && result.Range.First <= s.verifiedCheckpoint:
+		s.problems.add(now, protocol.Problem{
+			Party: protocol.PartyMirror, Source: w.name, Message: "a start snapshot is unusable, so an earlier chunk replays through it: " + result.Message,
+		}, nil)
 	}
-	l.addProblem(now, problem)
 }
 
 func (w *workerSession) buildCommand() *protocol.WorkerCommand {
 	command := w.pending
 	w.pending = protocol.WorkerCommand{}
-	command.Settings, command.Stores = w.takeUpdates(w.leader)
+	command.Settings, command.Stores = w.takeUpdates(w.workers.hub)
 	command.NoWorkLeft = w.noWorkLeft && len(command.Leases) == 0
 	return &command
 }
 
 func (w *workerSession) disconnect(now time.Time, cause error) {
-	if l := w.leader; l.workers[w.name] == w {
-		delete(l.workers, w.name)
-		l.scheduler.DisconnectWorker(now, w.name)
-		if l.ctx.Err() == nil && !w.noWorkLeft {
-			l.logger.Info("worker disconnected", "worker", w.name, "cause", cause)
+	if s := w.workers; s.sessions[w.name] == w {
+		delete(s.sessions, w.name)
+		s.scheduler.DisconnectWorker(now, w.name)
+		if s.ctx.Err() == nil && !w.noWorkLeft {
+			s.logger.Info("worker disconnected", "worker", w.name, "cause", cause)
 		}
 	}
 }
 
-// scheduleWorkers runs the scheduler once it knows the chain and the running leases.
-func (l *leader) scheduleWorkers(now time.Time) {
-	if !l.isScheduling && !l.startScheduling(now) {
-		return
+func (s *workerSet) wakeSessions() {
+	for _, w := range s.sessions {
+		w.wake.Notify()
 	}
-	if !slices.ContainsFunc(l.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
+}
+
+// isAdopting reports whether running workers may still restate their leases.
+func (s *workerSet) isAdopting(now time.Time, isColdStart bool) bool {
+	wait := warmWorkerWait
+	if isColdStart {
+		wait = coldWorkerWait
+	}
+	return now.Sub(s.startTime) < wait && (s.expectedCount == 0 || len(s.sessions) < s.expectedCount)
+}
+
+func (s *workerSet) startScheduling(estimate scheduler.Estimate, verifiedCheckpoint chain.Sequence) {
+	s.scheduler.SetEstimate(estimate)
+	s.estimate, s.verifiedCheckpoint, s.isScheduling = estimate, max(s.verifiedCheckpoint, verifiedCheckpoint), true
+}
+
+// schedule queues the scheduler's leases. It leases no ledger up to heldThrough.
+func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence) {
+	if !slices.ContainsFunc(s.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
 		return // uploads would only queue
 	}
-	if l.table.HasUnknownStore() {
-		l.scheduler.HoldThrough(l.metadata.Record.Watermark.Ledger)
-	} else {
-		l.scheduler.HoldThrough(0)
-	}
-	l.scheduler.SetVerifiedCheckpoint(l.condition.verifiedCheckpoint)
-	for _, action := range l.scheduler.Schedule(now) {
-		l.logger.Debug("lease", "worker", action.Worker, "id", action.Lease.ID, "kind", action.Lease.Kind, "range", action.Lease.Range.String(), "cancel", action.Cancel)
-		w := l.workers[action.Worker]
+	s.scheduler.HoldThrough(heldThrough)
+	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
+	for _, action := range s.scheduler.Schedule(now) {
+		s.logger.Debug("lease", "worker", action.Worker, "id", action.Lease.ID, "kind", action.Lease.Kind, "range", action.Lease.Range.String(), "cancel", action.Cancel)
+		w := s.sessions[action.Worker]
 		if w == nil {
 			continue // its next session restates its leases
 		}
@@ -128,32 +166,34 @@ func (l *leader) scheduleWorkers(now time.Time) {
 	}
 }
 
-func (l *leader) startScheduling(now time.Time) bool {
-	wait := warmWorkerWait
-	if l.term.IsColdStart() {
-		wait = coldWorkerWait
-	}
-	isAdopting := l.metadata.Record.Epoch > 1 && now.Sub(l.startTime) < wait && (l.options.Workers == 0 || len(l.workers) < l.options.Workers)
-	if isAdopting || !isClosed(l.survey.done) || (len(l.options.NetworkURLs) > 0 && !l.network.wasPolled) {
-		return false
-	}
-	l.scheduler.SetEstimate(l.survey.estimate)
-	l.condition.verifiedCheckpoint = max(l.condition.verifiedCheckpoint, l.survey.findVerifiedCheckpoint(l.anchors))
-	l.isScheduling = true
-	return true
-}
-
 // releaseWorkers tells the surplus workers whether they may exit.
-func (l *leader) releaseWorkers(isIdle bool) {
-	for _, w := range l.workers {
+func (s *workerSet) releaseWorkers(isIdle bool) {
+	for _, w := range s.sessions {
 		w.noWorkLeft = false
 	}
 	if !isIdle {
 		return
 	}
-	for _, name := range l.scheduler.ListSurplusWorkers() {
-		if w := l.workers[name]; w != nil {
+	for _, name := range s.scheduler.ListSurplusWorkers() {
+		if w := s.sessions[name]; w != nil {
 			w.noWorkLeft = true
 		}
 	}
+}
+
+func (s *workerSet) listStatus() []protocol.WorkerStatus {
+	list := s.scheduler.ListWorkers()
+	for index, worker := range list {
+		if w := s.sessions[worker.Name]; w != nil {
+			list[index].Version = w.build
+		}
+	}
+	return list
+}
+
+func (s *workerSet) listProblems() (problems []protocol.Problem) {
+	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
+		problems = append(problems, s.sessions[name].problems...)
+	}
+	return problems
 }

@@ -33,9 +33,17 @@ type rpcLedger struct {
 	Meta   []byte `json:"metadataXdr,omitempty"`
 }
 
-// getRPCHealth succeeds once a ledger is synced. /readyz reports the lag behind the tip.
+// getRPCHealth succeeds once a ledger is synced, unless the node follows a network and may be behind it.
 func (h *Handler) getRPCHealth(ctx context.Context, _ *rpc.GetHealthRequest) (any, error) {
-	watermark, err := h.getSyncedWatermark(ctx)
+	reply, err := h.backend.GetWatermark(ctx)
+	watermark := reply.Watermark
+	switch {
+	case err != nil:
+	case watermark.Ledger == 0:
+		err = newNotSyncedError("no ledger is synced yet")
+	case reply.NotCurrent != "":
+		err = newUnavailableError("%s", reply.NotCurrent)
+	}
 	return rpc.GetHealthResponse{
 		Status: "healthy", LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime,
 		OldestLedger: oldestLedger, LedgerRetentionWindow: uint32(watermark.Ledger),

@@ -23,6 +23,9 @@ func (h *Handler) getStatus(ctx context.Context, _ *http.Request) (any, error) {
 	replaceNilSlice(&status.Workers)
 	replaceNilSlice(&status.Stores)
 	replaceNilSlice(&status.Ranges)
+	replaceNilSlice(&status.ResolvedErrors)
+	replaceNilSlice(&status.LostLeases)
+	replaceNilSlice(&status.Coordinators)
 	return &status, nil
 }
 
@@ -39,6 +42,8 @@ func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error
 	case err != nil:
 		// The probe needs no token, and the cause may name internal addresses.
 		return nil, newUnavailableError("no coordinator quorum confirmed the watermark")
+	case reply.NotCurrent != "":
+		return nil, newUnavailableError("%s", reply.NotCurrent)
 	case reply.State != protocol.StateSynced:
 		return nil, newUnavailableError("state is %s, expected %s", reply.State, protocol.StateSynced)
 	case reply.Following && reply.Target > watermark && reply.Target-watermark > maxReadyLagLedgers:

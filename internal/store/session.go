@@ -25,6 +25,7 @@ type session struct {
 	// Used only by applyCommand.
 	unpublished *protocol.Record // failed to write, and is tried again with each command
 	isDrained   bool
+	waiting     string
 
 	// Used only by sendReports.
 	sentMirrors   []protocol.MirrorStats
@@ -32,6 +33,7 @@ type session struct {
 }
 
 func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
+	s.reader.SetMember(false) // until this leader admits the store
 	current := &session{server: s, inventoryRequests: make(chan protocol.InventoryRequest, 1)}
 	return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: current.sendReports, ApplyCommand: current.applyCommand}
 }
@@ -61,6 +63,7 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 	if command.Inventory != nil {
 		select {
 		case s.inventoryRequests <- *command.Inventory:
+			s.reader.SetMember(true)
 		default:
 			return errors.New("the coordinator requested the inventory twice")
 		}
@@ -83,9 +86,13 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 		segments.Delete(ledgers)
 	}
 	if command.Drained && !s.isDrained {
-		s.isDrained = true
+		s.reader.SetMember(false)
 		s.logger.Info("store is drained and may be stopped")
 	}
+	if command.Waiting != s.waiting && command.Waiting != "" {
+		s.logger.Warn(command.Waiting)
+	}
+	s.isDrained, s.waiting = command.Drained, command.Waiting
 	return nil
 }
 
@@ -118,7 +125,7 @@ type inventoryStep struct {
 
 func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) error {
 	hello := &protocol.StoreHello{
-		Hello:   protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: s.options.Name},
+		Hello:   protocol.NewHello(s.options.Name),
 		Address: s.options.Address,
 	}
 	if segments := s.segments.Load(); segments != nil {

@@ -28,7 +28,7 @@ type reporter struct {
 // sendReports sends the reports of one session. Its first report restates every lease.
 func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerReport) error) error {
 	r := reporter{worker: w}
-	hello := &protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: w.options.Name}
+	hello := new(protocol.NewHello(w.options.Name))
 	w.mutex.Lock()
 	if w.node != nil {
 		hello.Identity = &w.node.identity

@@ -75,12 +75,13 @@ type Cluster struct {
 	files          []*os.File
 	livenessWriter *os.File
 	exits          chan Exit
+	waits          chan string
 	stopped        chan struct{}
 }
 
 // New prepares directory and the processes of spec, and starts none. The caller must call Stop.
 func New(directory *Directory, spec Spec) (*Cluster, error) {
-	c := &Cluster{spec: spec, directory: directory, exits: make(chan Exit), stopped: make(chan struct{})}
+	c := &Cluster{spec: spec, directory: directory, exits: make(chan Exit), waits: make(chan string), stopped: make(chan struct{})}
 	c.Exits = c.exits
 	if err := c.prepare(); err != nil {
 		c.Stop()
@@ -131,6 +132,9 @@ type Observation struct {
 	Invoked time.Time
 }
 
+// Waits delivers, during WatchStatus, why the leader withholds its status. A cause is dropped unless the owner is receiving.
+func (c *Cluster) Waits() <-chan string { return c.waits }
+
 // WatchStatus polls the leading coordinator until ctx ends. The interval grows
 // with the elapsed time, so that a short sync ends promptly and a long one is polled rarely.
 func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
@@ -139,6 +143,12 @@ func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
 		for start := time.Now(); ctx.Err() == nil; time.Sleep(min(max(minPollInterval, time.Since(start)/200), maxPollInterval)) {
 			invoked := time.Now()
 			status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, c.leader, protocol.GetStatusProcedure, &protocol.Empty{})
+			if refusal, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
+				select {
+				case c.waits <- refusal.Reason:
+				default:
+				}
+			}
 			if err != nil {
 				continue
 			}
@@ -251,7 +261,7 @@ func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []
 	count := len(peerAddresses)
 	direct, advertised, advertisedPeers := make([]string, count), make([]string, count), make([]string, count)
 	for index, peerAddress := range peerAddresses {
-		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, "--read-through=false")
+		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, "--read-through=false", "--replace-settings")
 		if err != nil {
 			return nil, nil, err
 		}

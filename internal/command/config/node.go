@@ -51,12 +51,12 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes what it can and proves the rest from --meta-source, meta proves every ledger from it, none only proves files by hash")
 	flags.StringVar(&n.Passphrase, "network-passphrase", n.Passphrase, "network `passphrase` (default: found from the mirrors and the trust source)")
 	flags.IntVar(&n.SegmentLedgers, "segment-ledgers", n.SegmentLedgers, "ledgers in a segment, a multiple of 64, fixed when the node is created (default 256)")
-	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores (default 1)")
+	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores: no more can join, and a cold start waits for as many (default 1)")
 	flags.IntVar(&n.Workers, "workers", n.Workers, "number of workers (default: to suit this machine for sync, unknown for a coordinator)")
 	flags.IntVar(&n.Replicas, "replicas", n.Replicas, "copies of each segment (default min(2, stores))")
 	flags.DurationVar(&n.TransientTimeout, "transient-timeout", n.TransientTimeout, "how long a file may fail without a definite answer before the sync halts (default 5m)")
 	flags.DurationVar(&n.PublishGrace, "publish-grace", n.PublishGrace, "how long a trusted checkpoint may be absent from the mirrors before it counts as missing (default 5m)")
-	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default 1m)")
+	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default: as long as a copy of them takes, from 1m to 1h)")
 	MarkPaths(flags, MirrorFlag, MetaSourceFlag, "trusted-hashes")
 }
 

@@ -116,8 +116,12 @@ func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, e
 		return config.Sources{}, err
 	}
 	node.Workers, node.Stores = cmp.Or(node.Workers, cluster.GetDefaultWorkerCount()), cmp.Or(node.Stores, previous.Stores)
-	if node.Stores == previous.Stores {
-		node.Replicas = cmp.Or(node.Replicas, previous.Replicas)
+	if previous.Replicas > 0 { // another number of stores must not lower it
+		keptCount := previous.Replicas
+		if node.Stores > previous.Stores {
+			keptCount = max(keptCount, 2)
+		}
+		node.Replicas = cmp.Or(node.Replicas, keptCount)
 	}
 	sources, err := node.Resolve()
 	if err != nil {

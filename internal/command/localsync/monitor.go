@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgersync/internal/command/cluster"
@@ -55,6 +56,8 @@ func (m *monitor) run(ctx context.Context) error {
 	observations := m.cluster.WatchStatus(ctx)
 	silence := time.NewTicker(leaderWarningInterval)
 	defer silence.Stop()
+	var waitCause string
+	var waitTime time.Time // when waitCause was printed
 	for {
 		select {
 		case <-ctx.Done():
@@ -67,6 +70,12 @@ func (m *monitor) run(ctx context.Context) error {
 			m.printf("warning: %s", statustext.Sanitize(warning))
 		case <-silence.C:
 			m.printf("warning: no coordinator has answered for %v; see the logs in %s", leaderWarningInterval, m.logDirectory)
+		case reason := <-m.cluster.Waits():
+			silence.Reset(leaderWarningInterval)
+			if cause, _, _ := strings.Cut(reason, protocol.ProgressSeparator); cause != waitCause || time.Since(waitTime) > leaderWarningInterval {
+				waitCause, waitTime = cause, time.Now()
+				m.printf("warning: %s", statustext.Sanitize(reason))
+			}
 		case exit := <-m.cluster.Exits:
 			if exit.Permanent {
 				return fmt.Errorf("%s failed: %w", exit.Name, exit.Err)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/transport"
 )
@@ -23,7 +24,7 @@ const (
 
 // status is what a member tells its peers about itself.
 type status struct {
-	Name string
+	Name, Build string
 	// AppliedIndex is 0 exactly if the directory is empty.
 	AppliedIndex uint64
 	IsVoter      bool
@@ -34,13 +35,29 @@ type status struct {
 	MemberIDs    []uint64
 }
 
+var getBuild = sync.OnceValue(func() string { return buildinfo.GetInfo().String() })
+
+// PeerStatus is the outcome of the latest request to another member.
+type PeerStatus struct {
+	Name, Build string
+	HasAnswered bool
+}
+
+// ListPeers returns the other members.
+func (t *Term) ListPeers() (peers []PeerStatus) {
+	for _, peer := range t.member.peers.getView() {
+		peers = append(peers, PeerStatus{Name: peer.Name, Build: peer.Build, HasAnswered: peer.reachability == answered})
+	}
+	return peers
+}
+
 func (m *member) getStatus() status {
 	s := m.server.Load()
 	if s == nil {
-		return status{Name: m.options.Name, AppliedIndex: m.storedIndex.Load()}
+		return status{Name: m.options.Name, Build: getBuild(), AppliedIndex: m.storedIndex.Load()}
 	}
 	result := status{
-		Name: m.options.Name, AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
+		Name: m.options.Name, Build: getBuild(), AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
 		IsVoter: s.isVoter(), IsRaftLeader: s.isRaftLeader(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
 		IsWarm: m.sawLeadership.Load(),
 	}

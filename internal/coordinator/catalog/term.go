@@ -108,9 +108,12 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 }
 
 // IsColdStart is true unless this process has seen an earlier live leadership
-// of this catalog: a term of its own that saved, or a leader that had seen one.
+// of this catalog: a term of its own that called MarkRecovered, or a leader that had seen one.
 // After a cold start the content may be older than what was once saved.
 func (t *Term) IsColdStart() bool { return t.isColdStart }
+
+// MarkRecovered records that the catalog holds the newest state, so that later terms are not cold starts.
+func (t *Term) MarkRecovered() { t.member.sawLeadership.Store(true) }
 
 // bindContext returns a context that ends with ctx or with the term.
 func (t *Term) bindContext(ctx context.Context) (context.Context, func()) {
@@ -203,7 +206,6 @@ func (t *Term) Save(ctx context.Context, entries ...Entry) error {
 	case !reply.Succeeded:
 		err = ErrTermEnded
 	default:
-		t.member.sawLeadership.Store(true)
 		return nil
 	}
 	t.end(err)

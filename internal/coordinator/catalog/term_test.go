@@ -42,6 +42,7 @@ func TestErrorOfLeadStartsANewTerm(t *testing.T) {
 	requireNoError(t, Run(t.Context(), newTestCluster(t, 1).options[0], func(ctx context.Context, term *Term) error {
 		if terms = append(terms, term); len(terms) == 1 {
 			requireNoError(t, term.Save(ctx, Entry{Key: "key", Value: []byte("first")}))
+			term.MarkRecovered()
 			return errors.New("injected failure")
 		}
 		// With a live context, only the fencing token can stop the first term.

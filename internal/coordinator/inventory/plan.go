@@ -81,7 +81,7 @@ func (p *planner) planRange(index int) bool {
 	for _, segment := range slices.Clone(p.getSegments(index)) {
 		counts := segment.countCopies()
 		switch {
-		case counts.replicated > p.replicas:
+		case counts.replicated > p.replicas && !p.keepsSurplus:
 			p.deleteSurplus(index, segment)
 		case counts.replicated < p.replicas:
 			settled = false

@@ -36,6 +36,8 @@ type Store struct {
 	Draining     bool
 	DiskFull     bool
 	SegmentCount int
+	// StoredBytes is the size of its data, as last reported. The caller sets it.
+	StoredBytes uint64
 
 	copiesInFlight map[chain.Range]time.Time // by start time
 }
@@ -52,10 +54,11 @@ type Segment struct {
 
 // Table holds the segments of all stores.
 type Table struct {
-	size     chain.SegmentSize
-	replicas int
-	stores   []*Store
-	ranges   [][]*Segment // by index of the aligned range; ascending by first, then last ledger
+	size         chain.SegmentSize
+	replicas     int
+	keepsSurplus bool
+	stores       []*Store
+	ranges       [][]*Segment // by index of the aligned range; ascending by first, then last ledger
 
 	changed    *roaring.Bitmap // indexes for TakeChanged
 	unsettled  *roaring.Bitmap // indexes that Plan must examine
@@ -67,6 +70,22 @@ type Table struct {
 // NewTable returns an empty table in which each segment needs replicas copies.
 func NewTable(size chain.SegmentSize, replicas int) *Table {
 	return &Table{size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New()}
+}
+
+// SetReplicas changes the number of copies that each segment needs.
+func (t *Table) SetReplicas(replicas int) {
+	if t.replicas != replicas {
+		t.replicas = replicas
+		t.markAll()
+	}
+}
+
+// KeepSurplus sets whether Plan keeps the copies beyond the replicas, as it must while their number is in doubt.
+func (t *Table) KeepSurplus(keepsSurplus bool) {
+	if t.keepsSurplus != keepsSurplus {
+		t.keepsSurplus = keepsSurplus
+		t.markAll()
+	}
 }
 
 // SetUploading replaces the set of ranges that workers are still uploading. Plan
@@ -138,8 +157,8 @@ func (t *Table) ListCopies(store *Store) []chain.Range {
 
 // HasCopy reports whether store holds the segment of ledgers.
 func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
-	position, found := t.findSegment(ledgers)
-	return found && slices.Contains(t.ranges[t.size.Index(ledgers.First)][position].holders, store)
+	offset, found := t.findSegment(ledgers)
+	return found && slices.Contains(t.ranges[t.size.Index(ledgers.First)][offset].holders, store)
 }
 
 // ClearStore removes every copy on store, before its new inventory is added.
@@ -159,11 +178,11 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	if missing := index + 1 - len(t.ranges); missing > 0 {
 		t.ranges = append(t.ranges, make([][]*Segment, missing)...)
 	}
-	position, found := t.findSegment(ledgers)
+	offset, found := t.findSegment(ledgers)
 	if !found {
-		t.ranges[index] = slices.Insert(t.ranges[index], position, &Segment{Range: ledgers, addedTime: now})
+		t.ranges[index] = slices.Insert(t.ranges[index], offset, &Segment{Range: ledgers, addedTime: now})
 	}
-	segment := t.ranges[index][position]
+	segment := t.ranges[index][offset]
 	if segment.Receipt == nil {
 		segment.Receipt = receipt
 	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
@@ -180,12 +199,12 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 
 // RemoveCopy records that store does not hold the segment of ledgers.
 func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
-	position, found := t.findSegment(ledgers)
+	offset, found := t.findSegment(ledgers)
 	if !found {
 		return
 	}
 	index := t.size.Index(ledgers.First)
-	segment := t.ranges[index][position]
+	segment := t.ranges[index][offset]
 	holder := slices.Index(segment.holders, store)
 	if holder < 0 {
 		return
@@ -193,7 +212,7 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 	segment.holders = slices.Delete(segment.holders, holder, holder+1)
 	store.SegmentCount--
 	if len(segment.holders) == 0 {
-		t.ranges[index] = slices.Delete(t.ranges[index], position, position+1)
+		t.ranges[index] = slices.Delete(t.ranges[index], offset, offset+1)
 	}
 	t.markChanged(index)
 }
@@ -207,8 +226,8 @@ func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
 // DeleteSegment removes every copy of a segment and queues their deletion. A
 // disconnected store reports its copy again when it returns.
 func (t *Table) DeleteSegment(ledgers chain.Range) {
-	if position, found := t.findSegment(ledgers); found {
-		for _, store := range slices.Clone(t.ranges[t.size.Index(ledgers.First)][position].holders) {
+	if offset, found := t.findSegment(ledgers); found {
+		for _, store := range slices.Clone(t.ranges[t.size.Index(ledgers.First)][offset].holders) {
 			t.DeleteCopy(store, ledgers)
 		}
 	}

@@ -254,5 +254,11 @@ func (m *Machine) GetAbsence() (absence Absence) {
 }
 
 func (m *Machine) countExpectedStores() int {
-	return max(1, m.state.StoreCount-m.state.RemovedCount-len(m.state.Gone))
+	removedCount := m.state.RemovedCount + len(m.state.Gone)
+	for name := range m.records {
+		if len(m.named) > 0 && !m.named[name] {
+			removedCount-- // this store may replace a drained one, and the two count once
+		}
+	}
+	return max(1, m.state.StoreCount-max(0, removedCount))
 }

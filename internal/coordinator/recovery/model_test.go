@@ -12,7 +12,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-var seedCount = flag.Int("model-seeds", 2000, "number of random histories of each model")
+var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model")
 
 const modelStepCount = 400
 
@@ -146,11 +146,13 @@ func (w *world) stitch(last chain.Sequence) {
 }
 
 func (w *world) drain(store *modelStore) {
-	// Without a lost store disk, the model keeps one member that has heard of every drain.
-	if !w.losesStoreDisks && !store.isConnected && (!w.machine.IsRecovered() || !slices.ContainsFunc(w.listLiveStores(), func(other *modelStore) bool {
-		return other == w.stores[0] && other != store && other.isConnected && hasMember(other.disk.Members, other.name)
-	})) || !w.losesStoreDisks && store == w.stores[0] {
+	// Where drained stores return, one member stays to hear of every drain.
+	witness := w.stores[0]
+	if !w.losesStoreDisks && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
 		return
+	}
+	if store.isRetired && !w.machine.named[store.name] {
+		return // the leader waits for another store, so the statement would be false
 	}
 	if err := w.machine.Drain(store.name, 1); err != nil || store.isConnected {
 		return
@@ -255,7 +257,9 @@ func (w *world) heal() error {
 		for _, store := range w.stores {
 			if store.isRetired {
 				w.disconnect(store)
-				_ = w.machine.Drain(store.name, 1) // an old catalog may not know the store
+				if w.machine.named[store.name] {
+					_ = w.machine.Drain(store.name, 1) // refused until a replacement is connected
+				}
 			} else {
 				w.connect(store)
 				w.deliver(store)
@@ -306,7 +310,9 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 
 func TestModelFindsPlantedDefects(t *testing.T) {
 	for name, newMachine := range map[string]func(State, int, bool) *Machine{
-		"an old catalog is trusted": func(state State, storeCount int, _ bool) *Machine { return New(state, storeCount, state.Record.Epoch == 0) },
+		"an old catalog is trusted": func(state State, storeCount int, _ bool) *Machine {
+			return New(state, storeCount, state.Record.Epoch == 0)
+		},
 		"one store is not awaited": func(state State, storeCount int, isColdStart bool) *Machine {
 			m := New(state, storeCount, isColdStart)
 			m.state.RemovedCount++

@@ -60,9 +60,9 @@ type run struct {
 	workload    *checker.Workload // nil without queries
 	cluster     *cluster.Cluster
 	injector    *injector
-	// redoneByEpoch holds the last count of each leadership, since each starts at zero.
-	redoneByEpoch map[uint64]int
-	repairedAt    time.Time // zero until a mirror is repaired
+	// redoneCount is that of the last status. It falls when the catalog is lost.
+	redoneCount int
+	repairedAt  time.Time // zero until a mirror is repaired
 }
 
 // Run runs a scenario. The run passed if the report has no violations. An
@@ -70,7 +70,7 @@ type run struct {
 func Run(ctx context.Context, options Options) (*Report, error) {
 	description := options.Scenario
 	options.StallTimeout = cmp.Or(options.StallTimeout, computeStallTimeout(&options))
-	r := &run{Options: &options, redoneByEpoch: map[uint64]int{}, report: &Report{
+	r := &run{Options: &options, report: &Report{
 		Name: description.Name, Cluster: description.Cluster, Figures: "measured",
 		PeakAnonymousBytes: map[string]int64{}, FaultsFired: []FiredFault{}, Violations: []checker.Violation{},
 	}}
@@ -220,9 +220,6 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 	}
 	if err != nil {
 		return err
-	}
-	for _, count := range r.redoneByEpoch {
-		report.SegmentsRedone += count
 	}
 	for _, fault := range r.injector.faults {
 		if fault.targets != nil {

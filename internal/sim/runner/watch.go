@@ -124,7 +124,8 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	status := observation.Status
 	w.latest = status
 	w.recorder.RecordLeaderStatus(observation.Invoked, status)
-	w.redoneByEpoch[status.Epoch] = status.Progress.SegmentsRedone
+	w.report.SegmentsRedone += max(0, status.Progress.SegmentsRedone-w.redoneCount)
+	w.redoneCount = status.Progress.SegmentsRedone
 	if activity := describeActivity(status); activity != w.activity {
 		w.activity, w.activeAt = activity, time.Now()
 	}

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -53,6 +54,9 @@ func (c *batchedCall[Reply]) call(ctx context.Context) (*Reply, error) {
 	case <-batch.done:
 		if err = batch.err; err == nil {
 			return batch.reply, nil
+		}
+		if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	case <-time.After(leaderTimeout):
 		err = fmt.Errorf("no reply within %v", leaderTimeout)

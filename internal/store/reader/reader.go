@@ -61,6 +61,7 @@ type Reader struct {
 	local     atomic.Pointer[localStore] // nil until the store has an identity
 	peers     atomic.Pointer[[]*peer]
 	reported  atomic.Uint32
+	isMember  atomic.Bool
 	watermark *batchedCall[protocol.WatermarkReply]
 	status    *batchedCall[protocol.Status]
 	timeline  *batchedCall[protocol.Timeline]
@@ -138,8 +139,15 @@ func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, err
 		return protocol.WatermarkReply{}, err
 	}
 	r.RaiseReportedLedger(reply.Watermark.Ledger)
-	return *reply, nil
+	own := *reply
+	if own.NotCurrent == "" && !r.isMember.Load() {
+		own.NotCurrent = "this store is not an admitted member of the node; see its log"
+	}
+	return own, nil
 }
+
+// SetMember records whether the leader has admitted this store.
+func (r *Reader) SetMember(isMember bool) { r.isMember.Store(isMember) }
 
 // GetStatus returns the status of the node. It is linearizable. Concurrent
 // callers share the result and must not modify it.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"sync"
@@ -112,6 +114,7 @@ func OpenRecordFile(fileSystem vfs.FS, directory string) (*RecordFile, error) {
 	}
 	f := &RecordFile{fileSystem: fileSystem, directory: directory, state: state}
 	if state.Generation > 0 {
+		restrictMode(f.getPath())
 		// The last process may have written this state without a successful sync.
 		// A failed sync marks the pages clean, so they must be written again. A
 		// full copy-on-write file system refuses that, and the store must still start.
@@ -189,7 +192,16 @@ func (f *RecordFile) write(state State) error {
 	for i := range slotCount {
 		copy(content[i*slotBytes:], slot)
 	}
-	return vfs.WriteFile(f.fileSystem, f.getPath(), content)
+	return vfs.Publish(f.fileSystem, f.getPath(), func(output io.Writer) error {
+		restrictMode(f.getPath() + vfs.TemporarySuffix)
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// restrictMode makes a record file private, since the URLs in its settings may hold credentials.
+func restrictMode(path string) {
+	_ = os.Chmod(path, 0o600) // fails on a file system without modes, such as one in memory
 }
 
 // hasFullSize reports false if the file was deleted or truncated.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -67,8 +68,15 @@ type Hello struct {
 	FormatVersion int
 	// Name is unique within a role. A new session replaces the one of the same name.
 	Name string
+	// Build is the version of the process's binary, for status.
+	Build string
 	// Identity is that of the data that the process holds, or nil if it holds none.
 	Identity *Identity
+}
+
+// NewHello returns the hello of this process, without an identity.
+func NewHello(name string) Hello {
+	return Hello{Version: Version, FormatVersion: FormatVersion, Name: name, Build: buildinfo.GetInfo().String()}
 }
 
 // Settings is the cluster-wide configuration that the coordinator distributes.
@@ -107,13 +115,20 @@ type WatermarkReply struct {
 	State     NodeState
 	Target    chain.Sequence
 	Following bool // the node has a trusted network endpoint
+	// NotCurrent is why a following node may be behind the network, or empty. It holds no address.
+	NotCurrent string
 }
+
+// ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.
+const ProgressSeparator = ". Progress: "
 
 // AdminRequest changes a running cluster. Exactly one field is set.
 type AdminRequest struct {
-	SetMirror    *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
-	RemoveMirror string        // URL
-	DrainStore   string        // name; the store leaves the membership once its segments are copied
+	SetMirror      *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
+	RemoveMirror   string        // URL
+	DrainStore     string        // name; the store leaves the membership once its segments are copied
+	CancelDrain    string        // name of a draining or drained store
+	ChangeSettings *SettingsChange
 }
 
 // Party is who is responsible for an error.

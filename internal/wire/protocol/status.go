@@ -1,6 +1,10 @@
 package protocol
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // NodeState is the condition of the node as a whole.
 type NodeState string
@@ -41,17 +45,63 @@ type Status struct {
 	Provenance []chain.Provenance `json:"provenance"`
 	// Halt is the lowest point that the watermark cannot pass, if there is one.
 	Halt *Halt `json:"halt,omitempty"`
+
+	// LagLedgers is Target minus Watermark, or nil while the network's tip is unknown.
+	LagLedgers *chain.Sequence `json:"lag_ledgers"`
+	// TipEvidenceAgeSeconds is the time since the network last gave its tip, or nil if it has not.
+	TipEvidenceAgeSeconds *float64 `json:"tip_evidence_age_seconds"`
+	// ResolvedErrors holds the errors of the last hour whose cause is gone, newest first.
+	ResolvedErrors []Problem `json:"resolved_errors"`
+	// LostLeases holds the latest of Progress.LeasesLost, oldest first.
+	LostLeases   []LostLease         `json:"lost_leases"`
+	Coordinators []CoordinatorStatus `json:"coordinators"`
+	Settings     SettingsStatus      `json:"settings"`
 }
 
-// Progress measures the sync. The counters start with the present leadership.
+// LostLease is a lease that its worker did not finish.
+type LostLease struct {
+	Worker string      `json:"worker"`
+	Kind   LeaseKind   `json:"kind"`
+	Range  chain.Range `json:"range"` // last is 0 for a follower
+	Time   time.Time   `json:"time"`
+}
+
+// CoordinatorStatus is one coordinator, as the leader sees it.
+type CoordinatorStatus struct {
+	Name      string `json:"name"`
+	Version   string `json:"version"` // empty if unknown
+	Connected bool   `json:"connected"`
+}
+
+// SettingsStatus is the settings in effect that Status has no other field for.
+type SettingsStatus struct {
+	Stores                  int     `json:"stores"` // in the leader's configuration
+	TransientTimeoutSeconds float64 `json:"transient_timeout_seconds"`
+	PublishGraceSeconds     float64 `json:"publish_grace_seconds"`
+	StoreTimeoutSeconds     float64 `json:"store_timeout_seconds"` // 0 if it depends on the store's size
+}
+
+// Limit is the resource that the running chunks mostly wait for.
+type Limit string
+
+// Limits of a sync.
+const (
+	LimitMirrors      Limit = "mirrors"
+	LimitWorkers      Limit = "workers"
+	LimitStoreNetwork Limit = "store_network"
+	LimitStoreDisk    Limit = "store_disk"
+)
+
+// Progress measures the sync. The counters are those of the audit report.
 type Progress struct {
 	// Fraction is the estimated share of the work up to the target that is committed.
 	Fraction         float64        `json:"fraction"`
 	LedgersCommitted uint64         `json:"ledgers_committed"`
 	LedgersAnchored  chain.Sequence `json:"ledgers_anchored"`
-	LedgersPerSecond float64        `json:"ledgers_per_second"`
-	SecondsLeft      float64        `json:"seconds_left"` // 0 if unknown
-	Transactions     uint64         `json:"transactions"` // in the stitched prefix
+	LedgersPerSecond float64        `json:"ledgers_per_second"` // 0 if unknown
+	SecondsLeft      float64        `json:"seconds_left"`       // 0 if unknown
+	Limit            Limit          `json:"limit,omitempty"`    // empty if unknown
+	Transactions     uint64         `json:"transactions"`       // in the stitched prefix
 	Leases           int            `json:"leases"`
 	Splits           int            `json:"splits"`
 	LeasesLost       int            `json:"leases_lost"` // to dead, stalled or failing workers
@@ -65,12 +115,18 @@ type Progress struct {
 type MirrorStatus struct {
 	MirrorStats
 	BytesPerSecond float64 `json:"bytes_per_second"`
+	// The caps are those of MirrorConfig, for the cluster. 0 is the default.
+	MaxConcurrency   int     `json:"max_concurrency,omitempty"`
+	MaxMbitPerSecond float64 `json:"max_mbit_s,omitempty"`
+	// FailingSince is when the mirror began to give nothing but transient errors, or zero.
+	FailingSince time.Time `json:"failing_since,omitzero"`
 }
 
 // WorkerStatus is one connected worker.
 type WorkerStatus struct {
-	Name   string        `json:"name"`
-	Leases []LeaseStatus `json:"leases"` // empty if the worker is idle
+	Name    string        `json:"name"`
+	Version string        `json:"version"`
+	Leases  []LeaseStatus `json:"leases"` // empty if the worker is idle
 }
 
 // LeaseStatus is one running lease.
@@ -82,11 +138,13 @@ type LeaseStatus struct {
 	Uploaded chain.Sequence `json:"uploaded"`
 }
 
-// StoreStatus is one member store.
+// StoreStatus is one store.
 type StoreStatus struct {
 	Name        string `json:"name"`
 	Address     string `json:"address"`
+	Version     string `json:"version"` // empty if unknown
 	Connected   bool   `json:"connected"`
+	Waiting     bool   `json:"waiting,omitempty"` // not a member: it joins once a store is drained
 	Draining    bool   `json:"draining"`
 	DiskFull    bool   `json:"disk_full"`
 	Segments    int    `json:"segments"`

@@ -88,6 +88,8 @@ type StoreCommand struct {
 	Delete []chain.Range
 	// Drained tells the store that it has left the membership and may be stopped.
 	Drained bool
+	// Waiting, if not empty, is why the store cannot join. It then receives nothing else.
+	Waiting string
 }
 
 // InventoryRequest asks a store for all its segments.

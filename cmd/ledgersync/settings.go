@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+func init() {
+	rootCommands = append(rootCommands, func() *cobra.Command {
+		return newParentCommand("settings", "Change the settings of a running cluster", []func() *cobra.Command{newSettingsSetCommand})
+	})
+}
+
+func newSettingsSetCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:   "set KEY=VALUE...",
+		Short: "Change replicas, network, transient_timeout, publish_grace or store_timeout",
+		Long: `A node keeps the settings that it was created with, whatever a coordinator's configuration says later.
+Repeat network for several endpoints; network=none stops following. 'ledgersync status' shows the settings.`,
+		Example: "  ledgersync settings set --config ledgersync.toml replicas=3 store_timeout=10m",
+		Args:    cobra.MinimumNArgs(1),
+	}, "The settings are changed.", func(arguments string) (protocol.AdminRequest, error) {
+		change := new(protocol.SettingsChange)
+		for argument := range strings.FieldsSeq(arguments) {
+			if err := parseSetting(change, argument); err != nil {
+				return protocol.AdminRequest{}, err
+			}
+		}
+		return protocol.AdminRequest{ChangeSettings: change}, nil
+	})
+}
+
+func parseSetting(change *protocol.SettingsChange, argument string) (err error) {
+	key, value, _ := strings.Cut(argument, "=")
+	durations := map[string]*time.Duration{"transient_timeout": &change.TransientTimeout, "publish_grace": &change.PublishGrace, "store_timeout": &change.StoreTimeout}
+	switch key = strings.ReplaceAll(key, "-", "_"); {
+	case key == "network" && value == "none":
+		change.RemoveNetwork = true
+	case key == "network":
+		change.NetworkURLs = append(change.NetworkURLs, value)
+	case key == "replicas":
+		if change.Replicas, err = strconv.Atoi(value); err != nil || change.Replicas < 1 {
+			return fmt.Errorf("replicas is %.40q, expected a number from 1", value)
+		}
+	case durations[key] != nil:
+		if *durations[key], err = time.ParseDuration(value); err != nil || *durations[key] <= 0 {
+			return fmt.Errorf("%s is %.40q, expected a positive duration such as 5m", key, value)
+		}
+	case key == "stores":
+		return errors.New("stores is not changed by a command, because it must outlast the catalog; set it in the configuration of every coordinator and restart them")
+	default:
+		return fmt.Errorf("unknown key %.40q, expected replicas, network, transient_timeout, publish_grace or store_timeout", key)
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/source/tip"
+	"ledgersync/internal/wire/protocol"
+)
+
+// maxSettingsBytes leaves half of a store's record for the membership.
+const maxSettingsBytes = 32 << 10
+
+// mergeSettings returns stored with what options may change. A configuration fills the values that the node
+// lacks and adds sources. It changes and removes nothing, so a coordinator that lacks a key does no harm.
+func mergeSettings(stored protocol.NodeSettings, options Options, memberCount int) protocol.NodeSettings {
+	merged := stored
+	if options.ReplacesSettings || stored.Revision == 0 {
+		applyValues(&merged, options.getValues())
+		merged.Mirrors, merged.NetworkURLs, merged.RemovedNetworkURLs = options.Mirrors, options.NetworkURLs, nil
+	}
+	merged.Replicas = cmp.Or(merged.Replicas, min(2, max(options.Stores, memberCount)))
+	merged.TransientTimeout, merged.PublishGrace = cmp.Or(merged.TransientTimeout, DefaultTransientTimeout), cmp.Or(merged.PublishGrace, DefaultPublishGrace)
+	for _, config := range options.Mirrors {
+		if findMirror(merged.Mirrors, config.URL) < 0 {
+			merged.Mirrors = append(slices.Clone(merged.Mirrors), config)
+		}
+	}
+	for _, url := range options.NetworkURLs {
+		if !slices.Contains(merged.NetworkURLs, url) && !slices.Contains(merged.RemovedNetworkURLs, url) {
+			merged.NetworkURLs = append(slices.Clone(merged.NetworkURLs), url)
+		}
+	}
+	return merged
+}
+
+func (o *Options) getValues() protocol.SettingsChange {
+	return protocol.SettingsChange{Replicas: o.Replicas, TransientTimeout: o.TransientTimeout, PublishGrace: o.PublishGrace, StoreTimeout: o.StoreTimeout}
+}
+
+func applyValues(settings *protocol.NodeSettings, change protocol.SettingsChange) {
+	settings.Replicas = cmp.Or(change.Replicas, settings.Replicas)
+	settings.TransientTimeout = cmp.Or(change.TransientTimeout, settings.TransientTimeout)
+	settings.PublishGrace = cmp.Or(change.PublishGrace, settings.PublishGrace)
+	settings.StoreTimeout = cmp.Or(change.StoreTimeout, settings.StoreTimeout)
+}
+
+// listIgnoredKeys describes each value of options that differs from the node's and so has no effect.
+func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCount int) (messages []string) {
+	compare := func(key string, isSet bool, configured, actual any) {
+		if isSet && configured != actual {
+			messages = append(messages, fmt.Sprintf("%s is %v in the configuration of %s, but the node keeps %v; correct the configuration, or run 'ledgersync settings set %[1]s=%[2]v'",
+				key, configured, options.Name, actual))
+		}
+	}
+	compare("replicas", options.Replicas != 0, options.Replicas, settings.Replicas)
+	compare("transient_timeout", options.TransientTimeout != 0, options.TransientTimeout, settings.TransientTimeout)
+	compare("publish_grace", options.PublishGrace != 0, options.PublishGrace, settings.PublishGrace)
+	compare("store_timeout", options.StoreTimeout != 0, options.StoreTimeout, settings.StoreTimeout)
+	for _, config := range options.Mirrors {
+		if index := findMirror(settings.Mirrors, config.URL); index >= 0 && settings.Mirrors[index] != config &&
+			findMirror(settings.SetMirrors, config.URL) < 0 && !slices.Contains(settings.RemovedMirrors, getMirrorName(config.URL)) {
+			messages = append(messages, fmt.Sprintf("mirror %s has other caps or credentials in the configuration of %s than in the node; to change them, run 'ledgersync mirror add'", getMirrorName(config.URL), options.Name))
+		}
+	}
+	if options.Stores < memberCount {
+		messages = append(messages, fmt.Sprintf("--stores is %d in the configuration of %s, but the node has %d; raise it, or the loss of the catalog and of %[1]d stores goes unnoticed", options.Stores, options.Name, memberCount))
+	}
+	return messages
+}
+
+// changeSettings returns settings after the change of request. storeCount is the number of stores that can hold a replica.
+func changeSettings(settings protocol.NodeSettings, request *protocol.AdminRequest, storeCount int) (_ protocol.NodeSettings, err error) {
+	switch {
+	case request.SetMirror != nil:
+		err = setMirror(&settings, *request.SetMirror)
+	case request.RemoveMirror != "":
+		err = removeMirror(&settings, request.RemoveMirror)
+	case request.ChangeSettings != nil:
+		err = applyChange(&settings, *request.ChangeSettings, storeCount)
+	}
+	if encoded, _ := json.Marshal(settings); err == nil && len(encoded) > maxSettingsBytes {
+		err = fmt.Errorf("the settings would take %d bytes, and the limit is %d", len(encoded), maxSettingsBytes)
+	}
+	return settings, err
+}
+
+func applyChange(settings *protocol.NodeSettings, change protocol.SettingsChange, storeCount int) error {
+	if change.Replicas < 0 || change.Replicas > storeCount {
+		return fmt.Errorf("replicas is %d, expected 1 to the number of stores, which is %d", change.Replicas, storeCount)
+	}
+	if min(change.TransientTimeout, change.PublishGrace, change.StoreTimeout) < 0 {
+		return fmt.Errorf("the durations are %v, %v and %v, expected none negative", change.TransientTimeout, change.PublishGrace, change.StoreTimeout)
+	}
+	applyValues(settings, change)
+	if len(change.NetworkURLs) > 0 {
+		client, err := tip.NewClient(change.NetworkURLs...)
+		if err != nil {
+			return err
+		}
+		client.Close()
+	} else if !change.RemoveNetwork {
+		return nil
+	}
+	settings.RemovedNetworkURLs = slices.DeleteFunc(slices.Concat(settings.RemovedNetworkURLs, settings.NetworkURLs), func(url string) bool { return slices.Contains(change.NetworkURLs, url) })
+	settings.NetworkURLs = change.NetworkURLs
+	return nil
+}
+
+// listMirrors returns the configured mirrors with the changes made by commands.
+func listMirrors(settings *protocol.NodeSettings) []protocol.MirrorConfig {
+	mirrors := slices.Clone(settings.Mirrors)
+	for _, url := range settings.RemovedMirrors {
+		mirrors = withoutMirror(mirrors, url)
+	}
+	for _, changed := range settings.SetMirrors {
+		mirrors = append(withoutMirror(mirrors, changed.URL), changed)
+	}
+	return mirrors
+}
+
+// findMirror returns the index of url in mirrors, whatever its credentials, or -1.
+func findMirror(mirrors []protocol.MirrorConfig, url string) int {
+	name := getMirrorName(url)
+	return slices.IndexFunc(mirrors, func(config protocol.MirrorConfig) bool { return config.URL == url || getMirrorName(config.URL) == name })
+}
+
+// withoutMirror returns a copy of mirrors that lacks url, whatever its credentials.
+func withoutMirror(mirrors []protocol.MirrorConfig, url string) []protocol.MirrorConfig {
+	name := getMirrorName(url)
+	return slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return getMirrorName(config.URL) == name })
+}
+
+// getMirrorName returns the URL by which statistics name a mirror. It is empty for an invalid URL.
+func getMirrorName(url string) string {
+	name, _ := mirror.NormalizeURL(url)
+	return name
+}
+
+func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig) error {
+	name, err := mirror.NormalizeURL(config.URL)
+	if err != nil {
+		return err
+	}
+	settings.SetMirrors = append(withoutMirror(settings.SetMirrors, name), config)
+	settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
+	return nil
+}
+
+func removeMirror(settings *protocol.NodeSettings, url string) error {
+	name, err := mirror.NormalizeURL(url)
+	if err != nil {
+		return err
+	}
+	mirrors := listMirrors(settings)
+	switch remaining := withoutMirror(mirrors, name); {
+	case len(remaining) == len(mirrors) && !slices.Contains(settings.RemovedMirrors, name):
+		return fmt.Errorf("%s is not a mirror of this node", name)
+	case len(remaining) == 0:
+		return fmt.Errorf("%s is the only mirror; add another first", name)
+	}
+	settings.SetMirrors = withoutMirror(settings.SetMirrors, name)
+	settings.RemovedMirrors = append(withoutName(settings.RemovedMirrors, name), name)
+	return nil
+}
+
+func withoutName(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+}

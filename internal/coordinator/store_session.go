@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/recovery"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+var errRejoining = errors.New("the store joins again and must repeat its inventory")
+
+type storeSession struct {
+	session
+	stores     *storeSet
+	address    protocol.Member
+	startTime  time.Time
+	reportTime time.Time
+	// member is nil while the store is waiting or drained.
+	member *member
+	// pending collects the requests for the next command.
+	pending protocol.StoreCommand
+
+	isInventoryRequested bool
+	// held and changes collect the inventory until it is complete.
+	held    []chain.Range
+	changes []protocol.SegmentChange
+
+	digestCount, sentDigestCount int
+	sentRecord                   *protocol.Record
+}
+
+func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
+	report, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	if report.Hello == nil || report.Record == nil {
+		return errNoHello
+	}
+	current := &storeSession{
+		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(), sentDigestCount: report.DigestCount,
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address},
+	}
+	defer current.end(nil)
+	s.mutex.Lock()
+	err = s.connect(current, report)
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return serveSession(s.hub, &current.session, stream, current)
+}
+
+func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) error {
+	now, name := current.startTime, current.address.Name
+	if err := s.checkHello(&report.Hello.Hello); err != nil {
+		return err
+	}
+	if previous := s.sessions[name]; previous != nil {
+		if previous.address != current.address {
+			err := fmt.Errorf("store name %s is in use at %s, so the store at %s is refused", name, previous.address.Address, current.address.Address)
+			// A store that has moved is refused too, until its earlier session times out.
+			if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
+				s.problems.add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, isAlwaysResolved)
+			}
+			return err
+		}
+		previous.end(errReplaced)
+		previous.disconnect(now, errReplaced)
+	}
+	if identity := report.Hello.Identity; identity != nil {
+		s.identity.Passphrase = cmp.Or(s.identity.Passphrase, identity.Passphrase)
+	}
+	s.sessions[name] = current
+	s.machine.Connect(current.address, *report.Record)
+	s.updateRoles(now)
+	current.applyReport(now, report)
+	return nil
+}
+
+// setMember attaches the session to store, which may be nil.
+func (s *storeSession) setMember(store *member) {
+	switch {
+	case s.member == store:
+	case store != nil && s.isInventoryRequested:
+		s.end(errRejoining)
+	default:
+		if s.member = store; store != nil {
+			store.build = s.build
+		}
+		s.wake.Notify()
+	}
+}
+
+func (s *storeSession) disconnect(now time.Time, cause error) {
+	set, name := s.stores, s.address.Name
+	if set.sessions[name] != s {
+		return
+	}
+	delete(set.sessions, name)
+	set.machine.Disconnect(name)
+	if store := s.member; store != nil {
+		if store.absentSince = now; store.Condition == inventory.Connected {
+			set.prefix.table.SetCondition(store.Store, inventory.Absent)
+		}
+	}
+	if set.ctx.Err() == nil {
+		set.logger.Warn("store disconnected", "store", name, "cause", cause)
+	}
+}
+
+func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) {
+	set, store := s.stores, s.member
+	s.reportTime = now
+	if report.Record != nil {
+		set.machine.Acknowledge(s.address.Name, *report.Record)
+	}
+	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
+		set.wakeStep.Notify()
+	}
+	if report.DigestCount < s.digestCount {
+		s.sentDigestCount = report.DigestCount
+	}
+	s.digestCount = report.DigestCount
+	set.mirrorUse.applyReport("store "+s.address.Name, report.Hello != nil, report.Mirrors)
+	if store == nil {
+		return
+	}
+	s.problems, store.freeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
+	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
+	s.applySegments(now, report)
+}
+
+func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport) {
+	p, store := s.stores.prefix, s.member.Store
+	s.held, s.changes = append(s.held, report.Held...), append(s.changes, report.Changes...)
+	var previousCopies []chain.Range
+	if report.InventoryComplete {
+		previousCopies = p.table.ListCopies(store)
+		p.table.ClearStore(store)
+		p.table.SetCondition(store, inventory.Connected)
+		s.stores.inventoryCount++
+	}
+	if store.Condition == inventory.Connected {
+		p.applyChanges(now, store, s.held, s.changes)
+		s.held, s.changes = nil, nil
+	}
+	if lost := slices.DeleteFunc(previousCopies, func(ledgers chain.Range) bool { return p.table.HasCopy(store, ledgers) }); len(lost) > 0 {
+		p.addProblem(now, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Source: store.Name,
+			Message: fmt.Sprintf("store %s has returned without %d of its segments, starting with %s; they are copied or replayed again", store.Name, len(lost), lost[0]),
+		}, lost[0])
+	}
+	for _, ledgers := range report.Conflicts {
+		p.resolveConflict(now, store.Name, ledgers)
+	}
+}
+
+func (s *storeSession) buildCommand() *protocol.StoreCommand {
+	set, command := s.stores, s.pending
+	s.pending = protocol.StoreCommand{}
+	if s.member == nil {
+		if command.Drained = set.machine.GetRole(s.address.Name) == recovery.Drained; !command.Drained {
+			command.Waiting = set.describeWaiting(s.address.Name)
+			return &command
+		}
+	}
+	command.Settings, command.Stores = s.takeUpdates(set.hub)
+	command.Reported = set.reported
+	if s.member == nil {
+		return &command
+	}
+	if s.sentSettings != nil && !s.isInventoryRequested {
+		s.isInventoryRequested = true
+		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetReceipts())).First}
+	}
+	record := set.machine.GetPublishedRecord()
+	if record == nil {
+		return &command
+	}
+	command.Epoch = record.Epoch
+	digests := set.prefix.stitcher.GetDigests()
+	if start := s.sentDigestCount; start < len(digests) {
+		s.sentDigestCount = min(len(digests), start+protocol.MaxBatchItems)
+		command.DigestStart, command.Digests = start, digests[start:s.sentDigestCount]
+	}
+	if s.sentDigestCount < len(digests) {
+		s.wake.Notify() // a store acknowledges a watermark only after it has the digests below it
+	} else if !reflect.DeepEqual(s.sentRecord, record) {
+		s.sentRecord, command.Publish = record, record
+	}
+	return &command
+}
