@@ -174,7 +174,7 @@ func startContinuousReads(t *testing.T, cluster *testCluster, last chain.Sequenc
 func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 2047, 1)
-	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--stores", "3")
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--stores", "4")
 	cluster.startStore("kept")
 	drained, replaced, worker := cluster.startStore("drained"), cluster.startStore("replaced"), cluster.startWorker("worker")
 	before := cluster.requireSynced(source)

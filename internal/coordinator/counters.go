@@ -66,6 +66,7 @@ func (c *counterState) sum(startTime time.Time, current scheduler.Counters) audi
 }
 
 func (l *leader) sumCounters() auditCounters {
+	l.counters.addLostLeases(l.workers.scheduler.TakeLostLeases())
 	return l.counters.sum(l.startTime, l.workers.scheduler.GetCounters())
 }
 

@@ -127,6 +127,7 @@ func (s *Scheduler) loseLease(now time.Time, l *lease) {
 	s.releaseLease(now, l)
 	if !l.worker.leaving { // a lease that is handed back is not a failure
 		s.counters.LeasesLost++
+		s.lostLeases = append(s.lostLeases, protocol.LostLease{Worker: l.worker.name, Kind: l.Kind, Range: l.Range, Time: now})
 	}
 	if l.Kind == protocol.LeaseWalk {
 		return

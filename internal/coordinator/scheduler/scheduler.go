@@ -97,11 +97,12 @@ type Scheduler struct {
 	verifiedCheckpoint chain.Sequence
 	followRetryTime    time.Time // before which no second follower starts
 
-	startTime time.Time // of the first Schedule
-	workRate  float64   // operations a second of one worker, smoothed
-	loads     loadAverage
-	counters  Counters
-	actions   []Action
+	startTime  time.Time // of the first Schedule
+	workRate   float64   // operations a second of one worker, smoothed
+	loads      loadAverage
+	counters   Counters
+	lostLeases []protocol.LostLease
+	actions    []Action
 }
 
 // Counters counts events since the Scheduler was created.

@@ -12,6 +12,12 @@ import (
 // GetCounters returns the event counts.
 func (s *Scheduler) GetCounters() Counters { return s.counters }
 
+// TakeLostLeases returns the leases that were lost since the last call.
+func (s *Scheduler) TakeLostLeases() (leases []protocol.LostLease) {
+	leases, s.lostLeases = s.lostLeases, nil
+	return leases
+}
+
 // ListWorkers returns the connected workers by name.
 func (s *Scheduler) ListWorkers() []protocol.WorkerStatus {
 	list := []protocol.WorkerStatus{}
