@@ -19,7 +19,7 @@ type floor struct {
 	// Limits are the CPU, the mirrors, the network and the disk, in seconds.
 	Limits  []term
 	Seconds float64
-	// CPUSecondsWithoutDeflate is the CPU limit if the archive is stored as MinLZ, as ledgersync does.
+	// CPUSecondsWithoutDeflate is the CPU limit if the archive is derived on request and never compressed.
 	CPUSecondsWithoutDeflate float64
 	// CPUSecondsWithOwnVerifier also replaces the library's signature rate with ledgersync's.
 	CPUSecondsWithOwnVerifier float64
@@ -39,9 +39,17 @@ func newTerm(name, unit string, amount, rate float64) term {
 	return term{name, unit, amount, rate, amount / rate}
 }
 
+func invertPositive(value float64) float64 {
+	if value <= 0 {
+		return 0
+	}
+	return 1 / value
+}
+
 func computeFloor(description *scenario.Scenario, work *minimumWork, rates *machineRates) *floor {
 	f := &floor{Work: work, Rates: rates, Terms: []term{
 		newTerm("signatures", "", work.Signatures, rates.Signatures),
+		newTerm("applying transactions", "", work.Transactions, invertPositive(work.ApplySeconds)),
 		newTerm("SHA-256", "B", work.HashedBytes, rates.SHA256),
 		newTerm("inflate", "B", work.InflatedBytes, rates.Inflate),
 		newTerm("deflate", "B", work.DeflatedBytes, rates.Deflate),
@@ -61,7 +69,7 @@ func computeFloor(description *scenario.Scenario, work *minimumWork, rates *mach
 	for _, limit := range f.Limits {
 		f.Seconds = max(f.Seconds, limit.Seconds)
 	}
-	coreSeconds += work.DeflatedBytes/rates.ArchiveMinLZ - work.DeflatedBytes/rates.Deflate
+	coreSeconds -= work.DeflatedBytes / rates.Deflate
 	f.CPUSecondsWithoutDeflate = coreSeconds / float64(rates.CoreCount)
 	coreSeconds += work.Signatures/rates.OwnSignatures - work.Signatures/rates.Signatures
 	f.CPUSecondsWithOwnVerifier = coreSeconds / float64(rates.CoreCount)
@@ -98,7 +106,7 @@ func (f *floor) writeText(output io.Writer) error {
 	}
 	writeTerms("work\tminimum\trate of one core\tcore-seconds", f.Terms)
 	writeTerms("limit\tminimum\trate of the machine\tseconds", f.Limits)
-	fmt.Fprintf(table, "floor %.2f s. The CPU limit is %.2f s with MinLZ (%.0f MB/s) instead of deflate, and %.2f s with ledgersync's own verifier (%.0f signatures/s) too\n",
-		f.Seconds, f.CPUSecondsWithoutDeflate, f.Rates.ArchiveMinLZ/1e6, f.CPUSecondsWithOwnVerifier, f.Rates.OwnSignatures)
+	fmt.Fprintf(table, "floor %.2f s. The CPU limit is %.2f s without deflate, and %.2f s with ledgersync's own verifier (%.0f signatures/s) too\n",
+		f.Seconds, f.CPUSecondsWithoutDeflate, f.CPUSecondsWithOwnVerifier, f.Rates.OwnSignatures)
 	return table.Flush()
 }

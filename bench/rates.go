@@ -29,7 +29,6 @@ type machineRates struct {
 	CoreCount                            int
 	Signatures, SHA256, Inflate, Deflate float64
 	Zstd, MinLZ                          float64 // on meta
-	ArchiveMinLZ                         float64 // on the samples of Deflate
 	DiskBytesPerSecond                   float64
 	LoopbackBytesPerSecond               float64
 	// OwnSignatures is the rate of ledgersync's verifier. It is not part of the floor.
@@ -71,7 +70,7 @@ func measureRates(ctx context.Context, directory string, description *scenario.S
 	cases = append(cases, rateCase{&rates.Zstd, func() step {
 		output := make([]byte, 0, 2*maxSampleBytes)
 		return cycleSamples(inputs.meta, func(index int) error { encoder.EncodeAll(inputs.meta[index], output); return nil })
-	}}, rateCase{&rates.MinLZ, newMinLZCase(inputs.meta)}, rateCase{&rates.ArchiveMinLZ, newMinLZCase(inputs.deflate)})
+	}}, rateCase{&rates.MinLZ, newMinLZCase(inputs.meta)})
 	for range rateRoundCount {
 		for _, current := range cases {
 			amount, _, cpuTime, err := runOnAllCores(current.newStep)

@@ -39,9 +39,10 @@ type replayedSample struct {
 	// outerSignatures are those of fee bumps, which stellar-core does not check in replay.
 	outerSignatures float64
 	// hashedBytes covers the transaction's hashes, the sets, and the buckets below sampledLevelCount.
-	hashedBytes float64
-	metaBytes   float64
-	meta        [][]byte
+	hashedBytes  float64
+	metaBytes    float64
+	applySeconds float64
+	meta         [][]byte
 }
 
 // replaySample replays windows that divide the chain's transactions equally.
@@ -56,13 +57,21 @@ func replaySample(ctx context.Context, archiveDirectory, bucketDirectory string,
 	for index, counts := range manifest.Checkpoints {
 		for passedCount += int64(counts.Transactions); 2*windowCount*passedCount > manifest.TransactionCount*int64(2*len(starts)+1); {
 			latestStart := max(int(manifest.Tip.LastCheckpoint())-windowLedgers, 0)
-			starts = append(starts, chain.Sequence(min(index*chain.CheckpointLedgers, latestStart)).LastCheckpoint())
+			starts = append(starts, max(chain.Sequence(min(index*chain.CheckpointLedgers, latestStart)).LastCheckpoint(), chain.CheckpointLedgers-1))
 		}
 	}
 	windows := make([]replayedSample, len(starts))
 	err = runInParallel(len(starts), func(index int) error {
-		ledgers, err := replayWindow(ctx, generator.DirectorySource{archiveDirectory}, buckets, manifest, starts[index])
+		source := generator.DirectorySource{archiveDirectory}
+		start, err := source.ReadHeader(ctx, starts[index])
 		if err != nil {
+			return err
+		}
+		ledgers, err := replayWindow(ctx, source, buckets, manifest, start)
+		if err != nil {
+			return err
+		}
+		if windows[index].applySeconds, err = measureApply(ctx, source, buckets, manifest.Passphrase, start, ledgers); err != nil {
 			return err
 		}
 		return windows[index].countLedgers(ledgers)
@@ -72,19 +81,15 @@ func replaySample(ctx context.Context, archiveDirectory, bucketDirectory string,
 		sample.outerSignatures += window.outerSignatures / windowCount
 		sample.hashedBytes += window.hashedBytes / windowCount
 		sample.metaBytes += window.metaBytes / windowCount
+		sample.applySeconds += window.applySeconds / windowCount
 		sample.meta = append(sample.meta, window.meta...)
 	}
 	return sample, err
 }
 
-// replayWindow closes up to windowLedgers ledgers after start, a checkpoint ledger or 0.
-func replayWindow(ctx context.Context, source generator.DirectorySource, buckets *bucketlist.Directory, manifest *generator.Manifest, start chain.Sequence) (ledgers []chain.Ledger, err error) {
-	var header *chain.Ledger
-	if start > 0 {
-		if header, err = source.ReadHeader(ctx, start); err != nil {
-			return nil, err
-		}
-	}
+// replayWindow closes up to windowLedgers ledgers after header, a checkpoint ledger.
+func replayWindow(ctx context.Context, source generator.DirectorySource, buckets *bucketlist.Directory, manifest *generator.Manifest, header *chain.Ledger) (ledgers []chain.Ledger, err error) {
+	start := header.Sequence
 	session, err := replay.NewEngine(replay.Options{Passphrase: manifest.Passphrase, Buckets: buckets}, source).Open(ctx, header)
 	if err != nil {
 		return nil, err

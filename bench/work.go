@@ -20,6 +20,9 @@ import (
 
 // minimumWork is what any node must do to sync a chain. Byte counts are uncompressed unless they say otherwise.
 type minimumWork struct {
+	Transactions float64
+	// ApplySeconds is the CPU time of one transaction, from measureApply.
+	ApplySeconds  float64
 	Signatures    float64
 	HashedBytes   float64 // SHA-256 input with its padding
 	InflatedBytes float64
@@ -70,6 +73,8 @@ func countWork(ctx context.Context, o *options, description *scenario.Scenario, 
 	}
 	ledgers, transactions := float64(manifest.Tip), float64(manifest.TransactionCount)
 	work := &minimumWork{
+		Transactions: transactions,
+		ApplySeconds: sample.applySeconds,
 		Signatures:   float64(manifest.SignatureCount) - transactions*sample.outerSignatures,
 		HashedBytes:  ledgers*hashedBytesPerLedger + transactions*sample.hashedBytes,
 		MetaBytes:    ledgers*metaBytesPerLedger + transactions*sample.metaBytes,
