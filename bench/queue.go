@@ -214,7 +214,7 @@ func (m *merger) appendSegment(path string) error {
 	if err != nil {
 		return err
 	}
-	run, err := reader.ReadIndexRun()
+	run, err := reader.BuildIndexRun()
 	if err != nil {
 		return err
 	}

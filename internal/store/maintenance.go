@@ -1,19 +1,30 @@
 package store
 
 import (
+	"slices"
 	"time"
 
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 )
 
-// flushInterval is how far the reported ledger on disk may lag.
-const flushInterval = 250 * time.Millisecond
+const (
+	// flushInterval is how far the reported ledger on disk may lag.
+	flushInterval = 250 * time.Millisecond
+	// recheckInterval separates the reads of a segment that could not be read.
+	recheckInterval = time.Second
+	// diskTimeout is how long a write may block before the store refuses uploads. It is
+	// below the time after which a worker gives up on a paused store.
+	diskTimeout = 2500 * time.Millisecond
+)
 
 func (s *server) startMaintenance() {
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
+	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		segments.DiscardMissing()
+		segments.ReconcileDirectory(s.ctx)
 		s.bucketCache.EvictIdle()
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
@@ -48,4 +59,11 @@ func (s *server) flushState() {
 		s.reportDiskError(s.digests.Flush())
 		s.reportDiskError(s.record.Update(nil, s.reader.GetReportedLedger()))
 	}
+}
+
+// isReplaced reports whether other stores have just verified a copy of ledgers, and none of them has a damaged one.
+func (s *server) isReplaced(ledgers chain.Range) bool {
+	checks := s.reader.CheckSegments(s.ctx, ledgers).Segments
+	return !slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Receipt == nil }) &&
+		slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Range.Covers(ledgers) })
 }

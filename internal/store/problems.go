@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -63,9 +65,10 @@ func (s *server) reportProblem(problem protocol.Problem) {
 	}
 }
 
-// reportDiskError blames the local disk for err, unless it is nil.
+// reportDiskError blames the local disk for err, unless it is nil. A blocked
+// disk is reported with the free space instead, for only as long as it lasts.
 func (s *server) reportDiskError(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, vfs.ErrBlocked) {
 		s.reportProblem(protocol.Problem{Party: protocol.PartyLocalDisk, Message: err.Error(), Time: time.Now()})
 	}
 }

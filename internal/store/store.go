@@ -149,11 +149,14 @@ func run(ctx context.Context, options Options) error {
 	leader := transport.NewLeaderClient(options.Credentials, options.Coordinators)
 	defer leader.Close()
 
+	watchdog := vfs.NewWatchdog(options.FS)
+	options.FS = watchdog
 	group, ctx := errgroup.WithContext(ctx)
 	s, err := openServer(ctx, options, leader)
 	if err != nil {
 		return err
 	}
+	watchdog.SetTimeout(diskTimeout) // Until now nothing has waited for this store.
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })

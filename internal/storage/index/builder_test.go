@@ -15,7 +15,7 @@ func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 200, MaxTransactions: 20})
 	reader := source.OpenSegment(t, source.GetRange())
 	merged, err := index.Open(index.Options{
-		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.ReadIndexRun() },
+		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.BuildIndexRun() },
 	}, []index.SegmentID{index.NewSegmentID(&reader.Info().Receipt)})
 	segmenttest.RequireNoError(t, err)
 	defer merged.Close()

@@ -8,51 +8,130 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// coverage is a multiset of ledger ranges, which may overlap.
-type coverage struct {
+// recentLedgerCount is the step by which the boundary between the history and the recent coverage advances.
+const recentLedgerCount = 1 << 14
+
+// CoveragePart is an immutable part of the ledgers that a Snapshot covers. Snapshots
+// share a part while its segments do not change, so callers may cache by its address.
+type CoveragePart struct {
+	// Ranges is ascending ranges that neither overlap nor touch.
+	Ranges []chain.Range
+}
+
+// The indexes of the parts of Coverage.
+const (
+	// PartHistory changes only during a sync or a repair.
+	PartHistory = iota
+	// PartRecent holds the highest ledgers, so it is all that a new ledger at the tip changes.
+	PartRecent
+	// PartOutdated is indexed under older key rules. It counts only for keys with Key.HasStableRules.
+	PartOutdated
+	// PartCount is the number of parts.
+	PartCount
+)
+
+// Coverage is the ledgers that the searches of a Snapshot cover. Its parts may overlap.
+type Coverage [PartCount]*CoveragePart
+
+func (c *Coverage) contains(sequence chain.Sequence) bool {
+	return slices.ContainsFunc(c[:], func(part *CoveragePart) bool { return part.contains(sequence) })
+}
+
+func (p *CoveragePart) contains(sequence chain.Sequence) bool {
+	index := sort.Search(len(p.Ranges), func(i int) bool { return p.Ranges[i].Last >= sequence })
+	return index < len(p.Ranges) && p.Ranges[index].First <= sequence
+}
+
+// rangeMultiset is ledger ranges, which may overlap.
+type rangeMultiset struct {
 	sorted []chain.Range
+	union  *CoveragePart // nil after a change
 }
 
 func compareRanges(a, b chain.Range) int {
 	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last))
 }
 
-func newCoverage(segments []SegmentID) coverage {
-	sorted := make([]chain.Range, len(segments))
-	for i, id := range segments {
-		sorted[i] = id.Range
-	}
-	slices.SortFunc(sorted, compareRanges)
-	return coverage{sorted: sorted}
+func compareSegments(a, b SegmentID) int { return compareRanges(a.Range, b.Range) }
+
+func (m *rangeMultiset) add(ledgers chain.Range) {
+	index, _ := slices.BinarySearchFunc(m.sorted, ledgers, compareRanges)
+	m.sorted, m.union = slices.Insert(m.sorted, index, ledgers), nil
 }
 
-func (c *coverage) add(ledgers chain.Range) {
-	position, _ := slices.BinarySearchFunc(c.sorted, ledgers, compareRanges)
-	c.sorted = slices.Insert(c.sorted, position, ledgers)
-}
-
-func (c *coverage) remove(ledgers chain.Range) {
-	if position, isFound := slices.BinarySearchFunc(c.sorted, ledgers, compareRanges); isFound {
-		c.sorted = slices.Delete(c.sorted, position, position+1)
+func (m *rangeMultiset) remove(ledgers chain.Range) {
+	if index, isFound := slices.BinarySearchFunc(m.sorted, ledgers, compareRanges); isFound {
+		m.sorted, m.union = slices.Delete(m.sorted, index, index+1), nil
 	}
 }
 
-// rangeSet is ascending ranges that neither overlap nor touch.
-type rangeSet []chain.Range
-
-func (c coverage) computeUnion() rangeSet {
-	var union rangeSet
-	for _, ledgers := range c.sorted {
+func (m *rangeMultiset) getUnion() *CoveragePart {
+	if m.union != nil {
+		return m.union
+	}
+	var union []chain.Range
+	for _, ledgers := range m.sorted {
 		if last := len(union) - 1; last >= 0 && uint64(ledgers.First) <= uint64(union[last].Last)+1 {
 			union[last].Last = max(union[last].Last, ledgers.Last)
 		} else {
 			union = append(union, ledgers)
 		}
 	}
-	return union
+	m.union = &CoveragePart{Ranges: union}
+	return m.union
 }
 
-func (s rangeSet) contains(sequence chain.Sequence) bool {
-	position := sort.Search(len(s), func(i int) bool { return s[i].Last >= sequence })
-	return position < len(s) && s[position].First <= sequence
+func computeUnion(segments []SegmentID) *CoveragePart {
+	var ranges rangeMultiset
+	for _, id := range slices.SortedFunc(slices.Values(segments), compareSegments) {
+		ranges.add(id.Range)
+	}
+	return ranges.getUnion()
+}
+
+// coverageTable holds the ranges of the segments that have a run.
+type coverageTable struct {
+	parts       [PartCount]rangeMultiset
+	recentStart chain.Sequence // a current range that starts below it is in PartHistory
+}
+
+func (t *coverageTable) selectPart(ledgers chain.Range, owner *run) *rangeMultiset {
+	switch {
+	case owner.isOutdated():
+		return &t.parts[PartOutdated]
+	case ledgers.First < t.recentStart:
+		return &t.parts[PartHistory]
+	}
+	return &t.parts[PartRecent]
+}
+
+func (t *coverageTable) add(ledgers chain.Range, owner *run) {
+	// The boundary stays one step behind, because short segments are replaced after the tip has passed them.
+	if start := (max(ledgers.First/recentLedgerCount, 1) - 1) * recentLedgerCount; start > t.recentStart {
+		history, recent := &t.parts[PartHistory], &t.parts[PartRecent]
+		count, _ := slices.BinarySearchFunc(recent.sorted, chain.Range{First: start}, compareRanges)
+		*history = rangeMultiset{sorted: append(history.sorted, recent.sorted[:count]...)}
+		*recent = rangeMultiset{sorted: recent.sorted[count:]}
+		t.recentStart = start
+	}
+	t.selectPart(ledgers, owner).add(ledgers)
+}
+
+func (t *coverageTable) remove(ledgers chain.Range, owner *run) {
+	t.selectPart(ledgers, owner).remove(ledgers)
+}
+
+func (t *coverageTable) getCoverage() (coverage Coverage) {
+	for i := range t.parts {
+		coverage[i] = t.parts[i].getUnion()
+	}
+	return coverage
+}
+
+// resetCoverage recomputes the coverage from x.segments.
+func (x *Index) resetCoverage() {
+	x.coverage = coverageTable{}
+	for _, id := range x.listSegments(func(owner *run) bool { return owner != nil }) {
+		x.coverage.add(id.Range, x.segments[id])
+	}
 }

@@ -20,7 +20,7 @@ type cursor struct {
 	blockOffsets []int64 // of each block of the partition, and of their end
 	block        int     // whose entries are loaded, or -1
 	entries      []Entry
-	position     int // in entries
+	entryIndex   int
 
 	window       []byte // the most recently read data blocks
 	windowOffset int64
@@ -43,7 +43,7 @@ func (c *cursor) release() {
 }
 
 // getEntry returns the current entry. It is valid until the cursor moves.
-func (c *cursor) getEntry() *Entry { return &c.entries[c.position] }
+func (c *cursor) getEntry() *Entry { return &c.entries[c.entryIndex] }
 
 func (c *cursor) loadPartition(index int) bool {
 	if c.err != nil || index < 0 || index >= len(c.reader.partitions) {
@@ -99,7 +99,7 @@ func (c *cursor) loadBlock(index int) bool {
 
 // seekFirst moves to the first entry of the run.
 func (c *cursor) seekFirst() bool {
-	c.position = 0
+	c.entryIndex = 0
 	return c.loadPartition(0) && c.loadBlock(0)
 }
 
@@ -115,8 +115,8 @@ func (c *cursor) seekAtOrBelow(target *Entry) bool {
 	if !c.loadBlock(max(block-1, 0)) {
 		return false
 	}
-	c.position = sort.Search(len(c.entries), func(i int) bool { return target.isLess(&c.entries[i]) }) - 1
-	if c.position < 0 {
+	c.entryIndex = sort.Search(len(c.entries), func(i int) bool { return target.isLess(&c.entries[i]) }) - 1
+	if c.entryIndex < 0 {
 		c.err = newCorruptionError("block %d of partition %d starts above its fence", c.block, c.partition)
 	}
 	return c.err == nil
@@ -131,14 +131,14 @@ func (c *cursor) seekAtOrAbove(target *Entry) bool {
 }
 
 func (c *cursor) moveNext() bool {
-	if c.position++; c.position < len(c.entries) {
+	if c.entryIndex++; c.entryIndex < len(c.entries) {
 		return true
 	}
 	return c.moveToNextBlock()
 }
 
 func (c *cursor) moveToNextBlock() bool {
-	c.position = 0
+	c.entryIndex = 0
 	if c.block+1 < c.getBlockCount() {
 		return c.loadBlock(c.block + 1)
 	}
@@ -146,7 +146,7 @@ func (c *cursor) moveToNextBlock() bool {
 }
 
 func (c *cursor) movePrevious() bool {
-	if c.position--; c.position >= 0 {
+	if c.entryIndex--; c.entryIndex >= 0 {
 		return true
 	}
 	var isLoaded bool
@@ -155,6 +155,6 @@ func (c *cursor) movePrevious() bool {
 	} else {
 		isLoaded = c.loadPartition(c.partition-1) && c.loadBlock(c.getBlockCount()-1)
 	}
-	c.position = len(c.entries) - 1
+	c.entryIndex = len(c.entries) - 1
 	return isLoaded
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -28,7 +29,13 @@ type run struct {
 
 	referenceCount atomic.Int64
 	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex
+	// failingSince is when reads began to fail without showing damage, or zero; guarded by Index.mutex.
+	failingSince time.Time
+	isUnreadable bool // the failure has outlasted unreadableTimeout; guarded by Index.mutex
 }
+
+// needsRebuild reports whether the run stays only until its segments have new runs.
+func (r *run) needsRebuild() bool { return r.isOutdated() || r.isUnreadable }
 
 func newRun(reader *runReader, segments []SegmentID) *run {
 	created := &run{runReader: reader, segments: segments, span: chain.Range{First: math.MaxUint32}}
@@ -64,7 +71,6 @@ func (x *Index) openFiles() error {
 		return err
 	}
 	slices.Sort(names)
-	var covered []SegmentID
 	for _, name := range slices.Backward(names) {
 		path := filepath.Join(x.options.Directory, name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, runFileSuffix), 16, 64)
@@ -76,16 +82,19 @@ func (x *Index) openFiles() error {
 		}
 		x.nextFileNumber = max(x.nextFileNumber, number+1)
 		opened, err := x.openFile(path)
-		if err != nil {
+		if isDamage(err) {
 			x.reportDamage(fmt.Errorf("open index file %s: %w", path, err))
 			x.removeFile(path)
+			continue
+		}
+		if err != nil { // A later Open deletes the file if newer ones cover its segments.
+			x.options.Logger.Warn("rebuilding the runs of an unreadable index file", "path", path, "error", err)
 			continue
 		}
 		for _, id := range opened.segments {
 			if owner, isMember := x.segments[id]; isMember && owner == nil {
 				x.segments[id] = opened
 				opened.liveCount++
-				covered = append(covered, id)
 			}
 		}
 		if opened.liveCount == 0 {
@@ -95,7 +104,7 @@ func (x *Index) openFiles() error {
 		}
 		x.runs = append(x.runs, opened)
 	}
-	x.coverage = newCoverage(covered)
+	x.resetCoverage()
 	return nil
 }
 

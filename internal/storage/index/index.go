@@ -1,11 +1,12 @@
 // Package index maps transaction hashes, bucket hashes, accounts and ledger keys
 // to the ledgers in which they occur.
 //
-// A Builder writes the sorted run that each segment contains. An Index combines
+// A Builder writes the sorted run of one segment. An Index combines
 // the runs of a store's segments: a new run is searchable from memory at once,
 // and background merges keep the number of runs logarithmic in the data size.
 // Index files are derived data. A missing or damaged file is rebuilt from the
-// segments, and until then a Snapshot's coverage excludes them.
+// segments, and until then a Snapshot's coverage excludes them. A file of
+// older key rules, or one that cannot be read, is kept until it is replaced.
 package index
 
 import (
@@ -72,7 +73,7 @@ type Index struct {
 	changed *sync.Cond // signals the end of a merge
 	// segments maps each segment to the run that covers it, or to nil while it awaits LoadRun.
 	segments       map[SegmentID]*run
-	coverage       coverage // of the segments that have a run
+	coverage       coverageTable
 	runs           []*run
 	snapshot       *Snapshot // nil after a change
 	mergingTiers   map[int]bool
@@ -82,7 +83,8 @@ type Index struct {
 }
 
 // Open opens the index of segments. It calls LoadRun only for those that the
-// files in options.Directory do not cover, and returns when each was tried once.
+// files in options.Directory do not cover under the present key rules. If these
+// are at most maxForegroundLoads, it returns when each was tried once.
 func Open(options Options, segments []SegmentID) (*Index, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -96,10 +98,13 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 	if err := x.openFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", options.Directory, err), x.Close())
 	}
-	x.loadUncoveredSegments()
+	isForeground := len(x.listSegments(needsRun)) <= maxForegroundLoads
+	if isForeground {
+		x.loadRuns()
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.startReload(true)
+	x.startReload(isForeground)
 	x.startMerges()
 	return x, nil
 }
@@ -114,6 +119,9 @@ func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
 	if err != nil {
 		return fmt.Errorf("index segment %s: %w", id.Range, err)
 	}
+	if reader.isOutdated() {
+		return fmt.Errorf("index segment %s: key rules have version %d, expected %d", id.Range, reader.rulesVersion, KeyRulesVersion)
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for x.ctx.Err() == nil && x.isMemoryFull() {
@@ -125,12 +133,13 @@ func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
 	if x.ctx.Err() != nil {
 		return ErrClosed
 	}
-	if owner, isMember := x.segments[id]; owner != nil || (isReload && !isMember) {
+	if owner, isMember := x.segments[id]; !needsRun(owner) || (isReload && !isMember) {
 		return nil
 	}
+	x.detachSegment(id)
 	added := newRun(reader, []SegmentID{id})
 	x.segments[id], added.liveCount = added, 1
-	x.coverage.add(id.Range)
+	x.coverage.add(id.Range, added)
 	x.runs = append(x.runs, added)
 	x.invalidateSnapshot()
 	x.startMerges()
@@ -153,12 +162,17 @@ func (x *Index) isMemoryFull() bool {
 func (x *Index) Remove(id SegmentID) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.detachSegment(id)
+}
+
+// detachSegment removes a segment from x.segments and from its run.
+func (x *Index) detachSegment(id SegmentID) {
 	owner := x.segments[id]
 	delete(x.segments, id)
 	if owner == nil || x.ctx.Err() != nil {
 		return
 	}
-	x.coverage.remove(id.Range)
+	x.coverage.remove(id.Range, owner)
 	x.invalidateSnapshot()
 	if owner.liveCount--; owner.liveCount == 0 {
 		x.retireRun(owner)
@@ -168,11 +182,11 @@ func (x *Index) Remove(id SegmentID) {
 // retireRun removes a run that covers no segment and deletes its file.
 // Snapshots and merges that hold it keep reading from the open file.
 func (x *Index) retireRun(retired *run) {
-	position := slices.Index(x.runs, retired)
-	if position < 0 {
+	index := slices.Index(x.runs, retired)
+	if index < 0 {
 		return
 	}
-	x.runs = slices.Delete(x.runs, position, position+1)
+	x.runs = slices.Delete(x.runs, index, index+1)
 	x.invalidateSnapshot()
 	x.changed.Broadcast()
 	if retired.file != nil {
@@ -198,6 +212,6 @@ func (x *Index) Close() error {
 	for _, current := range x.runs {
 		current.release()
 	}
-	x.runs, x.coverage = nil, coverage{}
+	x.runs, x.coverage = nil, coverageTable{}
 	return nil
 }

@@ -160,7 +160,7 @@ func checkSnapshot(t failer, snapshot *Snapshot, segments []SegmentID, within ch
 			}
 		}
 	}
-	if actual := snapshot.Coverage(); !slices.Equal(actual, expectedCoverage) {
+	if actual := listCurrentRanges(snapshot); !slices.Equal(actual, expectedCoverage) {
 		t.Fatalf("coverage: expected %v, actual %v", expectedCoverage, actual)
 	}
 	for key, ledgers := range expected {
@@ -446,4 +446,13 @@ func TestFullDiskBoundsMemoryAndRecovers(t *testing.T) {
 	x.waitUntilIdle()
 	addSegments(t, x, segments[maxMemoryRunCount:])
 	checkIndex(t, x, segments)
+}
+
+func listCurrentRanges(snapshot *Snapshot) []chain.Range {
+	var segments []SegmentID
+	coverage := snapshot.GetCoverage()
+	for _, ledgers := range slices.Concat(coverage[PartHistory].Ranges, coverage[PartRecent].Ranges) {
+		segments = append(segments, SegmentID{Range: ledgers})
+	}
+	return computeUnion(segments).Ranges
 }

@@ -40,7 +40,7 @@ func (x *Index) startMerges() {
 	tiers := map[int][]*run{}
 	var memoryBytes int64
 	for _, current := range x.runs {
-		if tier := current.getTier(); !x.mergingTiers[tier] && len(tiers[tier]) < maxMergeInputs {
+		if tier := current.getTier(); !x.mergingTiers[tier] && !current.needsRebuild() && len(tiers[tier]) < maxMergeInputs {
 			tiers[tier] = append(tiers[tier], current)
 			if tier == memoryTier {
 				memoryBytes += current.sizeBytes
@@ -87,7 +87,10 @@ func (x *Index) startMerge(tier int, inputs []*run) {
 		case err == nil:
 			x.commitMerge(tier, job, output)
 		case job.damaged != nil:
-			_ = x.discardRun(job.damaged, err) // It reports the damage itself.
+			if err := x.discardRun(job.damaged, err); !isDamage(err) {
+				x.recordMergeError(tier, err)
+				x.waitForRetry()
+			}
 		case x.ctx.Err() == nil:
 			x.recordMergeError(tier, fmt.Errorf("write index file in %s: %w", x.options.Directory, err))
 			x.waitForRetry()
@@ -159,7 +162,7 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 		}
 	}
 	tree := newLoserTree(heads)
-	covered := newCoverage(m.segments).computeUnion()
+	covered := computeUnion(m.segments)
 	writer := runWriter{output: output}
 	for entryCount := 0; heads[tree.winner] != endEntry && writer.err == nil; entryCount++ {
 		if entryCount%65536 == 0 && ctx.Err() != nil {

@@ -5,12 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-const loadConcurrency = 8
+const (
+	// maxForegroundLoads bounds the runs that Open waits for. It exceeds those that a restart loses from memory.
+	maxForegroundLoads = 256
+	// unreadableTimeout is how long the reads of a file fail before a replacement is built.
+	unreadableTimeout = time.Minute
+)
+
+// isDamage tells wrong or deleted content from a failed read, which may succeed later.
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 
 func (x *Index) reportDamage(err error) {
 	x.options.Logger.Error("rebuilding a damaged index run from its segments", "error", err)
@@ -19,47 +30,70 @@ func (x *Index) reportDamage(err error) {
 	}
 }
 
-// discardRun drops a run that cannot be read and reloads its segments in the
-// background. It returns cause with the name of the run.
-func (x *Index) discardRun(damaged *run, cause error) error {
-	err := fmt.Errorf("read %s: %w", damaged, cause)
+// discardRun handles a failed read of a run, and returns cause with the name of the
+// run. A damaged run is dropped, and its segments are reloaded in the background.
+// After any other error the run stays; if the error persists, until it is replaced.
+func (x *Index) discardRun(failed *run, cause error) error {
+	err := fmt.Errorf("read %s: %w", failed, cause)
 	x.mutex.Lock()
-	isCurrent := x.ctx.Err() == nil && slices.Contains(x.runs, damaged)
-	if isCurrent {
-		var covered []SegmentID
+	var isRebuilding bool
+	switch {
+	case x.ctx.Err() != nil || !slices.Contains(x.runs, failed):
+	case isDamage(cause):
 		for id, owner := range x.segments {
-			if owner == damaged {
+			if owner == failed {
 				x.segments[id] = nil
-			} else if owner != nil {
-				covered = append(covered, id)
 			}
 		}
-		x.coverage = newCoverage(covered)
-		x.retireRun(damaged)
+		x.resetCoverage()
+		x.retireRun(failed)
+		isRebuilding = true
+	case failed.failingSince.IsZero():
+		failed.failingSince = time.Now()
+	case !failed.isUnreadable && time.Since(failed.failingSince) > unreadableTimeout:
+		failed.isUnreadable, isRebuilding = true, true
+	}
+	if isRebuilding {
 		// A run in memory came from its segment, so an immediate reload could loop.
-		x.startReload(damaged.file == nil)
+		x.startReload(failed.file == nil)
 	}
 	x.mutex.Unlock()
-	if isCurrent {
+	if isRebuilding {
 		x.reportDamage(err)
 	}
 	return err
 }
 
-func (x *Index) listUncoveredSegments() []SegmentID {
-	var uncovered []SegmentID
+// needsRun reports whether a segment of owner, which may be nil, awaits LoadRun.
+func needsRun(owner *run) bool { return owner == nil || owner.needsRebuild() }
+
+// listSegments returns the segments whose run matches, in ascending order.
+func (x *Index) listSegments(matches func(owner *run) bool) (segments []SegmentID) {
 	for id, owner := range x.segments {
-		if owner == nil {
-			uncovered = append(uncovered, id)
+		if matches(owner) {
+			segments = append(segments, id)
 		}
 	}
-	slices.SortFunc(uncovered, func(a, b SegmentID) int { return compareRanges(a.Range, b.Range) })
-	return uncovered
+	slices.SortFunc(segments, compareSegments)
+	return segments
 }
 
-// startReload loads uncovered segments in the background until none is left.
+// CountPendingSegments returns the number of segments whose run is not built yet.
+func (x *Index) CountPendingSegments() int {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	count := len(x.segments)
+	for _, current := range x.runs {
+		if !current.needsRebuild() {
+			count -= current.liveCount
+		}
+	}
+	return count
+}
+
+// startReload loads runs in the background until no segment needs one.
 func (x *Index) startReload(isDelayed bool) {
-	if x.isReloading || len(x.listUncoveredSegments()) == 0 {
+	if x.isReloading || len(x.listSegments(needsRun)) == 0 {
 		return
 	}
 	x.isReloading = true
@@ -67,7 +101,7 @@ func (x *Index) startReload(isDelayed bool) {
 		if isDelayed && !x.waitForRetry() {
 			return
 		}
-		x.loadUncoveredSegments()
+		x.loadRuns()
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		x.isReloading = false
@@ -75,14 +109,14 @@ func (x *Index) startReload(isDelayed bool) {
 	})
 }
 
-// loadUncoveredSegments calls LoadRun once for each segment without a run.
-func (x *Index) loadUncoveredSegments() {
+// loadRuns calls LoadRun once for each segment that needs a run. It leaves half of the cores to queries.
+func (x *Index) loadRuns() {
 	x.mutex.Lock()
-	uncovered := x.listUncoveredSegments()
+	pending := x.listSegments(needsRun)
 	x.mutex.Unlock()
 	var group errgroup.Group
-	group.SetLimit(loadConcurrency)
-	for _, id := range uncovered {
+	group.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	for _, id := range pending {
 		if x.ctx.Err() != nil {
 			break
 		}
@@ -113,6 +147,9 @@ func (x *Index) Scrub(ctx context.Context, sink io.Writer) error {
 		}
 		x.mutex.Lock()
 		isCurrent := slices.Contains(x.runs, current) // a merge deletes its inputs
+		if err == nil {
+			current.failingSince = time.Time{}
+		}
 		x.mutex.Unlock()
 		if err != nil && isCurrent {
 			failures = append(failures, x.discardRun(current, err))

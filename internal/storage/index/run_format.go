@@ -10,7 +10,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// A run is an immutable sorted set of entries. Segments and merged index files
+// A run is an immutable sorted set of entries. Uploads and merged index files
 // use the same layout (docs/format.md), with little-endian integers:
 //
 //	run       = partition* directory trailer
@@ -19,8 +19,7 @@ import (
 // Every block, filter line, directory and trailer ends with a CRC32C that is
 // seeded with its offset, so each can be read and verified alone.
 const (
-	runMagic   = "LSIX"
-	runVersion = 1
+	runMagic = "LSIX"
 
 	checksumBytes = 4
 	// Either limit ends a data block, which a lookup decodes whole. The entries of

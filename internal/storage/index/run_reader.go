@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sort"
@@ -27,6 +28,8 @@ type runReader struct {
 	source     io.ReaderAt
 	sizeBytes  int64
 	partitions []partition
+	// rulesVersion is the KeyRulesVersion of the build that wrote the run.
+	rulesVersion uint32
 }
 
 // openRun reads the directory of a run and returns the segments that it lists.
@@ -37,8 +40,11 @@ func openRun(source io.ReaderAt, sizeBytes int64) (*runReader, []SegmentID, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	if magic, version := string(trailer[:4]), byteOrder.Uint32(trailer[4:]); magic != runMagic || version != runVersion {
-		return nil, nil, newCorruptionError("magic %q and version %d, expected %q and %d", magic, version, runMagic, runVersion)
+	if magic := string(trailer[:4]); magic != runMagic {
+		return nil, nil, newCorruptionError("magic %q, expected %q", magic, runMagic)
+	}
+	if reader.rulesVersion = byteOrder.Uint32(trailer[4:]); reader.rulesVersion > KeyRulesVersion {
+		return nil, nil, fmt.Errorf("run has key rules of version %d, expected at most %d", reader.rulesVersion, KeyRulesVersion)
 	}
 	partitionCount, segmentCount := int(byteOrder.Uint32(trailer[8:])), int(byteOrder.Uint32(trailer[12:]))
 	directoryBytes := partitionCount*partitionRowBytes + segmentCount*segmentRowBytes + checksumBytes

@@ -32,7 +32,7 @@ func newSingleRunSnapshot(t *testing.T, entries []Entry) (*Snapshot, *countingRe
 		t.Fatalf("expected at least 3 partitions, actual %d", len(reader.partitions))
 	}
 	source.readCount = 0
-	return &Snapshot{runs: []*run{newRun(reader, []SegmentID{{Range: allLedgers}})}, covered: rangeSet{allLedgers}}, source
+	return &Snapshot{runs: []*run{newRun(reader, []SegmentID{{Range: allLedgers}})}, covered: newTestCoverage(allLedgers)}, source
 }
 
 func TestLargeRunFindsEveryKeyAndFiltersAbsentOnes(t *testing.T) {
@@ -109,7 +109,7 @@ func FuzzRun(f *testing.F) {
 			for isValid {
 				isValid = scan.moveNext()
 			}
-			snapshot := &Snapshot{covered: rangeSet{allLedgers}}
+			snapshot := &Snapshot{covered: newTestCoverage(allLedgers)}
 			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
 				snapshot.collectNewest(newRun(reader, nil), getTrustLinePrefix(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
@@ -189,4 +189,8 @@ func BenchmarkIndex(b *testing.B) {
 			})
 		})
 	}
+}
+
+func newTestCoverage(ledgers chain.Range) Coverage {
+	return Coverage{{Ranges: []chain.Range{ledgers}}, {}, {}}
 }

@@ -106,13 +106,13 @@ func (w *runWriter) flush() {
 }
 
 // finish ends the run. segments are those whose entries it holds; the run
-// inside a segment lists none.
+// of a Builder lists none.
 func (w *runWriter) finish(segments []SegmentID) error {
 	if len(w.buffer) > w.blockStart {
 		w.finishBlock()
 		w.finishPartition()
 	}
-	trailer := byteOrder.AppendUint32([]byte(runMagic), runVersion)
+	trailer := byteOrder.AppendUint32([]byte(runMagic), KeyRulesVersion)
 	trailer = byteOrder.AppendUint32(trailer, uint32(len(w.directory)/partitionRowBytes))
 	trailer = byteOrder.AppendUint32(trailer, uint32(len(segments)))
 	for _, id := range segments {

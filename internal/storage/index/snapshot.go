@@ -20,12 +20,12 @@ const (
 
 // Snapshot is an immutable view of an Index. It is safe for concurrent use.
 //
-// A search that cannot read a run returns an error and starts the rebuild of
-// that run; the caller may retry with a new Snapshot.
+// A search that cannot read a run returns an error and, if the run is damaged,
+// starts its rebuild; the caller may retry with a new Snapshot.
 type Snapshot struct {
 	index          *Index
 	runs           []*run
-	covered        rangeSet
+	covered        Coverage
 	referenceCount atomic.Int64
 }
 
@@ -35,7 +35,7 @@ func (x *Index) Acquire() *Snapshot {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.snapshot == nil {
-		x.snapshot = &Snapshot{index: x, runs: slices.Clone(x.runs), covered: x.coverage.computeUnion()}
+		x.snapshot = &Snapshot{index: x, runs: slices.Clone(x.runs), covered: x.coverage.getCoverage()}
 		x.snapshot.referenceCount.Store(1)
 		for _, current := range x.runs {
 			current.referenceCount.Add(1)
@@ -61,16 +61,15 @@ func (s *Snapshot) Release() {
 	}
 }
 
-// Coverage returns exactly the ledgers that the searches of s cover, as
-// ascending ranges that neither overlap nor touch. The caller must not modify it.
-func (s *Snapshot) Coverage() []chain.Range { return s.covered }
+// GetCoverage returns exactly the ledgers that the searches of s cover.
+func (s *Snapshot) GetCoverage() Coverage { return s.covered }
 
 // selectRuns returns the runs that may have an entry with prefix within a range.
 func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error) {
 	var selected []*run
 	var buffer []byte
 	for _, current := range s.runs {
-		if current.span.Last < within.First || within.Last < current.span.First {
+		if current.span.Last < within.First || within.Last < current.span.First || (current.isOutdated() && !(Key{Prefix: prefix}).HasStableRules()) {
 			continue
 		}
 		isCandidate, err := current.mayContain(&buffer, prefix)

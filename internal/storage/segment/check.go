@@ -10,13 +10,12 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/index"
 )
 
 // CheckContent rereads the whole segment and recomputes what it states: page
 // checksums, the header chain from the start to the end boundary, transaction
 // set, result set, bucket list and bucket hashes, the archive files, running
-// digests, the receipt and the index run. A mismatch matches ErrCorrupt.
+// digests and the receipt. A mismatch matches ErrCorrupt.
 //
 // It cannot see beyond the segment. The caller compares the receipt with its
 // neighbors and with a trusted hash.
@@ -27,7 +26,7 @@ func (r *Reader) CheckContent(ctx context.Context) error {
 	return nil
 }
 
-// contentChecker recomputes a segment's receipt and index run.
+// contentChecker recomputes a segment's receipt.
 type contentChecker struct {
 	ctx    context.Context
 	reader *Reader
@@ -35,7 +34,6 @@ type contentChecker struct {
 
 	receipt       chain.Receipt
 	runningDigest chain.Hash
-	indexer       *index.Builder
 	state         *archive.State // of the previous checkpoint, if that ends in the segment
 }
 
@@ -50,7 +48,7 @@ func (r *Reader) checkContent(ctx context.Context) error {
 	}
 	expected := &r.info.Receipt
 	c := contentChecker{
-		ctx: ctx, reader: r, files: files, indexer: index.NewBuilder(r.footer.NetworkID), runningDigest: r.footer.PreviousDigest,
+		ctx: ctx, reader: r, files: files, runningDigest: r.footer.PreviousDigest,
 		receipt: chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start},
 	}
 	var checkErr error
@@ -72,7 +70,7 @@ func (r *Reader) checkContent(ctx context.Context) error {
 	case !c.receipt.Equal(expected):
 		return newCorruptionError("receipt: stored %+v, recomputed %+v", *expected, c.receipt)
 	}
-	return c.checkIndexRun()
+	return nil
 }
 
 func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error {
@@ -104,7 +102,7 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	if ledger.Sequence.IsCheckpoint() || ledger.Sequence == c.receipt.Range.Last {
 		c.receipt.CheckpointDigests = append(c.receipt.CheckpointDigests, c.runningDigest)
 	}
-	return c.indexer.AddLedger(ledger)
+	return nil
 }
 
 // checkFiles checks the files of the checkpoint that ends with last.
@@ -139,7 +137,6 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 				err = archive.ReadResults(content, ledgers)
 			case kindBucket:
 				buckets = append(buckets, files[i].hash)
-				c.indexer.AddBucket(files[i].hash, last.Sequence)
 				_, err = io.Copy(io.Discard, archive.NewBucketReader(content, files[i].hash))
 			}
 			return err
@@ -183,21 +180,6 @@ func (c *contentChecker) decodeFile(file *fileRow, check func(io.Reader) error) 
 	}
 	if err != nil {
 		return newCorruptionError("%s: %w", file.getFile().Path(), err)
-	}
-	return nil
-}
-
-func (c *contentChecker) checkIndexRun() error {
-	stored, err := c.reader.ReadIndexRun()
-	if err != nil {
-		return err
-	}
-	recomputed := bytes.NewBuffer(make([]byte, 0, len(stored)))
-	if err := c.indexer.Finish(recomputed); err != nil {
-		return err
-	}
-	if !bytes.Equal(stored, recomputed.Bytes()) {
-		return newCorruptionError("index run of %d bytes differs from the recomputed one of %d", len(stored), recomputed.Len())
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 // The file holds ledgers 60..80 of a generated chain. It is never regenerated:
 // CheckContent would report every stored segment as damaged if a change to the
-// digests, the index keys or the run layout made this test fail.
+// digests or the layout made this test fail.
 func TestSegmentOfVersion1StillVerifies(t *testing.T) {
 	const expected = "3de3e0a9d7971e0a6c0ec6e239c30b5b2225b6ba93adcd180eb635dfe7c4500f"
 	file, err := os.ReadFile("testdata/version-1.segment")

@@ -167,7 +167,6 @@ func TestCheckContentFindsWhatChecksumsCannot(t *testing.T) {
 		{expected: "receipt", changeFile: func(file []byte, reader *segment.Reader) {
 			flipByte(file, bytes.LastIndex(file, reader.Info().Receipt.End.StateHash[:]))
 		}},
-		{expected: "index run", changeFile: func(file []byte, _ *segment.Reader) { flipByte(file, bytes.LastIndex(file, []byte("LSIX"))) }},
 	} {
 		source := newSmallChain(t)
 		if test.changeChain != nil {

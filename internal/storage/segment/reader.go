@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"iter"
@@ -8,6 +9,7 @@ import (
 	"sort"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 )
 
 // Reader reads a segment. It caches nothing but the footer and is safe for
@@ -169,7 +171,27 @@ func decodeBlock(compressed []byte, part extent) ([]byte, error) {
 	return block, nil
 }
 
-// ReadIndexRun returns the segment's run, for index.Index.Add.
-func (r *Reader) ReadIndexRun() ([]byte, error) {
-	return r.readExtent(extent{offset: r.footer.IndexOffset, sizeBytes: r.footer.TableOffset - r.footer.IndexOffset})
+// BuildIndexRun returns the segment's run under the present key rules, for index.Index.Add.
+func (r *Reader) BuildIndexRun() ([]byte, error) {
+	files, err := r.readFileRows()
+	if err != nil {
+		return nil, err
+	}
+	builder := index.NewBuilder(r.info.NetworkID)
+	for ledger, err := range r.ReadLedgers(r.info.Receipt.Range) {
+		if err != nil {
+			return nil, err
+		}
+		if err := builder.AddLedger(&ledger); err != nil {
+			return nil, newCorruptionError("%w", err)
+		}
+	}
+	for i := range files {
+		if files[i].kind >= kindBucket {
+			builder.AddBucket(files[i].hash, files[i].checkpoint)
+		}
+	}
+	var run bytes.Buffer
+	err = builder.Finish(&run)
+	return run.Bytes(), err
 }

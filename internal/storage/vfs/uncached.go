@@ -10,8 +10,11 @@ const minUncachedBytes = 256 << 10
 // where their alignment and the file system allow it. Durability still needs Sync.
 // Nothing else may use file during a write. See journal/time-to-synced.md.
 func NewUncachedWriter(file File) io.Writer {
-	if concrete, ok := file.(*osFile); ok {
+	switch concrete := file.(type) {
+	case *osFile:
 		return uncachedWriter{concrete}
+	case *watchedFile:
+		return watchedWriter{concrete, NewUncachedWriter(concrete.File).Write}
 	}
 	return file
 }

@@ -52,7 +52,7 @@ func (e execution) checkDerivedFiles(*protocol.Empty) (*checkDerivedReply, error
 
 // CheckSegments rereads, on every store, each segment that intersects within
 // and recomputes its checksums and hashes. Segments may overlap and need not be
-// stitched. A damaged replica is discarded, so the coordinator repairs it.
+// stitched. A damaged replica is quarantined, so the coordinator repairs it.
 func (r *Reader) CheckSegments(ctx context.Context, within chain.Range) (result CheckResult) {
 	result.Problems = checkSegmentsOperation.broadcast(ctx, r, &within, func(store string, reply *checkSegmentsReply) {
 		for _, check := range reply.Checks {

@@ -4,16 +4,60 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 )
 
 const encodedRangeBytes = 8
 
-// coverage is the set of ledgers that one store's index covers. It is immutable.
+// storeCoverage is the index.Coverage of one store. It is immutable.
+type storeCoverage [index.PartCount]*coverage
+
+func (c *storeCoverage) getVersions() (versions [index.PartCount]uint64) {
+	for i, part := range c {
+		versions[i] = part.version
+	}
+	return versions
+}
+
+// update returns the coverage with versions. It parses the parts that c, which may be nil, lacks.
+func (c *storeCoverage) update(versions [index.PartCount]uint64, encoded [index.PartCount][]byte, size chain.SegmentSize) (_ *storeCoverage, err error) {
+	var updated storeCoverage
+	for i := range updated {
+		if c != nil && c[i].version == versions[i] {
+			updated[i] = c[i]
+		} else if updated[i], err = parseCoverage(encoded[i], size); err != nil {
+			return nil, err
+		}
+	}
+	return &updated, nil
+}
+
+func (c *storeCoverage) contains(sequence chain.Sequence) bool {
+	return slices.ContainsFunc(c[:], func(part *coverage) bool { return part.findRunEnd(sequence) != 0 })
+}
+
+// stableSearch is implemented by a request whose keys may have index.Key.HasStableRules.
+type stableSearch interface{ hasStableRules() bool }
+
+func (*findHashRequest) hasStableRules() bool { return true }
+
+func (r *searchRequest) hasStableRules() bool { return r.Key.HasStableRules() }
+
+// selectParts returns the parts that count for a search with request.
+func (c *storeCoverage) selectParts(request any) []*coverage {
+	if search, isKnown := request.(stableSearch); isKnown && search.hasStableRules() {
+		return c[:]
+	}
+	return c[:index.PartOutdated]
+}
+
+// coverage is one part of a storeCoverage. It is immutable.
 type coverage struct {
 	// version is a hash of the content, so it stays valid across restarts. It is never zero.
 	version uint64

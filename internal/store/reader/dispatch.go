@@ -122,7 +122,7 @@ func planStages(peers []*peer, sequence chain.Sequence) [][]*peer {
 	for _, current := range peers {
 		covered, failedAt := current.coverage.Load(), current.failedAt.Load()
 		isHealthy := current.isConnected.Load() && (failedAt == nil || time.Since(*failedAt) > avoidDuration)
-		if isHealthy && covered != nil && covered.findRunEnd(sequence) != 0 {
+		if isHealthy && covered != nil && covered.contains(sequence) {
 			stages = append(stages, []*peer{current})
 		} else {
 			others = append(others, current)
@@ -195,7 +195,7 @@ func (o operation[Request, Reply]) searchOnce(ctx context.Context, r *Reader, lo
 		if result.err != nil {
 			cause = selectCause(cause, result.err)
 		} else {
-			*required, coverages = merge(result.peer, result.reply), append(coverages, result.coverage)
+			*required, coverages = merge(result.peer, result.reply), append(coverages, result.coverage.selectParts(request)...)
 		}
 		gap = findGap(coverages, *required, local.segmentSize)
 		return gap == 0
@@ -219,5 +219,5 @@ func (o operation[Request, Reply]) searchOnce(ctx context.Context, r *Reader, lo
 	if cause != nil {
 		return fmt.Errorf("no reachable store has indexed ledger %d: %w", gap, cause)
 	}
-	return fmt.Errorf("no store has indexed ledger %d", gap)
+	return fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", gap)
 }

@@ -25,11 +25,11 @@ type localStore struct {
 	networkID    chain.Hash
 	segmentSize  chain.SegmentSize
 	identityHash uint64
-	coverage     atomic.Pointer[snapshotCoverage] // of the latest snapshot
+	coverage     [index.PartCount]atomic.Pointer[encodedPart] // of the latest snapshot
 }
 
-type snapshotCoverage struct {
-	snapshot *index.Snapshot // only compared
+type encodedPart struct {
+	source *index.CoveragePart // only compared
 	*coverage
 }
 
@@ -42,15 +42,22 @@ func (r *Reader) SetSegments(segments *segmentstore.Store) {
 	})
 }
 
-func (l *localStore) getCoverage(snapshot *index.Snapshot) (*coverage, error) {
-	if cached := l.coverage.Load(); cached != nil && cached.snapshot == snapshot {
-		return cached.coverage, nil
+// getCoverage encodes only the parts that have changed since the last call.
+func (l *localStore) getCoverage(snapshot *index.Snapshot) (*storeCoverage, error) {
+	var parts storeCoverage
+	for i, source := range snapshot.GetCoverage() {
+		cached := l.coverage[i].Load()
+		if cached == nil || cached.source != source {
+			parsed, err := parseCoverage(encodeRanges(source.Ranges), l.segmentSize)
+			if err != nil {
+				return nil, err
+			}
+			cached = &encodedPart{source, parsed}
+			l.coverage[i].Store(cached)
+		}
+		parts[i] = cached.coverage
 	}
-	covered, err := parseCoverage(encodeRanges(snapshot.Coverage()), l.segmentSize)
-	if err == nil {
-		l.coverage.Store(&snapshotCoverage{snapshot, covered})
-	}
-	return covered, err
+	return &parts, nil
 }
 
 // peer is another store.
@@ -58,7 +65,7 @@ type peer struct {
 	protocol.Member
 	isConnected atomic.Bool
 	// coverage is that of its latest reply. It is a hint for routing.
-	coverage atomic.Pointer[coverage]
+	coverage atomic.Pointer[storeCoverage]
 	// failedAt is when it last failed or was overtaken by a hedged request.
 	failedAt atomic.Pointer[time.Time]
 }
@@ -96,24 +103,24 @@ type operation[Request, Reply any] struct {
 }
 
 type peerRequest[Request any] struct {
-	_               struct{} `cbor:",toarray"`
-	IdentityHash    uint64
-	CoverageVersion uint64 // of the coverage that the caller has cached
-	Request         *Request
+	_                struct{} `cbor:",toarray"`
+	IdentityHash     uint64
+	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
+	Request          *Request
 }
 
 type peerReply[Reply any] struct {
-	_               struct{} `cbor:",toarray"`
-	CoverageVersion uint64
-	Coverage        []byte // empty if the caller has this version
-	Reply           *Reply // nil if the store does not hold the segment
+	_                struct{} `cbor:",toarray"`
+	CoverageVersions [index.PartCount]uint64
+	Coverage         [index.PartCount][]byte // a part is empty if the caller has its version
+	Reply            *Reply                  // nil if the store does not hold the segment
 }
 
 // outcome is one store's answer to an operation.
 type outcome[Reply any] struct {
 	peer     *peer // nil for this store
 	reply    *Reply
-	coverage *coverage // of the index snapshot that gave the reply
+	coverage *storeCoverage // of the index snapshot that gave the reply
 	err      error
 }
 
@@ -145,12 +152,14 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 		if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
 			return nil, result.err
 		}
-		reply := &peerReply[Reply]{CoverageVersion: result.coverage.version}
+		reply := &peerReply[Reply]{CoverageVersions: result.coverage.getVersions()}
 		if result.err == nil {
 			reply.Reply = result.reply
 		}
-		if request.CoverageVersion != reply.CoverageVersion {
-			reply.Coverage = result.coverage.encoded
+		for i, part := range result.coverage {
+			if request.CoverageVersions[i] != part.version {
+				reply.Coverage[i] = part.encoded
+			}
 		}
 		return reply, nil
 	})
@@ -161,11 +170,11 @@ func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, loca
 	envelope := peerRequest[Request]{IdentityHash: local.identityHash, Request: request}
 	covered := target.coverage.Load()
 	if covered != nil {
-		envelope.CoverageVersion = covered.version
+		envelope.CoverageVersions = covered.getVersions()
 	}
 	reply, err := transport.Call[peerRequest[Request], peerReply[Reply]](ctx, r.httpClient, target.Address, o.getProcedure(), &envelope)
-	if err == nil && (covered == nil || reply.CoverageVersion != covered.version) {
-		if covered, err = parseCoverage(reply.Coverage, local.segmentSize); err == nil {
+	if err == nil && (covered == nil || reply.CoverageVersions != envelope.CoverageVersions) {
+		if covered, err = covered.update(reply.CoverageVersions, reply.Coverage, local.segmentSize); err == nil {
 			target.coverage.Store(covered)
 		}
 	}

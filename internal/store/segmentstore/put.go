@@ -87,7 +87,7 @@ func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, 
 	}
 	reader, err := segment.Open(file, sizeBytes)
 	if err == nil {
-		run, err = reader.ReadIndexRun()
+		run, err = reader.BuildIndexRun()
 	}
 	if err == nil {
 		err = file.Sync()
@@ -111,7 +111,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 		// The whole file is checked, since the sender drops its intact copy after the acknowledgement.
 		heldReceipt, err := s.validate(held, io.Discard)
 		switch {
-		case errors.Is(err, ErrNotHeld): // it was damaged and is discarded
+		case errors.Is(err, ErrNotHeld): // it was damaged and is quarantined
 		case err != nil:
 			return false, diskError{err}
 		case !heldReceipt.Equal(receipt):
@@ -133,7 +133,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 		err = s.index.Add(added.id, run)
 	}
 	if err != nil {
-		_ = s.options.FS.Remove(path) // if it remains, it is a complete segment
+		_ = s.options.FS.Rename(path, temporaryPath) // if it remains, it is a complete segment
 		return false, diskError{err}
 	}
 	s.mutex.Lock()

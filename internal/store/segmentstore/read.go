@@ -1,11 +1,8 @@
 package segmentstore
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"syscall"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
@@ -28,10 +25,9 @@ func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) 
 			err = read(opened.reader)
 			opened.release()
 		}
-		if !isDamage(err) {
-			return err
+		if result := s.handleReadError(held, err); !isDamage(err) {
+			return result
 		}
-		_ = s.discard(held, err) // reported as a problem
 	}
 }
 
@@ -54,7 +50,7 @@ func (s *Store) validate(held *entry, output io.Writer) (receipt *chain.Receipt,
 		_, _, err := segment.CopyValidated(output, io.NewSectionReader(opened.file, 0, held.sizeBytes))
 		return err
 	})
-	return receipt, s.discardIfDamaged(held, err)
+	return receipt, s.handleReadError(held, err)
 }
 
 func (s *Store) acquireHandle(held *entry) (*handle, error) {
@@ -83,8 +79,10 @@ func (s *Store) readUncached(held *entry, read func(*handle) error) error {
 	return read(opened)
 }
 
-func (s *Store) openHandle(held *entry) (*handle, error) {
-	file, err := s.options.FS.Open(s.getPath(held))
+func (s *Store) openHandle(held *entry) (*handle, error) { return s.openFile(s.getPath(held), held) }
+
+func (s *Store) openFile(path string, held *entry) (*handle, error) {
+	file, err := s.options.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -105,32 +103,4 @@ func (s *Store) openHandle(held *entry) (*handle, error) {
 		return nil, err
 	}
 	return opened, nil
-}
-
-// isDamage tells a lost file from a transient error, such as too many open files.
-func isDamage(err error) bool {
-	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-}
-
-// damageError reports a segment that a read found damaged. It matches ErrNotHeld.
-type damageError struct{ message string }
-
-func (e *damageError) Error() string { return e.message }
-func (e *damageError) Unwrap() error { return ErrNotHeld }
-
-// discard returns a damageError, or ErrNotHeld if the segment was removed before.
-func (s *Store) discard(held *entry, cause error) error {
-	if !s.remove(held) {
-		return ErrNotHeld
-	}
-	err := &damageError{fmt.Sprintf("segment %s is damaged on the local disk and was discarded: %s: %v", held.id.Range, s.getPath(held), cause)}
-	s.reportProblem(&held.id.Range, err)
-	return err
-}
-
-func (s *Store) discardIfDamaged(held *entry, err error) error {
-	if isDamage(err) {
-		return s.discard(held, err)
-	}
-	return err
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -43,7 +44,7 @@ func (w rateLimitedSink) Write(data []byte) (int, error) {
 }
 
 // ScrubSegments verifies the checksums of every segment once, at the pace of
-// sink, and discards the damaged ones. It starts at a random segment,
+// sink, and quarantines the damaged ones. It starts at a random segment,
 // so that a store that restarts often still reaches all of them.
 func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 	fileCost := make([]byte, fileCostBytes)
@@ -53,7 +54,7 @@ func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 		if _, err := sink.Write(fileCost); err != nil {
 			return
 		}
-		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && ctx.Err() == nil {
+		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && !errors.Is(err, syscall.EIO) && ctx.Err() == nil {
 			s.reportProblem(&held.id.Range, fmt.Errorf("scrub segment: %w", err))
 		}
 	}
@@ -64,8 +65,9 @@ func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 	return s.index.Scrub(ctx, sink)
 }
 
-// DiscardMissing discards the segments whose files were deleted. It reads only the directory.
-func (s *Store) DiscardMissing() {
+// ReconcileDirectory removes the segments whose files were deleted, and adds those
+// whose files have returned, as after a remount. Otherwise it reads only the directory.
+func (s *Store) ReconcileDirectory(ctx context.Context) {
 	entries := s.listEntries()
 	names, err := s.options.FS.List(s.segmentDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -78,7 +80,13 @@ func (s *Store) DiscardMissing() {
 	slices.Sort(names)
 	for _, held := range entries {
 		if _, isPresent := slices.BinarySearch(names, held.getName()); !isPresent {
-			_ = s.discardIfDamaged(held, s.readUncached(held, func(*handle) error { return nil }))
+			_ = s.handleReadError(held, s.readUncached(held, func(*handle) error { return nil }))
+		}
+	}
+	for _, name := range names {
+		// A file that is being published or removed is found here too; adoptFile then changes nothing.
+		if file, isSegment := parseName(name); isSegment && s.findExact(file.id.Range) == nil && ctx.Err() == nil {
+			_ = s.adoptFile(ctx, s.getPath(file), file) // The next call tries again.
 		}
 	}
 }
@@ -91,7 +99,7 @@ type Check struct {
 }
 
 // CheckSegments reopens each segment that intersects within, recomputes all its
-// checksums and hashes, and discards it if it is damaged.
+// checksums and hashes, and quarantines it if it is damaged.
 func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check, error) {
 	entries := slices.DeleteFunc(s.listEntries(), func(held *entry) bool {
 		return held.id.Range.Last < within.First || within.Last < held.id.Range.First
@@ -105,7 +113,7 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 				return err
 			}
 			var receipt *chain.Receipt
-			err := s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error {
+			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				receipt = &opened.reader.Info().Receipt
 				return opened.reader.CheckContent(ctx)
 			}))

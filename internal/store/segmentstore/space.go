@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -20,7 +21,7 @@ const (
 // Space is the condition of the disk.
 type Space struct {
 	FreeBytes uint64
-	// FullError, while not nil, is the error of every Put. It matches storeclient.ErrDiskFull.
+	// FullError, while not nil, is the error of every Put. It matches storeclient.ErrDiskFull or vfs.ErrBlocked.
 	FullError error
 	FullSince time.Time
 }
@@ -36,6 +37,12 @@ type spaceState struct {
 // again once the segment that did not fit would.
 func (s *Store) GetSpace() Space {
 	freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
+	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched {
+		if since, blockage := watchdog.GetBlockage(); blockage != nil {
+			return Space{FreeBytes: freeBytes, FullSince: since,
+				FullError: fmt.Errorf("the disk of %s does not respond, and uploads resume once it does: %w", s.options.Directory, blockage)}
+		}
+	}
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
 	if err == nil && freeBytes >= s.space.requiredBytes && time.Since(s.space.fullSince) >= minFullDuration {

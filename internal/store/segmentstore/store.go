@@ -1,6 +1,6 @@
 // Package segmentstore keeps the segments of one store on its disk, with their
 // merged index. It publishes a segment only when it is validated, durable and
-// searchable, and discards a segment as soon as a read finds it damaged.
+// searchable, and quarantines a segment as soon as a read finds it damaged.
 //
 // A file name holds the segment's range, ID and size, so Open reads one
 // directory and no segment.
@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
@@ -44,7 +45,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string // the store's directory
 	Identity  protocol.Identity
-	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512.
+	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
+	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
 	// ReportProblem receives each fault of the local disk. It must not block.
 	ReportProblem func(protocol.Problem)
@@ -80,6 +82,9 @@ type Store struct {
 	segmentDirectory string
 	index            *index.Index
 	directorySync    *groupSync
+	// A segment cannot be removed from an index that is still opening, so until isOpen its error is kept.
+	isOpen     atomic.Bool
+	openErrors sync.Map
 	// directoryMutex is held to create or rename a file. The kernel serializes
 	// these too, but its waiters spin.
 	directoryMutex sync.Mutex
@@ -88,6 +93,7 @@ type Store struct {
 	rangeMutexes [1024]sync.Mutex
 	handles      *handleCache
 	space        spaceState
+	suspects     suspects
 
 	mutex        sync.RWMutex
 	entries      map[int][]*entry // by aligned range, longest first
@@ -103,50 +109,50 @@ func Open(options Options) (*Store, error) {
 		options:          options,
 		networkID:        archive.ComputeNetworkID(options.Identity.Passphrase),
 		segmentDirectory: filepath.Join(options.Directory, segmentDirectoryName),
-		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)),
+		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(int(machine.GetDescriptorLimit())/4, 1)))),
 		entries:          map[int][]*entry{},
 	}
 	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
 	ids, err := s.loadEntries()
+	if err == nil {
+		err = s.loadQuarantine()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open segments in %s: %w", s.segmentDirectory, err)
 	}
-	// A segment cannot be discarded from an index that is still opening.
-	var isOpen atomic.Bool
-	var unreadable sync.Map
 	s.index, err = index.Open(index.Options{
-		FS: options.FS, Directory: filepath.Join(options.Directory, indexDirectoryName),
+		FS: options.FS, Directory: filepath.Join(options.Directory, indexDirectoryName), LoadRun: s.buildRun,
 		ReportDamage: func(err error) {
 			s.reportProblem(nil, fmt.Errorf("index file is damaged and is being rebuilt: %w", err))
-		},
-		LoadRun: func(id index.SegmentID) (run []byte, err error) {
-			held := s.findExact(id.Range)
-			if held == nil || held.id != id {
-				return nil, ErrNotHeld
-			}
-			err = s.readUncached(held, func(h *handle) (err error) {
-				run, err = h.reader.ReadIndexRun()
-				return err
-			})
-			if isOpen.Load() {
-				return run, s.discardIfDamaged(held, err)
-			}
-			if err != nil {
-				unreadable.Store(held, err)
-			}
-			return run, err
 		},
 	}, ids)
 	if err != nil {
 		return nil, err
 	}
-	isOpen.Store(true)
-	for held, cause := range unreadable.Range {
-		if err := s.discardIfDamaged(held.(*entry), cause.(error)); !errors.Is(err, ErrNotHeld) {
-			return nil, errors.Join(err, s.Close())
-		}
+	s.isOpen.Store(true)
+	for held, cause := range s.openErrors.Range {
+		_ = s.handleReadError(held.(*entry), cause.(error)) // It reports the problem, and the index tries again.
 	}
 	return s, nil
+}
+
+// buildRun implements index.Options.LoadRun.
+func (s *Store) buildRun(id index.SegmentID) (run []byte, err error) {
+	held := s.findExact(id.Range)
+	if held == nil || held.id != id {
+		return nil, ErrNotHeld
+	}
+	err = s.readUncached(held, func(opened *handle) (err error) {
+		run, err = opened.reader.BuildIndexRun()
+		return err
+	})
+	if s.isOpen.Load() {
+		return run, s.handleReadError(held, err)
+	}
+	if err != nil {
+		s.openErrors.Store(held, err)
+	}
+	return run, err
 }
 
 func (s *Store) loadEntries() ([]index.SegmentID, error) {
@@ -240,12 +246,12 @@ func (s *Store) Holds(ledgers chain.Range) bool { return s.findExact(ledgers) !=
 // reappears after a power loss is in the next inventory.
 func (s *Store) Delete(ledgers chain.Range) {
 	if held := s.findExact(ledgers); held != nil {
-		s.remove(held)
+		s.remove(held, s.options.FS.Remove)
 	}
 }
 
-// remove reports whether held was still a member.
-func (s *Store) remove(held *entry) bool {
+// remove calls dispose with the path of held, and reports whether held was still a member.
+func (s *Store) remove(held *entry, dispose func(path string) error) bool {
 	rangeMutex := s.getRangeMutex(held.id.Range)
 	rangeMutex.Lock()
 	defer rangeMutex.Unlock()
@@ -263,8 +269,8 @@ func (s *Store) remove(held *entry) bool {
 	s.subscription.add(protocol.SegmentChange{Removed: held.id.Range})
 	s.mutex.Unlock()
 	s.handles.remove(held)
-	if err := s.options.FS.Remove(s.getPath(held)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.reportProblem(&held.id.Range, fmt.Errorf("delete segment: %w", err))
+	if err := dispose(s.getPath(held)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reportProblem(&held.id.Range, fmt.Errorf("remove segment: %w", err))
 	}
 	return true
 }
@@ -272,10 +278,10 @@ func (s *Store) remove(held *entry) bool {
 // insertEntry requires the mutex, or exclusive access.
 func (s *Store) insertEntry(added *entry) {
 	key := s.options.Identity.SegmentSize.Index(added.id.Range.First)
-	position, _ := slices.BinarySearchFunc(s.entries[key], added, func(a, b *entry) int {
+	insertionIndex, _ := slices.BinarySearchFunc(s.entries[key], added, func(a, b *entry) int {
 		return cmp.Compare(b.id.Range.Count(), a.id.Range.Count())
 	})
-	s.entries[key] = slices.Insert(s.entries[key], position, added)
+	s.entries[key] = slices.Insert(s.entries[key], insertionIndex, added)
 	s.segmentCount++
 	s.storedBytes += added.sizeBytes
 }
@@ -327,5 +333,8 @@ func (s *Store) getRangeMutex(ledgers chain.Range) *sync.Mutex {
 }
 
 func (s *Store) reportProblem(ledgers *chain.Range, err error) {
+	if errors.Is(err, vfs.ErrBlocked) {
+		return // GetSpace reports it for as long as it lasts.
+	}
 	s.options.ReportProblem(protocol.Problem{Party: protocol.PartyLocalDisk, Message: err.Error(), Range: ledgers, Time: time.Now()})
 }

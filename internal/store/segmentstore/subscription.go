@@ -111,7 +111,7 @@ func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error)
 	group.SetLimit(inventoryConcurrency)
 	for i, held := range entries {
 		group.Go(func() error {
-			err := s.discardIfDamaged(held, s.readUncached(held, func(opened *handle) error {
+			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				changes[i].Receipt = &opened.reader.Info().Receipt
 				return nil
 			}))

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"ledgersync/internal/storage/vfs"
@@ -38,6 +39,7 @@ type FS struct {
 	writeLimit    int // negative: unlimited
 	powerLost     bool
 	openFileCount int
+	fault         atomic.Pointer[func(operation, path string) error]
 }
 
 // New returns an empty file system.
@@ -63,6 +65,10 @@ func (m *FS) CutPowerAfter(writeCount int) {
 	defer m.mutex.Unlock()
 	m.writeLimit = m.writeCount + writeCount
 }
+
+// SetFault makes each operation, such as "read" or "sync", first call fault, which
+// may block. If it returns an error, the operation fails with that. nil ends the fault.
+func (m *FS) SetFault(fault func(operation, path string) error) { m.fault.Store(&fault) }
 
 // HasLostPower reports whether the power is cut.
 func (m *FS) HasLostPower() bool {
@@ -118,6 +124,11 @@ func (m *FS) Reboot(random *rand.Rand) *FS {
 
 // run executes action under the mutex, unless the power is cut.
 func (m *FS) run(operation, path string, modifies bool, action func() error) error {
+	if fault := m.fault.Load(); fault != nil && *fault != nil {
+		if err := (*fault)(operation, path); err != nil {
+			return &fs.PathError{Op: operation, Path: path, Err: err}
+		}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if modifies && m.writeCount == m.writeLimit {

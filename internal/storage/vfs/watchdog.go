@@ -1,0 +1,240 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+)
+
+const (
+	// busyTimeoutFactor multiplies the timeout of an operation while other syncs complete.
+	busyTimeoutFactor = 4
+	// slowDiskDuration is how long a raised timeout lasts after the last slow operation.
+	slowDiskDuration = time.Minute
+	// cleanupTimeout bounds a removal on a disk that is known to be blocked.
+	cleanupTimeout = 100 * time.Millisecond
+)
+
+// ErrBlocked reports a disk on which a modification does not return.
+var ErrBlocked = errors.New("disk is blocked")
+
+// Watchdog is an FS whose modifications fail with ErrBlocked instead of waiting for a
+// disk that does not respond. Such an operation has an unknown outcome. Until it returns,
+// later ones fail at once, so none is reordered with it. If it does return, the disk is
+// only slow, and the timeout becomes twice its duration so that a retry succeeds.
+type Watchdog struct {
+	FS
+
+	mutex        sync.Mutex
+	timeout      time.Duration // zero: disabled
+	slowDuration time.Duration // of the longest recent operation that exceeded timeout
+	slowTime     time.Time
+	syncTime     time.Time // when the last sync completed
+	blockedCount int
+	blockedError error
+	blockedSince time.Time
+}
+
+// NewWatchdog returns a Watchdog that waits without a limit until SetTimeout.
+func NewWatchdog(fileSystem FS) *Watchdog { return &Watchdog{FS: fileSystem} }
+
+// SetTimeout sets how long a modification may take while no sync completes.
+func (w *Watchdog) SetTimeout(timeout time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.timeout = timeout
+}
+
+// GetBlockage returns the error with which modifications fail at present, or nil, and since when.
+func (w *Watchdog) GetBlockage() (since time.Time, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.blockedSince, w.blockedError
+}
+
+// watchedCall is one modification. Its fields are guarded by Watchdog.mutex.
+type watchedCall struct {
+	operation, path     string
+	start               time.Time
+	isDone, isAbandoned bool
+}
+
+func (w *Watchdog) run(operation, path string, action func() error) error {
+	w.mutex.Lock()
+	timeout, blockedError := w.timeout, w.blockedError
+	w.mutex.Unlock()
+	switch {
+	case timeout == 0:
+		return action()
+	case blockedError != nil && operation != "remove":
+		return blockedError
+	case blockedError != nil: // The callers that have failed remove their temporary files.
+		timeout = cleanupTimeout
+	}
+	call, result := &watchedCall{operation: operation, path: path, start: time.Now()}, make(chan error, 1)
+	go func() {
+		err := action()
+		w.finishCall(call)
+		result <- err
+	}()
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-timer.C:
+		}
+		remaining, err := w.checkCall(call)
+		if err != nil {
+			return err
+		}
+		timer.Reset(remaining)
+	}
+}
+
+// checkCall abandons call if its time is up, and otherwise returns when to check again.
+func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	timeout := w.timeout
+	if time.Since(w.slowTime) < slowDiskDuration {
+		timeout = max(timeout, 2*w.slowDuration)
+	}
+	elapsed := time.Since(call.start)
+	remaining := min(timeout-min(elapsed, time.Since(w.syncTime)), busyTimeoutFactor*timeout-elapsed)
+	if call.isDone || (remaining > 0 && w.blockedError == nil) {
+		return max(remaining, time.Millisecond), nil
+	}
+	call.isAbandoned = true
+	if w.blockedCount++; w.blockedCount == 1 {
+		w.blockedSince = call.start
+		w.blockedError = &fs.PathError{Op: call.operation, Path: call.path, Err: fmt.Errorf("%w: no response for %v", ErrBlocked, elapsed.Round(time.Second/10))}
+	}
+	return 0, w.blockedError
+}
+
+func (w *Watchdog) finishCall(call *watchedCall) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	if call.isDone = true; call.operation == "sync" {
+		w.syncTime = now
+	}
+	if duration := now.Sub(call.start); duration > w.timeout {
+		if now.Sub(w.slowTime) >= slowDiskDuration {
+			w.slowDuration = 0
+		}
+		w.slowDuration, w.slowTime = max(w.slowDuration, duration), now
+	}
+	if call.isAbandoned {
+		if w.blockedCount--; w.blockedCount == 0 {
+			w.blockedError = nil
+		}
+	}
+}
+
+func (w *Watchdog) openFile(path string, open func(string) (File, error)) (File, error) {
+	opened := make(chan File, 1)
+	err := w.run("open", path, func() error {
+		file, err := open(path)
+		if err == nil {
+			opened <- file // If the call was abandoned, the finalizer of os.File closes it.
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &watchedFile{File: <-opened, watchdog: w, path: path}, nil
+}
+
+// Create implements FS.
+func (w *Watchdog) Create(path string) (File, error) { return w.openFile(path, w.FS.Create) }
+
+// OpenReadWrite implements FS.
+func (w *Watchdog) OpenReadWrite(path string) (File, error) {
+	return w.openFile(path, w.FS.OpenReadWrite)
+}
+
+// Rename implements FS.
+func (w *Watchdog) Rename(oldPath, newPath string) error {
+	return w.run("rename", oldPath, func() error { return w.FS.Rename(oldPath, newPath) })
+}
+
+// Remove implements FS.
+func (w *Watchdog) Remove(path string) error {
+	return w.run("remove", path, func() error { return w.FS.Remove(path) })
+}
+
+// MkdirAll implements FS.
+func (w *Watchdog) MkdirAll(path string) error {
+	return w.run("mkdir", path, func() error { return w.FS.MkdirAll(path) })
+}
+
+// SyncDirectory implements FS.
+func (w *Watchdog) SyncDirectory(directory string) error {
+	return w.run("sync", directory, func() error { return w.FS.SyncDirectory(directory) })
+}
+
+// watchedFile is a writable file of a Watchdog. An abandoned write may store other
+// bytes than the caller passed, so a file must be discarded or carry checksums.
+type watchedFile struct {
+	File
+	watchdog *Watchdog
+	path     string
+	// inUse is read-locked by each system call, so that Close does not free the descriptor of an abandoned one.
+	inUse sync.RWMutex
+}
+
+func (f *watchedFile) run(operation string, action func() (int, error)) (int, error) {
+	var byteCount int
+	err := f.watchdog.run(operation, f.path, func() (err error) {
+		f.inUse.RLock()
+		defer f.inUse.RUnlock()
+		byteCount, err = action()
+		return err
+	})
+	if errors.Is(err, ErrBlocked) {
+		return 0, err
+	}
+	return byteCount, err
+}
+
+func (f *watchedFile) Write(data []byte) (int, error) {
+	return f.run("write", func() (int, error) { return f.File.Write(data) })
+}
+
+func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.run("write", func() (int, error) { return f.File.WriteAt(data, offset) })
+}
+
+func (f *watchedFile) Sync() error {
+	_, err := f.run("sync", func() (int, error) { return 0, f.File.Sync() })
+	return err
+}
+
+func (f *watchedFile) Close() error {
+	if f.inUse.TryLock() {
+		defer f.inUse.Unlock()
+		return f.File.Close()
+	}
+	go func() {
+		f.inUse.Lock()
+		defer f.inUse.Unlock()
+		_ = f.File.Close() // The caller has the error of the abandoned call.
+	}()
+	return nil
+}
+
+// watchedWriter is a writer of the file within a watchedFile.
+type watchedWriter struct {
+	file  *watchedFile
+	write func([]byte) (int, error)
+}
+
+func (w watchedWriter) Write(data []byte) (int, error) {
+	return w.file.run("write", func() (int, error) { return w.write(data) })
+}

@@ -1,0 +1,193 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+)
+
+// A copy that fails a check leaves the inventory, so that it is replaced, but its
+// file moves to the quarantine directory. It is deleted from there only when a verified
+// replacement is durable, and it returns to the inventory if it passes a later check.
+const (
+	quarantineDirectoryName = "quarantine"
+	// unreadableTimeout is how long the reads of a segment fail before it is replaced.
+	unreadableTimeout = time.Minute
+)
+
+// suspects holds the segments whose reads have failed.
+type suspects struct {
+	mutex sync.Mutex
+	// failingSince holds the members that gave an I/O error and no complete read since.
+	failingSince map[*entry]time.Time
+	// quarantined holds the files of the quarantine directory by name.
+	quarantined map[string]*quarantinedFile
+}
+
+type quarantinedFile struct {
+	*entry
+	since, nextCheck time.Time
+}
+
+// isDamage tells wrong or deleted content from a failed read, which may succeed later.
+func isDamage(err error) bool {
+	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// damageError reports a segment that a read found damaged. It matches ErrNotHeld.
+type damageError struct{ message string }
+
+func (e *damageError) Error() string { return e.message }
+func (e *damageError) Unwrap() error { return ErrNotHeld }
+
+// handleReadError returns err, the result of a read of held, unless it shows damage. Then
+// it quarantines held and returns a damageError, or ErrNotHeld if held was removed before.
+func (s *Store) handleReadError(held *entry, err error) error {
+	if isDamage(err) {
+		return s.quarantine(held, err)
+	}
+	if errors.Is(err, syscall.EIO) {
+		s.suspects.mutex.Lock()
+		isFirst := len(s.suspects.failingSince) == 0
+		if _, isKnown := s.suspects.failingSince[held]; !isKnown {
+			s.suspects.failingSince[held] = time.Now()
+		}
+		s.suspects.mutex.Unlock()
+		if isFirst {
+			s.reportProblem(nil, fmt.Errorf("reads of the local disk fail, and no file was removed: %w", err))
+		}
+	}
+	return err
+}
+
+func (s *Store) getQuarantinePath(name string) string {
+	return filepath.Join(s.options.Directory, quarantineDirectoryName, name)
+}
+
+func (s *Store) quarantine(held *entry, cause error) error {
+	isRemoved := s.remove(held, func(path string) error {
+		name := held.getName()
+		err := s.options.FS.MkdirAll(s.getQuarantinePath(""))
+		if err == nil {
+			err = s.options.FS.Rename(path, s.getQuarantinePath(name))
+		}
+		if err == nil {
+			s.suspects.mutex.Lock()
+			defer s.suspects.mutex.Unlock()
+			s.suspects.quarantined[name] = &quarantinedFile{entry: held, since: time.Now()}
+		}
+		return err
+	})
+	if !isRemoved {
+		return ErrNotHeld
+	}
+	err := &damageError{fmt.Sprintf("segment %s is damaged on the local disk and is being replaced: %s: %v", held.id.Range, s.getPath(held), cause)}
+	s.reportProblem(&held.id.Range, err)
+	return err
+}
+
+func (s *Store) loadQuarantine() error {
+	s.suspects.failingSince, s.suspects.quarantined = map[*entry]time.Time{}, map[string]*quarantinedFile{}
+	names, err := s.options.FS.List(s.getQuarantinePath(""))
+	for _, name := range names {
+		if parsed, isSegment := parseName(name); isSegment {
+			s.suspects.quarantined[name] = &quarantinedFile{entry: parsed, since: time.Now()}
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// RecheckSuspects rereads the segments whose reads have failed. isReplaced reports
+// whether verified copies of a range are durable on enough stores.
+func (s *Store) RecheckSuspects(ctx context.Context, isReplaced func(chain.Range) bool) {
+	s.suspects.mutex.Lock()
+	failing, quarantined := maps.Clone(s.suspects.failingSince), slices.Collect(maps.Values(s.suspects.quarantined))
+	s.suspects.mutex.Unlock()
+	for held, since := range failing {
+		if ctx.Err() != nil {
+			return
+		}
+		_, err := s.validate(held, io.Discard)
+		if errors.Is(err, syscall.EIO) && time.Since(since) > unreadableTimeout {
+			err = s.quarantine(held, err)
+		}
+		if err == nil || errors.Is(err, ErrNotHeld) {
+			s.suspects.mutex.Lock()
+			delete(s.suspects.failingSince, held)
+			s.suspects.mutex.Unlock()
+		}
+	}
+	for _, file := range quarantined {
+		if ctx.Err() != nil || time.Now().Before(file.nextCheck) {
+			continue
+		}
+		file.nextCheck = time.Now().Add(min(time.Since(file.since)/4, unreadableTimeout))
+		s.recheckQuarantined(ctx, file.entry, isReplaced)
+	}
+}
+
+func (s *Store) recheckQuarantined(ctx context.Context, file *entry, isReplaced func(chain.Range) bool) {
+	name, ledgers := file.getName(), file.id.Range
+	path := s.getQuarantinePath(name)
+	err := s.adoptFile(ctx, path, file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !s.holdsIntactCopy(ledgers) && !isReplaced(ledgers) {
+		return
+	}
+	rangeMutex := s.getRangeMutex(ledgers)
+	rangeMutex.Lock()
+	defer rangeMutex.Unlock()
+	s.suspects.mutex.Lock()
+	current := s.suspects.quarantined[name]
+	isCurrent := current != nil && current.entry == file // otherwise the replacement has failed too
+	if isCurrent {
+		delete(s.suspects.quarantined, name)
+	}
+	s.suspects.mutex.Unlock()
+	if isCurrent {
+		_ = s.options.FS.Remove(path) // otherwise the next Open lists it again
+	}
+}
+
+func (s *Store) holdsIntactCopy(ledgers chain.Range) bool {
+	held := s.find(ledgers.First, func(held chain.Range) bool { return held.Covers(ledgers) })
+	if held == nil {
+		return false
+	}
+	_, err := s.validate(held, io.Discard)
+	return err == nil
+}
+
+// adoptFile adds the segment file at path, which is not a member, if it passes every check.
+// It also returns nil if the store holds an intact copy already.
+func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
+	opened, err := s.openFile(path, file)
+	if err != nil {
+		return err
+	}
+	defer opened.release()
+	if err := s.checkIdentity(opened.reader.Info()); err != nil {
+		return err
+	}
+	if err := opened.reader.CheckContent(ctx); err != nil {
+		return err
+	}
+	run, err := opened.reader.BuildIndexRun()
+	if err == nil {
+		_, err = s.publish(path, &opened.reader.Info().Receipt, new(*file), run)
+	}
+	return err
+}
