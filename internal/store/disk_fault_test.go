@@ -93,6 +93,7 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	t.Parallel()
 	source := newChain(t, 3)
 	s, fileSystem := startScrubbedStore(t, source)
+	s.publish(&protocol.StoreCommand{Stores: listStores(s, s.cluster.startStore(newMemoryOptions("peer"))), Publish: &protocol.Record{Epoch: 1}})
 	isResumed := make(chan struct{})
 	fileSystem.SetFault(func(operation, _ string) error {
 		if operation == "sync" {
@@ -107,7 +108,7 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 		t.Fatalf("expected a blocked disk, actual %v", err)
 	}
 	s.waitForDiskProblem("the disk of /store does not respond")
-	if view := s.getView(); !view.lastReport.DiskFull || view.record.Epoch != 0 {
+	if view := s.getView(); !view.lastReport.DiskFull || view.record.Epoch != 1 {
 		t.Errorf("expected an unwritable store without an acknowledgement, actual %+v", view.lastReport)
 	}
 	requireLedger(t, s, source, 100)

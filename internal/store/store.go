@@ -156,7 +156,7 @@ func run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	watchdog.SetTimeout(diskTimeout) // Until now nothing has waited for this store.
+	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })

@@ -1,5 +1,10 @@
 package index
 
+import "errors"
+
+// errNewerRules reports an intact run of a later release, whose keys this one may not be able to decode.
+var errNewerRules = errors.New("index run has newer key rules")
+
 // HasStableRules reports whether every KeyRulesVersion indexes k alike. An outdated
 // run answers for such a key until it is rebuilt; for any other key it covers nothing.
 func (k Key) HasStableRules() bool {

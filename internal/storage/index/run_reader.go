@@ -44,7 +44,7 @@ func openRun(source io.ReaderAt, sizeBytes int64) (*runReader, []SegmentID, erro
 		return nil, nil, newCorruptionError("magic %q, expected %q", magic, runMagic)
 	}
 	if reader.rulesVersion = byteOrder.Uint32(trailer[4:]); reader.rulesVersion > KeyRulesVersion {
-		return nil, nil, fmt.Errorf("run has key rules of version %d, expected at most %d", reader.rulesVersion, KeyRulesVersion)
+		return nil, nil, fmt.Errorf("%w: version %d, expected at most %d", errNewerRules, reader.rulesVersion, KeyRulesVersion)
 	}
 	partitionCount, segmentCount := int(byteOrder.Uint32(trailer[8:])), int(byteOrder.Uint32(trailer[12:]))
 	directoryBytes := partitionCount*partitionRowBytes + segmentCount*segmentRowBytes + checksumBytes

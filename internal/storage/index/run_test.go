@@ -113,7 +113,7 @@ func FuzzRun(f *testing.F) {
 			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
 				snapshot.collectNewest(newRun(reader, nil), getTrustLinePrefix(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
-		if err != nil && !errors.Is(err, ErrCorrupt) {
+		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errNewerRules) {
 			t.Fatalf("unclassified error: %v", err)
 		}
 	})

@@ -29,6 +29,7 @@ type Watchdog struct {
 
 	mutex        sync.Mutex
 	timeout      time.Duration // zero: disabled
+	shouldFail   func() bool
 	slowDuration time.Duration // of the longest recent operation that exceeded timeout
 	slowTime     time.Time
 	syncTime     time.Time // when the last sync completed
@@ -40,11 +41,12 @@ type Watchdog struct {
 // NewWatchdog returns a Watchdog that waits without a limit until SetTimeout.
 func NewWatchdog(fileSystem FS) *Watchdog { return &Watchdog{FS: fileSystem} }
 
-// SetTimeout sets how long a modification may take while no sync completes.
-func (w *Watchdog) SetTimeout(timeout time.Duration) {
+// SetTimeout sets how long a modification may take while no sync completes. While
+// shouldFail returns false, a blockage shows only in GetBlockage and callers keep waiting.
+func (w *Watchdog) SetTimeout(timeout time.Duration, shouldFail func() bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.timeout = timeout
+	w.timeout, w.shouldFail = timeout, shouldFail
 }
 
 // GetBlockage returns the error with which modifications fail at present, or nil, and since when.
@@ -56,21 +58,22 @@ func (w *Watchdog) GetBlockage() (since time.Time, err error) {
 
 // watchedCall is one modification. Its fields are guarded by Watchdog.mutex.
 type watchedCall struct {
-	operation, path     string
-	start               time.Time
-	isDone, isAbandoned bool
+	operation, path   string
+	start             time.Time
+	isDone, isOverdue bool
 }
 
 func (w *Watchdog) run(operation, path string, action func() error) error {
 	w.mutex.Lock()
-	timeout, blockedError := w.timeout, w.blockedError
+	timeout, blockedError, shouldFail := w.timeout, w.blockedError, w.shouldFail
 	w.mutex.Unlock()
 	switch {
 	case timeout == 0:
 		return action()
-	case blockedError != nil && operation != "remove":
+	case blockedError == nil || !shouldFail():
+	case operation != "remove":
 		return blockedError
-	case blockedError != nil: // The callers that have failed remove their temporary files.
+	default: // The callers that have failed remove their temporary files.
 		timeout = cleanupTimeout
 	}
 	call, result := &watchedCall{operation: operation, path: path, start: time.Now()}, make(chan error, 1)
@@ -88,14 +91,14 @@ func (w *Watchdog) run(operation, path string, action func() error) error {
 		case <-timer.C:
 		}
 		remaining, err := w.checkCall(call)
-		if err != nil {
+		if err != nil && shouldFail() {
 			return err
 		}
 		timer.Reset(remaining)
 	}
 }
 
-// checkCall abandons call if its time is up, and otherwise returns when to check again.
+// checkCall returns when to check call again, and an error if its time is up.
 func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -108,12 +111,15 @@ func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
 	if call.isDone || (remaining > 0 && w.blockedError == nil) {
 		return max(remaining, time.Millisecond), nil
 	}
-	call.isAbandoned = true
-	if w.blockedCount++; w.blockedCount == 1 {
+	if !call.isOverdue {
+		call.isOverdue = true
+		w.blockedCount++
+	}
+	if w.blockedError == nil {
 		w.blockedSince = call.start
 		w.blockedError = &fs.PathError{Op: call.operation, Path: call.path, Err: fmt.Errorf("%w: no response for %v", ErrBlocked, elapsed.Round(time.Second/10))}
 	}
-	return 0, w.blockedError
+	return w.timeout, w.blockedError
 }
 
 func (w *Watchdog) finishCall(call *watchedCall) {
@@ -129,7 +135,7 @@ func (w *Watchdog) finishCall(call *watchedCall) {
 		}
 		w.slowDuration, w.slowTime = max(w.slowDuration, duration), now
 	}
-	if call.isAbandoned {
+	if call.isOverdue {
 		if w.blockedCount--; w.blockedCount == 0 {
 			w.blockedError = nil
 		}
@@ -185,15 +191,28 @@ type watchedFile struct {
 	File
 	watchdog *Watchdog
 	path     string
-	// inUse is read-locked by each system call, so that Close does not free the descriptor of an abandoned one.
-	inUse sync.RWMutex
+	// callCount counts the system calls in progress. Close does not free the descriptor of an abandoned one.
+	mutex     sync.Mutex
+	callCount int
+	isClosed  bool
+}
+
+// addCalls closes the file once it is both closed and unused.
+func (f *watchedFile) addCalls(delta int, isClosing bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.callCount, f.isClosed = f.callCount+delta, f.isClosed || isClosing
+	if f.isClosed && f.callCount == 0 {
+		return f.File.Close()
+	}
+	return nil
 }
 
 func (f *watchedFile) run(operation string, action func() (int, error)) (int, error) {
 	var byteCount int
 	err := f.watchdog.run(operation, f.path, func() (err error) {
-		f.inUse.RLock()
-		defer f.inUse.RUnlock()
+		_ = f.addCalls(1, false) // An error of Close concerns only an abandoned call.
+		defer func() { _ = f.addCalls(-1, false) }()
 		byteCount, err = action()
 		return err
 	})
@@ -216,18 +235,7 @@ func (f *watchedFile) Sync() error {
 	return err
 }
 
-func (f *watchedFile) Close() error {
-	if f.inUse.TryLock() {
-		defer f.inUse.Unlock()
-		return f.File.Close()
-	}
-	go func() {
-		f.inUse.Lock()
-		defer f.inUse.Unlock()
-		_ = f.File.Close() // The caller has the error of the abandoned call.
-	}()
-	return nil
-}
+func (f *watchedFile) Close() error { return f.addCalls(0, true) }
 
 // watchedWriter is a writer of the file within a watchedFile.
 type watchedWriter struct {

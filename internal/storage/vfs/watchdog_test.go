@@ -23,7 +23,7 @@ func TestWatchdogFailsOnABlockedDiskAndAdaptsToASlowOne(t *testing.T) {
 				return nil
 			})
 			watchdog := vfs.NewWatchdog(fileSystem)
-			watchdog.SetTimeout(timeout)
+			watchdog.SetTimeout(timeout, func() bool { return true })
 			start := time.Now()
 			firstError, secondError := vfs.WriteFile(watchdog, "/first", []byte("content")), vfs.WriteFile(watchdog, "/second", nil)
 			_, blockage := watchdog.GetBlockage()

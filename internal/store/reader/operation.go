@@ -88,6 +88,9 @@ func (r *Reader) SetStores(stores []protocol.StoreInfo) {
 	r.peers.Store(&peers)
 }
 
+// HasPeers reports whether the cluster has another store.
+func (r *Reader) HasPeers() bool { return len(*r.peers.Load()) > 0 }
+
 // execution is the context of an operation on one store's own data.
 type execution struct {
 	ctx    context.Context
