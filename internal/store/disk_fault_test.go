@@ -23,6 +23,7 @@ func startScrubbedStore(t *testing.T, source *segmenttest.Chain) (*testStore, *m
 	s := newCluster(t).startStore(options)
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
 	s.send(&protocol.StoreCommand{Digests: computeDigests(source)})
+	s.waitForView("it has the digests", func(view *sessionView) bool { return view.lastReport.DigestCount > 0 })
 	s.cluster.watermark.Store(127)
 	return s, options.FS.(*memfs.FS)
 }
