@@ -28,5 +28,5 @@ of those bytes, and its bucket objects would have had to be forwarded too. That 
 | | Before | After |
 |---|---|---|
 | Rules | 7 | 1 |
-| Tuning constants | 22 | 2, and the size from which an upload needs credit |
-| Lines without tests | 470 | 200 |
+| Tuning constants | 20 | 3 |
+| Lines of the files that held them | 436 | 160, and about 50 in the upload handler |

@@ -151,3 +151,5 @@ The first three were fixed first, and the run still did not end. With the fourth
 
 `TestMirrorFaults/five_fast_mirrors_on_another_chain` expected a rejection from each fork. A hedge can win against a fork's only request, whose file is
 then rightly never judged; that is inferred from the one recorded failure, not reproduced. The good mirror now waits until each fork is rejected.
+
+With real processes, 6 workers at an emulated 25 ms a ledger followed a ledger every 20 ms. In eight samples over 70 s the lag was 165 to 429 ledgers once history was done.
