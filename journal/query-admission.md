@@ -19,5 +19,6 @@ Only the last was built. Two rules keep it fair. A request is admitted only if a
 lock out lookups. While requests wait, slowly read replies keep half of the budget and the newest beyond it are aborted. Aborting the
 oldest instead would let no slow reader ever finish.
 
-RPC pages are written item by item. An error after the first item ends the page, which is a valid reply with a cursor.
+RPC pages are written item by item. At first an error after the first item only ended the page, with a valid cursor. The fault scenarios
+`deleted-segment` and `one-way-store` refused those short pages, so an error is now an RPC error until 128 KiB are sent, and then aborts the reply.
 `TCP_NOTSENT_LOWAT` bounds the kernel's share, which a cgroup also counts.

@@ -201,7 +201,7 @@ func (h *Handler) writeRPCEvents(ctx context.Context, request *rpc.GetEventsRequ
 		return err
 	}
 	err = h.searchEvents(ctx, search, candidates, ledgers)
-	return page.finish(rpc.GetEventsResponse{
+	return page.finish(ctx, rpc.GetEventsResponse{
 		Events: []rpc.EventInfo{}, Cursor: search.cursor.String(),
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
 	}, err)

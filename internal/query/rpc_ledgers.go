@@ -131,7 +131,7 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 			break
 		}
 	}
-	return page.finish(rpc.GetLedgersResponse{
+	return page.finish(ctx, rpc.GetLedgersResponse{
 		Ledgers: []rpc.LedgerInfo{}, Cursor: strconv.Itoa(int(first) + page.itemCount - 1),
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
 	}, err)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 
 	"github.com/creachadair/jrpc2"
@@ -17,7 +18,7 @@ import (
 var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBlockBytes) }}
 
 // rpcPage streams the result of a paged method item by item. Once it has an item,
-// a failure or the request timeout only ends the page, whose cursor continues it.
+// the request timeout only ends the page, whose cursor continues it.
 // Write errors are ignored: they occur only if the client has gone, which ends the context.
 type rpcPage struct {
 	writer *replyWriter
@@ -30,6 +31,7 @@ type rpcPage struct {
 
 	buffered  *bufio.Writer // nil before the first item
 	itemCount int
+	hasSent   bool
 	object    bytes.Buffer
 }
 
@@ -39,10 +41,18 @@ type xdrField struct {
 	value []byte
 }
 
+// Write sends what buffered flushes.
+func (p *rpcPage) Write(data []byte) (int, error) {
+	if !p.hasSent {
+		p.hasSent = true
+		p.startResponse()
+	}
+	return p.writer.Write(data)
+}
+
 func (p *rpcPage) start() {
-	p.startResponse()
 	p.buffered = pageBuffers.Get().(*bufio.Writer)
-	p.buffered.Reset(p.writer)
+	p.buffered.Reset(p)
 	fmt.Fprintf(p.buffered, `{"jsonrpc":%q,"id":%s,"result":{%q:[`, jrpc2.Version, p.id, p.listName)
 }
 
@@ -67,13 +77,17 @@ func (p *rpcPage) addItem(ctx context.Context, object any, fields ...xdrField) b
 	return p.buffered.WriteByte('}') == nil && !p.limit.isReached() && ctx.Err() == nil
 }
 
-// finish writes the fields of envelope, the SDK's response, whose first field
-// is the list and is empty. It returns readErr only if the page has no item.
-func (p *rpcPage) finish(envelope any, readErr error) error {
+// finish writes the fields of envelope, the SDK's response, whose first field is the
+// list and is empty. It returns readErr if nothing was sent, and otherwise aborts the reply for it.
+func (p *rpcPage) finish(ctx context.Context, envelope any, readErr error) error {
+	switch {
+	case readErr == nil, p.itemCount > 0 && ctx.Err() != nil:
+	case p.hasSent:
+		panic(http.ErrAbortHandler)
+	default:
+		return readErr
+	}
 	if p.itemCount == 0 {
-		if readErr != nil {
-			return readErr
-		}
 		p.start()
 	}
 	encoded, _ := json.Marshal(envelope)

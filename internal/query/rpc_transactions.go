@@ -111,7 +111,7 @@ func (h *Handler) writeRPCTransactions(ctx context.Context, request *rpc.GetTran
 	if first <= watermark.Ledger {
 		cursor, err = h.writeTransactionItems(ctx, page, &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}, chain.Range{First: first, Last: min(first+maxScannedLedgers-1, watermark.Ledger)}, skipCount)
 	}
-	return page.finish(rpc.GetTransactionsResponse{
+	return page.finish(ctx, rpc.GetTransactionsResponse{
 		Transactions: []rpc.TransactionInfo{}, Cursor: cursor,
 		LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger,
 	}, err)

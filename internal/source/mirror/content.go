@@ -2,12 +2,18 @@ package mirror
 
 import (
 	"bufio"
+	"bytes"
+	"errors"
 	"io"
 
 	"ledgersync/internal/stellar/archive"
 )
 
-const gzipMagic = "\x1f\x8b"
+const (
+	gzipMagic = "\x1f\x8b"
+	// sniffBytes is the start of a reply in which an error page is recognized.
+	sniffBytes = 16
+)
 
 // readContent calls f.verify with the uncompressed form of content, the body of t.
 //
@@ -15,6 +21,14 @@ const gzipMagic = "\x1f\x8b"
 // compression or add a second layer. No record stream starts with the gzip
 // magic number, so the inflated bytes tell which.
 func (f *fetch) readContent(content io.Reader, t *transfer) error {
+	if !t.progress.response.isGzipEncoded {
+		buffered := bufio.NewReaderSize(content, sniffBytes)
+		// An error is sticky, so verify sees it.
+		if start, _ := buffered.Peek(sniffBytes); bytes.HasPrefix(bytes.TrimLeft(start, "\xef\xbb\xbf \t\r\n"), []byte("<")) {
+			return errors.New("the reply is an HTML or XML page, not the file")
+		}
+		content = buffered
+	}
 	isCompressed := f.File.Category != archive.CategoryHistory && f.object == nil
 	if t.progress.response.isGzipEncoded {
 		decoder := archive.NewDecompressor(content)

@@ -270,3 +270,14 @@ func FuzzNormalizeURL(f *testing.F) {
 		}
 	})
 }
+
+func TestErrorPageIsNamedAsSuch(t *testing.T) {
+	t.Parallel()
+	pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "\n<!doctype html><title>Maintenance</title>")
+	})))
+	failure := requireNoGoodCopy(t, newTestBucket(t, 1<<10).fetch(t, pool), protocol.AnswerInvalid)
+	if reason := failure.Answers[0].Reason; !strings.Contains(reason, "HTML") {
+		t.Errorf("expected a reason that names HTML, actual %q", reason)
+	}
+}
