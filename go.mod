@@ -28,7 +28,11 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/aws/aws-sdk-go-v2/service/signin v1.14.3 // indirect
+require (
+	github.com/aws/aws-sdk-go-v2/service/signin v1.14.3 // indirect
+	github.com/go-chi/chi v4.1.2+incompatible // indirect
+	github.com/gorilla/schema v1.4.1 // indirect
+)
 
 require (
 	cel.dev/expr v0.25.2 // indirect
@@ -114,7 +118,7 @@ require (
 	github.com/stretchr/objx v0.5.3 // indirect
 	github.com/stretchr/testify v1.12.1 // indirect
 	github.com/x448/float16 v0.8.4 // indirect
-	github.com/xdrpp/goxdr v0.1.1 // indirect
+	github.com/xdrpp/goxdr v0.1.1
 	github.com/xiang90/probing v0.0.0-20221125231312-a49e3df8f510 // indirect
 	go.etcd.io/bbolt v1.5.0
 	go.etcd.io/etcd/api/v3 v3.7.4

@@ -2,14 +2,16 @@ package query
 
 import (
 	"context"
-	"fmt"
+	"encoding/binary"
 	"net/http"
+	"net/url"
 
-	"github.com/stellar/go-stellar-sdk/amount"
 	"github.com/stellar/go-stellar-sdk/xdr"
-	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
 )
 
 type accountReply struct {
@@ -43,72 +45,66 @@ func (h *Handler) getAccount(ctx context.Context, request *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	bound, err := parseLedgerBound(parameters, "ledger", "at")
+	reply := &accountReply{ID: request.PathValue("id")}
+	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+		return nil, err
+	}
+	found, err := h.findBalanceEntries(ctx, [][32]byte{account}, reply.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	if err := h.requireMeta("the state of an account"); err != nil {
-		return nil, err
-	}
-	reply := &accountReply{ID: request.PathValue("id")}
-	if reply.Ledger, err = h.resolveUpperBound(ctx, bound); err != nil {
-		return nil, err
-	}
-	if reply.Ledger == 0 {
-		return nil, newNotFoundError("account %s does not exist at %s, which is before genesis", reply.ID, parameters.Get("at"))
-	}
-
-	var trustLines [][]byte
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		reply.Entry, err = h.findEntry(ctx, encodeOwnerKey(xdr.LedgerEntryTypeAccount, account), reply.Ledger)
-		return err
-	})
-	group.Go(func() (err error) {
-		trustLines, err = h.findTrustLines(ctx, account, reply.Ledger)
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if reply.Entry == nil {
+	if reply.Entry = found[account][0].entry; reply.Entry == nil {
 		return nil, newNotFoundError("account %s does not exist at ledger %d", reply.ID, reply.Ledger)
 	}
-	return reply, reply.decodeEntries(trustLines)
+	// ledgerview has parsed each entry, so its Must accessors succeed.
+	entry := xdr.LedgerEntryView(reply.Entry)
+	reply.LastModifiedLedger, reply.SequenceNumber = getLastModified(entry), int64(binary.BigEndian.Uint64(entry.MustData().MustAccount().MustSeqNum()))
+	reply.Balances = describeBalances(found[account], true)
+	return reply, nil
 }
 
-func (r *accountReply) decodeEntries(trustLines [][]byte) error {
-	var entry xdr.LedgerEntry
-	if err := entry.UnmarshalBinary(r.Entry); err != nil {
-		return fmt.Errorf("decode account %s: %w", r.ID, err)
+// resolveStateLedger returns the ledger that the parameters ledger and at select for a query of past state.
+func (h *Handler) resolveStateLedger(ctx context.Context, parameters url.Values) (chain.Sequence, error) {
+	bound, err := parseLedgerBound(parameters, "ledger", "at")
+	if err != nil {
+		return 0, err
 	}
-	account := entry.Data.MustAccount()
-	r.LastModifiedLedger, r.SequenceNumber = chain.Sequence(entry.LastModifiedLedgerSeq), int64(account.SeqNum)
-	r.Balances = []balance{{AssetType: "native", Balance: amount.String(account.Balance), Stroops: int64(account.Balance)}}
-	for _, trustLine := range trustLines {
-		decoded, err := decodeTrustLine(trustLine)
-		if err != nil {
-			return fmt.Errorf("decode a trust line of account %s: %w", r.ID, err)
+	if err := h.requireMeta("the state of an account"); err != nil {
+		return 0, err
+	}
+	sequence, err := h.resolveUpperBound(ctx, bound)
+	if err == nil && sequence == 0 {
+		err = newNotFoundError("nothing exists at %s, which is before genesis", parameters.Get("at"))
+	}
+	return sequence, err
+}
+
+func getLastModified(entry xdr.LedgerEntryView) chain.Sequence {
+	return chain.Sequence(entry.MustLastModifiedLedgerSeq().MustValue())
+}
+
+// describeBalances describes the entries that exist. hasXDR adds that of trust lines.
+func describeBalances(versions []entryVersion, hasXDR bool) []balance {
+	balances := make([]balance, 0, len(versions))
+	for _, version := range versions {
+		if version.entry == nil {
+			continue
 		}
-		r.Balances = append(r.Balances, decoded)
+		asset, stroops := ledgerview.GetBalanceAsset(version.key), ledgerview.GetBalance(version.key, version.entry)
+		described := balance{AssetType: decoded.GetAssetType(asset), Balance: movement.FormatAmount(stroops), Stroops: stroops}
+		if asset.IsIssued() {
+			described.AssetCode, described.AssetIssuer = asset.GetCode(), movement.NewAccountAddress(asset.GetKey()).String()
+		} else if asset != ledgerview.NativeAsset {
+			described.LiquidityPoolID = chain.Hash(asset.GetKey()).String()
+		}
+		if asset != ledgerview.NativeAsset {
+			line := xdr.LedgerEntryView(version.entry).MustData().MustTrustLine()
+			described.Limit, described.IsAuthorized = movement.FormatAmount(line.MustLimit().MustValue()), new(xdr.TrustLineFlags(line.MustFlags().MustValue()).IsAuthorized())
+			if hasXDR {
+				described.Entry = version.entry
+			}
+		}
+		balances = append(balances, described)
 	}
-	return nil
-}
-
-func decodeTrustLine(encoded []byte) (balance, error) {
-	var entry xdr.LedgerEntry
-	if err := entry.UnmarshalBinary(encoded); err != nil {
-		return balance{}, err
-	}
-	line := entry.Data.MustTrustLine()
-	decoded := balance{
-		Balance: amount.String(line.Balance), Stroops: int64(line.Balance), Limit: amount.String(line.Limit),
-		IsAuthorized: new(xdr.TrustLineFlags(line.Flags).IsAuthorized()), Entry: encoded,
-	}
-	if pool, isPool := line.Asset.GetLiquidityPoolId(); isPool {
-		decoded.AssetType, decoded.LiquidityPoolID = "liquidity_pool_shares", chain.Hash(pool).String()
-		return decoded, nil
-	}
-	err := line.Asset.Extract(&decoded.AssetType, &decoded.AssetCode, &decoded.AssetIssuer)
-	return decoded, err
+	return balances
 }

@@ -3,13 +3,11 @@ package query
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
-	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine/replay"
@@ -19,10 +17,15 @@ import (
 	"ledgersync/internal/storage/index"
 )
 
-// encodeOwnerKey returns the LedgerKey of an account, or the prefix of the keys of its entries of another type.
-func encodeOwnerKey(entryType xdr.LedgerEntryType, account [32]byte) []byte {
-	ledgerKey := binary.BigEndian.AppendUint32(nil, uint32(entryType))
-	return append(binary.BigEndian.AppendUint32(ledgerKey, uint32(xdr.PublicKeyTypePublicKeyTypeEd25519)), account[:]...)
+const (
+	// searchBatchSize is the number of key sets in one call to the stores.
+	searchBatchSize = 256
+	// maxEntriesPerRequest bounds the entries, removed ones included, that one request holds.
+	maxEntriesPerRequest = 200_000
+)
+
+func newEntryCountError() error {
+	return newTooLargeError("the accounts have had more than %d trust lines; request fewer accounts at once", maxEntriesPerRequest)
 }
 
 // readFinalEntries is ledgerview.GetFinalEntries for a stored ledger.
@@ -43,16 +46,32 @@ func (h *Handler) readFinalEntries(ctx context.Context, sequence chain.Sequence,
 
 // findEntry returns the LedgerEntry with ledgerKey after ledger asOf, or nil if there is none.
 func (h *Handler) findEntry(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) ([]byte, error) {
+	version, err := h.findVersion(ctx, ledgerKey, asOf)
+	return version.entry, err
+}
+
+// entryVersion is the result of the newest change of an entry.
+type entryVersion struct {
+	key    []byte         // LedgerKey
+	entry  []byte         // LedgerEntry; nil after a removal or an eviction
+	ledger chain.Sequence // 0 if the entry has never existed
+}
+
+func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entryVersion, error) {
 	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
 		if err != nil {
-			return nil, err
+			return entryVersion{}, err
 		}
 		entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool { return bytes.Equal(candidate, ledgerKey) })
 		if entry, isChanged := entries[string(ledgerKey)]; isChanged || err != nil {
-			return entry, err
+			return entryVersion{ledgerKey, bytes.Clone(entry), sequence}, err
 		}
 	}
-	return h.findGenesisEntry(ledgerKey)
+	entry, err := h.findGenesisEntry(ledgerKey)
+	if entry == nil {
+		return entryVersion{key: ledgerKey}, err
+	}
+	return entryVersion{ledgerKey, entry, 1}, nil
 }
 
 // findGenesisEntry is findEntry for the state after ledger 1, which no meta describes.
@@ -76,42 +95,98 @@ func (h *Handler) findGenesisEntry(ledgerKey []byte) ([]byte, error) {
 	return *root, nil
 }
 
-// findTrustLines returns the LedgerEntry of each trust line of account after ledger asOf, in key order.
-func (h *Handler) findTrustLines(ctx context.Context, account [32]byte, asOf chain.Sequence) ([][]byte, error) {
-	changes, err := h.backend.SearchTrustLines(ctx, account, asOf)
-	if err != nil {
-		return nil, err
+// searchNewest is Backend.SearchNewest in parallel batches.
+func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error) {
+	if len(keySets) <= searchBatchSize {
+		return h.backend.SearchNewest(ctx, keySets, asOf)
 	}
-	keysByLedger := map[chain.Sequence][]index.Key{}
-	for _, change := range changes {
-		keysByLedger[change.Ledger] = append(keysByLedger[change.Ledger], change.Key)
-	}
-	prefix := encodeOwnerKey(xdr.LedgerEntryTypeTrustline, account)
 	var mutex sync.Mutex
-	trustLines := map[string][]byte{}
+	newest := make(map[index.Key]chain.Sequence, len(keySets))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelReads)
-	for sequence, keys := range keysByLedger {
+	for batch := range slices.Chunk(keySets, searchBatchSize) {
 		group.Go(func() error {
-			entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool {
-				return bytes.HasPrefix(candidate, prefix) && slices.Contains(keys, index.NewEntryKey(candidate))
-			})
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			found, err := h.backend.SearchNewest(ctx, batch, asOf)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for ledgerKey, entry := range entries {
-				if entry != nil {
-					trustLines[ledgerKey] = bytes.Clone(entry) // so that the ledger is not retained
-				}
+			if maps.Copy(newest, found); len(newest) > maxEntriesPerRequest {
+				return newEntryCountError()
 			}
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	return newest, group.Wait()
+}
+
+// readVersions returns, in key order, the entries that changed in the ledgers that
+// newest gives for their index keys. It reads each ledger once. matches confirms a LedgerKey.
+func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, matches func(ledgerKey []byte) bool) ([]entryVersion, error) {
+	var mutex sync.Mutex
+	versions := make([]entryVersion, 0, len(newest))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelReads)
+	for _, sequence := range slices.Compact(slices.Sorted(maps.Values(newest))) {
+		group.Go(func() error {
+			entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool {
+				return matches(candidate) && newest[index.NewEntryKey(candidate)] == sequence
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for ledgerKey, entry := range entries {
+				versions = append(versions, entryVersion{[]byte(ledgerKey), bytes.Clone(entry), sequence}) // a copy does not retain the ledger
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	slices.SortFunc(versions, func(a, b entryVersion) int { return bytes.Compare(a.key, b.key) })
+	return versions, err
+}
+
+// findBalanceEntries returns, for each account, its entry and then each trust line
+// that it has had, as they are after ledger asOf.
+func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, asOf chain.Sequence) (map[[32]byte][]entryVersion, error) {
+	found := make(map[[32]byte][]entryVersion, len(accounts))
+	keySets := make([]index.KeySet, 0, 2*len(accounts))
+	for _, account := range accounts {
+		if _, isRepeated := found[account]; !isRepeated {
+			ledgerKey := ledgerview.EncodeBalanceKey(account, ledgerview.NativeAsset)
+			found[account] = []entryVersion{{key: ledgerKey}}
+			keySets = append(keySets, index.NewEntrySet(ledgerKey), index.NewTrustLineSet(account))
+		}
+	}
+	newest, err := h.searchNewest(ctx, keySets, asOf)
+	if err != nil {
 		return nil, err
 	}
-	var sorted [][]byte
-	for _, ledgerKey := range slices.Sorted(maps.Keys(trustLines)) { // trust line keys sort bytewise
-		sorted = append(sorted, trustLines[ledgerKey])
+	versions, err := h.readVersions(ctx, newest, func(candidate []byte) bool {
+		owner, _ := ledgerview.GetOwner(candidate)
+		return ledgerview.IsBalanceKey(candidate) && found[owner] != nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return sorted, nil
+	for _, version := range versions {
+		if owner, _ := ledgerview.GetOwner(version.key); ledgerview.GetBalanceAsset(version.key) == ledgerview.NativeAsset {
+			found[owner][0] = version
+		} else {
+			found[owner] = append(found[owner], version)
+		}
+	}
+	for _, entries := range found {
+		switch native := &entries[0]; {
+		case native.ledger != 0:
+		case newest[index.NewEntryKey(native.key)] != 0: // the newest hit was that of another entry with the same index key
+			*native, err = h.findVersion(ctx, native.key, asOf)
+		default:
+			native.entry, err = h.findGenesisEntry(native.key)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
 }

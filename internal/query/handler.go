@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
@@ -64,7 +65,8 @@ type Backend interface {
 	FindTransaction(ctx context.Context, hash chain.Hash) (*reader.Transaction, error)
 	FindTransactionUpTo(ctx context.Context, hash chain.Hash, last chain.Sequence) (*reader.Transaction, error)
 	SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
-	SearchTrustLines(ctx context.Context, account [32]byte, asOf chain.Sequence) ([]index.Entry, error)
+	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
+	SearchHolders(ctx context.Context, asset ledgerview.Asset, after index.Holder, asOf chain.Sequence, limit int) ([]index.Holder, error)
 	OpenArchiveFile(ctx context.Context, file archive.File) (*reader.File, error)
 }
 
@@ -121,6 +123,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
 	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
 	h.addReportRoutes()
+	h.addAuditRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h
 }
@@ -159,7 +162,7 @@ func (h *Handler) isAuthorized(request *http.Request) bool {
 
 func serveUnknownRoute(writer http.ResponseWriter, request *http.Request) {
 	allowed := "GET, HEAD"
-	if request.URL.Path == "/rpc" {
+	if request.URL.Path == "/rpc" || request.URL.Path == "/v1/balances" {
 		allowed = http.MethodPost
 	} else if request.Method == http.MethodGet || request.Method == http.MethodHead {
 		writeError(writer, newNotFoundError("path %.200q does not exist", request.URL.Path))

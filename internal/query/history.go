@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"iter"
 	"math"
 	"net/http"
 	"slices"
@@ -47,7 +46,7 @@ func parseCursor(text string) (toid.ID, error) {
 	if cursor := toid.Parse(int64(value)); err == nil && cursor.LedgerSequence > 0 {
 		return cursor, nil
 	}
-	return toid.ID{}, newArgumentError("cursor is %.40q, expected the cursor of a previous reply", text)
+	return toid.ID{}, newCursorError(text)
 }
 
 func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
@@ -55,19 +54,12 @@ func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &historyRequest{limit: defaultPageSize}
+	parsed := new(historyRequest)
 	if parsed.account, err = parseAccountID(request.PathValue("id")); err != nil {
 		return nil, err
 	}
-	if parsed.from, err = parseLedgerBound(parameters, "from", "from_time"); err != nil {
+	if parsed.from, parsed.to, err = parseRange(parameters); err != nil {
 		return nil, err
-	}
-	if parsed.to, err = parseLedgerBound(parameters, "to", "to_time"); err != nil {
-		return nil, err
-	}
-	if from, to := parsed.from, parsed.to; (to.ledger != 0 && from.ledger > to.ledger) || (from.time != nil && to.time != nil && from.time.After(*to.time)) {
-		return nil, newArgumentError("the range starts at %s%s, after its end %s%s",
-			parameters.Get("from"), parameters.Get("from_time"), parameters.Get("to"), parameters.Get("to_time"))
 	}
 	switch order := parameters.Get("order"); order {
 	case "", "asc":
@@ -76,12 +68,8 @@ func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
 	default:
 		return nil, newArgumentError("order is %.40q, expected asc or desc", order)
 	}
-	if parameters.Has("limit") {
-		limit, err := parseInteger("limit", parameters.Get("limit"), maxPageSize)
-		if err != nil {
-			return nil, err
-		}
-		parsed.limit = int(limit)
+	if parsed.limit, err = parseLimit(parameters, defaultPageSize, maxPageSize); err != nil {
+		return nil, err
 	}
 	if text := parameters.Get("cursor"); text != "" {
 		parsed.cursor, err = parseCursor(text)
@@ -117,71 +105,31 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 		return reply, nil
 	}
 
-	limit := pageLimit{request.limit, h.options.MaxPageBytes}
-	for transactions, err := range h.readHistory(ctx, request, remaining) {
+	page := transactionPage{handler: h, limit: pageLimit{request.limit, h.options.MaxPageBytes}, Transactions: reply.Transactions}
+	var ledgerCount int
+	// It reads as many ledgers at once as the page is likely to need.
+	getWindow := func() int { return page.limit.itemCount * ledgerCount / max(len(page.Transactions), 1) }
+	candidates := h.backend.SearchLedgers(ctx, index.NewAccountKey(request.account), remaining, request.order, request.limit+1)
+	for transactions, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) ([]reader.Transaction, error) {
+		return h.readAccountTransactions(ctx, request, sequence)
+	}) {
+		for ledgerCount++; err == nil && len(transactions) > 0 && page.NextCursor == nil; transactions = transactions[1:] {
+			err = page.addTransaction(&transactions[0])
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, transaction := range transactions {
-			reply.Transactions = append(reply.Transactions, transaction)
-			if limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta); limit.isReached() {
-				reply.NextCursor = new(formatCursor(transaction.Ledger, transaction.ApplicationOrder))
-				return reply, nil
-			}
+		if page.NextCursor != nil {
+			break
 		}
 	}
+	reply.Transactions, reply.NextCursor = page.Transactions, page.NextCursor
 	return reply, nil
 }
 
-// readHistory yields readAccountTransactions of each ledger of the account within a range, in
-// order, and ends after yielding an error. It reads as many ledgers at once as the page is likely to need.
-func (h *Handler) readHistory(ctx context.Context, request *historyRequest, within chain.Range) iter.Seq2[[]transactionReply, error] {
-	type result struct {
-		transactions []transactionReply
-		err          error
-	}
-	return func(yield func([]transactionReply, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var pending []chan result
-		var ledgerCount, transactionCount int // yielded so far
-		yieldOldest := func() bool {
-			oldest := <-pending[0]
-			pending, ledgerCount, transactionCount = pending[1:], ledgerCount+1, transactionCount+len(oldest.transactions)
-			return yield(oldest.transactions, oldest.err) && oldest.err == nil
-		}
-		for sequence, err := range h.backend.SearchLedgers(ctx, index.NewAccountKey(request.account), within, request.order, request.limit+1) {
-			done := make(chan result, 1)
-			pending = append(pending, done)
-			go func() {
-				var transactions []transactionReply
-				if err == nil {
-					transactions, err = h.readAccountTransactions(ctx, request, sequence)
-				}
-				done <- result{transactions, err}
-			}()
-			for len(pending) > 0 && len(pending) >= min((request.limit-transactionCount)*ledgerCount/max(transactionCount, 1), maxParallelReads) {
-				if !yieldOldest() {
-					return
-				}
-			}
-		}
-		for len(pending) > 0 && yieldOldest() {
-		}
-	}
-}
-
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
-func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]transactionReply, error) {
-	networkID, err := h.getNetworkID()
-	if err != nil {
-		return nil, err
-	}
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
-	if err != nil {
-		return nil, err
-	}
-	transactions, err := ledger.GetTransactions(networkID)
+func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]reader.Transaction, error) {
+	ledger, transactions, err := h.readTransactions(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -192,14 +140,14 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 			transactions = transactions[:min(max(applicationOrder-1, 0), len(transactions))]
 		}
 	}
-	var matches []transactionReply
+	var matches []reader.Transaction
 	for _, transaction := range transactions {
 		isMatch, err := transaction.AffectsAccount(request.account)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)
 		}
 		if isMatch {
-			matches = append(matches, newTransactionReply(&reader.Transaction{Transaction: transaction, Ledger: sequence, CloseTime: ledger.CloseTime}))
+			matches = append(matches, reader.Transaction{Transaction: transaction, Ledger: sequence, CloseTime: ledger.CloseTime})
 		}
 	}
 	if request.order == index.Descending {

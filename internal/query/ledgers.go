@@ -2,25 +2,28 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"iter"
 	"net/http"
 
-	"github.com/stellar/go-stellar-sdk/xdr"
-
+	"ledgersync/internal/query/decoded"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
 
 type ledgerReply struct {
-	Sequence      chain.Sequence `json:"sequence"`
-	Hash          chain.Hash     `json:"hash"`
-	ClosedAt      string         `json:"closed_at"`
-	ContentDigest chain.Hash     `json:"content_digest"`
-	Header        []byte         `json:"header_xdr"`
-	Transactions  []byte         `json:"transactions_xdr"`
-	Results       []byte         `json:"results_xdr"`
-	Meta          []byte         `json:"meta_xdr"`
+	Sequence         chain.Sequence `json:"sequence"`
+	Hash             chain.Hash     `json:"hash"`
+	ClosedAt         string         `json:"closed_at"`
+	ContentDigest    chain.Hash     `json:"content_digest"`
+	TransactionCount int            `json:"transaction_count"`
+	Header           []byte         `json:"header_xdr"`
+	Transactions     []byte         `json:"transactions_xdr"`
+	Results          []byte         `json:"results_xdr"`
+	Meta             []byte         `json:"meta_xdr"`
 }
 
 func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, error) {
@@ -28,13 +31,36 @@ func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, er
 	if err != nil {
 		return nil, err
 	}
+	return h.describeLedger(ctx, sequence)
+}
+
+func (h *Handler) getLedgerAtTime(ctx context.Context, request *http.Request) (any, error) {
+	parameters, err := parseParameters(request, "at")
+	if err != nil {
+		return nil, err
+	}
+	at, err := parseTime("at", parameters.Get("at"))
+	if err != nil {
+		return nil, err
+	}
+	sequence, err := h.resolveUpperBound(ctx, ledgerBound{time: &at})
+	if err != nil {
+		return nil, err
+	}
+	if sequence == 0 {
+		return nil, newNotFoundError("no ledger closed by %s, which is before genesis", parameters.Get("at"))
+	}
+	return h.describeLedger(ctx, sequence)
+}
+
+func (h *Handler) describeLedger(ctx context.Context, sequence chain.Sequence) (*ledgerReply, error) {
 	ledger, err := h.backend.ReadLedger(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}
 	digest, err := h.backend.GetContentDigest(ctx, ledger)
 	return &ledgerReply{
-		Sequence: sequence, Hash: ledger.Hash, ClosedAt: formatTime(ledger.CloseTime), ContentDigest: digest,
+		Sequence: sequence, Hash: ledger.Hash, ClosedAt: formatTime(ledger.CloseTime), ContentDigest: digest, TransactionCount: archive.CountResults(ledger.Results),
 		Header: ledger.Header, Transactions: ledger.Transactions, Results: ledger.Results, Meta: ledger.Meta,
 	}, err
 }
@@ -46,20 +72,26 @@ type transactionReply struct {
 	ClosedAt         string         `json:"closed_at"`
 	ApplicationOrder int            `json:"application_order"`
 	Successful       bool           `json:"successful"`
-	Envelope         []byte         `json:"envelope_xdr"`
-	Result           []byte         `json:"result_xdr"`
-	FeeChanges       []byte         `json:"fee_changes_xdr"`
-	Meta             []byte         `json:"meta_xdr"`
+	*decoded.Transaction
+	Envelope   []byte `json:"envelope_xdr"`
+	Result     []byte `json:"result_xdr"`
+	FeeChanges []byte `json:"fee_changes_xdr"`
+	Meta       []byte `json:"meta_xdr"`
 }
 
 // newTransactionReply copies the XDR, so that a page does not retain its ledgers.
-func newTransactionReply(transaction *reader.Transaction) transactionReply {
+func (h *Handler) newTransactionReply(transaction *reader.Transaction) (transactionReply, error) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return transactionReply{}, err
+	}
+	described, err := decoded.DecodeTransaction(&transaction.Transaction, networkID)
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
-		ApplicationOrder: transaction.Index + 1, Successful: isSuccessful(&transaction.Transaction),
+		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described,
 		Envelope: bytes.Clone(transaction.Envelope), Result: bytes.Clone(transaction.Result),
 		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(transaction.Meta),
-	}
+	}, err
 }
 
 func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (any, error) {
@@ -71,13 +103,106 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	if err != nil {
 		return nil, err
 	}
-	return newTransactionReply(transaction), nil
+	return h.newTransactionReply(transaction)
 }
 
-// isSuccessful reads a result that ledgerview has parsed before.
-func isSuccessful(transaction *ledgerview.Transaction) bool {
-	code := xdr.TransactionResultView(transaction.Result).MustResult().MustCode()
-	return code == xdr.TransactionResultCodeTxSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess
+// readTransactions returns a ledger and its transactions, which the caller must not modify.
+func (h *Handler) readTransactions(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, []ledgerview.Transaction, error) {
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return nil, nil, err
+	}
+	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	if err != nil {
+		return nil, nil, err
+	}
+	transactions, err := ledger.GetTransactions(networkID)
+	return ledger, transactions, err
+}
+
+// transactionPage collects transactions until it is full, and then has a NextCursor.
+type transactionPage struct {
+	handler      *Handler
+	limit        pageLimit
+	Transactions []transactionReply `json:"transactions"`
+	NextCursor   *string            `json:"next_cursor"`
+}
+
+func (p *transactionPage) addTransaction(transaction *reader.Transaction) error {
+	described, err := p.handler.newTransactionReply(transaction)
+	p.Transactions = append(p.Transactions, described)
+	if p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta); p.limit.isReached() {
+		p.NextCursor = new(formatCursor(described.Ledger, described.ApplicationOrder))
+	}
+	return err
+}
+
+func (h *Handler) getLedgerTransactions(ctx context.Context, request *http.Request) (any, error) {
+	sequence, err := parseSequence("ledger sequence", request.PathValue("sequence"))
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := parseParameters(request, "limit", "cursor")
+	if err != nil {
+		return nil, err
+	}
+	page := &transactionPage{handler: h, limit: pageLimit{sizeBytes: h.options.MaxPageBytes}, Transactions: []transactionReply{}}
+	if page.limit.itemCount, err = parseLimit(parameters, defaultPageSize, maxPageSize); err != nil {
+		return nil, err
+	}
+	next := 0
+	if text := parameters.Get("cursor"); text != "" {
+		cursor, err := parseCursor(text)
+		if next = int(cursor.TransactionOrder); err != nil || chain.Sequence(cursor.LedgerSequence) != sequence {
+			return nil, newCursorError(text)
+		}
+	}
+	ledger, transactions, err := h.readTransactions(ctx, sequence)
+	for ; err == nil && next < len(transactions) && page.NextCursor == nil; next++ {
+		err = page.addTransaction(&reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime})
+	}
+	if next >= len(transactions) {
+		page.NextCursor = nil
+	}
+	return page, err
+}
+
+// mapLedgers yields the results of read for sequences, in order, and ends after
+// yielding an error. It reads up to getWindow ledgers at once, but no more than maxParallelReads.
+func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Sequence, error], getWindow func() int,
+	read func(context.Context, chain.Sequence) (Result, error)) iter.Seq2[Result, error] {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	return func(yield func(Result, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var pending []chan outcome
+		yieldOldest := func() bool {
+			oldest := <-pending[0]
+			pending = pending[1:]
+			return yield(oldest.result, oldest.err) && oldest.err == nil
+		}
+		for sequence, err := range sequences {
+			done := make(chan outcome, 1)
+			pending = append(pending, done)
+			go func() {
+				current := outcome{err: cmp.Or(err, ctx.Err())}
+				if current.err == nil {
+					current.result, current.err = read(ctx, sequence)
+				}
+				done <- current
+			}()
+			for len(pending) > 0 && len(pending) >= min(getWindow(), maxParallelReads) {
+				if !yieldOldest() {
+					return
+				}
+			}
+		}
+		for len(pending) > 0 && yieldOldest() {
+		}
+	}
 }
 
 // pageLimit counts the items and bytes that a page may still take. The item

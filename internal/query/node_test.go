@@ -44,14 +44,17 @@ type testChain struct {
 }
 
 func generateChain(t testing.TB, ledgerCount chain.Sequence, accountCount int, load ...scenario.LoadPoint) *testChain {
-	parameters := scenario.Chain{Seed: 7, Ledgers: ledgerCount, Accounts: accountCount, Zipf: 1.1, FailedTxFraction: 0.16, Load: load}
+	return generateChainFrom(t, scenario.Chain{Seed: 7, Ledgers: ledgerCount, Accounts: accountCount, Zipf: 1.1, FailedTxFraction: 0.16, Load: load})
+}
+
+func generateChainFrom(t testing.TB, parameters scenario.Chain) *testChain {
 	stream, err := generator.OpenStream(context.Background(), generator.StreamOptions{Chain: parameters, HasMeta: true})
 	requireNoError(t, err)
 	defer stream.Close()
 	generated := &testChain{passphrase: generator.GetPassphrase(parameters)}
 	generated.Engine = engine.NameReplay
 	generated.NetworkID, generated.Snapshots = archive.ComputeNetworkID(generated.passphrase), map[chain.Sequence]*chain.Snapshot{}
-	for range ledgerCount {
+	for range parameters.Ledgers {
 		closed, err := stream.CloseLedger(context.Background())
 		requireNoError(t, err)
 		if generated.Ledgers = append(generated.Ledgers, closed.Ledger); closed.Snapshot != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
+	"github.com/stellar/go-stellar-sdk/strkey"
 )
 
 var loadDescription = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.json") })
@@ -42,6 +43,9 @@ func checkAgainstDescription(t testing.TB, request *http.Request, response testR
 		Request: request, PathParams: pathParameters, Route: route,
 		Options: &openapi3filter.Options{SkipSettingDefaults: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
+	if request.GetBody != nil {
+		request.Body, _ = request.GetBody() // it reads from memory
+	}
 	if response.statusCode == http.StatusOK {
 		requireNoError(t, openapi3filter.ValidateRequest(context.Background(), input))
 	}
@@ -55,12 +59,19 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 	node := startNode(t, nodeOptions{})
 	description, err := loadDescription()
 	requireNoError(t, err)
-	examples := strings.NewReplacer("{sequence}", "100", "{id}", node.getRootAddress(), "/segments", "/segments?from=1&to=63",
+	examples := strings.NewReplacer("{sequence}", "100", "{asset}", "USD:"+node.getRootAddress(), "{id}", node.getRootAddress(), "/segments", "/segments?from=1&to=63",
 		"{hash}", node.listTransactions(t, 1, 100)[0].Hash.HexString())
-	for path := range description.Paths.Map() {
-		if path == "/v1/meta" { // It is not JSON.
-			continue
+	for path, item := range description.Paths.Map() {
+		switch {
+		case path == "/v1/meta": // It is not JSON.
+		case path == "/v1/ledgers":
+			node.getJSON(path+"?at=1970-01-01", new(map[string]any))
+		case strings.HasPrefix(path, "/v1/contracts/"): // The chain has no contract.
+			node.requireError(strings.NewReplacer("{id}", strkey.MustEncode(strkey.VersionByteContract, make([]byte, 32)), "{asset}", "XLM").Replace(path), http.StatusNotFound, "has no balance")
+		case item.Post != nil:
+			node.postBalances(map[string]any{"accounts": []string{node.getRootAddress()}})
+		default:
+			node.getJSON(examples.Replace(path), new(map[string]any))
 		}
-		node.getJSON(examples.Replace(path), new(map[string]any))
 	}
 }

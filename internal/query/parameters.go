@@ -73,6 +73,37 @@ func parseLedgerBound(parameters url.Values, ledgerName, timeName string) (bound
 	return bound, err
 }
 
+// parseRange reads the parameters from, to, from_time and to_time.
+func parseRange(parameters url.Values) (from, to ledgerBound, err error) {
+	if from, err = parseLedgerBound(parameters, "from", "from_time"); err == nil {
+		to, err = parseLedgerBound(parameters, "to", "to_time")
+	}
+	if err == nil && ((to.ledger != 0 && from.ledger > to.ledger) || (from.time != nil && to.time != nil && from.time.After(*to.time))) {
+		err = newArgumentError("the range starts at %s%s, after its end %s%s",
+			parameters.Get("from"), parameters.Get("from_time"), parameters.Get("to"), parameters.Get("to_time"))
+	}
+	return from, to, err
+}
+
+// parseLimit reads the parameter limit.
+func parseLimit(parameters url.Values, defaultLimit, maxLimit int) (int, error) {
+	if !parameters.Has("limit") {
+		return defaultLimit, nil
+	}
+	limit, err := parseInteger("limit", parameters.Get("limit"), uint64(maxLimit))
+	return int(limit), err
+}
+
+func newCursorError(text string) error {
+	return newArgumentError("cursor is %.60q, expected the cursor of a previous reply", text)
+}
+
+func newTooLargeError(format string, arguments ...any) error {
+	failure := newArgumentError(format, arguments...)
+	failure.statusCode = http.StatusRequestEntityTooLarge
+	return failure
+}
+
 // parseTime reads an RFC 3339 time or a date in UTC. A date is inclusive: its
 // start for from_time, and otherwise its last second.
 func parseTime(name, text string) (time.Time, error) {

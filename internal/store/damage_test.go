@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
@@ -109,7 +110,7 @@ func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 	})
 	s.waitForDiskProblem("index file is damaged")
 	waitUntil(t, "the index is rebuilt", func() bool {
-		_, err := s.reader.SearchTrustLines(t.Context(), [32]byte{}, source.GetRange().Last)
+		_, err := s.reader.SearchNewest(t.Context(), []index.KeySet{index.NewTrustLineSet([32]byte{})}, source.GetRange().Last)
 		return err == nil
 	})
 	requireAllReads(t, s, source)

@@ -108,7 +108,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 		}
 		slices.Reverse(expected)
 	}
-	_, err := s.reader.SearchTrustLines(ctx, account, all.Last)
+	_, err := s.reader.SearchNewest(ctx, []index.KeySet{index.NewTrustLineSet(account)}, all.Last)
 	requireNoError(t, err)
 	_, err = s.reader.FindTransaction(ctx, absentHash)
 	requireError(t, err, reader.ErrNotFound)
@@ -175,7 +175,7 @@ func TestMissingRangeIsUnavailableAndNeverNotFound(t *testing.T) {
 	_, err = r.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash})
 	requireError(t, err, reader.ErrUnavailable)
 	account, history := findAccountHistory(t, source)
-	_, err = r.SearchTrustLines(ctx, account, 200)
+	_, err = r.SearchNewest(ctx, []index.KeySet{index.NewTrustLineSet(account)}, 200)
 	requireError(t, err, reader.ErrUnavailable)
 	var sequence chain.Sequence
 	for sequence, err = range r.SearchLedgers(ctx, index.NewAccountKey(account), source.GetRange(), index.Ascending, 1) {

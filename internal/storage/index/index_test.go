@@ -173,11 +173,7 @@ func checkSnapshot(t failer, snapshot *Snapshot, segments []SegmentID, within ch
 	}
 	actualNewest := map[Key]chain.Sequence{}
 	for account := range testAccountCount {
-		entries, err := snapshot.SearchTrustLines(getTestHash(account), within.Last)
-		requireNoError(t, err)
-		for _, entry := range entries {
-			actualNewest[entry.Key] = entry.Ledger
-		}
+		requireNoError(t, snapshot.SearchNewest(NewTrustLineSet(getTestHash(account)), within.Last, actualNewest))
 	}
 	if !maps.Equal(actualNewest, newest) {
 		t.Fatalf("trust lines as of %d: expected %v, actual %v", within.Last, newest, actualNewest)

@@ -88,8 +88,7 @@ func getHolderPrefix(asset ledgerview.Asset) uint64 {
 // newHolderKey returns the key of the ledgers that create a trust line. Its
 // suffix is the first 128 bits of the key of the line's changes.
 func newHolderKey(ledgerKey []byte) Key {
-	changes := NewEntryKey(ledgerKey)
-	return Key{Prefix: getHolderPrefix(ledgerview.GetBalanceAsset(ledgerKey)), Suffix: [2]uint64{changes.Prefix, changes.Suffix[0]}}
+	return Key{Prefix: getHolderPrefix(ledgerview.GetBalanceAsset(ledgerKey)), Suffix: NewEntryKey(ledgerKey).GetHolder()}
 }
 
 // newTaggedKey separates the keys that share a kind by a tag.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -67,9 +68,9 @@ func TestBusyKeySpansPartitions(t *testing.T) {
 		entries, expected = append(entries, Entry{busy, ledger}), append(expected, ledger)
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)
-	actual, err := snapshot.SearchTrustLines(getTestHash(1), 60_000)
-	requireNoError(t, err)
-	if expected := slices.SortedFunc(slices.Values([]Entry{{busy, 60_000}, entries[0]}), compareEntries); !slices.Equal(actual, expected) {
+	actual := map[Key]chain.Sequence{}
+	requireNoError(t, snapshot.SearchNewest(NewTrustLineSet(getTestHash(1)), 60_000, actual))
+	if expected := (map[Key]chain.Sequence{busy: 60_000, entries[0].Key: entries[0].Ledger}); !maps.Equal(actual, expected) {
 		t.Errorf("trust lines: expected %v, actual %v", expected, actual)
 	}
 	if source.readCount > 12 {
@@ -111,7 +112,7 @@ func FuzzRun(f *testing.F) {
 			}
 			snapshot := &Snapshot{covered: newTestCoverage(allLedgers)}
 			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
-				snapshot.collectNewest(newRun(reader, nil), getTrustLinePrefix(getTestHash(2)), 5, map[Key]chain.Sequence{}))
+				snapshot.collectNewest(newRun(reader, nil), NewTrustLineSet(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errNewerRules) {
 			t.Fatalf("unclassified error: %v", err)

@@ -2,7 +2,6 @@ package index
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -140,48 +139,4 @@ func (s *Snapshot) search(key Key, within chain.Range, order Order, visit func(c
 			}
 		}
 	}
-}
-
-// SearchTrustLines returns, for each trust line that account has had, the newest
-// covered ledger at or below asOf that created, modified or removed it, in key
-// order. Its cost depends on the number of trust lines, not on their changes.
-func (s *Snapshot) SearchTrustLines(account [32]byte, asOf chain.Sequence) ([]Entry, error) {
-	prefix := getTrustLinePrefix(account)
-	runs, err := s.selectRuns(prefix, chain.Range{First: 1, Last: asOf})
-	if err != nil {
-		return nil, err
-	}
-	newest := map[Key]chain.Sequence{}
-	for _, current := range runs {
-		if err := s.collectNewest(current, prefix, asOf, newest); err != nil {
-			return nil, s.index.discardRun(current, err)
-		}
-	}
-	entries := make([]Entry, 0, len(newest))
-	for key, ledger := range newest {
-		entries = append(entries, Entry{Key: key, Ledger: ledger})
-	}
-	slices.SortFunc(entries, compareEntries)
-	return entries, nil
-}
-
-// collectNewest scans the keys with prefix backward and seeks over the entries
-// of each key that are above asOf or below its newest change.
-func (s *Snapshot) collectNewest(current *run, prefix uint64, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
-	scan := newCursor(current.runReader, false)
-	defer scan.release()
-	target := Entry{Key: Key{Prefix: prefix, Suffix: [2]uint64{math.MaxUint64, math.MaxUint64}}, Ledger: asOf}
-	for isValid := scan.seekAtOrBelow(&target); isValid && scan.getEntry().Key.Prefix == prefix; {
-		entry := *scan.getEntry()
-		switch {
-		case entry.Ledger > asOf:
-			isValid = scan.seekAtOrBelow(&Entry{Key: entry.Key, Ledger: asOf})
-		case !s.covered.contains(entry.Ledger):
-			isValid = scan.movePrevious()
-		default:
-			newest[entry.Key] = max(newest[entry.Key], entry.Ledger)
-			isValid = scan.seekAtOrBelow(&Entry{Key: entry.Key})
-		}
-	}
-	return scan.err
 }

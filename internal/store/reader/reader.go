@@ -96,7 +96,8 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	findBucketOperation.register(mux, r)
 	findTransactionOperation.register(mux, r)
 	searchOperation.register(mux, r)
-	searchTrustLinesOperation.register(mux, r)
+	searchNewestOperation.register(mux, r)
+	searchHoldersOperation.register(mux, r)
 	checkSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)
 }

@@ -2,6 +2,7 @@
 package nodeclient
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,12 +83,17 @@ func (e *StatusError) Error() string {
 // a query. If the body breaks off, it calls consume again with a new one. Any
 // other error of consume ends the call.
 func (c *Client) Get(ctx context.Context, path string, consume func(body io.Reader) error) error {
+	return c.send(ctx, http.MethodGet, path, nil, consume)
+}
+
+// send is Get for any method that is safe to repeat. content is JSON, or nil.
+func (c *Client) send(ctx context.Context, method, path string, content []byte, consume func(body io.Reader) error) error {
 	path, query, _ := strings.Cut(path, "?")
 	target := c.baseURL.JoinPath(path)
 	target.RawQuery = query
 	var deadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		isTransient, err := c.attemptGet(ctx, target.String(), consume)
+		isTransient, err := c.attemptRequest(ctx, method, target.String(), content, consume)
 		if err == nil {
 			return nil
 		}
@@ -95,7 +101,7 @@ func (c *Client) Get(ctx context.Context, path string, consume func(body io.Read
 			deadline = time.Now().Add(c.RetryTimeout)
 		}
 		if !isTransient || !time.Now().Before(deadline) {
-			return fmt.Errorf("GET %s: %w", target.Redacted(), err)
+			return fmt.Errorf("%s %s: %w", method, target.Redacted(), err)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
@@ -103,12 +109,15 @@ func (c *Client) Get(ctx context.Context, path string, consume func(body io.Read
 	}
 }
 
-func (c *Client) attemptGet(ctx context.Context, target string, consume func(io.Reader) error) (isTransient bool, err error) {
+func (c *Client) attemptRequest(ctx context.Context, method, target string, content []byte, consume func(io.Reader) error) (isTransient bool, err error) {
 	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
 	defer stall.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(content))
 	if err != nil {
 		return false, err
+	}
+	if content != nil {
+		request.Header.Set("Content-Type", "application/json")
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
@@ -137,7 +146,20 @@ func (c *Client) attemptGet(ctx context.Context, target string, consume func(io.
 
 // GetJSON decodes the reply to path into reply.
 func (c *Client) GetJSON(ctx context.Context, path string, reply any) error {
-	return c.Get(ctx, path, func(body io.Reader) error {
+	return c.Get(ctx, path, newJSONConsumer(reply))
+}
+
+// PostJSON is GetJSON for a query with a body. It is repeated as Get is.
+func (c *Client) PostJSON(ctx context.Context, path string, request, reply any) error {
+	content, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.send(ctx, http.MethodPost, path, content, newJSONConsumer(reply))
+}
+
+func newJSONConsumer(reply any) func(io.Reader) error {
+	return func(body io.Reader) error {
 		content, err := io.ReadAll(io.LimitReader(body, maxReplyBytes))
 		if err == nil {
 			err = json.Unmarshal(content, reply)
@@ -146,7 +168,7 @@ func (c *Client) GetJSON(ctx context.Context, path string, reply any) error {
 			return fmt.Errorf("reply is not the expected JSON: %w", err)
 		}
 		return nil
-	})
+	}
 }
 
 // GetStatus returns the node's status.

@@ -1,0 +1,214 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/command/report"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/nodeclient"
+)
+
+func init() {
+	rootCommands = append(rootCommands, newStatementCommand, newBalancesCommand, newHoldersCommand, newLedgerCommand)
+}
+
+// reportFlags is the flags of a command that writes a node's answer to a file.
+type reportFlags struct {
+	node       nodeFlags
+	outputPath string
+	// parameterFlags names the flags that the node takes as query parameters, and checks.
+	parameterFlags []string
+}
+
+func (f *reportFlags) register(command *cobra.Command) {
+	f.node.register(command)
+	command.Flags().StringVar(&f.outputPath, "output", "", "CSV `file`, which appears only once it is complete (default: standard output)")
+}
+
+func (f *reportFlags) addParameter(command *cobra.Command, name, usage string) {
+	command.Flags().String(name, "", usage)
+	config.RefuseRepetition(command.Flags().Lookup(name))
+	f.parameterFlags = append(f.parameterFlags, name)
+}
+
+func (f *reportFlags) addStateParameters(command *cobra.Command) {
+	f.addParameter(command, "ledger", "`ledger` after which the balances held (default: the watermark)")
+	f.addParameter(command, "at", "RFC 3339 `time`, or the end of a date in UTC, in place of --ledger")
+}
+
+// run calls write with the node's client, the parameters that were set, and the output.
+func (f *reportFlags) run(command *cobra.Command, write func(*nodeclient.Client, url.Values, io.Writer) error) error {
+	client, err := f.node.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	parameters := url.Values{}
+	for _, name := range f.parameterFlags {
+		if flag := command.Flag(name); flag.Changed {
+			parameters.Set(strings.ReplaceAll(name, "-", "_"), flag.Value.String())
+		}
+	}
+	err = writeOutput(command, f.outputPath, func(output io.Writer) error { return write(client, parameters, output) })
+	if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && failure.StatusCode == http.StatusBadRequest {
+		return newUsageError("%w", failure)
+	}
+	return err
+}
+
+// writeOutput replaces the file at path only if write succeeds. It writes directly to standard output, a pipe or a device.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "" || path == "-" {
+		return write(command.OutOrStdout())
+	}
+	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+		return vfs.Publish(vfs.OS{}, path, write)
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func newStatementCommand() *cobra.Command {
+	var flags reportFlags
+	command := &cobra.Command{
+		Use:   "statement ACCOUNT --node URL",
+		Short: "Write an account's opening balances, movements and closing balances as CSV",
+		Long: `Statement writes one row for each change of the account's balances. The rows always
+add up to the node's past balances, or the command fails. Ranges are inclusive.
+With --memo, or a muxed M... address, it writes only the matching movements.`,
+		Example: `  ledgersync statement GABC... --node http://127.0.0.1:8000 --from-time 2024-01-01 --to-time 2024-12-31 --output 2024.csv
+  ledgersync statement GABC... --node http://127.0.0.1:8000 --memo 1234567`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			account := strings.TrimSpace(arguments[0])
+			if _, err := movement.ParseAccountAddress(account); err != nil {
+				return newUsageError("ACCOUNT: %w, or a muxed M... address", report.CheckAccount(account))
+			}
+			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
+				return report.WriteStatement(command.Context(), client, account, parameters, output)
+			})
+		},
+	}
+	flags.register(command)
+	flags.addParameter(command, "from", "first `ledger` (default: genesis)")
+	flags.addParameter(command, "to", "last `ledger` (default: the watermark)")
+	flags.addParameter(command, "from-time", "RFC 3339 `time`, or the start of a date in UTC, in place of --from")
+	flags.addParameter(command, "to-time", "RFC 3339 `time`, or the end of a date in UTC, in place of --to")
+	flags.addParameter(command, "asset", "only this `asset`: XLM, CODE:ISSUER or a liquidity pool ID")
+	flags.addParameter(command, "memo", "only transactions with this `memo`: a text, an ID, or a hash in hex or base64")
+	return command
+}
+
+func newBalancesCommand() *cobra.Command {
+	var flags reportFlags
+	var accountsPath string
+	command := &cobra.Command{
+		Use:   "balances [ACCOUNT...] --node URL",
+		Short: "Write the balances of any number of accounts at one ledger as CSV",
+		Long: `Balances writes one row for each asset of each account. An account that did not
+exist at that ledger has one row without an asset.`,
+		Example: "  ledgersync balances --accounts customers.csv --at 2024-12-31 --node http://127.0.0.1:8000",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			accounts, err := listAccounts(command, arguments, accountsPath)
+			if err != nil {
+				return err
+			}
+			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
+				absentCount, err := report.WriteBalances(command.Context(), client, accounts, parameters, output)
+				if absentCount > 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "%d of %d accounts did not exist at that ledger.\n", absentCount, len(accounts))
+				}
+				return err
+			})
+		},
+	}
+	flags.register(command)
+	flags.addStateParameters(command)
+	command.Flags().StringVar(&accountsPath, "accounts", "", "`file` with one account on each line or in its first column; - is standard input")
+	config.RefuseRepetition(command.Flags().Lookup("accounts"))
+	return command
+}
+
+func listAccounts(command *cobra.Command, arguments []string, path string) (listed []string, err error) {
+	for index, account := range arguments {
+		if err := report.CheckAccount(account); err != nil {
+			return nil, newUsageError("argument %d: %w", index+1, err)
+		}
+	}
+	var content []byte
+	switch path {
+	case "":
+		if len(arguments) == 0 {
+			return nil, newUsageError("no account is given; name accounts as arguments, or give --accounts")
+		}
+		return arguments, nil
+	case "-":
+		content, err = io.ReadAll(command.InOrStdin())
+	default:
+		content, err = os.ReadFile(path)
+	}
+	if err == nil {
+		listed, err = report.ParseAccounts(content)
+	}
+	if err != nil {
+		return nil, newUsageError("--accounts %s: %w", path, err)
+	}
+	return append(arguments, listed...), nil
+}
+
+func newHoldersCommand() *cobra.Command {
+	var flags reportFlags
+	command := &cobra.Command{
+		Use:     "holders CODE:ISSUER --node URL",
+		Short:   "Write every trust line of an asset at one ledger as CSV",
+		Example: "  ledgersync holders USDC:GA5Z... --at 2024-12-31 --node http://127.0.0.1:8000",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if _, err := ledgerview.ParseAsset(arguments[0]); err != nil {
+				return newUsageError("%w", err)
+			}
+			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
+				return report.WriteHolders(command.Context(), client, arguments[0], parameters, output)
+			})
+		},
+	}
+	flags.register(command)
+	flags.addStateParameters(command)
+	return command
+}
+
+func newLedgerCommand() *cobra.Command {
+	var flags reportFlags
+	var times []string
+	command := &cobra.Command{
+		Use:     "ledger --at TIME --node URL",
+		Short:   "Write the last ledger that closed by each time as CSV",
+		Example: "  ledgersync ledger --at 2024-06-30 --at 2024-12-31T23:59:59+01:00 --node http://127.0.0.1:8000",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if len(times) == 0 {
+				return newUsageError("--at is required; set it to an RFC 3339 time or a date")
+			}
+			return flags.run(command, func(client *nodeclient.Client, _ url.Values, output io.Writer) error {
+				return report.WriteLedgers(command.Context(), client, times, output)
+			})
+		},
+	}
+	flags.register(command)
+	command.Flags().StringArrayVar(&times, "at", nil, "RFC 3339 `time`, or the end of a date in UTC (repeatable)")
+	return command
+}

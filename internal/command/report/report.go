@@ -1,0 +1,167 @@
+// Package report writes a node's answers for auditors as CSV: statements, balances, holders and ledgers.
+package report
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/stellar/go-stellar-sdk/strkey"
+
+	"ledgersync/internal/platform/spreadsheet"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
+)
+
+// maxBatchSize is the node's limit for the accounts of a request, and for the rows of a page.
+const maxBatchSize = 10_000
+
+// WriteStatement writes the statement of account. parameters are those of the HTTP request.
+func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values, output io.Writer) error {
+	path := "/v1/accounts/" + url.PathEscape(account) + "/statement?"
+	var resolved struct {
+		To chain.Sequence `json:"to"`
+	}
+	if err := client.GetJSON(ctx, path+parameters.Encode()+"&limit=1", &resolved); err != nil {
+		return err
+	}
+	// With a fixed end each attempt gives the same bytes, so one that breaks off is resumed.
+	parameters = maps.Clone(parameters)
+	if !parameters.Has("to_time") {
+		parameters.Set("to", fmt.Sprint(resolved.To))
+	}
+	var writtenBytes int64
+	return client.Get(ctx, path+parameters.Encode()+"&format=csv", func(body io.Reader) error {
+		if _, err := io.CopyN(io.Discard, body, writtenBytes); err != nil {
+			return err
+		}
+		count, err := io.Copy(output, body)
+		writtenBytes += count
+		return err
+	})
+}
+
+// balance is an element of the balances or holders of a reply.
+type balance struct {
+	AccountID    string     `json:"account_id"`
+	AssetType    string     `json:"asset_type"`
+	AssetCode    string     `json:"asset_code"`
+	AssetIssuer  string     `json:"asset_issuer"`
+	PoolID       chain.Hash `json:"liquidity_pool_id"`
+	Balance      string     `json:"balance"`
+	Limit        string     `json:"limit"`
+	IsAuthorized *bool      `json:"is_authorized"`
+}
+
+var balanceColumns = []string{"ledger", "account", "asset", "balance", "limit", "is_authorized"}
+
+// appendCSV appends the row of b. That of the zero balance has only the ledger and the account.
+func (b *balance) appendCSV(text []byte, ledger chain.Sequence, account string) []byte {
+	var asset, isAuthorized string
+	switch {
+	case b.AssetType == "native":
+		asset = "XLM"
+	case b.AssetIssuer != "":
+		asset = b.AssetCode + ":" + b.AssetIssuer
+	case b.AssetType != "":
+		asset = strkey.MustEncode(strkey.VersionByteLiquidityPool, b.PoolID[:])
+	}
+	if b.IsAuthorized != nil {
+		isAuthorized = strconv.FormatBool(*b.IsAuthorized)
+	}
+	return appendRow(text, fmt.Sprint(ledger), account, asset, b.Balance, b.Limit, isAuthorized)
+}
+
+// appendRow escapes every field, since all come from the node. None is a negative number.
+func appendRow(text []byte, fields ...string) []byte {
+	for index := range fields {
+		fields[index] = spreadsheet.EscapeText(fields[index])
+	}
+	return spreadsheet.AppendRow(text, fields...)
+}
+
+// WriteBalances writes the balances of any number of accounts, all at the ledger that
+// the parameters ledger and at select. It returns how many did not exist then.
+func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []string, parameters url.Values, output io.Writer) (absentCount int, err error) {
+	text := spreadsheet.AppendHeader(nil, balanceColumns...)
+	for batchSize := maxBatchSize; len(accounts) > 0; {
+		var reply struct {
+			Ledger   chain.Sequence `json:"ledger"`
+			Accounts []struct {
+				ID       string    `json:"id"`
+				Balances []balance `json:"balances"`
+			} `json:"accounts"`
+		}
+		batchSize = min(batchSize, len(accounts))
+		err := client.PostJSON(ctx, "/v1/balances?"+parameters.Encode(), map[string]any{"accounts": accounts[:batchSize]}, &reply)
+		// Too many trust lines, or too slow a disk for the node's time limit.
+		if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && batchSize > 1 && (failure.StatusCode == http.StatusRequestEntityTooLarge ||
+			(failure.StatusCode == http.StatusServiceUnavailable && batchSize == maxBatchSize)) {
+			batchSize = max(batchSize/10, 1)
+			continue
+		} else if err != nil {
+			return 0, err
+		} else if len(reply.Accounts) != batchSize {
+			return 0, fmt.Errorf("the node answered for %d accounts, expected %d", len(reply.Accounts), batchSize)
+		}
+		for _, account := range reply.Accounts {
+			if len(account.Balances) == 0 {
+				account.Balances, absentCount = []balance{{}}, absentCount+1
+			}
+			for _, current := range account.Balances {
+				text = current.appendCSV(text, reply.Ledger, account.ID)
+			}
+		}
+		if _, err := output.Write(text); err != nil {
+			return 0, err
+		}
+		text, accounts, parameters = text[:0], accounts[batchSize:], url.Values{"ledger": {fmt.Sprint(reply.Ledger)}}
+	}
+	return absentCount, nil
+}
+
+// WriteHolders writes every trust line of asset at the ledger that the parameters ledger and at select.
+func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, parameters url.Values, output io.Writer) error {
+	const pageSize = 2000
+	text := spreadsheet.AppendHeader(nil, balanceColumns...)
+	for {
+		var reply struct {
+			Ledger     chain.Sequence `json:"ledger"`
+			Holders    []balance      `json:"holders"`
+			NextCursor *string        `json:"next_cursor"`
+		}
+		if err := client.GetJSON(ctx, fmt.Sprintf("/v1/assets/%s/holders?limit=%d&%s", url.PathEscape(asset), pageSize, parameters.Encode()), &reply); err != nil {
+			return err
+		}
+		for _, holder := range reply.Holders {
+			text = holder.appendCSV(text, reply.Ledger, holder.AccountID)
+		}
+		if _, err := output.Write(text); err != nil || reply.NextCursor == nil {
+			return err
+		}
+		text, parameters = text[:0], url.Values{"cursor": {*reply.NextCursor}}
+	}
+}
+
+// WriteLedgers writes, for each of times, the last ledger that closed by then.
+func WriteLedgers(ctx context.Context, client *nodeclient.Client, times []string, output io.Writer) error {
+	text := spreadsheet.AppendHeader(nil, "at", "ledger", "closed_at", "hash")
+	for _, at := range times {
+		var reply struct {
+			Sequence chain.Sequence `json:"sequence"`
+			ClosedAt string         `json:"closed_at"`
+			Hash     chain.Hash     `json:"hash"`
+		}
+		if err := client.GetJSON(ctx, "/v1/ledgers?at="+url.QueryEscape(at), &reply); err != nil {
+			return err
+		}
+		text = appendRow(text, at, fmt.Sprint(reply.Sequence), reply.ClosedAt, reply.Hash.String())
+	}
+	_, err := output.Write(text)
+	return err
+}

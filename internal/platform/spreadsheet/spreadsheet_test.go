@@ -1,0 +1,20 @@
+package spreadsheet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"testing"
+)
+
+func TestTextStaysText(t *testing.T) {
+	for text, expected := range map[string]string{
+		"12345": "12345", "USD:GABC": "USD:GABC", "Zürich, \"Nr. 5\"": "Zürich, \"Nr. 5\"", "a=b": "a=b",
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "＝1": "'＝1", "'a": "''a",
+		"\t=1": `'\x09=1`, "a\r\n=1": `a\x0d\x0a=1`, "\xff\x00": `\xff\x00`, "a\u202eb": `a\u202eb`, `",=1,"`: `",=1,"`,
+	} {
+		records, err := csv.NewReader(bytes.NewReader(AppendRow(AppendHeader(nil, "amount", "memo"), "-1.0", EscapeText(text)))).ReadAll()
+		if err != nil || len(records) != 2 || records[0][1] != "memo" || records[1][0] != "-1.0" || records[1][1] != expected {
+			t.Errorf("%q: expected field %q, actual %q, error %v", text, expected, records, err)
+		}
+	}
+}

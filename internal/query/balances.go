@@ -1,0 +1,219 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+	"ledgersync/internal/storage/index"
+)
+
+const (
+	maxBalanceAccounts  = 10_000
+	maxBalanceBodyBytes = 2 << 20
+	// The rows of statements and of holders are small, so their pages are longer.
+	defaultRowCount = 200
+	maxRowCount     = 10_000
+)
+
+// costOfRows is that of maxParallelReads ledgers and maxRowCount rows or accounts.
+var costOfRows = memoryCost{ledgerCount: maxParallelReads + 2, sizeBytes: 16 << 20}
+
+func (h *Handler) addAuditRoutes() {
+	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime)
+	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions)
+	h.handleJSON("POST /v1/balances", costOfRows, h.getBalances)
+	h.handleJSON("GET /v1/assets/{asset}/holders", costOfRows, h.getHolders)
+	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance)
+	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement)
+}
+
+type balancesReply struct {
+	Ledger   chain.Sequence    `json:"ledger"`
+	Accounts []accountBalances `json:"accounts"` // in the order of the request
+}
+
+type accountBalances struct {
+	ID       string    `json:"id"`
+	Exists   bool      `json:"exists"`
+	Balances []balance `json:"balances"`
+}
+
+// parseBalancesRequest returns the accounts, and ledger and at, which may be in the body or in the query string.
+func parseBalancesRequest(request *http.Request) (addresses []string, parameters url.Values, err error) {
+	if parameters, err = parseParameters(request, "ledger", "at"); err != nil {
+		return nil, nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(request.Body, maxBalanceBodyBytes+1))
+	if len(content) > maxBalanceBodyBytes {
+		return nil, nil, newTooLargeError("the request body exceeds %d bytes; send at most %d accounts", maxBalanceBodyBytes, maxBalanceAccounts)
+	}
+	var body struct {
+		Accounts []string    `json:"accounts"`
+		Ledger   json.Number `json:"ledger"`
+		At       *string     `json:"at"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf"))))
+	decoder.DisallowUnknownFields()
+	if err = errors.Join(err, decoder.Decode(&body)); err == nil && decoder.More() {
+		err = errors.New("more follows the object")
+	}
+	if err != nil {
+		return nil, nil, newArgumentError(`the request body is malformed, expected UTF-8 JSON such as {"accounts": ["G..."], "ledger": 1000}: %.200v`, err)
+	}
+	if len(body.Accounts) == 0 || len(body.Accounts) > maxBalanceAccounts {
+		return nil, nil, newArgumentError("accounts has %d elements, expected 1 to %d", len(body.Accounts), maxBalanceAccounts)
+	}
+	if len(parameters) > 0 && (body.Ledger != "" || body.At != nil) {
+		return nil, nil, newArgumentError("both the query string and the body select a ledger, expected at most one")
+	}
+	if body.Ledger != "" {
+		parameters.Set("ledger", string(body.Ledger))
+	}
+	if body.At != nil {
+		parameters.Set("at", *body.At)
+	}
+	return body.Accounts, parameters, nil
+}
+
+func (h *Handler) getBalances(ctx context.Context, request *http.Request) (any, error) {
+	addresses, parameters, err := parseBalancesRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	accounts := make([][32]byte, len(addresses))
+	for index, address := range addresses {
+		if accounts[index], err = parseAccountID(address); err != nil {
+			return nil, newArgumentError("accounts[%d]: %v", index, err)
+		}
+	}
+	reply := &balancesReply{Accounts: make([]accountBalances, len(accounts))}
+	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+		return nil, err
+	}
+	found, err := h.findBalanceEntries(ctx, accounts, reply.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	entryCount := 0
+	for index, account := range accounts {
+		if entryCount += len(found[account]); entryCount > maxEntriesPerRequest {
+			return nil, newEntryCountError()
+		}
+		reply.Accounts[index] = accountBalances{addresses[index], found[account][0].entry != nil, describeBalances(found[account], false)}
+	}
+	return reply, nil
+}
+
+type holdersReply struct {
+	Asset      string         `json:"asset"`
+	Ledger     chain.Sequence `json:"ledger"`
+	Holders    []holderReply  `json:"holders"`
+	NextCursor *string        `json:"next_cursor"`
+}
+
+type holderReply struct {
+	AccountID string `json:"account_id"`
+	balance
+	LastModifiedLedger chain.Sequence `json:"last_modified_ledger"`
+}
+
+// A cursor of holders has the ledger, so that all pages describe one state while the watermark moves.
+const holderCursorFormat = "%d-%x-%x"
+
+func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, error) {
+	asset, err := ledgerview.ParseAsset(request.PathValue("asset"))
+	if err != nil {
+		return nil, newArgumentError("%v", err)
+	} else if asset == ledgerview.NativeAsset {
+		return nil, newArgumentError("XLM has no trust lines, expected CODE:ISSUER")
+	}
+	parameters, err := parseParameters(request, "ledger", "at", "limit", "cursor")
+	if err != nil {
+		return nil, err
+	}
+	limit, err := parseLimit(parameters, defaultRowCount, maxRowCount)
+	if err != nil {
+		return nil, err
+	}
+	var after index.Holder
+	var cursorLedger chain.Sequence
+	cursor := parameters.Get("cursor")
+	if cursor != "" {
+		if err := scanCursor(cursor, holderCursorFormat, &cursorLedger, &after[0], &after[1]); err != nil {
+			return nil, err
+		} else if !parameters.Has("ledger") && !parameters.Has("at") {
+			parameters.Set("ledger", fmt.Sprint(cursorLedger))
+		}
+	}
+	reply := &holdersReply{Asset: asset.String(), Holders: []holderReply{}}
+	if reply.Ledger, err = h.resolveStateLedger(ctx, parameters); err != nil {
+		return nil, err
+	} else if cursor != "" && cursorLedger != reply.Ledger {
+		return nil, newCursorError(cursor)
+	}
+	// Removed trust lines are candidates too, so a page may take several searches, and may end early.
+	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount; {
+		batchSize := min(max(limit-len(reply.Holders), searchedCount), maxRowCount)
+		candidates, err := h.backend.SearchHolders(ctx, asset, after, reply.Ledger, batchSize)
+		if err != nil {
+			return nil, err
+		}
+		lines, err := h.readHolders(ctx, asset, candidates, reply.Ledger)
+		if err != nil {
+			return nil, err
+		}
+		for _, after = range candidates {
+			if reply.Holders = append(reply.Holders, lines[after]...); len(reply.Holders) >= limit {
+				break
+			}
+		}
+		if searchedCount += batchSize; len(candidates) < batchSize && (len(candidates) == 0 || after == candidates[len(candidates)-1]) {
+			return reply, nil
+		}
+	}
+	reply.NextCursor = new(fmt.Sprintf(holderCursorFormat, reply.Ledger, after[0], after[1]))
+	return reply, nil
+}
+
+// scanCursor reads the fields of a cursor that was printed with format.
+func scanCursor(text, format string, fields ...any) error {
+	if _, err := fmt.Sscanf(text+"\n", format+"\n", fields...); err != nil {
+		return newCursorError(text)
+	}
+	return nil
+}
+
+// readHolders returns the trust lines of candidates that exist after ledger asOf.
+func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candidates []index.Holder, asOf chain.Sequence) (map[index.Holder][]holderReply, error) {
+	keySets := make([]index.KeySet, len(candidates))
+	for candidateIndex, candidate := range candidates {
+		keySets[candidateIndex] = candidate.GetKeySet()
+	}
+	newest, err := h.searchNewest(ctx, keySets, asOf)
+	if err != nil {
+		return nil, err
+	}
+	suffix := []byte(asset)
+	versions, err := h.readVersions(ctx, newest, func(candidate []byte) bool {
+		return bytes.HasSuffix(candidate, suffix) && ledgerview.IsBalanceKey(candidate) && ledgerview.GetBalanceAsset(candidate) == asset
+	})
+	lines := map[index.Holder][]holderReply{}
+	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.entry == nil }) {
+		owner, _ := ledgerview.GetOwner(version.key)
+		holder := index.NewEntryKey(version.key).GetHolder()
+		lines[holder] = append(lines[holder], holderReply{
+			movement.NewAccountAddress(owner).String(), describeBalances([]entryVersion{version}, false)[0], getLastModified(version.entry),
+		})
+	}
+	return lines, err
+}

@@ -1,0 +1,204 @@
+// Package statement turns the movements of ledgers into the rows of one account's
+// statement, and proves that they add up to the balances in the meta.
+package statement
+
+import (
+	"fmt"
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+// The types of rows that are no movement of the transaction.
+const (
+	TypeOpeningBalance movement.Type = "opening_balance"
+	TypeClosingBalance movement.Type = "closing_balance"
+	// TypeAdjustment is a change of balance that no operation explains, as in the bugs before protocol 8.
+	TypeAdjustment movement.Type = "adjustment"
+)
+
+// Row is one line of a statement.
+type Row struct {
+	Ledger         chain.Sequence
+	CloseTime      int64
+	Hash           chain.Hash // of the transaction; zero for an opening or closing balance
+	OperationIndex int        // zero-based, or -1
+	Type           movement.Type
+	Asset          ledgerview.Asset
+	Amount         int64 // signed stroops
+	Balance        int64 // after the row
+	Counterparty   movement.Address
+	// Memo is the transaction's, if that names the account. A taker's memo says nothing to the owner of an offer.
+	Memo string
+	// MuxedID is that of the account's own side.
+	MuxedID uint64
+	IsMuxed bool
+}
+
+// HasAmount reports whether r is a movement, and not an opening or closing balance.
+func (r *Row) HasAmount() bool { return r.Type != TypeOpeningBalance && r.Type != TypeClosingBalance }
+
+// posting is a row whose balance is not known yet.
+type posting struct {
+	Row
+	// isCheck marks an adjustment by whatever is needed to reach Row.Balance, the balance in the meta.
+	isCheck bool
+	// isSelfPayment marks either side of a payment to the account itself.
+	isSelfPayment bool
+}
+
+// Activity is what one ledger did to one account. It does not retain the ledger.
+type Activity struct {
+	Ledger   chain.Sequence
+	postings []posting
+	// initial holds, for each changed asset, the balance before the ledger, or nil where the meta omits it.
+	initial map[ledgerview.Asset]*int64
+}
+
+// ExtractActivity returns the activity of account in the transactions, with meta,
+// of one ledger. Unlike Reconciler.AppendRows, it may run for many ledgers at once.
+func ExtractActivity(account [32]byte, ledger chain.Sequence, closeTime int64, transactions []ledgerview.Transaction, networkID chain.Hash) (*Activity, error) {
+	var extractors []extractor
+	activity, movementCount := &Activity{Ledger: ledger, initial: map[ledgerview.Asset]*int64{}}, 0
+	for index := range transactions {
+		stored := &transactions[index]
+		if !stored.MayAffectAccount(account) {
+			continue
+		}
+		transaction, err := movement.Parse(stored, networkID)
+		if err != nil {
+			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
+		}
+		template := Row{Ledger: ledger, CloseTime: closeTime, Hash: stored.Hash}
+		if template.Memo, err = getOwnMemo(stored.Envelope, account); err != nil {
+			return nil, fmt.Errorf("ledger %d: %w", ledger, err)
+		}
+		extractors = append(extractors, extractor{activity, account, template, transaction.Movements, transaction.Changes})
+		movementCount += len(transaction.Movements)
+	}
+	activity.postings = make([]posting, 0, movementCount+len(extractors))
+	for _, lastStage := range []ledgerview.Stage{ledgerview.StageFee, ledgerview.StageAfterOperations, ledgerview.StageRefund} {
+		for index := range extractors {
+			extractors[index].addSteps(lastStage)
+		}
+	}
+	return activity, nil
+}
+
+func getOwnMemo(envelope []byte, account [32]byte) (string, error) {
+	memo, err := ledgerview.GetMemo(envelope)
+	if memo == "" || err != nil {
+		return "", err
+	}
+	if isNamed, err := ledgerview.HasParticipant(envelope, account); !isNamed {
+		return "", err
+	}
+	return memo, nil
+}
+
+// step is a part of a transaction after which the meta states balances.
+type step struct {
+	stage          ledgerview.Stage
+	operationIndex int // -1 outside StageOperation
+}
+
+func newStep(stage ledgerview.Stage, operationIndex int) step {
+	if stage != ledgerview.StageOperation {
+		operationIndex = -1
+	}
+	return step{stage, operationIndex}
+}
+
+func (s step) precedes(other step) bool {
+	return s.stage < other.stage || (s.stage == other.stage && s.operationIndex < other.operationIndex)
+}
+
+// extractor consumes the movements and changes of one transaction, which are both ordered by step.
+type extractor struct {
+	*Activity
+	account   [32]byte
+	template  Row
+	movements []movement.Movement
+	changes   []ledgerview.Change
+}
+
+// addSteps adds the remaining steps up to lastStage.
+func (e *extractor) addSteps(lastStage ledgerview.Stage) {
+	for {
+		next := step{stage: ledgerview.StageUpgrade}
+		if len(e.movements) > 0 {
+			next = newStep(e.movements[0].Stage, e.movements[0].OperationIndex)
+		}
+		if len(e.changes) > 0 && newStep(e.changes[0].Stage, e.changes[0].OperationIndex).precedes(next) {
+			next = newStep(e.changes[0].Stage, e.changes[0].OperationIndex)
+		}
+		if next.stage > lastStage {
+			return
+		}
+		e.addStep(next)
+	}
+}
+
+func (e *extractor) addStep(current step) {
+	e.template.OperationIndex = current.operationIndex
+	start := len(e.postings)
+	for ; len(e.movements) > 0 && newStep(e.movements[0].Stage, e.movements[0].OperationIndex) == current; e.movements = e.movements[1:] {
+		e.addMovement(&e.movements[0])
+	}
+	end := len(e.postings)
+	for ; len(e.changes) > 0 && newStep(e.changes[0].Stage, e.changes[0].OperationIndex) == current; e.changes = e.changes[1:] {
+		if owner, _ := ledgerview.GetOwner(e.changes[0].Key); owner == e.account && e.changes[0].ChangesBalance() {
+			e.addCheck(&e.changes[0])
+		}
+	}
+	// The movements of an asset whose balance did not change must cancel.
+	for index := start; index < end; index++ {
+		asset := e.postings[index].Asset
+		if slices.ContainsFunc(e.postings[end:], func(added posting) bool { return added.Asset == asset }) {
+			continue
+		}
+		adjustment := posting{Row: e.template}
+		adjustment.Type, adjustment.Asset = TypeAdjustment, asset
+		for other := start; other < end; other++ {
+			if e.postings[other].Asset == asset {
+				adjustment.Amount -= e.postings[other].Amount
+			}
+		}
+		if adjustment.Amount != 0 {
+			e.postings = append(e.postings, adjustment)
+		}
+	}
+}
+
+// addMovement adds the account's sides of a movement. An issuer has no balance of its own asset.
+func (e *extractor) addMovement(current *movement.Movement) {
+	if current.Asset.IsIssuedBy(e.account) || (current.Amount == 0 && current.Type != movement.TypeCreateAccount) {
+		return
+	}
+	isDebit, isCredit := current.From.IsAccount(e.account) && !current.SkipsDebit, current.To.IsAccount(e.account) && !current.SkipsCredit
+	addSide := func(own, other movement.Address, amount int64) {
+		row := e.template
+		row.Type, row.Asset, row.Amount, row.Counterparty, row.MuxedID, row.IsMuxed = current.Type, current.Asset, amount, other, own.MuxedID, own.IsMuxed
+		e.postings = append(e.postings, posting{Row: row, isSelfPayment: isDebit && isCredit})
+	}
+	if isDebit {
+		addSide(current.From, current.To, -current.Amount)
+	}
+	if isCredit {
+		addSide(current.To, current.From, current.Amount)
+	}
+}
+
+func (e *extractor) addCheck(change *ledgerview.Change) {
+	check := posting{Row: e.template, isCheck: true}
+	check.Type, check.Asset, check.Balance = TypeAdjustment, ledgerview.GetBalanceAsset(change.Key), ledgerview.GetBalance(change.Key, change.After)
+	e.postings = append(e.postings, check)
+	if _, isChanged := e.initial[check.Asset]; isChanged {
+		return
+	}
+	if e.initial[check.Asset] = nil; change.HasPreviousState() {
+		e.initial[check.Asset] = new(ledgerview.GetBalance(change.Key, change.Before))
+	}
+}

@@ -1,0 +1,112 @@
+package statement
+
+import (
+	"strconv"
+	"time"
+
+	"ledgersync/internal/platform/spreadsheet"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+// Record is a Row as clients see it. An absent value is null in JSON and empty in CSV.
+type Record struct {
+	Ledger              uint32  `json:"ledger"`
+	ClosedAt            string  `json:"closed_at"`
+	TransactionHash     *string `json:"transaction_hash"`
+	OperationIndex      *int    `json:"operation_index"`
+	Type                string  `json:"type"`
+	Asset               string  `json:"asset"`
+	Amount              *string `json:"amount"`
+	Balance             string  `json:"balance"`
+	Counterparty        *string `json:"counterparty"`
+	CounterpartyMuxedID *string `json:"counterparty_muxed_id"`
+	Memo                *string `json:"memo"`
+	MuxedID             *string `json:"muxed_id"`
+}
+
+// columns names the fields of formatFields. The account comes first, so that a
+// reader which does not know the byte order mark misnames none of the others.
+var columns = [...]string{
+	"account", "ledger", "closed_at", "transaction_hash", "operation_index", "type", "asset", "amount", "balance",
+	"counterparty", "counterparty_muxed_id", "memo", "muxed_id",
+}
+
+// Formatter formats the rows of one statement. It reuses the text that consecutive rows share.
+type Formatter struct {
+	account  string
+	assets   map[ledgerview.Asset]string
+	previous Row
+	// The text of the fields of previous.
+	ledger, closedAt, hash string
+}
+
+// NewFormatter returns the Formatter for the statement of account.
+func NewFormatter(account movement.Address) *Formatter {
+	return &Formatter{account: account.Unmux().String(), assets: map[ledgerview.Asset]string{}}
+}
+
+func formatMuxedID(id uint64, isMuxed bool) string {
+	if !isMuxed {
+		return ""
+	}
+	return strconv.FormatUint(id, 10)
+}
+
+func (f *Formatter) formatFields(row *Row) [len(columns)]string {
+	if row.Ledger != f.previous.Ledger {
+		f.ledger, f.closedAt = strconv.FormatUint(uint64(row.Ledger), 10), time.Unix(row.CloseTime, 0).UTC().Format(time.RFC3339)
+	}
+	if row.Hash.IsZero() {
+		f.hash = ""
+	} else if row.Hash != f.previous.Hash {
+		f.hash = row.Hash.String()
+	}
+	f.previous = *row
+	asset, isKnown := f.assets[row.Asset]
+	if !isKnown {
+		asset = row.Asset.String()
+		f.assets[row.Asset] = asset
+	}
+	var operationIndex, amount string
+	if row.OperationIndex >= 0 {
+		operationIndex = strconv.Itoa(row.OperationIndex)
+	}
+	if row.HasAmount() {
+		amount = movement.FormatAmount(row.Amount)
+	}
+	return [...]string{
+		f.account, f.ledger, f.closedAt, f.hash, operationIndex, string(row.Type), asset, amount, movement.FormatAmount(row.Balance),
+		row.Counterparty.Unmux().String(), formatMuxedID(row.Counterparty.MuxedID, row.Counterparty.IsMuxed), row.Memo, formatMuxedID(row.MuxedID, row.IsMuxed),
+	}
+}
+
+// FormatRecord returns row for a JSON reply.
+func (f *Formatter) FormatRecord(row *Row) Record {
+	fields := f.formatFields(row)
+	getOptional := func(column int) *string {
+		if fields[column] == "" {
+			return nil
+		}
+		return new(fields[column])
+	}
+	record := Record{
+		Ledger: uint32(row.Ledger), ClosedAt: fields[2], TransactionHash: getOptional(3), Type: fields[5], Asset: fields[6], Amount: getOptional(7), Balance: fields[8],
+		Counterparty: getOptional(9), CounterpartyMuxedID: getOptional(10), Memo: getOptional(11), MuxedID: getOptional(12),
+	}
+	if row.OperationIndex >= 0 {
+		record.OperationIndex = new(row.OperationIndex)
+	}
+	return record
+}
+
+// AppendCSVHeader appends the start of a CSV file.
+func AppendCSVHeader(text []byte) []byte { return spreadsheet.AppendHeader(text, columns[:]...) }
+
+// AppendCSV appends row as a line of CSV.
+func (f *Formatter) AppendCSV(text []byte, row *Row) []byte {
+	const assetColumn, memoColumn = 6, 11
+	fields := f.formatFields(row)
+	fields[assetColumn], fields[memoColumn] = spreadsheet.EscapeText(fields[assetColumn]), spreadsheet.EscapeText(fields[memoColumn])
+	return spreadsheet.AppendRow(text, fields[:]...)
+}
