@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"regexp"
 	"strings"
 
 	"github.com/stellar/go-stellar-sdk/clients/rpcclient"
@@ -67,8 +68,15 @@ func (r *Reference) computeFileDigest(ctx context.Context, path string) (chain.H
 		return chain.Hash{}, err
 	}
 	defer file.Close()
+	if r.HasNoMeta && strings.HasPrefix(path, "history/") {
+		state, err := io.ReadAll(file)
+		return sha256.Sum256(pendingOutputPattern.ReplaceAll(state, []byte(`"state": 0`))), err
+	}
 	return computeStreamDigest(file)
 }
+
+// pendingOutputPattern matches what the engine none clears in a state file, because it cannot prove it.
+var pendingOutputPattern = regexp.MustCompile(`"state": 1,\s*"output": "[0-9a-f]{64}"`)
 
 func computeStreamDigest(content io.Reader) (chain.Hash, error) {
 	hasher := sha256.New()

@@ -25,7 +25,8 @@ type Header struct {
 	StateHash          chain.Hash // bucketListHash
 	CloseTime          int64      // Unix seconds
 	FeePool            int64      // stroops
-	BaseFee            uint32     // stroops
+	InflationSequence  uint32
+	BaseFee            uint32 // stroops
 	// XDR is the encoded LedgerHeader, whose SHA-256 is the ledger hash. It aliases the parsed record.
 	XDR []byte
 }
@@ -52,6 +53,7 @@ func ParseHeader(record []byte) (Header, error) {
 		StateHash:          chain.Hash(fields.BucketListHash),
 		CloseTime:          int64(binary.BigEndian.Uint64(fields.ScpValue[sha256.Size:])),
 		FeePool:            int64(binary.BigEndian.Uint64(fields.FeePool)),
+		InflationSequence:  binary.BigEndian.Uint32(fields.InflationSeq),
 		BaseFee:            binary.BigEndian.Uint32(fields.BaseFee),
 		XDR:                fields.View,
 	}, nil
