@@ -183,7 +183,11 @@ func (m *member) runServer(ctx context.Context, s *server) error {
 	group.Go(func() { cancel(m.runTerms(ctx, s)) })
 	group.Go(func() { cancel(m.superviseServer(ctx, s)) })
 	group.Go(func() { s.confirmQuorumPeriodically(ctx) })
-	group.Go(func() { s.promoteWhenCaughtUp(ctx) })
+	group.Go(func() {
+		if s.promoteWhenCaughtUp(ctx); s.isVoter() {
+			m.directory.setLearner(false)
+		}
+	})
 	select {
 	case <-ctx.Done():
 	case <-s.crash.done:

@@ -34,6 +34,23 @@ func (d directory) getKeyPath() string         { return filepath.Join(string(d),
 // getStartCountPath returns the file whose size is the number of unfinished starts.
 func (d directory) getStartCountPath() string { return filepath.Join(string(d), "unfinished-starts") }
 
+// getLearnerPath returns the file that exists from a join until the promotion.
+func (d directory) getLearnerPath() string { return filepath.Join(d.getDataPath(), "learner") }
+
+// setLearner ignores errors: if a learner re-forms the catalog, etcd fails and the directory is discarded.
+func (d directory) setLearner(isLearner bool) {
+	if isLearner {
+		_ = os.WriteFile(d.getLearnerPath(), nil, 0o600)
+	} else {
+		_ = os.Remove(d.getLearnerPath())
+	}
+}
+
+func (d directory) isLearner() bool {
+	_, err := os.Stat(d.getLearnerPath())
+	return err == nil
+}
+
 // prepare creates the directory and writes credentials, which etcd reads only from files.
 func (d directory) prepare(credentials *transport.Credentials) error {
 	err := os.MkdirAll(string(d), 0o700)
@@ -93,7 +110,7 @@ func (d directory) readAppliedIndex() (index uint64, err error) {
 			err = fmt.Errorf("read the database: %v", value)
 		}
 	}()
-	database, err := bolt.Open(datadir.ToBackendFileName(d.getDataPath()), 0o600, &bolt.Options{ReadOnly: true, Timeout: electionTimeout})
+	database, err := bolt.Open(datadir.ToBackendFileName(d.getDataPath()), 0o600, &bolt.Options{ReadOnly: true, Timeout: probeTimeout})
 	if err != nil {
 		return 0, err
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -14,7 +13,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -82,9 +81,9 @@ func TestMembersWithOldDirectoriesCatchUp(t *testing.T) {
 			for range 20 {
 				leader = c.saveValue(leader, "second")
 			}
-			for position, index := range oldIndexes {
+			for order, index := range oldIndexes {
 				c.stopMember(index)
-				restorers[position]()
+				restorers[order]()
 			}
 			for _, index := range oldIndexes {
 				c.startMember(index)
@@ -220,48 +219,34 @@ func TestLearnerCanReform(t *testing.T) {
 	c.saveValue(c.requireValue(""), "second")
 }
 
-// etcd compacts a replayed log of more than 100 entries before raft counts them as applied.
-func TestCampaignDuringTheReplayDoesNotCrash(t *testing.T) {
+// etcd compacts a replayed log of more than 100 entries before raft counts them as applied, and a campaign in between panics.
+func TestLoneMemberRestartsFromALongLog(t *testing.T) {
 	c, leader := startCluster(t, 1)
 	for range 110 {
 		leader = c.saveValue(leader, "second")
 	}
-	c.stopAll()
-	options := c.options[0]
-	resumed := &member{options: options, address: options.ListenAddress, directory: directory(options.Directory)}
-	requireNoError(t, resumed.directory.prepare(options.Credentials))
-	for range 30 {
-		s, err := resumed.newServer(bootstrap{})
-		requireNoError(t, err)
-		if findRaftNode(s.etcd) == nil {
-			t.Fatal("etcd's server has no field r.Node of type raft.Node; update findRaftNode")
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		for range 16 {
-			go func() {
-				for !s.isRaftLeader() && ctx.Err() == nil {
-					s.startElection(ctx)
-				}
-			}()
-		}
-		for !s.isRaftLeader() && wait.Sleep(ctx, pollInterval) {
-			select {
-			case <-s.crash.done:
-				t.Fatal(s.crash.err)
-			default:
-			}
-		}
-		requireNoError(t, errors.Join(ctx.Err(), s.stop()))
-		cancel()
+	for range 15 {
+		c.stopAll()
+		c.startAll()
+		c.requireValue("second")
 	}
 }
 
-func TestFindRaftNodeRejectsAnotherLayout(t *testing.T) {
-	type otherNode struct{ Node error }
-	for _, etcd := range []any{&struct{}{}, &struct{ r *otherNode }{r: nil}, &struct{ r struct{} }{r: struct{}{}}, &struct{ r otherNode }{otherNode{io.EOF}}} {
-		if findRaftNode(etcd) != nil {
-			t.Errorf("raft node of %T: expected nil", etcd)
-		}
+func TestTermIsWarmUnlessAVoterHasResumed(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	leader.MarkRecovered()
+	testutil.WaitUntil(t, "the followers have seen the recovered leader", func() bool {
+		return leader.member.peers.getView().countPeers(func(peer observation) bool { return peer.IsWarm }) == 2
+	})
+	c.stopMember(leader.index)
+	next := c.requireValue("first")
+	if next.IsColdStart() {
+		t.Fatal("IsColdStart after a failover: expected false, actual true")
+	}
+	c.stopMember(next.index)
+	c.startMember(next.index)
+	if !c.requireValue("first").IsColdStart() {
+		t.Fatal("IsColdStart after an election with a resumed voter: expected true, actual false")
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +18,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/features"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/transport"
@@ -29,7 +26,9 @@ import (
 const (
 	heartbeatInterval = 50 * time.Millisecond
 	// electionTimeout is the lower bound of raft's randomized timeout; the upper bound is twice as long.
-	electionTimeout = 800 * time.Millisecond
+	electionTimeout = 500 * time.Millisecond
+	// loneTickInterval is half the election timeout of a member without peers, which only delays its start.
+	loneTickInterval = 20 * time.Millisecond
 	// noQuota leaves the disk as the only limit. An exceeded quota would raise a
 	// persistent alarm that refuses every write, the start of a term included.
 	noQuota = -1
@@ -69,6 +68,10 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 	for _, peer := range how.peers {
 		peerURLs[peer.Name] = types.URLs{makePeerURL(peer.Address)}
 	}
+	tickInterval, electionTicks := heartbeatInterval, int(electionTimeout/heartbeatInterval)
+	if len(m.options.Peers) == 1 {
+		tickInterval, electionTicks = loneTickInterval, 2
+	}
 	return config.ServerConfig{
 		Name:                m.options.Name,
 		DataDir:             m.directory.getDataPath(),
@@ -83,8 +86,8 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 			TrustedCAFile: m.directory.getCertificatePath(), ServerName: transport.ServerName,
 			MinVersion: tls.VersionTLS13, Logger: logger,
 		},
-		TickMs:                      uint(heartbeatInterval.Milliseconds()),
-		ElectionTicks:               int(electionTimeout / heartbeatInterval),
+		TickMs:                      uint(tickInterval.Milliseconds()),
+		ElectionTicks:               electionTicks,
 		PreVote:                     true,
 		SnapshotCount:               2048,
 		SnapshotCatchUpEntries:      256,
@@ -151,7 +154,7 @@ func (s *server) isRaftLeader() bool { return s.etcd.Leader() == s.etcd.MemberID
 
 // isLeading reports whether this member leads and a quorum has answered it recently.
 func (s *server) isLeading() bool {
-	return s.isRaftLeader() && time.Since(s.startTime)-time.Duration(s.quorumTime.Load()) < electionTimeout
+	return s.isRaftLeader() && time.Since(s.startTime)-time.Duration(s.quorumTime.Load()) < probeTimeout
 }
 
 // isVoter is false for a learner, and for a member that has not yet applied its own addition.
@@ -170,50 +173,6 @@ func (s *server) countVoters() int {
 	return count
 }
 
-// findRaftNode returns the field r.Node of the struct that etcd points to, which no exported
-// method reaches. It returns nil if an upgrade of etcd has renamed the field or changed its type.
-func findRaftNode(etcd any) raft.Node {
-	field := reflect.ValueOf(etcd).Elem()
-	for _, name := range []string{"r", "Node"} {
-		if field.Kind() != reflect.Struct {
-			return nil
-		}
-		field = field.FieldByName(name)
-	}
-	if !field.IsValid() || field.Type() != reflect.TypeFor[raft.Node]() {
-		return nil
-	}
-	return *(*raft.Node)(field.Addr().UnsafePointer())
-}
-
-// isLogApplied reports whether raft counts every committed entry as applied. etcd's
-// own applied index runs ahead of raft's.
-func (s *server) isLogApplied(ctx context.Context) bool {
-	node, result := findRaftNode(s.etcd), make(chan raft.Status, 1)
-	if node == nil {
-		return false // elections wait for raft's timeout
-	}
-	go func() { result <- node.Status() }() // blocks forever after a crash of raft
-	select {
-	case status := <-result:
-		return status.Applied >= status.GetCommit()
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// startElection campaigns without waiting for the election timeout, and reports whether it did.
-// It does not while raft counts committed entries as unapplied: etcd may have applied and
-// compacted them already, and raft would panic when it scans them for membership changes.
-func (s *server) startElection(ctx context.Context) bool {
-	if !s.isLogApplied(ctx) {
-		return false
-	}
-	id := uint64(s.etcd.MemberID())
-	_ = s.etcd.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // the timeout is the fallback
-	return true
-}
-
 // confirmQuorumPeriodically maintains quorumTime until ctx ends.
 func (s *server) confirmQuorumPeriodically(ctx context.Context) {
 	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatInterval) {
@@ -230,7 +189,7 @@ func (s *server) promoteWhenCaughtUp(ctx context.Context) {
 		if s.etcd.Leader() == 0 {
 			continue
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, electionTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		if s.etcd.LinearizableReadNotify(attemptContext) == nil {
 			s.isCatchingUp.Store(false)
 			_, _ = s.etcd.PromoteMember(attemptContext, uint64(s.etcd.MemberID())) // repeated until it has taken effect

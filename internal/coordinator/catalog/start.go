@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -23,7 +22,7 @@ const (
 	joinTimeout   = 3 * time.Second
 	// electionWait is how long a starting member leaves the election to a
 	// running majority of the others, before it adds its own unproven vote.
-	electionWait = 3 * electionTimeout
+	electionWait = 4 * electionTimeout
 	// peerStartWait lets members that start together compare their directories before one resumes.
 	peerStartWait = 250 * time.Millisecond
 )
@@ -41,7 +40,6 @@ const (
 func (m *member) startServer(ctx context.Context, mode startMode) (*server, error) {
 	startTime, warningTime := time.Now(), time.Now()
 	var joinError error
-	readLastIndex := sync.OnceValue(m.directory.readLastIndex)
 	isRefused := func(peer observation) bool { return peer.reachability == refused }
 	for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
 		view, self := m.peers.getView(), m.getStatus()
@@ -60,12 +58,6 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 		case mode == modeResume && view.getRank(self) >= m.getMajority():
 			// Only the best majority resumes, so that two old directories cannot outvote a current one.
 		case self.AppliedIndex > 0 && mode == modeResume && time.Since(startTime) < peerStartWait && view.countPeers(isRefused) > 0:
-		case mode == modeResume && self.AppliedIndex > 0 && view.haveAllAnswered() && view.getHighestIndex() > self.AppliedIndex && view.getHighestIndex() > readLastIndex():
-			// The peer has every committed entry of this log. Two rolled-back logs would outvote it.
-			slog.Info("discarding the catalog directory, which is behind that of a peer", "directory", m.directory)
-			if err := m.discardDirectory(); err != nil {
-				return nil, err
-			}
 		case self.AppliedIndex > 0:
 			if s, err := m.resumeServer(mode); s != nil || err != nil {
 				return s, err
@@ -99,12 +91,10 @@ func (m *member) createCatalog(mode startMode) (*server, error) {
 
 // resumeServer starts from the directory. If that is unusable, it discards it and returns nil, nil.
 func (m *member) resumeServer(mode startMode) (*server, error) {
-	if mode != modeResume {
-		// etcd re-forms by removing the other members, and panics if that leaves no voter.
-		if summary, err := m.directory.readLogSummary(); err == nil && !summary.isVoter {
-			slog.Warn("discarding the catalog directory of a learner, which cannot re-form the catalog", "directory", m.directory)
-			return nil, m.discardDirectory()
-		}
+	// etcd re-forms by removing the other members, and panics if that leaves no voter.
+	if mode != modeResume && m.directory.isLearner() {
+		slog.Warn("discarding the catalog directory of a learner, which cannot re-form the catalog", "directory", m.directory)
+		return nil, m.discardDirectory()
 	}
 	m.directory.incrementStartCount()
 	s, err := m.newServer(bootstrap{isReforming: mode != modeResume})
@@ -133,7 +123,9 @@ func (m *member) joinLeader(ctx context.Context, address string) (*server, error
 	if err := m.discardDirectory(); err != nil {
 		return nil, err
 	}
-	return m.newServer(bootstrap{peers: *peers, isJoining: true})
+	s, err := m.newServer(bootstrap{peers: *peers, isJoining: true})
+	m.directory.setLearner(err == nil)
+	return s, err
 }
 
 // admitPeer serves joinProcedure on the leader. It returns the new membership.
@@ -148,7 +140,7 @@ func (m *member) admitPeer(ctx context.Context, peer *Peer) (*[]Peer, error) {
 		return nil, errors.New("this member is not an initialized leader")
 	}
 	// peer runs no etcd now, so this read proves that a quorum remains without it.
-	readContext, cancel := context.WithTimeout(ctx, electionTimeout)
+	readContext, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if err := s.etcd.LinearizableReadNotify(readContext); err != nil {
 		return nil, fmt.Errorf("confirm a quorum without %s: %w", peer.Name, err)

@@ -11,32 +11,30 @@ import (
 )
 
 const (
-	// vacancyDelay outlasts a stale observation of a peer that has just been elected.
-	vacancyDelay = 2 * probeInterval
-	// rankDelay separates the campaigns of two members, so that they do not split the vote.
-	rankDelay = 250 * time.Millisecond
+	// abandonmentDelay outlasts a stale observation of a peer that has just started.
+	abandonmentDelay = 8 * probeInterval
 	// exclusionDelay outlasts a stale observation of the leader's membership.
 	exclusionDelay = probeTimeout + 4*probeInterval
 	// deadlockTimeout is how long all members may answer and elect nobody before one re-forms the catalog.
-	deadlockTimeout = 10 * electionTimeout
-	// maxSampleGap is the most that the time between two samples adds to a stopwatch.
+	deadlockTimeout = 8 * electionTimeout
+	// maxSampleGap is the most that the time between two samples adds to a conditionTimer.
 	maxSampleGap = 5 * probeInterval
 	// startDuration is how long a server runs before its start counts as finished.
 	startDuration = time.Second
 )
 
-// stopwatch measures how long a condition has been seen to hold. A pause of the
+// conditionTimer measures how long a condition has been seen to hold. A pause of the
 // process counts as one sample, since what it saw before the pause is stale.
-type stopwatch struct {
+type conditionTimer struct {
 	sampleTime time.Time // zero unless the condition held at the last sample
 	elapsed    time.Duration
 }
 
 // hasHeldFor records the present value of the condition and reports whether it has held for duration.
-func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
+func (w *conditionTimer) hasHeldFor(condition bool, duration time.Duration) bool {
 	switch {
 	case !condition:
-		*w = stopwatch{}
+		*w = conditionTimer{}
 		return false
 	case !w.sampleTime.IsZero():
 		w.elapsed += min(time.Since(w.sampleTime), maxSampleGap)
@@ -45,24 +43,21 @@ func (w *stopwatch) hasHeldFor(condition bool, duration time.Duration) bool {
 	return w.elapsed >= duration
 }
 
-// superviseServer shortens elections, and returns errMustRejoin or
-// errMustReform when raft alone cannot make s part of a working catalog.
+// superviseServer returns errMustRejoin or errMustReform
+// when raft alone cannot make s part of a working catalog.
 func (m *member) superviseServer(ctx context.Context, s *server) error {
-	var vacancy, exclusion, divergence, deadlock, abandonment stopwatch
-	var lastLeader, lastIndex uint64
-	hasCampaigned, hasStarted := false, false
+	var exclusion, divergence, deadlock, abandonment conditionTimer
+	var lastIndex uint64
+	hasStarted := false
 	for delay := pollInterval; wait.Sleep(ctx, delay); {
-		view, self, raftLeader := m.peers.getView(), m.getStatus(), s.etcd.Lead()
+		view, self := m.peers.getView(), m.getStatus()
 		if !hasStarted && time.Since(s.startTime) > startDuration {
 			hasStarted, delay = true, probeInterval/2
 			m.directory.resetStartCount()
 		}
-		if raftLeader != 0 && raftLeader != lastLeader {
-			lastLeader, hasCampaigned, vacancy = raftLeader, false, stopwatch{}
-		}
 		leader := view.findLeader()
 		isIncluded := leader != nil && slices.Contains(leader.MemberIDs, uint64(s.etcd.MemberID()))
-		if isIncluded && leader.IsWarm && self.IsVoter {
+		if isIncluded && leader.IsWarm {
 			m.sawLeadership.Store(true)
 		}
 		if exclusion.hasHeldFor(leader != nil && !isIncluded && (!self.IsLeading || leader.takesPrecedence(self)), exclusionDelay) {
@@ -78,15 +73,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		isLeaderless := leader == nil && !s.isRaftLeader()
 		rank := view.getRank(self)
 		if isLeaderless && self.IsVoter && self.VoterCount == 1 {
-			s.startElection(ctx)
-			continue
-		}
-		// A silent leader may only be slow, so raft's own timeout decides about it.
-		isVacant := isLeaderless && self.IsVoter && !isLeaderSilent(s, view) &&
-			1+view.countPeers(func(peer observation) bool { return peer.IsVoter }) > self.VoterCount/2
-		hasCampaigned = hasCampaigned && isVacant
-		if vacancy.hasHeldFor(isVacant, vacancyDelay+time.Duration(rank)*rankDelay) && !hasCampaigned {
-			hasCampaigned = s.startElection(ctx)
+			continue // it elects itself
 		}
 
 		// Every member answers, so no quorum can be at work unobserved.
@@ -96,18 +83,11 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, deadlockTimeout)
 		// The last voter also precedes a learner with an equal index, which would re-form from an empty directory.
 		isLastVoter := isLeaderless && self.IsVoter && self.AppliedIndex >= view.getHighestIndex() && hasLostQuorum(s.etcd.Cluster().Members(), view)
-		if abandonment.hasHeldFor(isLastVoter || isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), 2*vacancyDelay+rankDelay) || isDeadlocked {
+		if abandonment.hasHeldFor(isLastVoter || isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), abandonmentDelay) || isDeadlocked {
 			return errMustReform
 		}
 	}
 	return nil
-}
-
-func isLeaderSilent(s *server, view peerView) bool {
-	leader := s.etcd.Cluster().Member(s.etcd.Leader())
-	return leader != nil && slices.ContainsFunc(view, func(peer observation) bool {
-		return peer.Name == leader.Name && peer.reachability == silent
-	})
 }
 
 // hasLostQuorum reports whether no election can succeed: at least half of the voters among members have an

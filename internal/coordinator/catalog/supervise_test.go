@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestPauseDoesNotExpireAStopwatch(t *testing.T) {
-	paused := stopwatch{sampleTime: time.Now().Add(-time.Hour)}
+func TestPauseDoesNotExpireAConditionTimer(t *testing.T) {
+	paused := conditionTimer{sampleTime: time.Now().Add(-time.Hour)}
 	if paused.hasHeldFor(true, deadlockTimeout) {
 		t.Error("one sample after a pause counts as the whole timeout")
 	}

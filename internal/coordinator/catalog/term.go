@@ -82,6 +82,10 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 }
 
 func (m *member) runTerm(ctx context.Context, s *server) error {
+	// A voter that has resumed its directory may have been rolled back, and have elected a member that lacks entries.
+	if m.peers.getView().countPeers(func(peer observation) bool { return peer.IsVoter && !peer.IsWarm }) > 0 {
+		m.sawLeadership.Store(false)
+	}
 	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load()}
 	term.ctx, term.end = context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
