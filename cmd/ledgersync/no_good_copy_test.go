@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,11 +141,26 @@ func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T
 	state, err := os.ReadFile(filepath.Join(published, archive.GetCheckpointPath(archive.CategoryHistory, 895)))
 	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(published, archive.RootStatePath), state, 0o644)))
 	var nodes []*commandProcess
+	retried := make(chan struct{}, len(trustModes))
 	for _, trust := range trustModes {
-		nodes = append(nodes, startCommand(t, append([]string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "2", "--mirror", published},
+		// A node that would halt does so when the repeated request fails. The coordinator's tests cover the rest of the grace period.
+		var mutex sync.Mutex
+		firstTimes, notify := map[string]time.Time{}, sync.OnceFunc(func() { retried <- struct{}{} })
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			http.FileServer(http.Dir(published)).ServeHTTP(writer, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if path := request.URL.Path[1:]; slices.Contains(paths, path) {
+				if firstTimes[path] = cmp.Or(firstTimes[path], time.Now()); time.Since(firstTimes[path]) > 7*time.Second {
+					notify()
+				}
+			}
+		}))
+		t.Cleanup(server.Close)
+		nodes = append(nodes, startCommand(t, append([]string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "2", "--mirror", server.URL},
 			listTrustArguments(t, source, trust)...)...))
 	}
-	time.Sleep((maxHaltSeconds + 15) * time.Second)
+	waitUntil(t, "each node has asked for an unpublished file repeatedly", func() bool { return len(retried) == len(trustModes) })
 	for index, node := range nodes {
 		status, err := getNodeStatus(t.Context(), node.waitForOutput(t, endpointMarker))
 		if err != nil || status.Halt != nil || len(status.Errors) > 0 || status.Mirrors[0].RejectedCount > 0 || strings.Contains(node.output.String(), "halted") {

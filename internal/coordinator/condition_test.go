@@ -20,3 +20,21 @@ func TestMissingFileIsDueOnlyIfALaterCheckpointPrecededTheAttempt(t *testing.T) 
 		}
 	}
 }
+
+func TestUnpublishedCheckpointIsNoErrorUntilThePublishGraceEnds(t *testing.T) {
+	since := time.Now()
+	block := scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Boundary: 895, Since: since, File: &protocol.FileFailure{
+		Range: chain.Range{First: 896, Last: 959}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerMissing}}, VerifiedCheckpoint: 895,
+	}}
+	var c condition
+	for age := time.Duration(0); age <= DefaultPublishGrace; age += time.Second {
+		c.update(since.Add(age), &conditionInput{
+			settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace, TransientTimeout: DefaultTransientTimeout},
+			reported: 895, target: 1023, verifiedCheckpoint: 895, blocks: []scheduler.Block{block}, isTipKnown: true, isScheduling: true,
+		})
+		isDue := age == DefaultPublishGrace
+		if (c.state == protocol.StateHalted) != isDue || (c.getHalt(895) != nil) != isDue || (len(c.listProblems()) > 0) != isDue {
+			t.Fatalf("after %v: expected due %t, actual state %s with errors %+v", age, isDue, c.state, c.listProblems())
+		}
+	}
+}

@@ -3,10 +3,10 @@ package reader
 import (
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sort"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/stellar/chain"
@@ -63,8 +63,8 @@ type coverage struct {
 	version uint64
 	encoded []byte
 	ranges  []chain.Range // ascending and disjoint
-	// fullRanges has a bit for each aligned range that is covered entirely.
-	fullRanges []uint64
+	// fullRanges holds the index of each aligned range that is covered entirely.
+	fullRanges *roaring.Bitmap
 }
 
 func encodeRanges(ranges []chain.Range) []byte {
@@ -90,11 +90,11 @@ func parseCoverage(encoded []byte, size chain.SegmentSize) (*coverage, error) {
 		}
 		c.ranges[i], previous = ledgers, ledgers.Last
 	}
-	c.fullRanges = make([]uint64, size.Index(previous)/64+1)
+	c.fullRanges = roaring.New()
 	for _, ledgers := range c.ranges {
 		for i := size.Index(ledgers.First); i <= size.Index(ledgers.Last); i++ {
 			if ledgers.Covers(size.Range(i)) {
-				c.fullRanges[i/64] |= 1 << (i % 64)
+				c.fullRanges.AddInt(i)
 			}
 		}
 	}
@@ -111,28 +111,33 @@ func (c *coverage) findRunEnd(sequence chain.Sequence) chain.Sequence {
 }
 
 // findGap returns the first ledger of within that none of coverages has, or 0.
-// It tests 64 aligned ranges at a time.
 func findGap(coverages []*coverage, within chain.Range, size chain.SegmentSize) chain.Sequence {
-	for next := uint64(max(within.First, 1)); next <= uint64(within.Last); {
-		rangeIndex := size.Index(chain.Sequence(next))
-		var word uint64
-		for _, c := range coverages {
-			if rangeIndex/64 < len(c.fullRanges) {
-				word |= c.fullRanges[rangeIndex/64]
+	if within.First = max(within.First, 1); within.Last < within.First {
+		return 0
+	}
+	fullRanges := make([]*roaring.Bitmap, len(coverages))
+	for i, c := range coverages {
+		fullRanges[i] = c.fullRanges
+	}
+	partial := roaring.FastOr(fullRanges...)
+	partial.Flip(0, uint64(size.Index(within.Last))+1)
+	iterator := partial.Iterator()
+	iterator.AdvanceIfNeeded(uint32(size.Index(within.First)))
+	for iterator.HasNext() {
+		aligned := size.Range(int(iterator.Next()))
+		if aligned.First > within.Last {
+			break
+		}
+		for next := uint64(max(aligned.First, within.First)); next <= uint64(min(aligned.Last, within.Last)); {
+			var end chain.Sequence
+			for _, c := range coverages {
+				end = max(end, c.findRunEnd(chain.Sequence(next)))
 			}
+			if end == 0 {
+				return chain.Sequence(next)
+			}
+			next = uint64(end) + 1
 		}
-		if fullCount := bits.TrailingZeros64(^(word >> (rangeIndex % 64))); fullCount > 0 {
-			next = uint64(rangeIndex+fullCount) * uint64(size)
-			continue
-		}
-		var end chain.Sequence
-		for _, c := range coverages {
-			end = max(end, c.findRunEnd(chain.Sequence(next)))
-		}
-		if end == 0 {
-			return chain.Sequence(next)
-		}
-		next = uint64(end) + 1
 	}
 	return 0
 }
