@@ -37,6 +37,7 @@ const (
 
 type simMirrorOptions struct {
 	dataDirectory, scenarioPath, listenAddress   string
+	lakeDirectory                                string
 	overlayDirectory, upstreamURL, forkDirectory string
 	indexes                                      []int
 	peerURLs                                     []string
@@ -66,6 +67,7 @@ process for each.
 	flags.IntSliceVar(&options.indexes, "index", []int{0}, "zero-based `index` into the scenario's mirrors; repeatable")
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` to serve on; port 0 selects a free port")
 	flags.StringVar(&options.overlayDirectory, "overlay", "", "--publish `directory` of sim network, to serve as well")
+	flags.StringVar(&options.lakeDirectory, "lake", "", "`directory` of a data lake, such as that of sim lake, to serve at /lake with the same faults")
 	flags.StringVar(&options.upstreamURL, "upstream", "", "archive `URL` that supplies newer checkpoints, such as /archive of sim network")
 	flags.StringSliceVar(&options.peerURLs, "peer", nil, "`URL` of this mirror on the machine of each shard, in order, if DIR is from sim generate --shard")
 	flags.StringVar(&options.forkDirectory, "fork-data", "", "`directory` that keeps the forks of fork_from mirrors (default DIR/forks)")
@@ -113,6 +115,7 @@ func newSimMirrorServer(command *cobra.Command, options simMirrorOptions, descri
 			return nil, newUsageError("--peer: %w", err)
 		}
 	}
+	serverOptions.LakeDirectory = options.lakeDirectory
 	overlayDirectory := options.overlayDirectory
 	if fraction := serverOptions.Mirror.ForkFrom; fraction != nil {
 		var err error

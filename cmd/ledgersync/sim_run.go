@@ -48,6 +48,8 @@ It exits 0 only if the promises held, every planned fault fired, and the outcome
 	flags.IntVar(&options.counts.Coordinators, "coordinators", 0, "override the scenario's number of coordinators")
 	flags.IntVar(&options.counts.Stores, "stores", 0, "override the scenario's number of stores")
 	flags.IntVar(&options.counts.Workers, "workers", 0, "override the scenario's number of workers")
+	flags.StringVar(&options.counts.Engine, "engine", "", "override the scenario's `engine`; with meta, each mirror also serves a data lake")
+	flags.Float64Var(&options.counts.EngineFailureFraction, "engine-failure-fraction", 0, "override the scenario's share of ledgers at which execution fails")
 	flags.IntVar(&options.Node.Replicas, "replicas", 0, "copies of each segment (default min(2, stores))")
 	flags.IntVar(&options.Node.SegmentLedgers, "segment-ledgers", 0, "ledgers in a segment (default 256)")
 	flags.DurationVar(&options.Node.TransientTimeout, "transient-timeout", 0, "as for sync")
@@ -89,6 +91,7 @@ func (o *simRunOptions) applyOverrides(description *scenario.Scenario) error {
 	counts := &description.Cluster
 	counts.Coordinators = cmp.Or(o.counts.Coordinators, counts.Coordinators)
 	counts.Stores, counts.Workers = cmp.Or(o.counts.Stores, counts.Stores), cmp.Or(o.counts.Workers, counts.Workers)
+	counts.Engine, counts.EngineFailureFraction = cmp.Or(o.counts.Engine, counts.Engine), cmp.Or(o.counts.EngineFailureFraction, counts.EngineFailureFraction)
 	if o.noProcessFaults {
 		description.ProcessFaults = nil
 	}

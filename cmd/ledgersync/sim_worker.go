@@ -23,5 +23,6 @@ func newSimWorkerCommand() *cobra.Command {
 	options.addWorkerFlags(command.Flags())
 	command.Flags().DurationVar(&emulation.PerTransaction, "delay-per-transaction", 0, "emulated replay time of a transaction")
 	command.Flags().DurationVar(&emulation.PerLedger, "delay-per-ledger", 0, "emulated replay time of a ledger, apart from its transactions")
+	command.Flags().Float64Var(&emulation.FailureFraction, "failure-fraction", 0, "share of ledgers at which execution fails")
 	return makeConfigurable(command)
 }

@@ -69,6 +69,8 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 	}
 	var data []byte
 	switch {
+	case reply.file.Category == categoryLake:
+		data, err = s.lake.mutateObject(reply.path, original, fault, variation)
 	case fault == scenario.FaultWrongCheckpoint:
 		data, err = s.readOtherFile(reply.ctx, reply.file, original)
 	case reply.file.Category == archive.CategoryHistory || reply.path == archive.RootStatePath:

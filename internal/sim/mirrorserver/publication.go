@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"strings"
 	"time"
 
 	"ledgersync/internal/sim/scenario"
@@ -27,6 +28,9 @@ func subtractCheckpoints(checkpoint chain.Sequence, count int) chain.Sequence {
 func (s *Server) openPublishedFile(reply *response) (*content, error) {
 	if reply.path == archive.RootStatePath {
 		return s.openRootState(reply)
+	}
+	if s.lake != nil && strings.HasPrefix(reply.path, LakePrefix) {
+		return s.openLakeFile(reply)
 	}
 	var isValid bool
 	if reply.file, isValid = archive.ParsePath(reply.path); !isValid {

@@ -35,6 +35,8 @@ type Options struct {
 	UpstreamURL string
 	// FindPeer, if set, returns the URL of the machine of this mirror that holds a file, or "" for this one.
 	FindPeer func(path string) string
+	// LakeDirectory, if set, is a SEP-54 data lake to serve below LakePrefix.
+	LakeDirectory string
 	// Seed and Index select the files that have permanent faults.
 	Seed  int64
 	Index int
@@ -59,6 +61,7 @@ func NewOptions(description *scenario.Scenario, index int, directories ...string
 type Server struct {
 	options  Options
 	files    *fileSource
+	lake     *lake // nil if there is none
 	mutated  mutationCache
 	limiter  *rate.Limiter // nil without a bandwidth cap
 	counters counters
@@ -85,7 +88,12 @@ func New(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	lake, err := openLake(options.LakeDirectory)
+	if err != nil {
+		return nil, err
+	}
 	server := &Server{
+		lake:       lake,
 		options:    options,
 		files:      files,
 		limiter:    newBandwidthLimiter(options.Mirror.MegabitsPerSecond),

@@ -78,7 +78,10 @@ func verifyNode(ctx context.Context, nodeURL string) error {
 func (r *run) compareWithCleanRun(ctx context.Context) error {
 	description := &scenario.Scenario{
 		Chain: r.Scenario.Chain, Mirrors: []scenario.Mirror{{}}, Expected: scenario.Expected{Outcome: scenario.OutcomeSynced},
-		Cluster: scenario.Cluster{Engine: r.Scenario.Cluster.Engine, Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
+		Cluster: scenario.Cluster{Coordinators: 1, Stores: 1, Workers: min(cluster.GetDefaultWorkerCount(), r.Scenario.Cluster.Workers+1)},
+	}
+	if r.environment.reference.HasNoMeta { // Otherwise the digest must be that of execution.
+		description.Cluster.Engine = r.Scenario.Cluster.Engine
 	}
 	options := Options{
 		Scenario: description, WorkDirectory: filepath.Join(r.WorkDirectory, "clean"), ChainDirectory: filepath.Dir(r.environment.reference.ArchiveDirectory),

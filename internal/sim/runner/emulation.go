@@ -2,6 +2,8 @@ package runner
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +23,9 @@ type Emulation struct {
 	// PerLedger applies to a chain without transactions.
 	PerLedger time.Duration
 
+	// FailureFraction is the share of ledgers whose input is corrupted, so that execution fails there as by a defect.
+	FailureFraction float64
+
 	mutex     sync.Mutex
 	busyUntil time.Time
 }
@@ -28,6 +33,18 @@ type Emulation struct {
 // WrapEngine implements worker.Options.WrapEngine.
 func (e *Emulation) WrapEngine(inner engine.Engine, noteActivity func()) engine.Engine {
 	return &emulatedEngine{inner, e, noteActivity}
+}
+
+// injectFailures gives the same scattered ledgers a wrong transaction set in every process.
+func (e *Emulation) injectFailures(input []chain.Ledger) []chain.Ledger {
+	input = slices.Clone(input)
+	for index := range input {
+		ledger := &input[index]
+		if point := float64(binary.BigEndian.Uint32(ledger.Hash[:])) / (1 << 32); point < e.FailureFraction && ledger.Sequence > 1 && ledger.Meta == nil {
+			ledger.Transactions, _ = archive.EncodeLegacyRecord(ledger.Sequence, ledger.PreviousHash, [][]byte{make([]byte, 4)})
+		}
+	}
+	return input
 }
 
 // reserve returns when a delay that is ready at start ends, after the delays reserved before it.
@@ -76,7 +93,7 @@ type emulatedSession struct {
 // Advance counts the real replay as part of the delay.
 func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
 	start, emulation := time.Now(), s.owner.emulation
-	batch, err := s.Session.Advance(ctx, input, horizon)
+	batch, err := s.Session.Advance(ctx, emulation.injectFailures(input), horizon)
 	var delay time.Duration
 	for _, ledger := range batch.Ledgers {
 		delay += emulation.PerLedger + time.Duration(archive.CountResults(ledger.Results))*emulation.PerTransaction

@@ -58,7 +58,7 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		e.anchors = nil
 	}
 	archiveDirectory := generator.GetArchiveDirectory(directory)
-	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase, HasNoMeta: description.Cluster.Engine == engine.NameNone}
+	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase, HasNoMeta: !engine.GetCapabilities(description.Cluster.Engine).Has(chain.CapabilityMeta)}
 	var liveDirectory string
 	if description.Live != nil || description.Trust == scenario.TrustNetwork || !description.Chain.Ledgers.IsCheckpoint() {
 		liveDirectory = filepath.Join(options.WorkDirectory, "live")
@@ -73,6 +73,9 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		serveContext, e.stopServing = context.WithCancel(ctx)
 		go endpoint.Serve(serveContext, listener, nil, e.network) //nolint:errcheck // a failure stalls the run
 		e.reference.NetworkURL = "http://" + listener.Addr().String()
+	}
+	if e.mirrors.lakeDirectory, err = e.prepareLake(ctx, options, directory); err != nil {
+		return err
 	}
 	overlays := make([]string, len(description.Mirrors))
 	forks := map[float64]string{}

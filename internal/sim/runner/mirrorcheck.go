@@ -52,6 +52,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 // checkBlame reports a file that status holds against a mirror that served it
 // correctly, and a mirror whose many wrong files status does not name.
 func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Counters) {
+	r.checkEngineFailures(status)
 	for index, description := range r.Scenario.Mirrors {
 		url := r.environment.mirrors.urls[index]
 		position := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
@@ -68,11 +69,12 @@ func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Cou
 				wrongCount += len(paths)
 			}
 		}
+		rejected := append(listLakeRejections(status, url), status.Mirrors[position].RejectedFiles...)
 		// A failover and a killed worker both lose counters.
-		if wrongCount >= minExpectedFaults && len(r.Scenario.ProcessFaults) == 0 && status.Mirrors[position].RejectedCount == 0 {
+		if wrongCount >= minExpectedFaults && len(r.Scenario.ProcessFaults) == 0 && len(rejected) == 0 {
 			r.report.addViolation(checker.ViolationWrongBlame, "mirror-%d served %d wrong files, but status names none", index, wrongCount)
 		}
-		for _, file := range status.Mirrors[position].RejectedFiles {
+		for _, file := range rejected {
 			parsed, _ := archive.ParsePath(file.Path)
 			isLive := parsed.Checkpoint > r.environment.manifest.Tip // the mirror may have lacked it at the time
 			if !faulted[file.Path] && description.ForkFrom == nil && !isLive {

@@ -23,8 +23,9 @@ var controlClient = &http.Client{Timeout: time.Minute, Transport: &http.Transpor
 // mirrorProcesses is one "sim mirror" child for all mirrors with the same overlay. Most CPU
 // time of a request is for waking idle threads, so a few busy ones are cheapest (journal/mirror-simulation.md).
 type mirrorProcesses struct {
-	urls  []string
-	stops []func()
+	lakeDirectory string // empty without a lake
+	urls          []string
+	stops         []func()
 }
 
 // start starts the mirrors. overlays has the directory of each one's fork or live checkpoints, or "".
@@ -48,7 +49,7 @@ func (m *mirrorProcesses) start(description scenario.Scenario, workDirectory, ar
 	m.urls, m.stops = make([]string, len(overlays)), make([]func(), len(overlays))
 	var group errgroup.Group
 	for overlay, indexes := range indexesByOverlay {
-		arguments := []string{"sim", "mirror", "--data", archiveDirectory, "--overlay", overlay, "--scenario", scenarioPath}
+		arguments := []string{"sim", "mirror", "--data", archiveDirectory, "--overlay", overlay, "--lake", m.lakeDirectory, "--scenario", scenarioPath}
 		for _, index := range indexes {
 			arguments = append(arguments, "--index", strconv.Itoa(index))
 		}

@@ -18,6 +18,7 @@ type Scenario struct {
 	Trust         string         `json:"trust,omitempty"` // empty means TrustCheckpoints
 	Cluster       Cluster        `json:"cluster"`
 	Mirrors       []Mirror       `json:"mirrors"`
+	Lake          *Lake          `json:"lake,omitempty"`
 	NoGoodCopy    []NoGoodCopy   `json:"no_good_copy,omitempty"`
 	ProcessFaults []ProcessFault `json:"process_faults,omitempty"`
 	Queries       *Queries       `json:"queries"` // nil: no query load
@@ -111,6 +112,8 @@ type Cluster struct {
 	Workers                             int     `json:"workers"`
 	WorkerMemoryMB                      int     `json:"worker_memory_mb,omitempty"` // 0: the worker's default
 	EmulatedReplayMillisecondsPerLedger float64 `json:"emulated_replay_ms_per_ledger,omitempty"`
+	// EngineFailureFraction is the share of ledgers at which execution fails, so that they are closed from a lake.
+	EngineFailureFraction float64 `json:"engine_failure_fraction,omitempty"`
 	// The zero value of each of these selects the node's default.
 	Engine                   string `json:"engine,omitempty"`
 	SegmentLedgers           int    `json:"segment_ledgers,omitempty"`

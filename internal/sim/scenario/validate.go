@@ -66,7 +66,8 @@ func (s *Scenario) Validate() error {
 	if size := s.Cluster.SegmentLedgers; size < 0 || size%chain.CheckpointLedgers != 0 {
 		v.fail("cluster.segment_ledgers=%d is invalid, expected a multiple of %d", size, chain.CheckpointLedgers)
 	}
-	checkChoice(v, "cluster.engine", cmp.Or(s.Cluster.Engine, engine.NameReplay), engine.NameReplay, engine.NameNone)
+	checkChoice(v, "cluster.engine", cmp.Or(s.Cluster.Engine, engine.NameReplay), engine.ListNames()...)
+	s.validateLake(v)
 	checkChoice(v, "trust", cmp.Or(s.Trust, TrustCheckpoints), TrustCheckpoints, TrustOneHash, TrustNetwork)
 	checkRange(v, "length of mirrors", len(s.Mirrors), 1, MaxMirrors)
 	for index := range s.Mirrors {

@@ -1,0 +1,109 @@
+package mirrorserver
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+)
+
+// LakePrefix starts the paths of the data lake, which has the faults of the mirror that serves it.
+const LakePrefix = "lake/"
+
+const categoryLake archive.Category = "lake"
+
+// lake is a SEP-54 data lake in a directory.
+type lake struct {
+	files  fileSource
+	config datalake.Config
+}
+
+// openLake returns nil if directory is empty.
+func openLake(directory string) (*lake, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(filepath.Join(directory, datalake.ConfigPath))
+	if err != nil {
+		return nil, fmt.Errorf("directory %s is not a data lake: %w", directory, err)
+	}
+	config, err := datalake.ParseConfig(data)
+	return &lake{fileSource{directories: []string{directory}}, config}, err
+}
+
+// parsePath returns the first ledger of the object at a path below LakePrefix, or 0 if it names none.
+func (l *lake) parsePath(path string) chain.Sequence {
+	var inverted uint32
+	if _, err := fmt.Sscanf(filepath.Base(path), "%08X--", &inverted); err != nil || LakePrefix+l.config.GetPath(chain.Sequence(^inverted)) != path {
+		return 0
+	}
+	return max(chain.Sequence(^inverted), datalake.FirstLedger)
+}
+
+// openLakeFile is openPublishedFile for a path below LakePrefix.
+func (s *Server) openLakeFile(reply *response) (*content, error) {
+	first := s.lake.parsePath(reply.path)
+	reply.file = archive.File{Category: categoryLake, Checkpoint: first.Checkpoint()}
+	switch {
+	case first == 0 && reply.path != LakePrefix+datalake.ConfigPath:
+		return nil, fs.ErrNotExist
+	case first != 0 && s.options.Mirror.LagCheckpoints > 0 && reply.file.Checkpoint > s.getPublishedCheckpoint(reply.ctx):
+		reply.recordFault(CounterLag)
+		return nil, fs.ErrNotExist
+	}
+	return s.lake.files.openLocal(strings.TrimPrefix(reply.path, LakePrefix))
+}
+
+// mutateObject returns the content that fault gives to the object at path.
+func (l *lake) mutateObject(path string, original []byte, fault scenario.FaultKind, variation uint64) ([]byte, error) {
+	first := l.parsePath(path)
+	ledgers := l.config.GetBatchRange(first)
+	switch fault {
+	case scenario.FaultBitFlip:
+		return flipBit(original, int(variation)), nil
+	case scenario.FaultWrongCheckpoint:
+		if first == datalake.FirstLedger {
+			return nil, errNotApplicable
+		}
+		return os.ReadFile(filepath.Join(l.files.directories[0], l.config.GetPath(first-1)))
+	case scenario.FaultTampered, scenario.FaultRecompressed:
+	default:
+		return nil, errNotApplicable
+	}
+	records, err := datalake.DecodeBatch(bytes.NewReader(original), ledgers)
+	if err != nil { // The last batch of a chain may be short.
+		return nil, errNotApplicable
+	}
+	index := int(variation) % len(records)
+	var parsed ledgermeta.Ledger
+	if err := parsed.Parse(records[index]); err != nil {
+		return nil, err
+	}
+	var lastEntry []byte
+	_ = parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
+		if entry := (*changes)[len(*changes)-1].Entry; entry != nil {
+			lastEntry = entry
+		}
+		if fault == scenario.FaultRecompressed && len(*changes) > 2 { // as another producer may order them
+			slices.Reverse(*changes)
+		}
+		return nil
+	})
+	switch {
+	case lastEntry == nil:
+		return nil, errNotApplicable
+	case fault == scenario.FaultTampered:
+		lastEntry[3] ^= 1 // in lastModifiedLedgerSeq, so that only the state reveals it
+	}
+	records[index] = parsed.Encode()
+	return datalake.EncodeBatch(first, records), nil
+}

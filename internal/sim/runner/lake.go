@@ -1,0 +1,82 @@
+package runner
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// prepareLake returns the directory of the data lake, or "" if the scenario has none. It reuses that of the chain.
+func (e *environment) prepareLake(ctx context.Context, options *Options, chainDirectory string) (string, error) {
+	ledgersPerBatch := options.Scenario.GetLakeBatchSize()
+	if ledgersPerBatch == 0 {
+		return "", nil
+	}
+	if kept := generator.GetLakeDirectory(chainDirectory); generator.HasLake(kept, generator.NewLakeConfig(e.manifest.Passphrase, ledgersPerBatch)) {
+		return kept, nil
+	}
+	directory, reporter := filepath.Join(options.WorkDirectory, "lake"), progress.Start(options.Diagnostics, "lake", "ledgers")
+	defer reporter.Finish()
+	return directory, generator.GenerateLake(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
+		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
+	})
+}
+
+func getLakeURL(mirrorURL string) string {
+	return mirrorURL + "/" + strings.TrimSuffix(mirrorserver.LakePrefix, "/")
+}
+
+// addMetaSources gives the node the lake of each mirror, and the workers the scenario's engine failures.
+func (r *run) addMetaSources(spec *cluster.Spec) {
+	if r.Scenario.GetLakeBatchSize() == 0 {
+		return
+	}
+	for _, url := range r.environment.mirrors.urls {
+		spec.Node.MetaSources = append(spec.Node.MetaSources, getLakeURL(url))
+	}
+	if fraction := r.Scenario.Cluster.EngineFailureFraction; fraction > 0 {
+		if spec.WorkerCommand == nil {
+			spec.WorkerCommand = []string{"sim", "worker"}
+		}
+		spec.WorkerCommand = append(spec.WorkerCommand, "--failure-fraction", strconv.FormatFloat(fraction, 'g', -1, 64))
+	}
+}
+
+// checkEngineFailures reports scenario failures that no ledger of status shows.
+func (r *run) checkEngineFailures(status *protocol.Status) {
+	fraction := r.Scenario.Cluster.EngineFailureFraction
+	if fraction == 0 {
+		return
+	}
+	fault := FiredFault{Action: "engine_failure", Role: "worker"}
+	for _, run := range status.Provenance {
+		if run.Method == chain.MethodProvenMeta {
+			fault.Count += int64(run.Range.Count())
+		}
+	}
+	if r.report.FaultsFired = append(r.report.FaultsFired, fault); fault.Count == 0 && fraction*float64(status.Watermark) >= minExpectedFaults {
+		r.report.addViolation(checker.ViolationFaultNotFired, "engine_failure_fraction is %v, but status shows no ledger that was closed from meta", fraction)
+	}
+}
+
+// listLakeRejections returns the objects that status holds against the lake of a mirror, by their paths on that mirror.
+func listLakeRejections(status *protocol.Status, mirrorURL string) (files []protocol.RejectedFile) {
+	index := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return mirror.URL == getLakeURL(mirrorURL) })
+	if index < 0 {
+		return nil
+	}
+	for _, file := range status.Mirrors[index].RejectedFiles {
+		files = append(files, protocol.RejectedFile{Path: mirrorserver.LakePrefix + file.Path, Reason: file.Reason})
+	}
+	return files
+}
