@@ -75,6 +75,8 @@ type MetaRequest struct {
 type InvalidMetaError struct {
 	Ledger chain.Sequence
 	Detail string
+	// StateHash is the bucket list hash that the changes give. It is zero if they do not apply to the state.
+	StateHash chain.Hash
 }
 
 func (e *InvalidMetaError) Error() string {

@@ -42,6 +42,30 @@ func GetProgress(status *protocol.Status) progress.State {
 	return progress.State{Done: status.Progress.LedgersCommitted, Total: uint64(status.Target), Fraction: status.Progress.Fraction, Detail: detail}
 }
 
+// formatProvenance returns the name and the ranges of each way in which ledgers were obtained.
+func formatProvenance(runs []chain.Provenance) (lines [][2]string) {
+	const maxListedRanges = 8
+	var names []string
+	ranges := map[string][]string{}
+	for _, run := range runs {
+		name := strings.ReplaceAll(string(run.Method), "_", " ")
+		if run.ClonedFrom != "" {
+			name += ", cloned"
+		}
+		if ranges[name] = append(ranges[name], run.Range.String()); len(ranges[name]) == 1 {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		listed := ranges[name]
+		if len(listed) > maxListedRanges {
+			listed = append(listed[:maxListedRanges], fmt.Sprintf("and %d more", len(listed)-maxListedRanges))
+		}
+		lines = append(lines, [2]string{name, strings.Join(listed, ", ")})
+	}
+	return lines
+}
+
 // FormatProblem returns one line that names the responsible party.
 func FormatProblem(problem protocol.Problem) string {
 	origin := string(problem.Party)
@@ -129,6 +153,9 @@ func (t table) addSummary(status *protocol.Status) {
 	t.addRow("header hash", status.HeaderHash)
 	t.addRow("state hash", status.StateHash)
 	t.addRow("content digest", status.ContentDigest)
+	for _, line := range formatProvenance(status.Provenance) {
+		t.addRow(line[0], line[1])
+	}
 	t.addRow("leases", fmt.Sprintf("%d granted, %d split, %d lost, %d segments redone",
 		status.Progress.Leases, status.Progress.Splits, status.Progress.LeasesLost, status.Progress.SegmentsRedone))
 	t.addRow()

@@ -71,6 +71,9 @@ func (p *Prover) Prove(ledger *chain.Ledger) error {
 	if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
 		return err
 	}
+	if invalid, isMismatch := errors.AsType[*engine.InvalidMetaError](err); isMismatch {
+		return invalid
+	}
 	if err != nil {
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
@@ -127,7 +130,8 @@ func (p *Prover) sealWithSizeWindow(header *archive.Header, samplePeriod uint32)
 	default:
 		err = fmt.Errorf("no sample gives the size window the mean %d", p.parsed.MeanStateSizeBytes)
 		for _, window = range window.listSuccessors(p.parsed.MeanStateSizeBytes) {
-			if next, err = p.sealAfterSample(header, window); !errors.Is(err, archive.ErrHashMismatch) {
+			next, err = p.sealAfterSample(header, window)
+			if _, isMismatch := errors.AsType[*engine.InvalidMetaError](err); !isMismatch {
 				break
 			}
 		}
@@ -154,7 +158,7 @@ func (p *Prover) sealLedger(header *archive.Header) (state, error) {
 	}
 	if actual := next.computeHash(); actual != header.StateHash {
 		next.close()
-		return state{}, fmt.Errorf("bucket list: %w: expected %s, actual %s", archive.ErrHashMismatch, header.StateHash, actual)
+		return state{}, &engine.InvalidMetaError{Ledger: header.Sequence, StateHash: actual, Detail: fmt.Sprintf("bucketListHash: expected %s, actual %s", header.StateHash, actual)}
 	}
 	return next, nil
 }

@@ -2,60 +2,23 @@ package meta_test
 
 import (
 	"bytes"
-	"path/filepath"
-	"strings"
+	"os"
+	"slices"
 	"testing"
 
-	"ledgersync/internal/sim/recording"
-	"ledgersync/internal/testutil"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine/meta"
+	"ledgersync/internal/sim/recording/recordingtest"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 )
 
-const (
-	testPassphrase       = "Test SDF Network ; September 2015"
-	unitTestPassphrase   = "(V) (;,,;) (V)"
-	standalonePassphrase = "Standalone Network ; February 2017"
-)
-
-func getPassphrase(path string) string {
-	switch name := filepath.Base(path); {
-	case strings.Contains(name, "-load."):
-		return "load test network"
-	case strings.HasPrefix(name, "standalone"):
-		return standalonePassphrase
-	case strings.HasPrefix(name, "unit"):
-		return unitTestPassphrase
-	}
-	return testPassphrase
-}
-
-// recordedChain is a chain of the reference data. genesis is nil without complete state.
-type recordedChain struct {
-	recording.Chain
-	path    string
-	genesis *recording.Genesis
-}
-
-func readChains(t testing.TB, pattern string) (all []recordedChain) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
-	directory := testutil.GetReferenceDirectory(t)
-	paths, err := filepath.Glob(filepath.Join(directory, pattern))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("no file matches %s: %v", pattern, err)
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, path := range paths {
-		chains, err := recording.Read(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, recorded := range chains {
-			genesis, err := recorded.FindGenesis(getPassphrase(path), filepath.Join(directory, "meta-chains/genesis"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			all = append(all, recordedChain{recorded, strings.TrimPrefix(path, directory), genesis})
-		}
-	}
-	return all
 }
 
 func TestRecordedChainsAreProven(t *testing.T) {
@@ -71,10 +34,10 @@ func TestRecordedChainsAreProven(t *testing.T) {
 		{"pubnet-ledger-close-meta/*", 0, 1},
 	} {
 		provenCount, unchangedCount := 0, 0
-		for index, recorded := range readChains(t, test.pattern) {
-			result, err := recorded.ProveMeta(recorded.genesis)
+		for index, recorded := range recordingtest.ReadChains(t, test.pattern) {
+			result, err := recorded.ProveMeta(recorded.Genesis)
 			if err != nil || len(result.Mismatches) > 0 {
-				t.Errorf("chain %d, of %s: %v, mismatches %v", index, recorded.path, err, result.Mismatches)
+				t.Errorf("chain %d, of %s: %v, mismatches %v", index, recorded.Path, err, result.Mismatches)
 				continue
 			}
 			for index, ledger := range result.Checked {
@@ -91,4 +54,94 @@ func TestRecordedChainsAreProven(t *testing.T) {
 				test.pattern, test.provenCount, test.unchangedCount, provenCount, unchangedCount)
 		}
 	}
+}
+
+// listChanges returns the changes of canonical meta in order of effect.
+func listChanges(t *testing.T, canonical []byte) (all []ledgermeta.Change) {
+	var parsed ledgermeta.Ledger
+	requireNoError(t, parsed.Parse(canonical))
+	requireNoError(t, parsed.VisitChanges(func(changes *[]ledgermeta.Change) error {
+		all = append(all, *changes...)
+		return nil
+	}))
+	return all
+}
+
+// isIntermediate reports whether the one change in which actual differs from expected has a value that no hash
+// covers, because the ledger overwrites it without a STATE. Old producers omit STATE, and parallel TTL extensions compete.
+func isIntermediate(t *testing.T, expected, actual []byte) bool {
+	expectedChanges, actualChanges := listChanges(t, expected), listChanges(t, actual)
+	for index, change := range expectedChanges {
+		if other := actualChanges[index]; other.Type != change.Type || !bytes.Equal(other.Entry, change.Entry) {
+			hasKey := func(other ledgermeta.Change) bool { return bytes.Equal(other.Key, change.Key) }
+			later := expectedChanges[index+1:]
+			next := slices.IndexFunc(later, hasKey)
+			if xdr.LedgerKeyView(change.Key).MustType() == xdr.LedgerEntryTypeTtl {
+				return next >= 0 || slices.ContainsFunc(expectedChanges[:index], hasKey)
+			}
+			return next >= 0 && change.Type != xdr.LedgerEntryChangeTypeLedgerEntryState && later[next].Type != xdr.LedgerEntryChangeTypeLedgerEntryState
+		}
+	}
+	return false
+}
+
+// TestChangeToAnyValueIsCaught flips one bit in each word of recorded meta. The copy must be refused, or give
+// the same canonical meta. LEDGERSYNC_EXHAUSTIVE=1 covers every chain and word instead of a sample.
+func TestChangeToAnyValueIsCaught(t *testing.T) {
+	t.Parallel()
+	chainStep, maxMutations := 37, 150
+	if os.Getenv("LEDGERSYNC_EXHAUSTIVE") != "" {
+		chainStep, maxMutations = 1, 4000
+	}
+	chains := slices.Concat(recordingtest.ReadChains(t, "meta-chains/*.zst"), recordingtest.ReadChains(t, "horizon-chains/*/*.zst"))
+	for group := range slices.Chunk(chains, chainStep) {
+		t.Run(group[0].Path, func(t *testing.T) {
+			t.Parallel()
+			mutateChain(t, group[0], maxMutations)
+		})
+	}
+}
+
+func mutateChain(t *testing.T, recorded *recordingtest.Chain, maxMutations int) {
+	prover, err := meta.NewProver(recorded.Genesis.Version, recorded.Genesis.Entries)
+	requireNoError(t, err)
+	defer func() { prover.Close() }()
+	var refusedCount, equalCount, intermediateCount int
+	for index, expected := range recorded.Ledgers {
+		if expected.Sequence == 1 {
+			continue
+		}
+		next := prover.Clone()
+		requireNoError(t, next.Prove(&expected))
+		record := recorded.RecordedMeta[index]
+		for offset := 3; offset < len(record); offset += 4 * (len(record)/4/maxMutations + 1) {
+			record[offset] ^= 1
+			switch actual, isAccepted := tryMeta(prover, record, expected.Hash); {
+			case !isAccepted:
+				refusedCount++
+			case bytes.Equal(actual, expected.Meta):
+				equalCount++
+			case isIntermediate(t, recorded.Ledgers[index].Meta, record):
+				intermediateCount++
+			default:
+				t.Errorf("ledger %d: a change to byte %d of %d is accepted", expected.Sequence, offset, len(record))
+			}
+			record[offset] ^= 1
+		}
+		prover.Close()
+		prover = next
+	}
+	t.Logf("refused %d, same canonical meta %d, intermediate %d", refusedCount, equalCount, intermediateCount)
+}
+
+// tryMeta returns the canonical form of record if it proves the ledger with the given hash. prover is unchanged.
+func tryMeta(prover *meta.Prover, record []byte, hash chain.Hash) (canonical []byte, isAccepted bool) {
+	ledger, err := ledgermeta.Canonicalize(record)
+	if err != nil || ledger.Hash != hash {
+		return nil, false
+	}
+	clone := prover.Clone()
+	defer clone.Close()
+	err = clone.Prove(&ledger)
+	return ledger.Meta, err == nil
 }
