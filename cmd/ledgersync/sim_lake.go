@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
@@ -24,7 +25,7 @@ func newSimLakeCommand() *cobra.Command {
 		Example: "  ledgersync sim lake --data chain && ledgersync sync --engine meta --meta-source chain/lake ...",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runSimLake(command, dataDirectory, cmp.Or(outputDirectory, generator.GetLakeDirectory(dataDirectory)), ledgersPerBatch)
+			return runSimLake(command, dataDirectory, cmp.Or(outputDirectory, lake.GetDirectory(dataDirectory)), ledgersPerBatch)
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data", "", "output `directory` of sim generate")
@@ -43,7 +44,7 @@ func runSimLake(command *cobra.Command, dataDirectory, outputDirectory string, l
 		return newUsageError("--data: %w", err)
 	}
 	reporter := progress.Start(command.ErrOrStderr(), "lake", "ledgers")
-	err = generator.GenerateLake(command.Context(), manifest, outputDirectory, ledgersPerBatch, func(ledger chain.Sequence) {
+	err = lake.Generate(command.Context(), manifest, outputDirectory, ledgersPerBatch, func(ledger chain.Sequence) {
 		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(manifest.Tip)})
 	})
 	if reporter.Finish(); err == nil {

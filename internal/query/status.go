@@ -23,6 +23,7 @@ func (h *Handler) getStatus(ctx context.Context, _ *http.Request) (any, error) {
 	replaceNilSlice(&status.Workers)
 	replaceNilSlice(&status.Stores)
 	replaceNilSlice(&status.Ranges)
+	replaceNilSlice(&status.Provenance)
 	replaceNilSlice(&status.ResolvedErrors)
 	replaceNilSlice(&status.LostLeases)
 	replaceNilSlice(&status.Coordinators)

@@ -9,7 +9,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/meta"
-	"ledgersync/internal/sim/recording/recordingtest"
+	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
@@ -34,7 +34,7 @@ func TestRecordedChainsAreProven(t *testing.T) {
 		{"pubnet-ledger-close-meta/*", 0, 1},
 	} {
 		provenCount, unchangedCount := 0, 0
-		for index, recorded := range recordingtest.ReadChains(t, test.pattern) {
+		for index, recorded := range laketest.ReadChains(t, test.pattern) {
 			result, err := recorded.ProveMeta(recorded.Genesis)
 			if err != nil || len(result.Mismatches) > 0 {
 				t.Errorf("chain %d, of %s: %v, mismatches %v", index, recorded.Path, err, result.Mismatches)
@@ -93,7 +93,7 @@ func TestChangeToAnyValueIsCaught(t *testing.T) {
 	if os.Getenv("LEDGERSYNC_EXHAUSTIVE") != "" {
 		chainStep, maxMutations = 1, 4000
 	}
-	chains := slices.Concat(recordingtest.ReadChains(t, "meta-chains/*.zst"), recordingtest.ReadChains(t, "horizon-chains/*/*.zst"))
+	chains := slices.Concat(laketest.ReadChains(t, "meta-chains/*.zst"), laketest.ReadChains(t, "horizon-chains/*/*.zst"))
 	for group := range slices.Chunk(chains, chainStep) {
 		t.Run(group[0].Path, func(t *testing.T) {
 			t.Parallel()
@@ -102,7 +102,7 @@ func TestChangeToAnyValueIsCaught(t *testing.T) {
 	}
 }
 
-func mutateChain(t *testing.T, recorded *recordingtest.Chain, maxMutations int) {
+func mutateChain(t *testing.T, recorded *laketest.Chain, maxMutations int) {
 	prover, err := meta.NewProver(recorded.Genesis.Version, recorded.Genesis.Entries)
 	requireNoError(t, err)
 	defer func() { prover.Close() }()

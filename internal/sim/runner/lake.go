@@ -10,7 +10,7 @@ import (
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/sim/checker"
-	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -22,12 +22,12 @@ func (e *environment) prepareLake(ctx context.Context, options *Options, chainDi
 	if ledgersPerBatch == 0 {
 		return "", nil
 	}
-	if kept := generator.GetLakeDirectory(chainDirectory); generator.HasLake(kept, generator.NewLakeConfig(e.manifest.Passphrase, ledgersPerBatch)) {
+	if kept := lake.GetDirectory(chainDirectory); lake.IsComplete(kept, lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)) {
 		return kept, nil
 	}
 	directory, reporter := filepath.Join(options.WorkDirectory, "lake"), progress.Start(options.Diagnostics, "lake", "ledgers")
 	defer reporter.Finish()
-	return directory, generator.GenerateLake(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
+	return directory, lake.Generate(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
 		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
 	})
 }

@@ -132,6 +132,7 @@ func (r *run) newSpec() (cluster.Spec, error) {
 			spec.WorkerCommand = []string{"sim", "worker", "--delay-per-transaction", perTransaction.String()}
 		}
 	}
+	r.addMetaSources(&spec)
 	return spec, spec.Node.ResolveCounts()
 }
 
