@@ -21,6 +21,10 @@ const (
 // ListNames returns the names of the engines, the default first.
 func ListNames() []string { return []string{NameReplay, NameMeta, NameNone} }
 
+// ComputesState reports whether the named engine keeps the bucket list. It then loads
+// snapshots, closes single ledgers and can follow the tip. Otherwise it copies whole checkpoints.
+func ComputesState(name string) bool { return name != NameNone }
+
 // RequiresMetaSource reports whether the named engine closes every ledger from outside meta.
 func RequiresMetaSource(name string) bool { return name == NameMeta }
 

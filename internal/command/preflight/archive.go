@@ -107,7 +107,7 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 }
 
 func (o *Options) checkProtocols(ledgers []chain.Ledger, target chain.Sequence) error {
-	if o.Engine != engine.NameReplay || o.HasMetaSource {
+	if !engine.ComputesState(o.Engine) || o.HasMetaSource {
 		return nil
 	}
 	for _, ledger := range ledgers {

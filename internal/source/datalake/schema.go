@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 )
 
 const (
@@ -16,8 +17,8 @@ const (
 	ConfigPath = ".config.json"
 	// FirstLedger is the first ledger that has meta.
 	FirstLedger chain.Sequence = 2
-	// MaxLedgersPerBatch bounds the size of a batch, which is read whole.
-	MaxLedgersPerBatch = 1 << 16
+	// MaxLedgersPerBatch bounds Config.LedgersPerBatch.
+	MaxLedgersPerBatch = ledgermeta.MaxBatchLedgers
 
 	extension      = ".xdr.zst"
 	olderExtension = ".xdr.zstd"

@@ -8,7 +8,12 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-const batchPrefixBytes = 3 * wordBytes
+const (
+	// MaxBatchLedgers bounds the ledgers of a batch, which is read whole.
+	MaxBatchLedgers = 1 << 16
+
+	batchPrefixBytes = 3 * wordBytes
+)
 
 // GetLedgerHash returns the ledger hash that a LedgerCloseMeta states.
 func GetLedgerHash(meta []byte) (chain.Hash, error) {
