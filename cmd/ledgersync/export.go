@@ -10,8 +10,8 @@ import (
 	"ledgersync/internal/command/export"
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/platform/machine"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/sep54"
 )
 
 func init() { rootCommands = append(rootCommands, newExportCommand) }
@@ -35,8 +35,8 @@ func (f exportFormat) validate() error {
 		return newUsageError("--format is %.60q, expected %s or %s", f.name, formatArchive, formatDataLake)
 	case f.name == formatArchive && f.layout != export.LakeLayout{}:
 		return newUsageError("--ledgers-per-batch and --batches-per-partition need --format %s", formatDataLake)
-	case f.layout.LedgersPerBatch > datalake.MaxLedgersPerBatch:
-		return newUsageError("--ledgers-per-batch is %d, expected 1 to %d", f.layout.LedgersPerBatch, datalake.MaxLedgersPerBatch)
+	case f.layout.LedgersPerBatch > sep54.MaxLedgersPerBatch:
+		return newUsageError("--ledgers-per-batch is %d, expected 1 to %d", f.layout.LedgersPerBatch, sep54.MaxLedgersPerBatch)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options, 
 	}
 	if format.name == formatDataLake {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Exported the meta of ledgers %d..%d to %s: %d objects written (%s), %d kept.\n",
-			datalake.FirstLedger, summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept)
+			sep54.FirstLedger, summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept)
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Exported ledgers 1..%d to %s: %d files written (%s), %d kept.\n"+

@@ -10,8 +10,8 @@ import (
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 )
 
 func init() { simCommands = append(simCommands, newSimLakeCommand) }
@@ -36,8 +36,8 @@ func newSimLakeCommand() *cobra.Command {
 }
 
 func runSimLake(command *cobra.Command, dataDirectory, outputDirectory string, ledgersPerBatch int) error {
-	if ledgersPerBatch < 1 || ledgersPerBatch > datalake.MaxLedgersPerBatch {
-		return newUsageError("--ledgers-per-batch is %d, expected 1 to %d", ledgersPerBatch, datalake.MaxLedgersPerBatch)
+	if ledgersPerBatch < 1 || ledgersPerBatch > sep54.MaxLedgersPerBatch {
+		return newUsageError("--ledgers-per-batch is %d, expected 1 to %d", ledgersPerBatch, sep54.MaxLedgersPerBatch)
 	}
 	manifest, err := generator.ReadManifest(dataDirectory)
 	if err != nil {
@@ -48,7 +48,7 @@ func runSimLake(command *cobra.Command, dataDirectory, outputDirectory string, l
 		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(manifest.Tip)})
 	})
 	if reporter.Finish(); err == nil {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote the meta of ledgers %d..%d to %s.\n", datalake.FirstLedger, manifest.Tip, outputDirectory)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote the meta of ledgers %d..%d to %s.\n", sep54.FirstLedger, manifest.Tip, outputDirectory)
 	}
 	return err
 }

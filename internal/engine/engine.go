@@ -67,6 +67,8 @@ type MetaRequest struct {
 	Ledger *chain.Ledger
 	// OnlyTrusted restricts the request to the sources that the operator trusts.
 	OnlyTrusted bool
+	// IsUnproven means that the state before Ledger may itself be wrong, so no source is blamed for a copy that Accept refuses.
+	IsUnproven bool
 	// Rejection, if not nil, is what was wrong with the copy that the source supplied before.
 	Rejection *InvalidMetaError
 	// Accept receives Ledger with canonical Transactions, Results and Meta that

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -76,9 +76,9 @@ func CheckLakeDirectory(source protocol.MirrorConfig) error {
 	if err != nil || parsed.Scheme != "file" {
 		return nil
 	}
-	data, err := os.ReadFile(filepath.Join(parsed.Path, datalake.ConfigPath))
+	data, err := os.ReadFile(filepath.Join(parsed.Path, sep54.ConfigPath))
 	if err == nil {
-		_, err = datalake.ParseConfig(data)
+		_, err = sep54.ParseConfig(data)
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not a SEP-54 data lake: %w", parsed.Path, err)

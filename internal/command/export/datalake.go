@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -36,7 +36,7 @@ type LakeLayout struct{ LedgersPerBatch, BatchesPerPartition uint32 }
 
 type lakeExporter struct {
 	exporter
-	config datalake.Config
+	config sep54.Config
 }
 
 // RunDataLake exports the meta of ledgers 2 to the watermark, in whole batches,
@@ -64,11 +64,11 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 	}
 	batchSize := chain.Sequence(e.config.LedgersPerBatch)
 	last := max((status.Watermark+1)/batchSize*batchSize, 1) - 1
-	if last < datalake.FirstLedger {
+	if last < sep54.FirstLedger {
 		return Summary{}, fmt.Errorf("the node has no complete batch of %d ledgers; its watermark is %d", batchSize, status.Watermark)
 	}
 	e.summary.Checkpoint = last
-	if err := objectstore.WriteAll(ctx, e.output, datalake.ConfigPath, e.config.Encode()); err != nil {
+	if err := objectstore.WriteAll(ctx, e.output, sep54.ConfigPath, e.config.Encode()); err != nil {
 		return Summary{}, err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -76,7 +76,7 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 	// Ascending order lets a reader follow the export.
 	size := (lakeGroupLedgers + batchSize - 1) / batchSize * batchSize
 	for first := chain.Sequence(0); first <= last && groupContext.Err() == nil; first += size {
-		ledgers := chain.Range{First: max(first, datalake.FirstLedger), Last: min(first+size-1, last)}
+		ledgers := chain.Range{First: max(first, sep54.FirstLedger), Last: min(first+size-1, last)}
 		group.Go(func() error { return e.exportLakeGroup(groupContext, ledgers) })
 	}
 	err = cmp.Or(group.Wait(), ctx.Err(), e.output.Flush())
@@ -84,16 +84,16 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 }
 
 func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, layout LakeLayout) error {
-	existing := datalake.NewConfig(passphrase, DefaultLedgersPerBatch, DefaultBatchesPerPartition)
-	data, err := objectstore.ReadAll(ctx, e.output, datalake.ConfigPath, archive.MaxStateBytes)
+	existing := sep54.NewConfig(passphrase, DefaultLedgersPerBatch, DefaultBatchesPerPartition)
+	data, err := objectstore.ReadAll(ctx, e.output, sep54.ConfigPath, archive.MaxStateBytes)
 	isNew := errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 // A power loss may leave it empty.
 	if err == nil && !isNew {
-		existing, err = datalake.ParseConfig(data)
+		existing, err = sep54.ParseConfig(data)
 	}
 	if err != nil && !isNew {
 		return err
 	}
-	e.config = datalake.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
+	e.config = sep54.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
 	switch {
 	case existing.NetworkPassphrase != passphrase:
 		return fmt.Errorf("it holds a lake of the network %.100q, expected %q", existing.NetworkPassphrase, passphrase)
@@ -193,7 +193,7 @@ func (e *lakeExporter) readObject(ctx context.Context, first chain.Sequence) ([]
 		return nil, err
 	}
 	defer content.Close()
-	return datalake.DecodeBatch(content, e.config.GetBatchRange(first))
+	return sep54.DecodeBatch(content, e.config.GetBatchRange(first))
 }
 
 func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
@@ -208,7 +208,7 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 		records = append(records, meta)
 		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
 			hash, _ := ledgermeta.GetLedgerHash(records[0]) // addLedger has read it.
-			objects, records = append(objects, object{batch.First, hash, datalake.EncodeBatch(batch.First, records)}), records[:0]
+			objects, records = append(objects, object{batch.First, hash, sep54.EncodeBatch(batch.First, records)}), records[:0]
 		}
 	})
 	if err != nil {

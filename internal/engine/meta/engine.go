@@ -53,7 +53,9 @@ func (e *Engine) canExecute(ledger *chain.Ledger) bool {
 // Open implements engine.Engine.
 func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
 	s := &session{Engine: e, prover: Prover{directory: e.options.Buckets.WithObserver(ctx)}}
-	s.setLast(start)
+	if s.setLast(start); start != nil {
+		s.snapshotLedger = start.Sequence
+	}
 	var err error
 	switch {
 	case e.options.Executor != nil && (start == nil || e.canExecute(start)):
@@ -79,9 +81,10 @@ func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session,
 // session implements engine.Session. The state after last is in executor if that is not nil, and otherwise in prover.
 type session struct {
 	*Engine
-	last     *chain.Ledger // only the header fields; nil before genesis
-	executor replay.Session
-	prover   Prover
+	last           *chain.Ledger  // only the header fields; nil before genesis
+	snapshotLedger chain.Sequence // 0 for a session from genesis
+	executor       replay.Session
+	prover         Prover
 	// isTrusting means that the state of prover is that before a ledger of this checkpoint that was not proven.
 	isTrusting bool
 }

@@ -88,8 +88,10 @@ func (s *session) proveMeta(ctx context.Context, input []chain.Ledger, horizon c
 	if !hasSources {
 		return closed, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: fmt.Sprintf("the network supplied it, but %v", err)}
 	}
-	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, Rejection: rejection, Accept: accept})
-	if err == nil || rejection == nil || isEnvironmentError(ctx, err) {
+	// The first ledger commits the pending merges of an old snapshot, which no hash has proven.
+	isUnproven := previous.Sequence == s.snapshotLedger && previous.Version <= versionWithoutShadows
+	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: isUnproven, Rejection: rejection, Accept: accept})
+	if err == nil || rejection == nil || isUnproven || isEnvironmentError(ctx, err) {
 		return closed, err
 	}
 	if !hasTrusted {

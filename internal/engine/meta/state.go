@@ -16,6 +16,7 @@ import (
 
 // The first protocol versions with each change to how a ledger updates the bucket lists.
 const (
+	versionWithoutShadows      = 12
 	versionWithSoroban         = 20
 	versionWithHotArchive      = 23
 	versionWithRepairedArchive = 24

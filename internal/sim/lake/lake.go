@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/sim/generator"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 )
 
 // lakePartitionLedgers is the intended number of ledgers in one directory of a lake.
@@ -22,24 +22,24 @@ const lakePartitionLedgers = 64000
 func GetDirectory(directory string) string { return filepath.Join(directory, "lake") }
 
 // NewConfig returns the manifest of a simulated lake.
-func NewConfig(passphrase string, ledgersPerBatch int) datalake.Config {
-	return datalake.NewConfig(passphrase, uint32(ledgersPerBatch), uint32(max(lakePartitionLedgers/ledgersPerBatch, 1)))
+func NewConfig(passphrase string, ledgersPerBatch int) sep54.Config {
+	return sep54.NewConfig(passphrase, uint32(ledgersPerBatch), uint32(max(lakePartitionLedgers/ledgersPerBatch, 1)))
 }
 
 // IsComplete reports whether directory holds a complete lake with the given manifest.
-func IsComplete(directory string, config datalake.Config) bool {
-	data, err := os.ReadFile(filepath.Join(directory, datalake.ConfigPath))
+func IsComplete(directory string, config sep54.Config) bool {
+	data, err := os.ReadFile(filepath.Join(directory, sep54.ConfigPath))
 	return err == nil && string(data) == string(config.Encode())
 }
 
 // WriteBatch writes the batch of consecutive ledgers from first, each given as its LedgerCloseMeta.
-func WriteBatch(directory string, config datalake.Config, first chain.Sequence, records [][]byte) error {
-	return writeFile(filepath.Join(directory, config.GetPath(first)), datalake.EncodeBatch(first, records))
+func WriteBatch(directory string, config sep54.Config, first chain.Sequence, records [][]byte) error {
+	return writeFile(filepath.Join(directory, config.GetPath(first)), sep54.EncodeBatch(first, records))
 }
 
 // WriteConfig writes the manifest, which marks a lake as complete.
-func WriteConfig(directory string, config datalake.Config) error {
-	return writeFile(filepath.Join(directory, datalake.ConfigPath), config.Encode())
+func WriteConfig(directory string, config sep54.Config) error {
+	return writeFile(filepath.Join(directory, sep54.ConfigPath), config.Encode())
 }
 
 // writeFile does not sync, because generated data can be generated again.
@@ -64,7 +64,7 @@ func Generate(ctx context.Context, manifest *generator.Manifest, directory strin
 	var records [][]byte
 	for sequence := chain.Sequence(1); sequence <= manifest.Tip && err == nil; sequence++ {
 		var closed generator.ClosedLedger
-		if closed, err = stream.CloseLedger(groupContext); err != nil || sequence < datalake.FirstLedger {
+		if closed, err = stream.CloseLedger(groupContext); err != nil || sequence < sep54.FirstLedger {
 			continue
 		}
 		closed.Snapshot.Release()

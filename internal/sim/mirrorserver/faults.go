@@ -13,7 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/stellar/sep54"
 )
 
 const htmlPage = "<!DOCTYPE html>\n<html><head><title>Maintenance</title></head><body><h1>This site is unavailable</h1><script>document.title = 'Retry later'</script></body></html>\n"
@@ -42,7 +42,7 @@ func (s *Server) hashPath(path string) uint64 {
 func (s *Server) getPermanentFault(path string) (fault, counter scenario.FaultKind) {
 	shard := s.options.Mirror.MissingShard
 	switch {
-	case s.isRepaired.Load(), path == LakePrefix+datalake.ConfigPath: // A bad manifest would only remove the lake.
+	case s.isRepaired.Load(), path == LakePrefix+sep54.ConfigPath: // A bad manifest would only remove the lake.
 		return "", ""
 	case slices.Contains(s.options.NoGoodCopy, path):
 		return noGoodCopyFaults[s.options.Index%len(noGoodCopyFaults)], CounterNoGoodCopy

@@ -10,10 +10,10 @@ import (
 	"strings"
 
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
 )
 
 // LakePrefix starts the paths of the data lake, which has the faults of the mirror that serves it.
@@ -24,7 +24,7 @@ const categoryLake archive.Category = "lake"
 // lake is a SEP-54 data lake in a directory.
 type lake struct {
 	files  fileSource
-	config datalake.Config
+	config sep54.Config
 }
 
 // openLake returns nil if directory is empty.
@@ -32,11 +32,11 @@ func openLake(directory string) (*lake, error) {
 	if directory == "" {
 		return nil, nil
 	}
-	data, err := os.ReadFile(filepath.Join(directory, datalake.ConfigPath))
+	data, err := os.ReadFile(filepath.Join(directory, sep54.ConfigPath))
 	if err != nil {
 		return nil, fmt.Errorf("directory %s is not a data lake: %w", directory, err)
 	}
-	config, err := datalake.ParseConfig(data)
+	config, err := sep54.ParseConfig(data)
 	return &lake{fileSource{directories: []string{directory}}, config}, err
 }
 
@@ -46,7 +46,7 @@ func (l *lake) parsePath(path string) chain.Sequence {
 	if _, err := fmt.Sscanf(filepath.Base(path), "%08X--", &inverted); err != nil || LakePrefix+l.config.GetPath(chain.Sequence(^inverted)) != path {
 		return 0
 	}
-	return max(chain.Sequence(^inverted), datalake.FirstLedger)
+	return max(chain.Sequence(^inverted), sep54.FirstLedger)
 }
 
 // openLakeFile is openPublishedFile for a path below LakePrefix.
@@ -54,7 +54,7 @@ func (s *Server) openLakeFile(reply *response) (*content, error) {
 	first := s.lake.parsePath(reply.path)
 	reply.file = archive.File{Category: categoryLake, Checkpoint: first.Checkpoint()}
 	switch {
-	case first == 0 && reply.path != LakePrefix+datalake.ConfigPath:
+	case first == 0 && reply.path != LakePrefix+sep54.ConfigPath:
 		return nil, fs.ErrNotExist
 	case first != 0 && s.options.Mirror.LagCheckpoints > 0 && reply.file.Checkpoint > s.getPublishedCheckpoint(reply.ctx):
 		reply.recordFault(CounterLag)
@@ -71,7 +71,7 @@ func (l *lake) mutateObject(path string, original []byte, fault scenario.FaultKi
 	case scenario.FaultBitFlip:
 		return flipBit(original, int(variation)), nil
 	case scenario.FaultWrongCheckpoint:
-		if first == datalake.FirstLedger {
+		if first == sep54.FirstLedger {
 			return nil, errNotApplicable
 		}
 		return os.ReadFile(filepath.Join(l.files.directories[0], l.config.GetPath(first-1)))
@@ -79,7 +79,7 @@ func (l *lake) mutateObject(path string, original []byte, fault scenario.FaultKi
 	default:
 		return nil, errNotApplicable
 	}
-	records, err := datalake.DecodeBatch(bytes.NewReader(original), ledgers)
+	records, err := sep54.DecodeBatch(bytes.NewReader(original), ledgers)
 	if err != nil { // The last batch of a chain may be short.
 		return nil, errNotApplicable
 	}
@@ -105,5 +105,5 @@ func (l *lake) mutateObject(path string, original []byte, fault scenario.FaultKi
 		lastEntry[3] ^= 1 // in lastModifiedLedgerSeq, so that only the state reveals it
 	}
 	records[index] = parsed.Encode()
-	return datalake.EncodeBatch(first, records), nil
+	return sep54.EncodeBatch(first, records), nil
 }

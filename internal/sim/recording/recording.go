@@ -16,10 +16,10 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
 )
 
 const (
-	zstdMagic     = "\x28\xb5\x2f\xfd"
 	byteOrderMark = "\xef\xbb\xbf"
 	// maxFileBytes bounds the uncompressed size of a file, which is read whole.
 	maxFileBytes = 4 << 30
@@ -110,8 +110,8 @@ func splitMeta(data []byte) ([][]byte, error) {
 		return [][]byte{data}, nil
 	}
 	if len(data) > 0 && data[0] < 0x80 {
-		if _, records, err := ledgermeta.SplitBatch(data); err == nil {
-			return records, nil
+		if batch, err := sep54.SplitBatch(data); err == nil {
+			return batch.Records, nil
 		}
 	}
 	return splitRecords(data)
@@ -131,7 +131,7 @@ func splitRecords(data []byte) (records [][]byte, err error) {
 // readFile returns the uncompressed content of a file.
 func readFile(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	if err != nil || !bytes.HasPrefix(data, []byte(zstdMagic)) {
+	if err != nil || !sep54.IsCompressed(data) {
 		return data, err
 	}
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxFileBytes))

@@ -5,7 +5,7 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
 )
 
 // DefaultLakeBatchSize is the default of Lake.LedgersPerBatch.
@@ -29,7 +29,7 @@ func (s *Scenario) GetLakeBatchSize() int {
 
 func (s *Scenario) validateLake(v *validator) {
 	checkRange(v, "cluster.engine_failure_fraction", s.Cluster.EngineFailureFraction, 0, 1)
-	checkRange(v, "lake.ledgers_per_batch", s.GetLakeBatchSize(), 0, ledgermeta.MaxBatchLedgers)
+	checkRange(v, "lake.ledgers_per_batch", s.GetLakeBatchSize(), 0, sep54.MaxLedgersPerBatch)
 	if s.GetLakeBatchSize() > 0 && !engine.GetCapabilities(s.Cluster.Engine).Has(chain.CapabilityMeta) {
 		v.fail("cluster.engine=%q stores no meta, expected no lake and no cluster.engine_failure_fraction", s.Cluster.Engine)
 	}

@@ -1,7 +1,6 @@
 package datalake
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -54,9 +54,9 @@ type member struct {
 // layout is what a source has turned out to be. It is immutable.
 type layout struct {
 	endpoint *tip.Client // nil for a lake
-	lake     Config
+	lake     sep54.Config
 	// styles holds the path styles that the lake may have. It has one element once an object was found.
-	styles []pathStyle
+	styles []sep54.PathStyle
 }
 
 // getBatchSize returns the number of ledgers that one request yields, or 0 if that is not known yet.
@@ -89,7 +89,7 @@ func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphras
 	known := m.layout.Load()
 	if known == nil {
 		if known, err = m.discoverLayout(ctx, endpoint, passphrase); err != nil {
-			return ConfigPath, nil, err
+			return sep54.ConfigPath, nil, err
 		}
 		if !m.layout.CompareAndSwap(nil, known) {
 			known.close()
@@ -100,14 +100,14 @@ func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphras
 	case known.endpoint != nil:
 		return requestPage(ctx, known.endpoint, ledgers)
 	case len(known.styles) == 1:
-		return known.lake.formatPath(ledgers.First, known.styles[0]), nil, nil
+		return known.lake.FormatPath(ledgers.First, known.styles[0]), nil, nil
 	}
 	for _, style := range known.styles {
-		path = known.lake.formatPath(ledgers.First, style)
-		if content, err = endpoint.ReadFile(ctx, path, maxBatchBytes); !mirror.IsMissingError(err) {
+		path = known.lake.FormatPath(ledgers.First, style)
+		if content, err = endpoint.ReadFile(ctx, path, sep54.MaxBatchBytes); !mirror.IsMissingError(err) {
 			// An error page with the status 200 says nothing about the style.
-			if err == nil && bytes.HasPrefix(content, []byte(zstdMagic)) {
-				m.layout.Store(&layout{lake: known.lake, styles: []pathStyle{style}})
+			if err == nil && sep54.IsCompressed(content) {
+				m.layout.Store(&layout{lake: known.lake, styles: []sep54.PathStyle{style}})
 			}
 			return path, content, err
 		}
@@ -120,12 +120,12 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 	var lakeErr error
 	if !m.isNetwork {
 		var data []byte
-		var config Config
-		if data, lakeErr = endpoint.ReadFile(ctx, ConfigPath, archive.MaxStateBytes); lakeErr == nil {
-			config, lakeErr = ParseConfig(data)
+		var config sep54.Config
+		if data, lakeErr = endpoint.ReadFile(ctx, sep54.ConfigPath, archive.MaxStateBytes); lakeErr == nil {
+			config, lakeErr = sep54.ParseConfig(data)
 		}
 		if lakeErr == nil {
-			return &layout{lake: config, styles: pathStyles}, checkPassphrase(config.NetworkPassphrase, passphrase)
+			return &layout{lake: config, styles: sep54.PathStyles}, checkPassphrase(config.NetworkPassphrase, passphrase)
 		}
 		if !isHTTP(endpoint.URL) {
 			return nil, describeLayoutError(lakeErr, data != nil, "it is not a SEP-54 data lake: "+lakeErr.Error())
@@ -141,7 +141,7 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 		err = checkPassphrase(actual, passphrase)
 	case lakeErr != nil:
 		// Both kinds of server fail in many ways on the other's request, so neither answer is definite.
-		err = fmt.Errorf("it is neither a SEP-54 data lake (%s: %s) nor Stellar RPC (%s)", ConfigPath, lakeErr.Error(), err.Error())
+		err = fmt.Errorf("it is neither a SEP-54 data lake (%s: %s) nor Stellar RPC (%s)", sep54.ConfigPath, lakeErr.Error(), err.Error())
 	}
 	if err != nil {
 		client.Close()
@@ -153,7 +153,7 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 // describeLayoutError returns a definite answer if the manifest is absent or was read, and otherwise cause.
 func describeLayoutError(cause error, wasRead bool, reason string) error {
 	if wasRead || mirror.IsMissingError(cause) {
-		return mirror.NewMissingError(reason + "; expected the directory with " + ConfigPath)
+		return mirror.NewMissingError(reason + "; expected the directory with " + sep54.ConfigPath)
 	}
 	return cause
 }
@@ -175,7 +175,7 @@ func requestPage(ctx context.Context, endpoint *tip.Client, ledgers chain.Range)
 	if err != nil {
 		return path, nil, err
 	}
-	return path, joinBatch(ledgers.First, records), nil
+	return path, sep54.JoinBatch(ledgers.First, records), nil
 }
 
 // close closes idle connections. A nil l is allowed.

@@ -1,3 +1,4 @@
+// Package datalake reads LedgerCloseMeta from SEP-54 data lakes and Stellar RPC endpoints, which are untrusted mirrors.
 package datalake
 
 import (
@@ -19,6 +20,7 @@ import (
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -136,7 +138,7 @@ func (s *Source) HasSources() (hasAny, hasTrusted bool) {
 // anchored ledgers of one checkpoint. They match the header, apart from the
 // state, which the engine checks. The error is a *mirror.NoGoodCopyError, or the cause of ctx.
 func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
-	if ledgers[0].Sequence < FirstLedger {
+	if ledgers[0].Sequence < sep54.FirstLedger {
 		ledgers = ledgers[1:]
 	}
 	var largest uint32
@@ -155,7 +157,7 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 	for len(ledgers) > 0 {
 		part := ledgers
 		if batchSize > 0 {
-			part = ledgers[:min(len(ledgers), int(alignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
+			part = ledgers[:min(len(ledgers), int(sep54.AlignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
 		}
 		ledgers = ledgers[len(part):]
 		group.Go(func() error {
@@ -176,31 +178,33 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 // FindMeta implements engine.MetaSource.
 func (s *Source) FindMeta(ctx context.Context, metaRequest engine.MetaRequest) error {
 	ledger := metaRequest.Ledger.Sequence
-	r := request{ledgers: []chain.Ledger{*metaRequest.Ledger}, onlyTrusted: metaRequest.OnlyTrusted}
+	r := request{ledgers: []chain.Ledger{*metaRequest.Ledger}, onlyTrusted: metaRequest.OnlyTrusted, isUnproven: metaRequest.IsUnproven}
 	r.accept = func(extracted []chain.Ledger) error { return metaRequest.Accept(&extracted[0]) }
 	s.mutex.Lock()
 	previous := s.origins[ledger%originCount]
 	s.mutex.Unlock()
 	if metaRequest.Rejection != nil && previous.ledger == ledger {
-		s.reject(previous.origin, metaRequest.Rejection)
-		r.avoided = previous.mirrorURL
+		s.reject(&r, previous.origin, metaRequest.Rejection)
 	}
 	_, err := s.fetch(ctx, r)
 	return err
 }
 
-func (s *Source) reject(from origin, cause error) {
+// reject blames the origin of a batch, and makes r avoid it.
+func (s *Source) reject(r *request, from origin, cause error) {
 	s.cache.remove(from)
-	s.pool.RejectObject(from.mirrorURL, from.path, cause.Error())
+	if r.avoided = from.mirrorURL; !r.isUnproven {
+		s.pool.RejectObject(from.mirrorURL, from.path, cause.Error())
+	}
 }
 
 // request asks for one batch that has the first of ledgers.
 type request struct {
 	ledgers []chain.Ledger
 	// batchSize, unless it is 0, makes sources with larger batches a last resort. So is avoided.
-	batchSize   uint32
-	avoided     string
-	onlyTrusted bool
+	batchSize               uint32
+	avoided                 string
+	onlyTrusted, isUnproven bool
 	// accept receives the leading ledgers that a batch has. It rejects them with an *engine.InvalidMetaError.
 	accept func(extracted []chain.Ledger) error
 }
@@ -213,38 +217,37 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted)
 	}
 	if r.batchSize > chain.CheckpointLedgers {
-		release, err := s.lockDownload(ctx, alignRange(needed.First, r.batchSize))
+		release, err := s.lockDownload(ctx, sep54.AlignRange(needed.First, r.batchSize))
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	}
-	if cached := s.cache.find(func(b *batch) bool { return b.ledgers.Contains(needed.First) && includes(b.mirrorURL) }); cached != nil {
+	if cached := s.cache.find(func(b *batch) bool { return b.Ledgers.Contains(needed.First) && includes(b.mirrorURL) }); cached != nil {
 		contentErr, localErr := s.offerBatch(ctx, cached, r)
 		if contentErr == nil {
 			return members[cached.mirrorURL], localErr
 		}
-		s.reject(cached.origin, contentErr)
-		r.avoided = cached.mirrorURL
+		s.reject(&r, cached.origin, contentErr)
 	}
 	object := mirror.ObjectRequest{
-		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes,
+		Name: fmt.Sprintf("the meta of ledger %d", needed.First), Checkpoint: needed.First.Checkpoint(), Includes: includes, IsUnproven: r.isUnproven,
 		IsDue: func(name string) bool { return members[name].isDue(needed.First) },
 		Locate: func(ctx context.Context, endpoint mirror.Endpoint) (string, []byte, error) {
 			return members[endpoint.URL].locate(ctx, endpoint, s.passphrase, needed)
 		},
 		Verify: func(name, path string, content io.Reader) error {
 			served = members[name]
-			received, err := readBatch(content, int(served.getBatchSize()))
+			decoded, err := sep54.ReadBatch(content, int(served.getBatchSize()))
 			if err != nil {
 				return err
 			}
-			received.origin = origin{name, path}
+			received := &batch{origin{name, path}, decoded}
 			contentErr, localErr := s.offerBatch(ctx, received, r)
 			if localErr != nil {
 				return mirror.NewLocalError(localErr)
 			}
-			if served.noteServed(needed.First); contentErr == nil && !needed.Covers(received.ledgers) {
+			if served.noteServed(needed.First); contentErr == nil && !needed.Covers(received.Ledgers) {
 				s.cache.add(received)
 			}
 			return contentErr

@@ -19,8 +19,10 @@ type ObjectRequest struct {
 	// Name describes the content in errors, in place of a path.
 	Name string
 	// Checkpoint is the checkpoint that cannot be closed without it.
-	Checkpoint   chain.Sequence
+	Checkpoint chain.Sequence
+	// AvoidMirrors and IsUnproven are as in [Request].
 	AvoidMirrors []string
+	IsUnproven   bool
 	// Includes reports whether a mirror may be asked, and IsDue whether it is at fault if it lacks the object. Neither may block.
 	Includes, IsDue func(mirrorURL string) bool
 	// Locate returns the path of the object on a mirror, and its content if it has read that already.
@@ -73,7 +75,7 @@ func NewLocalError(cause error) error { return consumerError{cause} }
 // FetchObject is [Pool.Fetch] for an object. The content is passed on as it is stored.
 func (p *Pool) FetchObject(ctx context.Context, request ObjectRequest) error {
 	f := &fetch{
-		Request: Request{File: archive.File{Category: categoryObject, Checkpoint: request.Checkpoint}, AvoidMirrors: request.AvoidMirrors},
+		Request: Request{File: archive.File{Category: categoryObject, Checkpoint: request.Checkpoint}, AvoidMirrors: request.AvoidMirrors, IsUnproven: request.IsUnproven},
 		pool:    p, path: request.Name, object: &request,
 	}
 	_, err := f.run(ctx)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/stellar/go-stellar-sdk/xdr"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -24,6 +26,15 @@ func Canonicalize(meta []byte) (chain.Ledger, error) {
 	}
 	ledger.Meta = parsed.Encode()
 	return ledger, nil
+}
+
+// GetLedgerHash returns the ledger hash that a LedgerCloseMeta states.
+func GetLedgerHash(meta []byte) (chain.Hash, error) {
+	hash, err := xdr.LedgerCloseMetaView(meta).LedgerHash()
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	return chain.Hash(hash), nil
 }
 
 // encoder appends XDR.

@@ -17,9 +17,9 @@ import (
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/recording"
-	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/testutil"
 )
 
@@ -150,7 +150,7 @@ func (c *Chain) appendEmptyLedger(t testing.TB, prover *meta.Prover) {
 func WriteLake(t testing.TB, passphrase string, ledgersPerBatch int, records [][]byte) string {
 	t.Helper()
 	directory, config := t.TempDir(), lake.NewConfig(passphrase, ledgersPerBatch)
-	for first := datalake.FirstLedger; len(records) > 0; {
+	for first := sep54.FirstLedger; len(records) > 0; {
 		count := min(config.GetBatchRange(first).Count(), len(records))
 		requireNoError(t, lake.WriteBatch(directory, config, first, records[:count]))
 		first, records = first+chain.Sequence(count), records[count:]

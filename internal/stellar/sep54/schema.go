@@ -1,6 +1,5 @@
-// Package datalake reads LedgerCloseMeta from SEP-54 data lakes and Stellar RPC
-// endpoints, which are untrusted mirrors, and defines the layout of a lake.
-package datalake
+// Package sep54 defines the layout and the objects of a SEP-54 data lake.
+package sep54
 
 import (
 	"bytes"
@@ -9,7 +8,6 @@ import (
 	"math"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgermeta"
 )
 
 const (
@@ -17,8 +15,8 @@ const (
 	ConfigPath = ".config.json"
 	// FirstLedger is the first ledger that has meta.
 	FirstLedger chain.Sequence = 2
-	// MaxLedgersPerBatch bounds Config.LedgersPerBatch.
-	MaxLedgersPerBatch = ledgermeta.MaxBatchLedgers
+	// MaxLedgersPerBatch bounds the ledgers of a batch, which is read whole.
+	MaxLedgersPerBatch = 1 << 16
 
 	extension      = ".xdr.zst"
 	olderExtension = ".xdr.zstd"
@@ -68,41 +66,42 @@ func (c Config) Encode() []byte {
 	return append(data, '\n')
 }
 
-// alignRange returns the range of size ledgers that contains ledger and starts at a multiple of size.
-func alignRange(ledger chain.Sequence, size uint32) chain.Range {
+// AlignRange returns the range of size ledgers that contains ledger and starts at a multiple of size.
+func AlignRange(ledger chain.Sequence, size uint32) chain.Range {
 	first := ledger - ledger%chain.Sequence(size)
 	return chain.Range{First: first, Last: first + chain.Sequence(size) - 1}
 }
 
 // GetBatchRange returns the ledgers of the batch that contains ledger.
 func (c Config) GetBatchRange(ledger chain.Sequence) chain.Range {
-	batch := alignRange(ledger, c.LedgersPerBatch)
+	batch := AlignRange(ledger, c.LedgersPerBatch)
 	batch.First = max(batch.First, FirstLedger)
 	return batch
 }
 
 // GetPath returns the path of the batch that contains ledger.
 func (c Config) GetPath(ledger chain.Sequence) string {
-	return c.formatPath(ledger, pathStyle{extension: extension})
+	return c.FormatPath(ledger, PathStyle{extension: extension})
 }
 
-// pathStyle is a variant of the paths of a lake.
-type pathStyle struct {
+// PathStyle is a variant of the paths of a lake.
+type PathStyle struct {
 	extension string
 	// isFlat means that there are no partition directories, whatever the manifest states.
 	isFlat bool
 }
 
-// pathStyles lists the standard style, and then those of older writers.
-var pathStyles = []pathStyle{{extension, false}, {olderExtension, false}, {extension, true}, {olderExtension, true}}
+// PathStyles lists the standard style, and then those of older writers.
+var PathStyles = []PathStyle{{extension, false}, {olderExtension, false}, {extension, true}, {olderExtension, true}}
 
-func (c Config) formatPath(ledger chain.Sequence, style pathStyle) string {
+// FormatPath is GetPath in the given style.
+func (c Config) FormatPath(ledger chain.Sequence, style PathStyle) string {
 	var path []byte
 	if c.BatchesPerPartition > 1 && !style.isFlat {
-		partition := alignRange(ledger, c.LedgersPerBatch*c.BatchesPerPartition)
+		partition := AlignRange(ledger, c.LedgersPerBatch*c.BatchesPerPartition)
 		path = fmt.Appendf(path, "%08X--%d-%d/", math.MaxUint32-uint32(partition.First), partition.First, partition.Last)
 	}
-	batch := alignRange(ledger, c.LedgersPerBatch)
+	batch := AlignRange(ledger, c.LedgersPerBatch)
 	path = fmt.Appendf(path, "%08X--%d", math.MaxUint32-uint32(batch.First), batch.First)
 	if batch.Count() > 1 {
 		path = fmt.Appendf(path, "-%d", batch.Last)
