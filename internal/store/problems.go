@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	problemRetention = 10 * time.Minute
+	// problemRetention is how long an error that has not recurred is reported. The leader then lists it as resolved.
+	problemRetention = time.Minute
 	maxProblemCount  = 32
 )
 

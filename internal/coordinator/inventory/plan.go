@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -82,7 +83,7 @@ func (p *planner) planRange(index int) bool {
 		counts := segment.countCopies()
 		switch {
 		case counts.replicated > p.replicas && !p.keepsSurplus:
-			p.deleteSurplus(index, segment)
+			p.deleteSurplus(segment)
 		case counts.replicated < p.replicas:
 			settled = false
 			isArriving := p.now.Sub(segment.addedTime) < uploadGrace || p.uploading.ContainsInt(index)
@@ -94,27 +95,29 @@ func (p *planner) planRange(index int) bool {
 	return settled
 }
 
-func (p *planner) deleteSurplus(index int, segment *Segment) {
-	keptCount := 0
-	for _, member := range protocol.RankStores(p.storeList, uint64(index)) {
-		if store := p.findStore(member); slices.Contains(segment.holders, store) {
-			if keptCount++; keptCount > p.replicas {
-				p.DeleteCopy(store, segment.Range)
-			}
+// deleteSurplus deletes the excess copies from the stores with the most segments.
+func (p *planner) deleteSurplus(segment *Segment) {
+	holders := slices.DeleteFunc(slices.Clone(segment.holders), func(store *Store) bool { return store.Condition != Connected || store.Draining })
+	slices.SortStableFunc(holders, func(a, b *Store) int { return cmp.Compare(a.SegmentCount, b.SegmentCount) })
+	for _, store := range holders[p.replicas:] {
+		p.DeleteCopy(store, segment.Range)
+	}
+}
+
+func (s *Segment) listSources() (sources []protocol.Member) {
+	for _, store := range s.holders {
+		if store.Condition == Connected {
+			sources = append(sources, store.Member)
 		}
 	}
+	return sources
 }
 
 func (p *planner) planCopies(index int, segment *Segment, missingCount int) {
 	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return len(store.copiesInFlight) < maxCopiesInFlight }) {
 		return
 	}
-	var sources []protocol.Member
-	for _, store := range segment.holders {
-		if store.Condition == Connected {
-			sources = append(sources, store.Member)
-		}
-	}
+	sources := segment.listSources()
 	for _, member := range protocol.RankStores(p.storeList, uint64(index)) {
 		store := p.findStore(member)
 		if missingCount == 0 || slices.Contains(segment.holders, store) {

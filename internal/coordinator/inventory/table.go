@@ -36,8 +36,8 @@ type Store struct {
 	Draining     bool
 	DiskFull     bool
 	SegmentCount int
-	// StoredBytes is the size of its data, as last reported. The caller sets it.
-	StoredBytes uint64
+	// StoredBytes and FreeBytes are as last reported. The caller sets them.
+	StoredBytes, FreeBytes uint64
 
 	copiesInFlight map[chain.Range]time.Time // by start time
 }
@@ -65,6 +65,7 @@ type Table struct {
 	uploading  *roaring.Bitmap // see SetUploading
 	planCursor uint32
 	deletions  []Action
+	balancer   balancer
 }
 
 // NewTable returns an empty table in which each segment needs replicas copies.

@@ -1,0 +1,85 @@
+package inventory
+
+import (
+	"slices"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	// maxMovesInFlight leaves most of a store's bandwidth to queries.
+	maxMovesInFlight = 8
+	// scanStride is a prime above any number of aligned ranges. Its multiples visit each once, evenly over
+	// history, so that equal counts of segments are about equal bytes although late segments are larger.
+	scanStride = 2654435761
+)
+
+// balancer is the state of the moves to the store that is below its share.
+type balancer struct {
+	receiver *Store
+	// moves holds the segments that the receiver is copying.
+	moves  []chain.Range
+	cursor uint64
+}
+
+// PlanMoves returns copies that give a store far below the mean number of segments, such as an added one, its
+// share of the full segments up to watermark. Plan then deletes each from the holder with the most segments.
+func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Action) {
+	b := &t.balancer
+	totalCount := 0
+	for _, store := range t.stores {
+		if store.Condition != Connected || store.Draining {
+			b.moves = nil
+			return nil // a repair or a drain comes first
+		}
+		totalCount += store.SegmentCount
+	}
+	share := totalCount / max(1, len(t.stores))
+	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.SegmentCount >= share {
+		// Uploads spread unevenly too, and a small difference is not worth its traffic.
+		index := slices.IndexFunc(t.stores, func(store *Store) bool {
+			return store.hasSpace() && store.SegmentCount < max(share/4, share-share/4-maxMovesInFlight)
+		})
+		if b.receiver, b.moves = nil, nil; index < 0 {
+			return nil
+		}
+		b.receiver = t.stores[index]
+	}
+	b.moves = slices.DeleteFunc(b.moves, func(ledgers chain.Range) bool {
+		return t.HasCopy(b.receiver, ledgers) || t.findMovable(ledgers, 0) == nil
+	})
+	for range min(len(t.ranges), maxPlannedRanges) {
+		if len(b.moves) >= min(maxMovesInFlight, share-b.receiver.SegmentCount) {
+			break
+		}
+		b.cursor++
+		ledgers := t.size.Range(int(b.cursor % uint64(len(t.ranges)) * scanStride % uint64(len(t.ranges))))
+		if ledgers.Last <= watermark && !slices.Contains(b.moves, ledgers) && !t.HasCopy(b.receiver, ledgers) && t.findMovable(ledgers, share) != nil {
+			b.moves = append(b.moves, ledgers)
+		}
+	}
+	for _, ledgers := range b.moves {
+		if _, isInFlight := b.receiver.copiesInFlight[ledgers]; !isInFlight {
+			b.receiver.copiesInFlight[ledgers] = now
+			actions = append(actions, Action{Store: b.receiver, Range: ledgers, Sources: t.findMovable(ledgers, 0).listSources()})
+		}
+	}
+	return actions
+}
+
+// findMovable returns the segment of ledgers if a store with more than segmentCount segments holds it, or nil.
+func (t *Table) findMovable(ledgers chain.Range, segmentCount int) *Segment {
+	offset, found := t.findSegment(ledgers)
+	if !found {
+		return nil
+	}
+	segment := t.ranges[t.size.Index(ledgers.First)][offset]
+	if !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.SegmentCount > segmentCount }) {
+		return nil
+	}
+	return segment
+}
+
+// hasSpace reports whether moves leave the store room for new segments.
+func (s *Store) hasSpace() bool { return !s.DiskFull && s.FreeBytes >= s.StoredBytes/8 }

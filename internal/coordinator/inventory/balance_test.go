@@ -1,0 +1,66 @@
+package inventory
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestAddedStoreGetsItsShareOfEveryPartOfHistory(t *testing.T) {
+	const segmentCount = 1200
+	table, stores := newTestTable(3)
+	for index := range segmentCount {
+		addCopies(table, table.size.Range(index), stores[index%3], stores[(index+1)%3])
+	}
+	watermark := table.size.Range(segmentCount - 1).Last
+	requireActions(t, table.PlanMoves(laterTime, watermark))
+	added := table.AddStore(protocol.Member{Name: "added"})
+	requireActions(t, table.PlanMoves(laterTime, watermark))
+	table.SetCondition(added, Connected)
+
+	copyCount := 0
+	for range segmentCount {
+		for _, action := range append(table.Plan(laterTime, watermark), table.PlanMoves(laterTime, watermark)...) {
+			if len(action.Sources) > 0 {
+				addCopies(table, action.Range, action.Store)
+				copyCount++
+			}
+		}
+		if count := table.CountUnderReplicated(); count > 0 {
+			t.Fatalf("%d segments lack a replica during the moves", count)
+		}
+	}
+	const share = 2 * segmentCount / 4
+	for _, store := range append(stores, added) {
+		if store.SegmentCount < share-maxMovesInFlight || store.SegmentCount > share+maxMovesInFlight {
+			t.Errorf("segments of %s: expected about %d, actual %d", store.Name, share, store.SegmentCount)
+		}
+	}
+	if copyCount != added.SegmentCount {
+		t.Errorf("copies: expected %d, one for each moved segment, actual %d", added.SegmentCount, copyCount)
+	}
+	var quarterCounts [4]int
+	for _, ledgers := range table.ListCopies(added) {
+		quarterCounts[table.size.Index(ledgers.First)*4/segmentCount]++
+	}
+	for _, count := range quarterCounts {
+		if count < share/5 {
+			t.Fatalf("expected segments from each quarter of history, actual %s", fmt.Sprint(quarterCounts))
+		}
+	}
+}
+
+func TestSlowMovesAreRepeatedAndNotMultiplied(t *testing.T) {
+	table, stores := newTestTable(3)
+	for index := range 100 {
+		addCopies(table, table.size.Range(index), stores[0], stores[1])
+	}
+	first := table.PlanMoves(startTime, 1e6)
+	requireActions(t, table.PlanMoves(startTime, 1e6))
+	now := startTime.Add(2 * copyTimeout)
+	table.Plan(now, 1e6)
+	if second := table.PlanMoves(now, 1e6); len(first) != maxMovesInFlight || fmt.Sprint(first) != fmt.Sprint(second) {
+		t.Fatalf("expected the same %d moves, actual %v and %v", maxMovesInFlight, first, second)
+	}
+}
