@@ -212,14 +212,14 @@ func TestUnsupportedOperationStopsTheSyncAtItsLedger(t *testing.T) {
 	}
 	defer batch.Snapshot.Release()
 	// The last ledger gets another transaction set, so no later hash changes.
-	offer := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
+	restore := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
 		SourceAccount: xdr.MuxedAccount{Ed25519: new(xdr.Uint256)}, Fee: 100,
-		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeManageSellOffer, ManageSellOfferOp: new(xdr.ManageSellOfferOp)}}},
+		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeRestoreFootprint, RestoreFootprintOp: new(xdr.RestoreFootprintOp)}}},
 	}}}
 	last := &batch.Ledgers[62]
 	var entry xdr.LedgerHeaderHistoryEntry
 	requireNoError(t, xdr.SafeUnmarshal(last.Header, &entry))
-	record, setHash := archive.EncodeLegacyRecord(last.Sequence, last.PreviousHash, [][]byte{segmenttest.Encode(t, offer)})
+	record, setHash := archive.EncodeLegacyRecord(last.Sequence, last.PreviousHash, [][]byte{segmenttest.Encode(t, restore)})
 	entry.Header.ScpValue.TxSetHash = xdr.Hash(setHash)
 	*last, err = archive.NewLedger(archive.EncodeHeaderRecord(segmenttest.Encode(t, entry.Header)))
 	requireNoError(t, err)
@@ -229,7 +229,7 @@ func TestUnsupportedOperationStopsTheSyncAtItsLedger(t *testing.T) {
 	requireNoError(t, errors.Join(err, generator.WriteRootState(mirror, batch.Snapshot.State)))
 
 	startSyncFromMirror(t, mirror, "--trusted-hash", formatAnchor(last.Sequence, last.Hash), "--exit-when-synced").
-		requireExit(t, exitFailure, "halted at ledger 62: ledger 63 uses operation ManageSellOffer", "--engine none")
+		requireExit(t, exitFailure, "halted at ledger 62: ledger 63 uses operation RestoreFootprint", "--engine none")
 }
 
 func TestSecondNodeSyncsFromTheFirst(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/stellar/go-stellar-sdk/network"
 
@@ -37,6 +38,8 @@ type ledgerInput struct {
 	value        consensusValue
 	record       []byte                  // canonical TransactionHistoryEntry, or nil
 	transactions []*envelope.Transaction // those of record; closeLedger reorders them
+	// developmentOrder, if it is not nil, holds the index in apply order of each transaction hash. See Recloser.
+	developmentOrder map[chain.Hash]int
 }
 
 // newCloser returns a closer before genesis.
@@ -79,10 +82,15 @@ func (c *closer) closeLedger(input ledgerInput, verifier signature.Verifier) (ch
 	next.sequence, next.previousHash, next.value = next.sequence+1, c.lastHash, input.value
 
 	c.sorter.SortForApply(input.transactions, input.value.getSetHash())
+	described := c.describeLedger(&next)
+	if order := input.developmentOrder; order != nil {
+		slices.SortFunc(input.transactions, func(a, b *envelope.Transaction) int { return order[a.Hash] - order[b.Hash] })
+		described.IsDevelopmentBuild = true
+	}
 	counters := &c.state.Counters
 	*counters = state.Counters{TotalCoins: next.totalCoins, FeePool: next.feePool, InflationSequence: next.inflationSequence, IDPool: next.idPool}
 	baseFee := apply.ComputeBaseFee(next.baseFee, next.maxTxSetSize, input.transactions)
-	output, err := c.applier.Apply(c.state, verifier, c.describeLedger(&next), baseFee, input.transactions)
+	output, err := c.applier.Apply(c.state, verifier, described, baseFee, input.transactions)
 	if err != nil {
 		return chain.Ledger{}, attributeToLedger(err, next.sequence)
 	}

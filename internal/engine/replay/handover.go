@@ -31,7 +31,7 @@ func (e *Engine) Resume(list *bucketlist.List, last *chain.Ledger) (Session, err
 		}
 		lastHash = last.Hash
 	}
-	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures, closer: newCloser(e.options)}
+	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures, source: e.source, closer: newCloser(e.options)}
 	s.closer.replaceList(list, &previous, lastHash)
 	return s, nil
 }

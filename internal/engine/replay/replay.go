@@ -72,7 +72,7 @@ func NewEngine(options Options, source engine.Source) *Engine {
 
 // Open implements engine.Engine.
 func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
-	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures}
+	s := &session{networkID: archive.ComputeNetworkID(e.options.Passphrase), signatures: e.signatures, source: e.source}
 	if start == nil {
 		options := e.options
 		options.Buckets = options.Buckets.WithObserver(ctx)

@@ -30,6 +30,10 @@ type session struct {
 	// envelopes is the copy that parsed points into. Unused elements and fields of
 	// parsed would otherwise keep the records of hundreds of past ledgers alive.
 	envelopes []byte
+	// source, which may be nil, supplies the recorded results for a divergence report.
+	source engine.Source
+	// divergentResults is the computed results record of a ledger whose txSetResultHash has diverged.
+	divergentResults []byte
 }
 
 func (s *session) Close() { s.closer.close() }
@@ -84,6 +88,7 @@ func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, hor
 		if diskErr := errors.Join(savedList.Verify(), c.list.Verify()); diskErr != nil {
 			return batches, diskErr
 		}
+		s.addResultDifference(ctx, err, inputs)
 	}
 	return batches, err
 }
@@ -114,7 +119,7 @@ func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verif
 		if err := ctx.Err(); err != nil {
 			return ledgers, err
 		}
-		ledger, err := s.replayLedger(&input[index], verifier)
+		ledger, err := s.replayLedger(&input[index], verifier, nil)
 		if err != nil {
 			return ledgers, err
 		}
@@ -123,7 +128,9 @@ func (s *session) replayLedgers(ctx context.Context, input []chain.Ledger, verif
 	return ledgers, nil
 }
 
-func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifier) (ledger chain.Ledger, err error) {
+// replayLedger also returns the computed ledger if its hash diverges.
+func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifier, developmentOrder map[chain.Hash]int) (ledger chain.Ledger, err error) {
+	s.divergentResults = nil
 	expected, err := parseHeader(anchored.Header)
 	if err == nil {
 		err = checkProtocol(expected.version)
@@ -136,7 +143,7 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 		advice = fmt.Sprintf("; check the network passphrase %q", s.closer.options.Passphrase)
 		ledger, err = s.closer.closeGenesis(newGenesisHeader())
 	} else {
-		input := ledgerInput{value: expected.value, record: anchored.Transactions}
+		input := ledgerInput{value: expected.value, record: anchored.Transactions, developmentOrder: developmentOrder}
 		if input.transactions, err = s.parseTransactions(input.record, input.value.getSetHash()); err != nil {
 			return chain.Ledger{}, attributeToLedger(err, anchored.Sequence)
 		}
@@ -146,7 +153,10 @@ func (s *session) replayLedger(anchored *chain.Ledger, verifier signature.Verifi
 	case errors.Is(err, apply.ErrAborted):
 		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: err.Error()}
 	case err == nil && ledger.Hash != anchored.Hash:
-		return chain.Ledger{}, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice}
+		if expected.resultSetHash != s.closer.previous.resultSetHash {
+			s.divergentResults = ledger.Results
+		}
+		return ledger, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: describeDifferences(&expected, &s.closer.previous) + advice}
 	}
 	return ledger, err
 }

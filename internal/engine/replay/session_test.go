@@ -137,6 +137,39 @@ func TestDivergence(t *testing.T) {
 	checkDivergence(t, batch, err, 3, "feePool: expected 201, actual 200")
 }
 
+// resultsSource has the results of recorded ledgers, and nothing else.
+type resultsSource struct {
+	engine.Source
+	ledgers []chain.Ledger
+}
+
+func (s resultsSource) GetResults(_ context.Context, ledgers []chain.Ledger) error {
+	ledgers[0].Results = s.ledgers[ledgers[0].Sequence-1].Results
+	return nil
+}
+
+func TestDivergenceNamesTheTransactionAndBothResults(t *testing.T) {
+	c := newTestChain(t, alice)
+	c.closeLedger(c.newSignedEnvelope(alice, pay(root, native, 1)))
+	recorded := slices.Clone(c.ledgers)
+	results := decode[xdr.TransactionHistoryResultEntry](recorded[3].Results)
+	pair := &results.TxResultSet.Results[0]
+	pair.Result.Result.Code = xdr.TransactionResultCodeTxFailed
+	(*pair.Result.Result.Results)[0].Tr.PaymentResult.Code = xdr.PaymentResultCodePaymentUnderfunded
+	recorded[3].Results = encode(results)
+	input := c.listInput(1, 4)
+	input[3] = replaceHeader(input[3], func(h *xdr.LedgerHeader) {
+		h.TxSetResultHash = xdr.Hash(archive.ComputeResultSetHash(encode(results.TxResultSet)))
+	})
+
+	session := must(NewEngine(Options{Passphrase: testPassphrase}, resultsSource{ledgers: recorded}).Open(t.Context(), nil))
+	defer session.Close()
+	batch, err := session.Advance(t.Context(), input, 0)
+	for _, expected := range []string{pair.TransactionHash.HexString(), "expected result TxFailed [PaymentUnderfunded]", "actual result TxSuccess [PaymentSuccess]"} {
+		checkDivergence(t, batch, err, 4, expected)
+	}
+}
+
 func TestUnsupportedInput(t *testing.T) {
 	c := newTestChain(t, alice)
 	c.closeLedger()

@@ -17,7 +17,7 @@ const (
 // applyUpgrades applies the upgrades of next's consensus value, and returns the
 // xdr(UpgradeEntryMeta<>). An upgrade that is invalid or fails is skipped.
 func (c *closer) applyUpgrades(next *header) (meta []byte, err error) {
-	meta = append(c.upgradeMeta[:0], emptyList...)
+	meta = binary.BigEndian.AppendUint32(c.upgradeMeta[:0], 0)
 	for _, upgrade := range next.value.listUpgrades() {
 		upgraded := *next
 		if !upgraded.applyUpgrade(upgrade) {

@@ -30,6 +30,8 @@ type Ledger struct {
 	Flags       xdr.LedgerHeaderFlags
 	// IsPublicNetwork enables the two exceptions in public_network.go.
 	IsPublicNetwork bool
+	// IsDevelopmentBuild executes ManageData at protocol 3, as builds of stellar-core before its release did.
+	IsDevelopmentBuild bool
 }
 
 // Output is the outcome of a ledger's transactions. Its slices are valid until the next call of Apply.

@@ -113,7 +113,7 @@ func (a *Applier) convertWithBook(order *takerOrder) (total trade, outcome conve
 // addOfferLiabilities adds sign times the liabilities of an offer to its owner's holdings.
 func (a *Applier) addOfferLiabilities(offer state.Offer, selling, buying holding, sign int64) {
 	terms := offer.Terms()
-	sellingAmount, buyingAmount := computeOfferLiabilities(terms.Price, terms.Amount, math.MaxInt64)
+	sellingAmount, buyingAmount := a.rules.computeOfferLiabilities(terms.Price, terms.Amount, math.MaxInt64)
 	a.addLiabilities(buying, state.Liabilities{Buying: sign * buyingAmount})
 	a.addLiabilities(selling, state.Liabilities{Selling: sign * sellingAmount})
 }
@@ -130,12 +130,12 @@ func (a *Applier) crossOffer(order *takerOrder, offer state.Offer, remaining tra
 	selling, buying := a.loadAccountHolding(maker, order.received), a.loadAccountHolding(maker, order.sent)
 	a.addOfferLiabilities(offer, selling, buying, -1)
 	maxSale, maxPurchase := a.getMaxSale(selling), a.getMaxPurchase(buying)
-	amount := adjustOfferAmount(terms.Price, min(terms.Amount, maxSale), maxPurchase)
-	amounts, makerStays = computeTrade(terms.Price, trade{sent: maxPurchase, received: amount}, remaining, order.mode)
+	amount := a.rules.adjustOfferAmount(terms.Price, min(terms.Amount, maxSale), maxPurchase)
+	amounts, makerStays = a.rules.computeTrade(terms.Price, trade{sent: maxPurchase, received: amount}, remaining, order.mode)
 	a.mustAddBalance(buying, amounts.sent)
 	a.mustAddBalance(selling, -amounts.received)
 	if makerStays {
-		amount = adjustOfferAmount(terms.Price, min(amount-amounts.received, a.getMaxSale(selling)), a.getMaxPurchase(buying))
+		amount = a.rules.adjustOfferAmount(terms.Price, min(amount-amounts.received, a.getMaxSale(selling)), a.getMaxPurchase(buying))
 	}
 	if !makerStays || amount == 0 {
 		a.deleteSubentry(maker, offer.Entry)

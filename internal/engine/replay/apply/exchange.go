@@ -31,7 +31,7 @@ func (limit trade) computeValue(price envelope.Price) uint128 {
 
 // roundTrade applies the rounding rule of protocol 10, which favors the side
 // that is not exhausted. makerStays tells whether that is the maker.
-func roundTrade(price envelope.Price, maker, taker trade, mode tradeMode) (result trade, makerStays bool) {
+func (r *rules) roundTrade(price envelope.Price, maker, taker trade, mode tradeMode) (result trade, makerStays bool) {
 	makerValue, takerValue := maker.computeValue(price), taker.computeValue(price)
 	makerStays = makerValue.isGreater(takerValue)
 	value := choose(makerStays, takerValue, makerValue)
@@ -40,19 +40,33 @@ func roundTrade(price envelope.Price, maker, taker trade, mode tradeMode) (resul
 		result = trade{sent: min(taker.sent, maker.sent), received: mustDivide(value, price.Numerator, roundDown)}
 	case price.Numerator > price.Denominator || makerStays && mode == modeStrictReceive:
 		result.received = mustDivide(value, price.Numerator, roundDown)
+		if r.keepsLastUnit && !makerStays {
+			result.received = min(maker.received, computeMaxAmount(maker.sent, price))
+		}
 		result.sent = mustDivide(multiply(result.received, price.Numerator), price.Denominator, choose(makerStays, roundUp, roundDown))
 	default:
 		result.sent = mustDivide(value, price.Denominator, roundDown)
+		if r.keepsLastUnit && makerStays {
+			result.sent = min(taker.sent, computeMaxAmount(taker.received, price.Invert()))
+		}
 		result.received = mustDivide(multiply(result.sent, price.Denominator), price.Numerator, choose(makerStays, roundDown, roundUp))
 	}
 	require(result.received <= min(maker.received, taker.received) && result.sent <= min(maker.sent, taker.sent), "a trade is within its limits")
 	return result, makerStays
 }
 
+// computeMaxAmount returns the largest amount whose proceeds at price, rounded down, are at most maxProceeds.
+func computeMaxAmount(maxProceeds int64, price envelope.Price) int64 {
+	if maxProceeds == math.MaxInt64 {
+		return divideSaturating(multiply(maxProceeds, price.Denominator), price.Numerator, roundDown)
+	}
+	return divideSaturating(multiply(maxProceeds+1, price.Denominator).subtract(uint128{low: 1}), price.Numerator, roundDown)
+}
+
 // computeTrade is roundTrade, except that a trade whose price is off by more than 1% is cancelled.
 // In a path payment, any error in the maker's favor is accepted.
-func computeTrade(price envelope.Price, maker, taker trade, mode tradeMode) (result trade, makerStays bool) {
-	result, makerStays = roundTrade(price, maker, taker, mode)
+func (r *rules) computeTrade(price envelope.Price, maker, taker trade, mode tradeMode) (result trade, makerStays bool) {
+	result, makerStays = r.roundTrade(price, maker, taker, mode)
 	if result.sent == 0 || result.received == 0 {
 		if mode != modeStrictSend {
 			return trade{}, makerStays
@@ -75,14 +89,14 @@ func computeTrade(price envelope.Price, maker, taker trade, mode tradeMode) (res
 }
 
 // adjustOfferAmount returns the amount of an offer that an unlimited taker could take whole.
-func adjustOfferAmount(price envelope.Price, maxSale, maxPurchase int64) int64 {
-	result, _ := computeTrade(price, trade{sent: maxPurchase, received: maxSale}, unlimitedTrade, modeOffer)
+func (r *rules) adjustOfferAmount(price envelope.Price, maxSale, maxPurchase int64) int64 {
+	result, _ := r.computeTrade(price, trade{sent: maxPurchase, received: maxSale}, unlimitedTrade, modeOffer)
 	return result.received
 }
 
 // computeOfferLiabilities returns what an offer with the given limits can sell and buy at most.
-func computeOfferLiabilities(price envelope.Price, maxSale, maxPurchase int64) (selling, buying int64) {
-	result, _ := roundTrade(price, trade{sent: maxPurchase, received: maxSale}, unlimitedTrade, modeOffer)
+func (r *rules) computeOfferLiabilities(price envelope.Price, maxSale, maxPurchase int64) (selling, buying int64) {
+	result, _ := r.roundTrade(price, trade{sent: maxPurchase, received: maxSale}, unlimitedTrade, modeOffer)
 	return result.received, result.sent
 }
 

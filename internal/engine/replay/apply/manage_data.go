@@ -14,7 +14,7 @@ func (a *Applier) applyManageData(op *envelope.Operation, source state.Account) 
 	case !isDataNameValid(op.DataName):
 		return newResult(xdr.ManageDataResultCodeManageDataInvalidName)
 	}
-	require(!a.rules.abortsManageData, "the protocol executes ManageData")
+	require(!a.rules.abortsManageData || a.ledger.IsDevelopmentBuild, "the protocol executes ManageData")
 	data := a.state.LoadData(op.Source, op.DataName)
 	if op.DataValue == nil {
 		if !data.Exists() {

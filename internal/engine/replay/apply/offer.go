@@ -172,7 +172,7 @@ func (a *Applier) crossWithOffer(request *offerRequest, source state.Account, se
 		return 0, operationResult{}
 	}
 	limit = request.getLimit(total)
-	return adjustOfferAmount(request.price, min(a.getMaxSale(selling), limit.sent), min(a.getMaxPurchase(buying), limit.received)), operationResult{}
+	return a.rules.adjustOfferAmount(request.price, min(a.getMaxSale(selling), limit.sent), min(a.getMaxPurchase(buying), limit.received)), operationResult{}
 }
 
 // computeOfferLimit returns the most that the offer can send and receive. It changes no entry.
@@ -194,7 +194,7 @@ func (a *Applier) computeOfferLimit(request *offerRequest, source state.Account,
 		return trade{sent: min(a.getMaxSale(selling), affordable, limit.sent), received: maxPurchase}, operationResult{}
 	}
 	spendable, receivable := a.getSpendable(selling), a.getReceivable(buying)
-	switch sellingAmount, buyingAmount := computeOfferLiabilities(request.price, limit.sent, limit.received); {
+	switch sellingAmount, buyingAmount := a.rules.computeOfferLiabilities(request.price, limit.sent, limit.received); {
 	case receivable < buyingAmount:
 		return trade{}, newResult(xdr.ManageSellOfferResultCodeManageSellOfferLineFull)
 	case spendable < sellingAmount:

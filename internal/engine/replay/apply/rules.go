@@ -63,6 +63,8 @@ type rules struct {
 
 	// roundsPaymentDown: what a taker pays is rounded down, by the first rounding rule.
 	roundsPaymentDown bool
+	// keepsLastUnit: an offer that is limited by its own proceeds does not lose a unit to rounding.
+	keepsLastUnit bool
 	// reservesForNativeOffer: a new offer that sells lumens sets its reserve aside before it crosses.
 	reservesForNativeOffer bool
 	// emptyOfferCode is the result of an offer operation with ID 0 and amount 0.
@@ -130,6 +132,7 @@ func getRules(version uint32) rules {
 		limitsReserveSum:         version >= 18,
 
 		roundsPaymentDown:      version < 3,
+		keepsLastUnit:          version >= 29,
 		reservesForNativeOffer: version >= 9,
 		emptyOfferCode: choose(version < 3, xdr.ManageSellOfferResultCodeManageSellOfferSuccess,
 			choose(version < 11, xdr.ManageSellOfferResultCodeManageSellOfferNotFound, xdr.ManageSellOfferResultCodeManageSellOfferMalformed)),

@@ -71,9 +71,9 @@ func addToSum(sum, amount int64) int64 {
 	return sum + amount
 }
 
-func (s liabilitySums) addOffer(offer state.Offer) {
+func (a *Applier) addOfferToSums(s liabilitySums, offer state.Offer) {
 	terms := offer.Terms()
-	selling, buying := computeOfferLiabilities(terms.Price, terms.Amount, math.MaxInt64)
+	selling, buying := a.rules.computeOfferLiabilities(terms.Price, terms.Amount, math.MaxInt64)
 	s.add(offer.Owner(), terms.Selling, state.Liabilities{Selling: selling})
 	s.add(offer.Owner(), terms.Buying, state.Liabilities{Buying: buying})
 }
@@ -88,7 +88,7 @@ func (s liabilitySums) add(owner *envelope.AccountID, asset envelope.Asset, amou
 func (a *Applier) rebuildOwnerLiabilities(owner *offerOwner) {
 	initial, remaining := liabilitySums{}, liabilitySums{}
 	for _, offer := range owner.offers {
-		initial.addOffer(offer)
+		a.addOfferToSums(initial, offer)
 	}
 	for _, offer := range owner.offers {
 		terms := offer.Terms()
@@ -96,14 +96,14 @@ func (a *Applier) rebuildOwnerLiabilities(owner *offerOwner) {
 		var amount int64
 		if selling != overflowedSum && selling <= a.getLiabilityCaps(owner, terms.Selling).Selling &&
 			buying != overflowedSum && buying <= a.getLiabilityCaps(owner, terms.Buying).Buying {
-			amount = adjustOfferAmount(terms.Price, terms.Amount, math.MaxInt64)
+			amount = a.rules.adjustOfferAmount(terms.Price, terms.Amount, math.MaxInt64)
 		}
 		if amount == 0 {
 			a.deleteSubentry(owner.account, offer.Entry)
 			continue
 		}
 		offer.SetAmount(amount)
-		remaining.addOffer(offer)
+		a.addOfferToSums(remaining, offer)
 	}
 	// As in stellar-core, an asset without remaining offers keeps its stored liabilities.
 	for asset, sum := range remaining {

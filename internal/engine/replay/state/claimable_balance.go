@@ -19,13 +19,12 @@ func (s *State) LoadClaimableBalance(id *[32]byte) ClaimableBalance {
 // Create creates the claimable balance without a sponsor.
 func (b ClaimableBalance) Create(claimants envelope.Claimants, asset envelope.Asset, amount int64, isClawbackEnabled bool) {
 	b.resetValue(0)
-	value := binary.BigEndian.AppendUint64(append(append(b.entry.value, claimants...), asset...), uint64(amount))
+	extension := []byte{0, 0, 0, 0}
 	if isClawbackEnabled {
-		value = append(value, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, byte(xdr.ClaimableBalanceFlagsClaimableBalanceClawbackEnabledFlag))
-	} else {
-		value = append(value, 0, 0, 0, 0)
+		extension = []byte{3: 1, 11: byte(xdr.ClaimableBalanceFlagsClaimableBalanceClawbackEnabledFlag)}
 	}
-	b.entry.value = append(value, NoExtension...)
+	b.entry.value = binary.BigEndian.AppendUint64(append(append(b.entry.value, claimants...), asset...), uint64(amount))
+	b.entry.value = append(append(b.entry.value, extension...), NoExtension...)
 }
 
 // Claimants returns the claimants.
