@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"ledgersync/internal/engine"
@@ -24,6 +25,8 @@ type provisionalStart struct {
 
 type resolverKey struct{}
 
+var _ bucketlist.MergeResolver = (*source)(nil)
+
 // ResolveMerges implements bucketlist.MergeResolver for the context of provisionalStart.openSession.
 func (s *source) ResolveMerges(ctx context.Context, levels *archive.Levels, indexes []int) error {
 	resolver, ok := ctx.Value(resolverKey{}).(*pendingmerge.Resolver)
@@ -31,6 +34,14 @@ func (s *source) ResolveMerges(ctx context.Context, levels *archive.Levels, inde
 		return bucketlist.ErrMergeNotRestartable
 	}
 	return resolver.ResolveMerges(ctx, levels, indexes)
+}
+
+// GetMergeBucket implements bucketlist.MergeResolver. The absence of a bucket that only a state file names is no other mirror's fault.
+func (s *source) GetMergeBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	if resolver, ok := ctx.Value(resolverKey{}).(*pendingmerge.Resolver); ok && resolver.IsClaimed(hash) {
+		return s.pool.GetUnprovenBucket(ctx, hash, consume)
+	}
+	return s.GetBucket(ctx, hash, consume)
 }
 
 // openSession loads the snapshot of start, which is nil before genesis.

@@ -103,8 +103,10 @@ func TestFalsePendingMerges(t *testing.T) {
 				report := f.waitForReport("the lease ends", func(report *protocol.WorkerReport) bool { return len(report.Results) > 0 })
 				requireEqual(t, "mirrors in the report", len(f.settings.Mirrors), len(report.Mirrors))
 				for _, stats := range report.Mirrors {
-					isBlamed := slices.ContainsFunc(stats.RejectedFiles, func(file protocol.RejectedFile) bool { return !strings.HasPrefix(file.Reason, "missing") })
-					requireEqual(t, "the content of a file of "+stats.URL+" is rejected", test.isBlamed && stats.URL == falseURL, isBlamed)
+					isBlamed := slices.ContainsFunc(stats.RejectedFiles, func(file protocol.RejectedFile) bool {
+						return file.Path != path || !strings.HasPrefix(file.Reason, "missing") // the true mirror withholds path at first
+					})
+					requireEqual(t, "a file of "+stats.URL+" is rejected", test.isBlamed && stats.URL == falseURL, isBlamed)
 				}
 				actual := f.stores[0].takeSegments()[chain.Range{First: start + 1, Last: start + testSegmentSize}]
 				f.waitForResult(f.assignReplay(1, start+testSegmentSize), protocol.OutcomeDone)

@@ -130,7 +130,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 		m.consecutiveFailures = 0
 		if f.object != nil && f.object.IsDue(m.name) {
 			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
-		} else if f.object == nil && answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
+		} else if f.object == nil && !f.IsUnproven && answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
 			f.pool.recordMissingFile(m, f.File, reason)
 		}
 	case protocol.AnswerInvalid:

@@ -23,7 +23,7 @@ type Request struct {
 	// for a file that may not be published yet.
 	IsOptional bool
 	// IsUnproven means that verify compares with a hash that may itself be
-	// wrong, so a failed verification is not held against the mirror.
+	// wrong, so neither a failed verification nor a missing file is held against the mirror.
 	IsUnproven bool
 }
 

@@ -103,10 +103,19 @@ func (p *Pool) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []b
 // GetBucket implements [engine.Source]. An error of consume that the content
 // did not cause, such as a full disk, is returned as it is and ends the call.
 func (p *Pool) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return p.fetchBucket(ctx, hash, false, consume)
+}
+
+// GetUnprovenBucket is GetBucket for a hash that may name no bucket at all.
+func (p *Pool) GetUnprovenBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return p.fetchBucket(ctx, hash, true, consume)
+}
+
+func (p *Pool) fetchBucket(ctx context.Context, hash chain.Hash, isUnproven bool, consume func(io.Reader) error) error {
 	if hash.IsZero() { // The empty bucket has no file.
 		return consume(bytes.NewReader(nil))
 	}
-	request := Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}
+	request := Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}, IsUnproven: isUnproven}
 	_, err := p.Fetch(ctx, request, func(content io.Reader) error {
 		reader := archive.NewBucketReader(content, hash)
 		consumeErr := consume(reader)

@@ -153,6 +153,11 @@ func (r *Resolver) checkClaim(candidate *claim) error {
 // IsProvisional reports whether the resolved merges rest on a mirror's state file.
 func (r *Resolver) IsProvisional() bool { return r.current != nil }
 
+// IsClaimed reports whether a mirror's state file names a bucket. It may be called concurrently with itself.
+func (r *Resolver) IsClaimed(hash chain.Hash) bool {
+	return slices.ContainsFunc(r.shallow, func(index int) bool { return slices.Contains(r.current.levels[index].Next.ListBuckets(), hash) })
+}
+
 // ReplaceClaim is called if the snapshot did not load or did not give the next header. After
 // a nil error ResolveMerges gives other merges. Any other error matches ErrUnproven.
 func (r *Resolver) ReplaceClaim(ctx context.Context) (err error) {

@@ -59,6 +59,7 @@ func (l *List) restoreMerges(ctx context.Context, levels *archive.Levels, fetch 
 		if err := resolver.ResolveMerges(ctx, levels, unknown); err != nil {
 			return err
 		}
+		fetch = resolver.GetMergeBucket
 	}
 	var hashes []chain.Hash
 	for index := 1; hasPendingMerge(l.ledger, index); index++ {

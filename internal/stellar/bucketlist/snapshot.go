@@ -41,6 +41,8 @@ type BucketSource interface {
 type MergeResolver interface {
 	// ResolveMerges sets Next, to an output or to shadows, in the levels with the given indexes.
 	ResolveMerges(ctx context.Context, levels *archive.Levels, indexes []int) error
+	// GetMergeBucket is GetBucket for the outputs and shadows, of which some may not exist.
+	GetMergeBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
 }
 
 // RestoreState returns the live list of a state file. Buckets that directory
