@@ -19,17 +19,23 @@ import (
 // markup would add an element, run a script and make a request if it were parsed.
 const markup = `</td><img id="injected" src="/injected" onerror="document.title='injected'"><script>document.title='injected'</script>`
 
+var accountID = "G" + strings.Repeat("A", 55)
+
 // fakeNode serves the page under a path prefix, as a proxy would.
 type fakeNode struct {
-	url    string
-	status atomic.Pointer[protocol.Status] // nil without a quorum
+	url      string
+	status   atomic.Pointer[protocol.Status] // nil without a quorum
+	isPaused atomic.Bool
 }
 
 func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 	node, mux := new(fakeNode), http.NewServeMux()
 	node.status.Store(status)
 	handleJSON := func(path string, getReply func() any) {
-		mux.HandleFunc("GET /prefix/v1/"+path, func(writer http.ResponseWriter, _ *http.Request) {
+		mux.HandleFunc("GET /prefix/v1/"+path, func(writer http.ResponseWriter, request *http.Request) {
+			for node.isPaused.Load() && request.Context().Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
 			reply := getReply()
 			if node.status.Load() == nil {
 				writer.WriteHeader(http.StatusServiceUnavailable)
@@ -51,10 +57,18 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 		}
 		return timeline
 	})
+	transaction := map[string]any{
+		"hash": strings.Repeat("ab", 32), "ledger": 5, "closed_at": "2024-12-31T10:00:00Z", "source_account": markup, "fee_account": markup, "fee_charged": "200",
+		"memo": "memo" + markup, "memo_type": "text", "result_code": "tx_failed", "operations": []map[string]any{
+			{"type": "manage_data", "result_code": "op_success", "name": "name" + markup},
+			{"type": "payment", "result_code": "op_underfunded", "amount": "12.5000000", "asset_type": "credit_alphanum4", "asset_code": "USD", "to": accountID},
+		},
+	}
 	handleJSON("accounts/{id}", func() any {
-		return map[string]any{"id": markup, "balances": []map[string]string{{"asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5"}}}
+		return map[string]any{"id": markup, "ledger": 5, "balances": []map[string]string{{"asset_type": "credit_alphanum4", "asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5"}}}
 	})
-	handleJSON("accounts/{id}/transactions", func() any { return map[string]any{"transactions": []string{}} })
+	handleJSON("accounts/{id}/transactions", func() any { return map[string]any{"transactions": []any{transaction}} })
+	handleJSON("transactions/{hash}", func() any { return transaction })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	node.url = server.URL + "/prefix/"
@@ -70,6 +84,7 @@ func newLargeStatus() *protocol.Status {
 	status := &protocol.Status{
 		State: protocol.StateSyncing, Watermark: size.Range(stitchedCount - 1).Last, Target: size.Range(segmentCount - 1).Last,
 		Identity: protocol.Identity{Engine: "replay", Passphrase: "Test network", SegmentSize: size}, Replicas: 2, Leader: "coordinator-1", Epoch: 2, Following: true,
+		LagLedgers:        new(chain.Sequence(32_768_000)),
 		Progress:          protocol.Progress{Fraction: 0.42, LedgersCommitted: 29_000_000, LedgersAnchored: 47_999_999, LedgersPerSecond: 2150, SecondsLeft: 8400},
 		UnavailableRanges: []chain.Range{}, Errors: []protocol.Problem{},
 		Ranges: []protocol.RangeStatus{{Range: getRange(0, stitchedCount), State: protocol.RangeStitched}},
@@ -112,7 +127,7 @@ func TestPageIsReadableAtFullScale(t *testing.T) {
 	page.WaitForText("#figures", "15,231,999", "of 47,999,999 ledgers", "42.0%", "2.15K", "2 h 20 min")
 	page.WaitForText("#worker-legend", "running 249", "loading 7")
 	page.SaveScreenshot("full-scale")
-	for selector, expected := range map[string]int{"#worker-grid .meter": 256, "#map .position": 256, "#map .blocked": 1, "#watermark-chart polyline": 3, "#stores tbody tr": 16} {
+	for selector, expected := range map[string]int{"#worker-grid .meter": 256, "#map .worker": 256, "#map .blocked": 1, "#watermark-chart polyline": 3, "#stores tbody tr": 16} {
 		if actual := page.CountElements(selector); actual != expected {
 			t.Errorf("%s: expected %d elements, actual %d", selector, expected, actual)
 		}
@@ -146,6 +161,7 @@ func TestOutsideTextStaysText(t *testing.T) {
 	status.Mirrors[0].MirrorStats = protocol.MirrorStats{
 		URL: "javascript:" + markup, LastError: "error" + markup, RejectedCount: 1, RejectedFiles: []protocol.RejectedFile{{Path: "path" + markup, Reason: "reason" + markup}},
 	}
+	status.Mirrors[0].FailingSince = time.Now()
 	status.Workers, status.Stores[0].Name = []protocol.WorkerStatus{{Name: "worker" + markup, Leases: []protocol.LeaseStatus{}}}, "store"+markup
 	node := startFakeNode(t, status)
 
@@ -161,8 +177,10 @@ func TestOutsideTextStaysText(t *testing.T) {
 	page.WaitForText("#rejected", "path"+markup, "reason"+markup)
 	page.Submit("#lookup-input", `<b id="injected">`)
 	page.WaitForText("#lookup", `<b id="injected">" is not a ledger number`)
-	page.Submit("#lookup-input", "G"+strings.Repeat("A", 55))
-	page.WaitForText("#lookup", "code"+markup)
+	page.Submit("#lookup-input", accountID)
+	page.WaitForText("#lookup", "code"+markup, "memo"+markup)
+	page.Click("#lookup td[data-label=Transaction] a")
+	page.WaitForText("#lookup", "name"+markup, "0.0000200 XLM", "Failed: underfunded in operation 2", "12.5000000", "USD")
 	page.SaveScreenshot("markup")
 	requireNoHorizontalOverflow(t, page)
 
@@ -174,7 +192,7 @@ func TestOutsideTextStaysText(t *testing.T) {
 	node.status.Store(&unsupported)
 	page.WaitForText("#halt", "message"+markup, "--engine none")
 
-	if count, title := page.CountElements("#injected, img, a, body script:not(:last-child)"), browser.Evaluate[string](page, "document.title"); count != 0 || title != "halted · ledgersync" {
+	if count, title := page.CountElements(`#injected, img, a:not([href^="#"]), body script:not(:last-child)`), browser.Evaluate[string](page, "document.title"); count != 0 || title != "halted · ledgersync" {
 		t.Errorf("expected no injected element and an unchanged title, actual %d and %q", count, title)
 	}
 	for _, url := range page.ListRequestedURLs() {
@@ -182,6 +200,67 @@ func TestOutsideTextStaysText(t *testing.T) {
 			t.Errorf("expected only requests under %s, actual %s", node.url, url)
 		}
 	}
+}
+
+func TestPageShowsCausesAndWhatIsUnknown(t *testing.T) {
+	t.Parallel()
+	status, since := newLargeStatus(), time.Date(2024, 12, 31, 10, 0, 0, 0, time.Local)
+	status.Progress.Limit, status.Mirrors[1].MaxMbitPerSecond = protocol.LimitMirrors, 20
+	status.LostLeases = []protocol.LostLease{{Worker: "worker-7", Kind: protocol.LeaseReplay, Time: since}}
+	node := startFakeNode(t, status)
+	page := browser.Open(t, node.url)
+	page.WaitForText("#figures", "limited by the mirrors", "last: worker-7 at 10:00:00")
+	page.WaitForText("#mirrors", "20 Mbit/s")
+
+	browser.Evaluate[bool](page, `!getSelection().selectAllChildren(document.querySelector("#hashes code"))`)
+	outage := *status
+	outage.HeaderHash, outage.LagLedgers, outage.TipEvidenceAgeSeconds, outage.Progress.LedgersPerSecond = chain.Hash{1}, nil, new(30.0), 0
+	outage.Errors = []protocol.Problem{{Party: protocol.PartyMirror, Message: "no mirror answers", Time: since}}
+	outage.Halt = &protocol.Halt{Cause: protocol.OutcomeNoGoodCopy, File: &protocol.FileFailure{Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}}}
+	node.status.Store(&outage)
+	page.WaitForText("#alerts", "Since 10:00:00: no mirror answers")
+	page.WaitForText("#halt", "Check the mirrors")
+	page.WaitForText("#figures", "the sync cannot finish", "the network last answered 30 s ago")
+	if actual := browser.Evaluate[string](page, "getSelection().toString()"); actual != status.HeaderHash.String() {
+		t.Errorf("selection after a refresh: expected %s, actual %q", status.HeaderHash, actual)
+	}
+
+	node.isPaused.Store(true)
+	page.WaitForText("#connection", "does not answer", " s old")
+	page.WaitForText("#state", "stale")
+	node.status.Store(status)
+	node.isPaused.Store(false)
+	page.WaitForText("#state", "syncing")
+	if count := page.CountElements("#connection:not([hidden]), #alerts:not([hidden]), #halt:not([hidden])"); count != 0 {
+		t.Errorf("expected no message after its cause has gone, actual %d", count)
+	}
+}
+
+func TestLookupsHaveLinksAndFitANarrowWindow(t *testing.T) {
+	t.Parallel()
+	status := newLargeStatus()
+	status.Mirrors[2].RejectedCount = 3
+	page := browser.Open(t, startFakeNode(t, status).url+"#q="+accountID)
+	page.Resize(390, 500)
+	page.WaitForText("#lookup", "Balances after ledger")
+	page.WaitForText("#mirrors", "bad or missing files")
+	page.Click("#lookup td[data-label=Transaction] a")
+	page.WaitForText("#lookup", "Operation 2: Payment")
+	page.SaveScreenshot("narrow")
+	requireNoHorizontalOverflow(t, page)
+	for _, condition := range []string{
+		`((top) => top >= 0 && top < innerHeight / 2)(document.getElementById("lookup").getBoundingClientRect().top)`,
+		`document.querySelector("#mirrors .warning").getBoundingClientRect().right <= innerWidth`,
+		// WCAG's contrast ratio against the white card, with the sRGB curve as a power.
+		`1.05 / (0.05 + getComputedStyle(document.querySelector("#lookup a")).color.match(/\d+/g)
+			.reduce((sum, value, index) => sum + [0.2126, 0.7152, 0.0722][index] * ((value / 255 + 0.055) / 1.055) ** 2.4, 0)) >= 4.5`,
+	} {
+		if !browser.Evaluate[bool](page, condition) {
+			t.Errorf("expected %s", condition)
+		}
+	}
+	browser.Evaluate[bool](page, "!history.back()")
+	page.WaitForText("#lookup", "Balances after ledger")
 }
 
 func TestPolicyAllowsOnlyThePageItself(t *testing.T) {

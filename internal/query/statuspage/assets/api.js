@@ -4,20 +4,24 @@
  * @typedef {{first: number, last: number}} LedgerRange
  * @typedef {LedgerRange & {state: string}} RangeStatus
  * @typedef {{kind: string, range: LedgerRange, loading: boolean, replayed: number}} Lease
- * @typedef {{name: string, leases: Lease[]}} WorkerStatus
+ * @typedef {{name: string, version: string, leases: Lease[]}} WorkerStatus
  * @typedef {{url: string, requests: number, bytes_fetched: number, bytes_per_second: number, transient_errors: number,
- *   rejected_count: number, rejected_files: {path: string, reason: string}[] | null, last_error?: string}} MirrorStatus
- * @typedef {{name: string, address: string, connected: boolean, draining: boolean, disk_full: boolean, segments: number,
+ *   rejected_count: number, rejected_files: {path: string, reason: string}[] | null, last_error?: string,
+ *   max_concurrency?: number, max_mbit_s?: number, failing_since?: string}} MirrorStatus
+ * @typedef {{name: string, address: string, version: string, waiting?: boolean, connected: boolean, draining: boolean, disk_full: boolean, segments: number,
  *   stored_bytes: number, free_bytes: number}} StoreStatus
  * @typedef {{path: string, range: LedgerRange, mirrors: {url: string, kind: string, reason: string}[] | null}} FileFailure
  * @typedef {{cause: string, message: string, boundary: number, settled: boolean, file?: FileFailure}} Halt
  * @typedef {{party: string, source?: string, message: string, range?: LedgerRange, time: string}} Problem
+ * @typedef {{worker: string, kind: string, range: LedgerRange, time: string}} LostLease
  * @typedef {{fraction: number, ledgers_committed: number, ledgers_anchored: number, ledgers_per_second: number, seconds_left: number,
- *   transactions: number, leases_lost: number, segments_redone: number, segments_under_replicated: number}} Progress
+ *   limit?: string, transactions: number, leases_lost: number, segments_redone: number, segments_under_replicated: number}} Progress
  * @typedef {{state: string, watermark: number, target: number, tip_age_seconds: number, unavailable_ranges: LedgerRange[],
  *   header_hash: string, state_hash: string, content_digest: string, errors: Problem[], mirrors: MirrorStatus[],
  *   workers: WorkerStatus[], stores: StoreStatus[], identity: {engine: string, network_passphrase: string, segment_ledgers: number},
- *   replicas: number, leader: string, epoch: number, following: boolean, progress: Progress, ranges: RangeStatus[], halt?: Halt}} NodeStatus
+ *   replicas: number, leader: string, epoch: number, following: boolean, progress: Progress, ranges: RangeStatus[], halt?: Halt,
+ *   lag_ledgers: number | null, tip_evidence_age_seconds: number | null, lost_leases: LostLease[] | null,
+ *   provenance: {range: LedgerRange, method: string, cloned_from?: string}[] | null}} NodeStatus
  * @typedef {{time: string, watermark: number, target: number, ledgers_committed: number, ledgers_per_second: number}} Sample
  */
 
@@ -38,21 +42,46 @@ class ReplyError extends Error {
 }
 
 /**
+ * Reads the reply to a request. A failure of the browser's own gets a message for the reader.
+ * @template Result
  * @param {string} path relative to the page, so that a proxy may add a prefix
+ * @param {(response: Response) => Promise<Result>} readBody
  * @param {AbortSignal} [signal]
  */
-async function sendRequest(path, signal) {
+async function sendRequest(path, readBody, signal) {
   const token = sessionStorage.getItem(tokenKey);
-  // The base leaves out credentials of the page's URL, which fetch refuses.
-  const response = await fetch(new URL(path, location.origin + location.pathname), { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal });
-  if (!response.ok) {
+  try {
+    // The base leaves out credentials of the page's URL, which fetch refuses.
+    const response = await fetch(new URL(path, location.origin + location.pathname), { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal });
+    if (response.ok) return await readBody(response);
     const body = await response.json().catch(() => ({}));
-    throw new ReplyError(response.status, body.message ?? `HTTP status ${response.status}`);
+    throw new ReplyError(response.status, body.message ?? `The server answered with HTTP status ${response.status}.`);
+  } catch (error) {
+    if (error instanceof ReplyError) throw error;
+    throw new Error(signal?.aborted ? `The node did not answer within ${requestTimeoutMs / 1000} s.`
+      : error instanceof SyntaxError ? "The reply is not from the node; a proxy may have replaced it." : "The connection to the node failed.");
   }
-  return response;
 }
 
 /** @param {string} path */
-async function fetchJSON(path) {
-  return (await sendRequest(path, AbortSignal.timeout(requestTimeoutMs))).json();
+function fetchJSON(path) {
+  return sendRequest(path, (response) => response.json(), AbortSignal.timeout(requestTimeoutMs));
+}
+
+/**
+ * Saves a reply once all of it has arrived. A plain link could not send the token.
+ * @param {HTMLElement} outcome shows the progress, or the failure until the next attempt
+ * @param {string} fileName
+ * @param {string} path
+ */
+async function downloadFile(outcome, fileName, path) {
+  outcome.replaceChildren(createElement("p", "muted", "Downloading…"));
+  try {
+    const href = URL.createObjectURL(await sendRequest(path, (response) => response.blob()));
+    Object.assign(document.createElement("a"), { href, download: fileName }).click();
+    URL.revokeObjectURL(href);
+    outcome.replaceChildren();
+  } catch (error) {
+    outcome.replaceChildren(createFailure(error));
+  }
 }

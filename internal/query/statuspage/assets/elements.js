@@ -29,7 +29,7 @@ function createElement(tagName, className, ...children) {
 }
 
 /**
- * Replaces the children of an element unless they are equal, which keeps a text selection.
+ * Replaces the children of an element unless they are equal.
  * @param {string} id
  * @param {Content[]} children
  */
@@ -42,15 +42,47 @@ function setContent(id, ...children) {
 }
 
 /**
+ * Is setContent for a section that each poll renders. It waits while the user has selected text that starts in it.
+ * @param {string} id
+ * @param {Content[]} children
+ */
+function refreshContent(id, ...children) {
+  const selection = getSelection();
+  if (!selection || selection.isCollapsed || !getElement(id).contains(selection.anchorNode)) setContent(id, ...children);
+}
+
+/**
+ * @param {string} id
+ * @param {string} buttonLabel
+ * @param {[name: string, label: string, placeholder: string, value?: string][]} fields
+ * @param {(values: Record<string, string>) => unknown} handleValues
+ */
+function createForm(id, buttonLabel, fields, handleValues) {
+  const inputs = fields.map(([name, , placeholder, value = ""]) => Object.assign(document.createElement("input"), { name, placeholder, value, spellcheck: false }));
+  const form = createElement("form", "", ...inputs.map((input, index) => createElement("label", "", fields[index][1], input)), createElement("button", "", buttonLabel));
+  form.id = id;
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    handleValues(Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
+  });
+  return form;
+}
+
+/**
  * @param {string[]} headings a leading ">" aligns the column to the right
  * @param {Content[][]} rows
  */
 function createTable(headings, rows) {
   const classNames = headings.map((heading) => (heading.startsWith(">") ? "numeric" : ""));
+  const labels = headings.map((heading) => heading.replace(/^>/, ""));
   /** @type {(tagName: string, cells: Content[]) => HTMLElement} */
-  const createRow = (tagName, cells) => createElement("tr", "", ...cells.map((cell, index) => createElement(tagName, classNames[index], cell)));
+  const createRow = (tagName, cells) => createElement("tr", "", ...cells.map((cell, index) => {
+    const element = createElement(tagName, classNames[index], cell);
+    element.dataset.label = labels[index]; // a narrow window shows it beside the cell
+    return element;
+  }));
   return createElement("table", "",
-    createElement("thead", "", createRow("th", headings.map((heading) => heading.replace(/^>/, "")))),
+    createElement("thead", "", createRow("th", labels)),
     createElement("tbody", "", ...rows.map((cells) => createRow("td", cells))));
 }
 
@@ -106,6 +138,11 @@ function formatDuration(seconds) {
 /** @param {string | number} time */
 function formatClockTime(time) {
   return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** @param {string} time in RFC 3339 and UTC */
+function formatUTCTime(time) {
+  return time.replace("T", " ").replace("Z", " UTC");
 }
 
 /** @param {unknown} error */

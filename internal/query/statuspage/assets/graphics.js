@@ -43,11 +43,11 @@ function drawMap(node) {
   };
   for (const range of node.ranges.filter(({ state }) => state !== "blocked")) addRange(range, range.state, 1);
   for (const lease of node.workers.flatMap((worker) => worker.leases).filter(({ kind }) => kind === "replay")) {
-    addRange({ first: lease.replayed + 1, last: lease.replayed + 1 }, "position", 1);
+    addRange({ first: lease.replayed + 1, last: lease.replayed + 1 }, "worker", 1);
   }
   for (const range of node.ranges.filter(({ state }) => state === "blocked")) addRange(range, "blocked", 5);
   for (const range of node.unavailable_ranges) addRange(range, "unavailable", 5);
-  setContent("map", ...shapes);
+  refreshContent("map", ...shapes);
 }
 
 /**
@@ -92,5 +92,5 @@ function drawChart(id, samples, series) {
     const points = samples.map((sample, index) => `${getX(times[index]).toFixed(1)},${getY(getValue(sample)).toFixed(1)}`);
     shapes.push(createShape("polyline", { class: className, points: points.join(" ") }));
   }
-  setContent(id, ...shapes);
+  refreshContent(id, ...shapes);
 }
