@@ -4,9 +4,12 @@
 against a limit of 20, ignored `Retry-After`, and sent 18 requests a second while idle.
 
 - **Page limit.** The client takes the number from the error, or halves until a request succeeds, and keeps the limit for that endpoint.
-- **Rate limit.** A call waits for `Retry-After` plus jitter, four times at most. An adaptive spacing between all requests was
+- **Rate limit.** A call waits for `Retry-After` plus jitter, eight times at most. An adaptive spacing between all requests was
   considered and dropped: three processes share one limit, so each would settle near 3 s, and the coordinator's two calls
   would never fit its 5 s timeout.
+  That alone was not enough: at 1,000 transactions a ledger and one request a second, the follower got 21 pages of two ledgers a minute
+  and needed 110 s to reach the tip. While it is limited, a process now polls every 3 s at most, and the follower asks for 32 MiB pages. That took 64 s (measured once each, under load).
+  Without a rate limit the node sent 2.8 requests a second at 5 s closes.
 - **Polls.** The old schedule polled every 20 ms from nine tenths of the shortest gap, and every 200 ms otherwise. The new one sleeps until just before
   the lower quartile of the last eight gaps and spends four polls up to their median. In the schedule's test (emulated time) that is under
   7 polls a close, with a mean delay below 0.1 s at steady 5 s closes and below 0.3 s at closes of 4.5 to 6.5 s. The price is that delay: it was about 0.01 s.

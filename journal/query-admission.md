@@ -22,3 +22,16 @@ oldest instead would let no slow reader ever finish.
 RPC pages are written item by item. At first an error after the first item only ended the page, with a valid cursor. The fault scenarios
 `deleted-segment` and `one-way-store` refused those short pages, so an error is now an RPC error until 128 KiB are sent, and then aborts the reply.
 `TCP_NOTSENT_LOWAT` bounds the kernel's share, which a cgroup also counts.
+
+## Measured
+
+One store with a budget of 1 GiB and the default cache, 1,000 ledgers of 1,000 transactions, 15 s a case in this order, on a machine with a load of
+120. A probe asked for two ledgers ten times a second and never failed.
+
+| Clients | Peak resident memory so far | Probe: median, slowest |
+|---|---|---|
+| None | 0.6 GB | |
+| 64 paging history with `limit=200` | 1.7 GB | 281 ms, 723 ms |
+| 2,000 reading `/v1/ledgers` at 20 KB/s | 3.9 GB | 18 ms, 715 ms |
+| 200 reading `getLedgers` at 1 Mbit/s | 3.9 GB | 15 ms, 119 ms |
+| 1,100 idle, under a limit of 1,024 descriptors (another store, whose watermark went on) | | 16 ms, 192 ms |

@@ -60,7 +60,7 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 	status, err := client.GetStatus(t.Context())
 	requireNoError(t, err)
 	page.Submit("#lookup-input", keypair.Root(status.Identity.Passphrase).Address())
-	page.WaitForText("#lookup", "Balances after ledger 1023", "XLM", "Create account")
+	page.WaitForText("#lookup", "Balances after ledger 1023", "XLM", "Payment", "Next page")
 	page.Submit("#at-form input", "500")
 	page.WaitForText("#lookup", "Balances after ledger 500")
 	page.SaveScreenshot("lookup")
@@ -69,7 +69,7 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 	page.Submit("#statement-form [name=to]", "500")
 	page.WaitForText("body", "closing_balance")
 	page.Click("#lookup td[data-label=Transaction] a")
-	page.WaitForText("#lookup", "Successful", "Operation 1", "Starting balance")
+	page.WaitForText("#lookup", "Fee", "Operation 1", "Source account")
 	page.Submit("#lookup-input", "1000")
-	page.WaitForText("#lookup", "Sequence", "1,000", "Payment")
+	page.WaitForText("#lookup", "Sequence", "1,000", "Previous ledger")
 }

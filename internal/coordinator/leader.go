@@ -161,7 +161,7 @@ func (l *leader) updateTip(now time.Time) error {
 	if l.tip.checkpoint != previous.checkpoint {
 		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, []chain.Anchor{l.tip.checkpoint})
 	}
-	l.workers.scheduler.SetNetworkDown(now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > networkDownDelay)
+	l.workers.scheduler.SetNetworkDown(now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > l.tip.getDownDelay())
 	if l.identity.Engine != engine.NameNone {
 		l.workers.scheduler.SetTip(l.tip.latest.Ledger)
 	}

@@ -37,6 +37,16 @@ type tipView struct {
 	errorTime time.Time
 	// unhealthy is set while the endpoint says that it is behind the network itself.
 	unhealthy error
+	// isRateLimited is true while the endpoints make polls wait.
+	isRateLimited bool
+}
+
+// getDownDelay returns how long the network may give no answer before it counts as down.
+func (v *tipView) getDownDelay() time.Duration {
+	if v.isRateLimited {
+		return evidenceLifetime
+	}
+	return networkDownDelay
 }
 
 // describeDoubt returns why latest may not be the network's tip, or "". The text holds no address.
@@ -74,12 +84,13 @@ func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls [
 	ctx, m.stop = context.WithCancel(ctx)
 	background.Go(func() {
 		defer client.Close()
-		for view, healthTime := (tipView{}), (time.Time{}); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+		for view, healthTime := (tipView{}), (time.Time{}); ctx.Err() == nil; wait.Sleep(ctx, max(pollInterval, client.GetMinPollInterval())) {
 			checksHealth := view.unhealthy != nil || view.err != nil || time.Since(healthTime) >= healthInterval
 			if checksHealth {
 				healthTime = time.Now()
 			}
 			m.poll(ctx, &view, checksHealth)
+			view.isRateLimited = client.GetMinPollInterval() > 0
 			m.mutex.Lock()
 			m.view = view
 			m.mutex.Unlock()

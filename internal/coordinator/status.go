@@ -96,7 +96,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	if !l.tip.answerTime.IsZero() {
 		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.answerTime).Seconds())
 	}
-	if l.network == nil || l.tip.describeDoubt(now) == "" && now.Sub(l.tip.answerTime) <= networkDownDelay {
+	if l.network == nil || l.tip.describeDoubt(now) == "" && now.Sub(l.tip.answerTime) <= l.tip.getDownDelay() {
 		status.LagLedgers = new(target - l.reported.Ledger)
 	}
 	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)

@@ -2,13 +2,9 @@ package query
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -108,15 +104,12 @@ func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf c
 		}
 		return entry, new(uint32), err
 	}
-	keyHash := sha256.Sum256(ledgerKey)
-	ttl, err := h.findEntry(ctx, append(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeTtl)), keyHash[:]...), asOf)
-	if err != nil || ttl == nil {
-		return nil, nil, cmp.Or(err, fmt.Errorf("the entry with key hash %x has no TTL at ledger %d", keyHash, asOf))
-	}
-	lastLive := xdr.LedgerEntryView(ttl).MustData().MustTtl().MustLiveUntilLedgerSeq().MustValue()
+	lastLive, err := h.findLiveUntilLedger(ctx, ledgerKey, asOf)
 	switch {
-	case chain.Sequence(lastLive) > asOf: // it can be used in the next ledger
-		return entry, &lastLive, nil
+	case err != nil:
+		return nil, nil, err
+	case lastLive > asOf: // it can be used in the next ledger
+		return entry, new(uint32(lastLive)), nil
 	case isTemporary:
 		return nil, nil, nil
 	}

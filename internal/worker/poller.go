@@ -14,6 +14,7 @@ import (
 const (
 	// pageBytes is the intended size of a page, most of which is meta.
 	pageBytes          = 4 << 20
+	limitedPageBytes   = 32 << 20 // while the endpoint limits the request rate
 	minPageLedgers     = 2
 	initialPageLedgers = 8
 	maxQueuedPages     = 1024
@@ -61,7 +62,7 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			continue
 		case isOutside:
 			hasWaited = true
-			wait.Sleep(ctx, schedule.getDelay(time.Now()))
+			wait.Sleep(ctx, max(schedule.getDelay(time.Now()), network.GetMinPollInterval()))
 			continue
 		}
 		next, margin = ledgers[len(ledgers)-1].Sequence+1, 0
@@ -71,7 +72,11 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			schedule.recordArrival(time.Now(), len(ledgers))
 		}
 		sizeBytes := countBytes(ledgers)
-		limit = max(min(int(pageBytes*int64(len(ledgers))/sizeBytes), 4*limit, tip.MaxPageLedgers), minPageLedgers)
+		targetBytes := int64(pageBytes)
+		if network.GetMinPollInterval() > 0 {
+			targetBytes = limitedPageBytes
+		}
+		limit = max(min(int(targetBytes*int64(len(ledgers))/sizeBytes), 4*limit, tip.MaxPageLedgers), minPageLedgers)
 		page := ledgerPage{ledgers: ledgers, reservedBytes: p.lease.worker.memory.followerInput.reserveBytes(ctx, sizeBytes)}
 		select {
 		case p.pages <- page:
@@ -79,7 +84,7 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 			p.releasePage(page)
 		}
 		if hasWaited = hasWaited || isAtTip; isAtTip {
-			wait.Sleep(ctx, schedule.getDelay(time.Now()))
+			wait.Sleep(ctx, max(schedule.getDelay(time.Now()), network.GetMinPollInterval()))
 		}
 	}
 }

@@ -21,6 +21,9 @@ const (
 	staleTimeout = 10 * time.Second
 	// slowAnswerTimeout is how long a call to all endpoints waits for the others after one has answered.
 	slowAnswerTimeout = 500 * time.Millisecond
+	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
+	rateLimitMemory     = time.Minute
+	limitedPollInterval = 3 * time.Second
 )
 
 // Client calls the endpoints of one network. It is safe for concurrent use.
@@ -75,6 +78,15 @@ func (c *Client) GetLatestSeen() chain.Sequence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.latestSeen
+}
+
+// GetMinPollInterval returns the time to leave between polls. It is positive only
+// while the endpoints limit the request rate; a caller then also asks for larger pages.
+func (c *Client) GetMinPollInterval() time.Duration {
+	if slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.getRetryDelay() < -rateLimitMemory }) {
+		return 0
+	}
+	return limitedPollInterval
 }
 
 // GetPassphrase returns the network passphrase. It fails if two endpoints report different ones.

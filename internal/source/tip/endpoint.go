@@ -27,7 +27,7 @@ const (
 	// maxMessageCharacters bounds the endpoint's text in an error.
 	maxMessageCharacters = 300
 	// maxRateLimitedAttempts is how often one call is sent while the endpoint asks to retry later.
-	maxRateLimitedAttempts = 4
+	maxRateLimitedAttempts = 8
 	// defaultRetryDelay applies to a 429 without Retry-After.
 	defaultRetryDelay = time.Second
 )

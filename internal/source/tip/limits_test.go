@@ -65,9 +65,11 @@ func TestRetryAfterDelaysEveryRequest(t *testing.T) {
 		}
 		live.ServeHTTP(writer, request)
 	}))
+	requireEqual(t, "poll interval before", 0, client.GetMinPollInterval())
 	anchor, err := client.GetLatestAnchor(t.Context())
 	requireNoError(t, err)
 	requireEqual(t, "latest ledger", 100, anchor.Ledger)
+	requireEqual(t, "poll interval afterwards", limitedPollInterval, client.GetMinPollInterval())
 }
 
 func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
