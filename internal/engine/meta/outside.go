@@ -13,6 +13,9 @@ import (
 	"ledgersync/internal/stellar/ledgermeta"
 )
 
+// recentLevelCount is the number of levels within which a batch still is at the end of its checkpoint.
+const recentLevelCount = 4
+
 // closeFromMeta closes the first ledger of input, whose previous state is in s.prover.
 func (s *session) closeFromMeta(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (closed chain.Ledger, snapshot *chain.Snapshot, err error) {
 	anchored := &input[0]
@@ -137,8 +140,6 @@ func (s *session) reloadState(ctx context.Context, checkpoint *chain.Ledger) err
 // corrected the entries that protocol 23 had archived with an outdated value.
 // They are the archived entries whose value differs in the small levels of the next checkpoint.
 func (s *session) findArchiveRepairs(ctx context.Context, input []chain.Ledger) (repairs []bucketlist.Change, err error) {
-	// A batch is still within this many levels at the end of its checkpoint.
-	const recentLevelCount = 4
 	current, checkpoint := &s.prover.state, &input[len(input)-1]
 	if current.version != versionWithHotArchive || !checkpoint.Sequence.IsCheckpoint() {
 		return nil, nil

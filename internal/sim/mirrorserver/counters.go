@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +71,7 @@ func (c *counters) addFault(kind scenario.FaultKind, path string) {
 		c.faults[kind] = record
 	}
 	record.count++
-	if (isFile || path == archive.RootStatePath) && len(record.paths) < maxFaultedFileCount {
+	if (isFile || path == archive.RootStatePath || strings.HasPrefix(path, LakePrefix)) && len(record.paths) < maxFaultedFileCount {
 		record.paths[path] = struct{}{}
 	}
 }

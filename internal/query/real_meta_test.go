@@ -1,0 +1,135 @@
+package query_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/ingest"
+	"github.com/stellar/go-stellar-sdk/network"
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/lake/laketest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/testutil"
+)
+
+// linkRealLedgers returns the public network's recorded ledgers from protocol 20, renumbered
+// and linked into one chain. Their transactions, results and changes are unmodified.
+func linkRealLedgers(t *testing.T) *testChain {
+	linked := &testChain{passphrase: network.PublicNetworkPassphrase}
+	linked.Engine, linked.NetworkID = engine.NameReplay, archive.ComputeNetworkID(linked.passphrase)
+	var previousHash xdr.Hash
+	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-[23]?.xdr.zst") {
+		for _, ledger := range recorded.Ledgers {
+			var meta xdr.LedgerCloseMeta
+			if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 == nil {
+				continue // the upgrade to protocol 20, which has a legacy set
+			}
+			entry := &meta.V2.LedgerHeader
+			meta.V2.TxSet.V1TxSet.PreviousLedgerHash = previousHash
+			entry.Header.LedgerSeq, entry.Header.PreviousLedgerHash = xdr.Uint32(len(linked.Ledgers)+1), previousHash
+			entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.V2.TxSet))
+			entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
+			renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, meta))
+			requireNoError(t, err)
+			renumbered.Method = chain.MethodProvenMeta
+			linked.Ledgers, previousHash = append(linked.Ledgers, renumbered), entry.Hash
+		}
+	}
+	return linked
+}
+
+// expectedTransaction is what the SDK's ingest package reads from the meta that was stored.
+type expectedTransaction struct {
+	Hash, Meta string
+	Ledger     uint32
+	Protocol   uint32
+	// Events holds the contract events of a successful call.
+	Events []string
+}
+
+func listExpectedTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (transactions []expectedTransaction) {
+	var meta xdr.LedgerCloseMeta
+	requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+	reader, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(passphrase, meta)
+	requireNoError(t, err)
+	for range meta.CountTransactions() {
+		transaction, err := reader.Read()
+		requireNoError(t, err)
+		_, err = transaction.GetChanges()
+		requireNoError(t, err)
+		expected := expectedTransaction{
+			Hash: transaction.Hash.HexString(), Meta: base64.StdEncoding.EncodeToString(laketest.Encode(t, transaction.UnsafeMeta)),
+			Ledger: meta.LedgerSequence(), Protocol: meta.ProtocolVersion(),
+		}
+		for _, operation := range transaction.UnsafeMeta.V4.Operations {
+			for _, event := range operation.Events {
+				expected.Events = append(expected.Events, base64.StdEncoding.EncodeToString(laketest.Encode(t, event)))
+			}
+		}
+		transactions = append(transactions, expected)
+	}
+	return transactions
+}
+
+func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
+	t.Parallel()
+	linked := linkRealLedgers(t)
+	node := startNode(t, nodeOptions{source: linked, watermark: linked.GetRange().Last})
+	client := node.newRPCClient()
+	var sample []expectedTransaction // the first transactions, and the first calls with events, of each ledger
+	var stream []byte
+	for index := range linked.Ledgers {
+		ledger := &linked.Ledgers[index]
+		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: uint32(ledger.Sequence), Pagination: &rpc.LedgerPaginationOptions{Limit: 1}})
+		if requireNoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(ledger.Meta) {
+			t.Fatalf("getLedgers: the meta of ledger %d differs", ledger.Sequence)
+		}
+		eventfulCount := 0
+		for order, expected := range listExpectedTransactions(t, linked.passphrase, ledger) {
+			if len(expected.Events) > 0 {
+				eventfulCount++
+			}
+			if order < 2 || len(expected.Events) > 0 && eventfulCount <= 3 {
+				sample = append(sample, expected)
+			}
+		}
+		stream = archive.AppendRecord(stream, ledger.Meta)
+	}
+	if response := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=1&to=%d", len(linked.Ledgers)), ""); !bytes.Equal(response.body, stream) {
+		t.Errorf("/v1/meta: expected %d bytes, actual status %d with %d", len(stream), response.statusCode, len(response.body))
+	}
+	for _, expected := range sample {
+		actual, err := client.GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: expected.Hash})
+		if requireNoError(t, err); actual.Ledger != expected.Ledger {
+			t.Fatalf("getTransaction %s: expected ledger %d, actual %d", expected.Hash, expected.Ledger, actual.Ledger)
+		}
+		requireEqual(t, expected.Meta, actual.ResultMetaXDR)
+		if len(expected.Events) > 0 {
+			requireEqual(t, [][]string{expected.Events}, actual.Events.ContractEventsXDR)
+		}
+	}
+
+	if _, err := os.Stat("testdata/javascript/node_modules"); err != nil {
+		testutil.SkipWithoutTool(t, "the JavaScript SDK is not in testdata/javascript/node_modules")
+	}
+	input, err := json.Marshal(sample)
+	requireNoError(t, err)
+	command := exec.CommandContext(t.Context(), testutil.FindTool(t, "node"), "testdata/javascript/check_meta.js", node.url+"/rpc")
+	command.Stdin = bytes.NewReader(input)
+	output, err := command.CombinedOutput()
+	if t.Logf("%d transactions: %s", len(sample), output); err != nil {
+		t.Fatalf("check_meta.js: %v", err)
+	}
+}
