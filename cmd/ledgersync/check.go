@@ -41,6 +41,9 @@ func runCheck(command *cobra.Command, node *config.Node, directory string) error
 	if _, err := os.Stat(directory); directory != "" && err != nil {
 		return newUsageError("--disk: %w", err)
 	}
+	if err := preflight.AdoptCloneSources(command.Context(), node, sources); err != nil {
+		return err
+	}
 	var mutex sync.Mutex
 	lineCounts := map[string]int{}
 	newPrinter := func(label string) func(string) {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/command/config"
+	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/coordinator"
 	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/platform/endpoint"
@@ -64,6 +66,10 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	// A source that has gone must not keep an existing node from starting. Status reports it while it is needed.
+	if err := preflight.AdoptCloneSources(ctx, node, sources); err != nil {
+		slog.Warn("no clone source is usable", "error", err)
+	}
 	peers, err := options.resolvePeers()
 	if err != nil {
 		return newUsageError("%w", err)
@@ -92,6 +98,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
 			Replicas: replicaCount, Stores: node.Stores, Workers: node.Workers,
 			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
+			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
 			ReadThrough: options.readThrough, ReplacesSettings: options.replacesSettings,
 		})

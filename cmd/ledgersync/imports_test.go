@@ -20,7 +20,7 @@ var groupImports = map[string]string{
 	"engine":      `stellar`,
 	"storage":     `stellar`,
 	"wire":        `stellar|source/trust`,
-	"source":      `stellar|engine$|wire`,
+	"source":      `stellar|engine$|storage/segment|wire`,
 	"coordinator": `stellar|engine|source|wire`,
 	"worker":      `stellar|engine|source|storage|wire`,
 	"store":       `stellar|source|storage|wire`,

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -86,8 +87,9 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
-			ServeQueries: func(ctx context.Context, source *reader.Reader) error {
-				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CORSOrigins: access.CORSOrigins, MemoryBytes: int64(options.query.MemoryMB) << 20})
+			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations,
+			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
+				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: int64(options.query.MemoryMB) << 20})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})
@@ -145,4 +147,12 @@ func (o *storeOptions) resolveAddress(listener net.Listener) (err error) {
 		o.name = hostname + ":" + port
 	}
 	return nil
+}
+
+// getPublicPort returns the port of listener, or 0 if it is on loopback.
+func getPublicPort(listener net.Listener) int {
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
+		return address.Port
+	}
+	return 0
 }

@@ -19,7 +19,7 @@ func newSyncCommand() *cobra.Command {
 	var options localsync.Options
 	var workerMemoryMB uint32
 	command := &cobra.Command{
-		Use:   "sync --data DIR --mirror URL... (--trusted-hashes FILE | --trusted-hash LEDGER:HASH | --network URL)",
+		Use:   "sync --data DIR (--mirror URL... | --clone-from URL...) (--trusted-hashes FILE | --trusted-hash LEDGER:HASH | --network URL)",
 		Short: "Sync a node on this machine, then serve queries and follow the tip",
 		Long: `Sync starts coordinators, stores and workers as child processes, restarts those that
 die, and runs until it is interrupted. Running it again resumes.

@@ -12,6 +12,8 @@ import (
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/verify"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -21,6 +23,7 @@ func init() { rootCommands = append(rootCommands, newVerifyCommand) }
 type verifyOptions struct {
 	verify.Options
 	node              nodeFlags
+	backup            string
 	trustedHashes     []string
 	trustedHashesPath string
 	isJSON            bool
@@ -29,12 +32,15 @@ type verifyOptions struct {
 func newVerifyCommand() *cobra.Command {
 	var options verifyOptions
 	command := &cobra.Command{
-		Use:   "verify --node URL",
-		Short: "Reread what a node stores and recompute every hash",
+		Use:   "verify (--node URL | --backup LOCATION)",
+		Short: "Reread what a node or a backup stores and recompute every hash",
 		Long: `Verify has each store reread its segments and indexes and recompute their
 checksums, hashes and digests. It then checks that every ledger has all its
 copies and that they form the chain that the node reports. Stores repair the
 damaged copies that they find.
+
+A backup is checked in place and not modified. To repair it, delete the damaged
+files and the segment of their range, and run backup again.
 
 Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 		Example: `  ledgersync verify --node http://127.0.0.1:8000
@@ -48,6 +54,8 @@ Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 	flags.Uint32Var((*uint32)(&options.To), "to", 0, "last `ledger` to verify (default: the watermark)")
 	flags.StringArrayVar(&options.trustedHashes, "trusted-hash", nil, "`LEDGER:HASH` that proves the ledgers up to it (repeatable)")
 	flags.StringVar(&options.trustedHashesPath, "trusted-hashes", "", "`file` written by stellar-core verify-checkpoints; its hashes within the range are checked")
+	flags.StringVar(&options.backup, "backup", "", "`location` of a backup to check in place of a node: a directory or s3://BUCKET/PREFIX")
+	command.MarkFlagsMutuallyExclusive("backup", "node")
 	flags.BoolVar(&options.isJSON, "json", false, "print the report as JSON")
 	return command
 }
@@ -63,17 +71,12 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	if options.TrustedHashList, err = archive.LoadAnchors(options.trustedHashesPath, nil); err != nil {
 		return newUsageError("--trusted-hashes: %v", err)
 	}
-	client, err := options.node.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	report, err := verifyNode(command, client, options.Options)
+	report, err := options.verifyTarget(command)
 	switch {
 	case errors.Is(err, verify.ErrInvalidRange):
 		return newUsageError("%v; check --from, --to and --trusted-hash", err)
 	case err != nil:
-		return fmt.Errorf("verify: %w", err)
+		return err
 	case options.isJSON:
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
@@ -84,17 +87,41 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	return cmp.Or(err, report.GetError())
 }
 
+func (o *verifyOptions) verifyTarget(command *cobra.Command) (*verify.Report, error) {
+	if o.backup != "" {
+		store, err := objectstore.Open(o.backup)
+		if err != nil {
+			return nil, newUsageError("--backup: %w", err)
+		}
+		defer showVerifyProgress(command, &o.Options).Finish()
+		return verify.RunBackup(command.Context(), clonesource.NewBackup(store), o.Options)
+	}
+	client, err := o.node.newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return verifyNode(command, client, o.Options)
+}
+
 func verifyNode(command *cobra.Command, client *nodeclient.Client, options verify.Options) (*verify.Report, error) {
+	defer showVerifyProgress(command, &options).Finish()
+	return verify.Run(command.Context(), client, options)
+}
+
+func showVerifyProgress(command *cobra.Command, options *verify.Options) *progress.Reporter {
 	reporter := progress.Start(command.ErrOrStderr(), "verify", "ledgers")
-	defer reporter.Finish()
 	options.Progress = func(doneCount, totalCount uint64) {
 		reporter.Update(progress.State{Done: doneCount, Total: totalCount})
 	}
-	return verify.Run(command.Context(), client, options)
+	return reporter
 }
 
 // formatVerifyReport quotes the text that comes from the node.
 func formatVerifyReport(report *verify.Report) string {
+	if report.Range.Last == 0 {
+		return "The backup holds no ledger yet; run backup again to finish it.\n"
+	}
 	var text strings.Builder
 	for _, damage := range report.DamagedRanges {
 		fmt.Fprintf(&text, "damaged: ledgers %s", damage.Range)

@@ -82,6 +82,7 @@ func (l *leader) listBoundaries(_ context.Context, within *chain.Range) (*protoc
 		receipt := receipts[index]
 		page.Items = append(page.Items, protocol.SegmentBoundaries{
 			Range: receipt.Range, Start: receipt.Start, End: receipt.End, ContentDigest: digests[receipt.Range.Last.CheckpointIndex()],
+			RunningDigests: receipt.CheckpointDigests,
 		})
 	}
 	return page, nil

@@ -54,6 +54,10 @@ type Options struct {
 	NetworkURLs   []string
 	ReadThrough   bool
 
+	// CloneSources holds the URLs of nodes and backups. ContentDigest, unless it is zero, must prove their meta.
+	CloneSources  []string
+	ContentDigest chain.Anchor
+
 	// TransientTimeout is how long a file may fail without a definite answer.
 	TransientTimeout time.Duration
 	// PublishGrace is how long the newest checkpoint may be missing before the sync halts.

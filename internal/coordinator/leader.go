@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
@@ -49,6 +50,7 @@ type leader struct {
 	// isWorking is true once the leader has given the stores time to connect.
 	isWorking bool
 
+	clone     cloneState
 	condition condition
 	progress  progressMeter
 	counters  counterState
@@ -63,6 +65,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
+	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest)
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}
@@ -122,7 +125,9 @@ func (l *leader) step(now time.Time) error {
 	l.updateSettings()
 	if l.isWorking && l.hasIdentity() {
 		l.stores.executeRepairs(now, l.workers.scheduler.ListUploads(now), l.isReportable)
-		l.scheduleWorkers(now)
+		if err := l.scheduleWorkers(now); err != nil {
+			return err
+		}
 	}
 	l.updateCondition(now)
 	l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, l.workers.scheduler.GetWalker().TakeProven()...)
@@ -138,6 +143,7 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
+	l.prefix.clones.SetReplicas(l.nodeSettings.Replicas)
 	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
 		l.network.stop()
 		l.network, l.tip = nil, tipView{}
@@ -201,6 +207,9 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler.SetCoverage); err != nil {
 		return err
 	}
+	if err := l.prefix.checkContentDigest(l.options.ContentDigest); err != nil {
+		return err
+	}
 	l.machine.Advance(l.prefix.floor)
 	if ledger := l.prefix.floor.Ledger; !l.machine.IsRecovered() && ledger > 0 && ledger >= l.getTarget() && (l.network == nil || l.tip.describeDoubt(now) == "") {
 		l.machine.ReachTip()
@@ -231,11 +240,11 @@ func (l *leader) updateReported() {
 }
 
 // scheduleWorkers runs the scheduler once it knows the chain and the running leases.
-func (l *leader) scheduleWorkers(now time.Time) {
+func (l *leader) scheduleWorkers(now time.Time) error {
 	if !l.workers.isScheduling {
 		isNewNode := l.machine.IsRecovered() && l.machine.GetState().Record.Epoch == 1
 		if !isNewNode && l.workers.isAdopting(now, l.term.IsColdStart()) || !isClosed(l.survey.done) || l.network != nil && !l.tip.wasPolled {
-			return
+			return nil
 		}
 		l.workers.startScheduling(l.survey.estimate, l.survey.findVerifiedCheckpoint(l.prefix.anchors))
 	}
@@ -243,7 +252,12 @@ func (l *leader) scheduleWorkers(now time.Time) {
 	if l.prefix.table.HasUnknownStore() {
 		heldThrough = l.prefix.floor.Ledger
 	}
+	if err := l.updateClone(now, heldThrough); err != nil {
+		return err
+	}
+	l.workers.scheduler.SetCloning(l.clone.isActive)
 	l.workers.schedule(now, heldThrough)
+	return nil
 }
 
 // updateSettings replaces what the sessions distribute if it is out of date, and then wakes them.
@@ -253,7 +267,7 @@ func (l *leader) updateSettings() {
 	}
 	node := &l.nodeSettings
 	settings := &protocol.Settings{
-		Identity: l.identity, Replicas: node.Replicas, Mirrors: listMirrors(node), NetworkURLs: node.NetworkURLs,
+		Identity: l.identity, Replicas: node.Replicas, Mirrors: l.selectMirrors(listMirrors(node)), NetworkURLs: node.NetworkURLs,
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough,
 	}
 	fetcherCount := max(1, len(l.workers.sessions))

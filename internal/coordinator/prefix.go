@@ -7,6 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/source/trust"
@@ -20,6 +21,7 @@ type prefix struct {
 	anchors  *trust.Anchors
 	table    *inventory.Table
 	stitcher *stitcher.Stitcher
+	clones   *cloning.Planner
 	problems *problemLog
 
 	// floor is the highest watermark that this or an earlier leadership has stitched. The
@@ -73,6 +75,7 @@ func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, cover
 	for _, index := range changed {
 		covered, isFull := p.table.GetCoverage(int(index), inventory.Existing)
 		setCoverage(int(index), covered, isFull)
+		p.clones.SetCoverage(int(index), covered)
 		p.updateAvailability(int(index))
 	}
 	isDue := len(changed) > 0 || p.hasFloorRaised
@@ -86,6 +89,7 @@ func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, cover
 		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.Extend(path...)); failed {
 			p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: failure.Error() + "; it is replayed again"}, failure.Range)
 			p.table.DeleteSegment(failure.Range)
+			p.clones.RejectRange(failure.Range)
 		}
 		if stitched := p.stitcher.GetWatermark(); stitched.Ledger == p.floor.Ledger && stitched != p.floor {
 			return newRefusal("the segments give content digest %s at ledger %d, but %s was reported", stitched.ContentDigest, p.floor.Ledger, p.floor.ContentDigest)
@@ -123,6 +127,7 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []chai
 // resolveConflict handles two different contents for one range. Stitched content
 // stands. Otherwise neither is trusted, and the range is replayed again.
 func (p *prefix) resolveConflict(now time.Time, source string, ledgers chain.Range) {
+	p.clones.RejectRange(ledgers)
 	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept", ledgers)
 	if ledgers.First > p.getStitchedLedger() {
 		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)

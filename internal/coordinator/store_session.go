@@ -108,6 +108,7 @@ func (s *storeSession) disconnect(now time.Time, cause error) {
 	}
 	delete(set.sessions, name)
 	set.machine.Disconnect(name)
+	set.prefix.clones.DisconnectStore(name)
 	if store := s.member; store != nil {
 		if store.absentSince = now; store.Condition == inventory.Connected {
 			set.prefix.table.SetCondition(store.Store, inventory.Absent)
@@ -132,6 +133,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	s.digestCount = report.DigestCount
 	set.mirrorUse.applyReport("store "+s.address.Name, report.Hello != nil, report.Mirrors)
+	set.applyCloneFields(s.address.Name, report)
 	if store == nil {
 		return
 	}

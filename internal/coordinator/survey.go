@@ -109,7 +109,9 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 	var snapshots []scheduler.SnapshotSample
 	var sizing sync.WaitGroup
 	firstEstimate := s.estimate
-	sizing.Go(func() { snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
+	if len(s.options.CloneSources) == 0 { // a clone loads few snapshots, and should leave the mirrors alone
+		sizing.Go(func() { snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
+	}
 	// Where the load is high, several chunks lie between two evenly spaced samples.
 	if chunkCount := min(s.options.Workers, maxSamples); chunkCount >= minRefinedChunks && sampleCount == maxSamples {
 		s.applySamples(append(samples, s.fetchSamples(ctx, s.estimate.DivideWork(highest.LastCheckpoint(), chunkCount))...))

@@ -74,6 +74,8 @@ type Backend interface {
 type Options struct {
 	// BearerToken, if not empty, is required on every request but the probes.
 	BearerToken string
+	// CloneHandler, if not nil, serves the stored files to clones and backups.
+	CloneHandler http.Handler
 	// RequestTimeout bounds the time to compute a reply. The default is 10 s.
 	RequestTimeout time.Duration
 	// MaxPageBytes ends a page once its XDR reaches this size. The default is 16 MiB.
@@ -124,6 +126,7 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
 	h.addReportRoutes()
 	h.addAuditRoutes()
+	h.addCloneRoutes()
 	h.mux.HandleFunc("/", serveUnknownRoute)
 	return h
 }

@@ -131,7 +131,7 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		defer close(readers)
 		err := store.Run(t.Context(), store.Options{
 			Name: "store", Directory: directory, Listener: storeListener, Coordinators: []string{leaderListener.Addr().String()}, Credentials: credentials,
-			ServeQueries: func(_ context.Context, backend *reader.Reader) error {
+			ServeQueries: func(_ context.Context, backend *reader.Reader, _ http.Handler) error {
 				readers <- backend
 				return nil
 			},

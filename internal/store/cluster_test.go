@@ -249,7 +249,7 @@ func (c *testCluster) launchStore(options store.Options) *testStore {
 	s.Member = protocol.Member{Name: options.Name, Address: s.listener.Addr().String()}
 	readers := make(chan *reader.Reader, 1)
 	options.Listener, options.Coordinators, options.Credentials = s.listener, []string{c.address}, c.credentials
-	options.ServeQueries = func(_ context.Context, r *reader.Reader) error {
+	options.ServeQueries = func(_ context.Context, r *reader.Reader, _ http.Handler) error {
 		readers <- r
 		return nil
 	}

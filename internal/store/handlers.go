@@ -25,6 +25,7 @@ const (
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
+	s.addCloneRoutes(mux)
 	queries := http.NewServeMux()
 	s.reader.RegisterHandlers(queries)
 	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {

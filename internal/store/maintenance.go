@@ -20,6 +20,7 @@ const (
 )
 
 func (s *server) startMaintenance() {
+	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.deleteStitchedFound() })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.

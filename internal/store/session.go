@@ -57,7 +57,7 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 		s.relays.setStores(command.Stores)
 	}
 	segments := s.segments.Load()
-	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete) > 0) {
+	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Clone) > 0 || len(command.Delete) > 0) {
 		return errors.New("the coordinator sent a segment command before its settings")
 	}
 	if command.Inventory != nil {
@@ -81,6 +81,9 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 	s.reader.RaiseReportedLedger(command.Reported)
 	for _, request := range command.Copy {
 		s.startCopy(segments, request)
+	}
+	for _, request := range command.Clone {
+		s.startClone(segments, request)
 	}
 	for _, ledgers := range command.Delete {
 		segments.Delete(ledgers)
@@ -158,6 +161,9 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 		case <-heartbeat.C:
 		case <-s.wakeSession:
 		case request := <-requests:
+			if err := s.sendFound(send); err != nil {
+				return err
+			}
 			subscription, requests, report = s.segments.Load().Subscribe(s.requestReport), nil, nil
 			s.background.Go(func() { readInventory(ctx, subscription, request, steps) })
 		case step := <-steps:
@@ -172,7 +178,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			}
 		}
 		if isInventorySent {
-			report.Changes = subscription.TakeChanges()
+			report.Cloned, report.Changes = s.clones.takeResults(), subscription.TakeChanges()
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -22,6 +23,7 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/reader"
@@ -56,7 +58,12 @@ type Options struct {
 	Coordinators []string // host:port
 	Credentials  *transport.Credentials
 	// ServeQueries, if not nil, runs beside the store until its context ends. An error stops the store.
-	ServeQueries func(context.Context, *reader.Reader) error
+	// cloneHandler serves clonesource.PathPrefix, and leaves authentication to the caller.
+	ServeQueries func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error
+	// QueryPort is the port of the query endpoint if other machines reach it at the host of Address, and otherwise 0.
+	QueryPort int
+	// BackupLocations holds the directories and S3 prefixes that a client may have this store upload a backup to.
+	BackupLocations []string
 	// Registerer, if not nil, receives the store's metrics.
 	Registerer prometheus.Registerer
 	// FS defaults to vfs.OS.
@@ -106,6 +113,9 @@ type server struct {
 	problems     problemList
 	problemCount atomic.Uint64
 	copies       copyQueue
+	clones       *cloneQueue
+	cloneHandler http.Handler
+	found        atomic.Pointer[clonesource.Directory]
 
 	// segments is nil until the store has an identity; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]
@@ -161,7 +171,7 @@ func run(ctx context.Context, options Options) error {
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })
 	if options.ServeQueries != nil {
-		group.Go(func() error { return options.ServeQueries(ctx, s.reader) })
+		group.Go(func() error { return options.ServeQueries(ctx, s.reader, s.cloneHandler) })
 	}
 	s.startMaintenance()
 	<-ctx.Done()
@@ -171,7 +181,7 @@ func run(ctx context.Context, options Options) error {
 func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
+		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(), clones: newCloneQueue(),
 		credits: creditPool{capacityBytes: creditBytesPerCore * int64(runtime.GOMAXPROCS(0))},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
@@ -181,6 +191,10 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	if s.record, err = statefile.OpenRecordFile(options.FS, options.Directory); errors.Is(err, statefile.ErrRecordDamaged) {
 		s.reportDiskError(err)
 	} else if err != nil {
+		return nil, err
+	}
+	s.cloneHandler = s.newCloneHandler(leader)
+	if err := s.openFound(identity == nil && err == nil && s.record.GetState().Record.Epoch == 0); err != nil {
 		return nil, err
 	}
 	if s.digests, err = statefile.OpenDigestLog(options.FS, options.Directory); err != nil {

@@ -30,6 +30,7 @@ type Node struct {
 	TrustedHashesFile string
 	TrustedHashes     []string // LEDGER:HASH
 	NetworkURLs       []string
+	Clone             Clone
 
 	Engine, Passphrase        string
 	SegmentLedgers            int
@@ -57,6 +58,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&n.TransientTimeout, "transient-timeout", n.TransientTimeout, "how long a file may fail without a definite answer before the sync halts (default 5m)")
 	flags.DurationVar(&n.PublishGrace, "publish-grace", n.PublishGrace, "how long a trusted checkpoint may be absent from the mirrors before it counts as missing (default 5m)")
 	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default: as long as a copy of them takes, from 1m to 1h)")
+	n.Clone.addFlags(flags)
 	MarkPaths(flags, MirrorFlag, MetaSourceFlag, "trusted-hashes")
 }
 
@@ -64,6 +66,9 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 type Sources struct {
 	Mirrors, MetaSources []protocol.MirrorConfig
 	Anchors              []chain.Anchor // ascending
+	// CloneSources holds URLs with their tokens. Mirrors ends with their archives.
+	CloneSources  []string
+	ContentDigest chain.Anchor
 }
 
 // Resolve validates n, sets the default counts of stores and replicas, makes the
@@ -72,16 +77,19 @@ func (n *Node) Resolve() (sources Sources, err error) {
 	if err := n.ResolveCounts(); err != nil {
 		return sources, err
 	}
-	if len(n.Mirrors) == 0 {
-		return sources, errors.New("--mirror is required; give the URL or path of at least one history archive")
+	if len(n.Mirrors) == 0 && len(n.Clone.Sources) == 0 {
+		return sources, errors.New("--mirror is required; give the URL or path of at least one history archive, or --clone-from")
 	}
 	if sources.Mirrors, err = n.ResolveMirrors(); err != nil {
+		return sources, err
+	}
+	if err := n.Clone.resolve(&sources); err != nil {
 		return sources, err
 	}
 	switch sources.MetaSources, err = n.resolveMetaSources(); {
 	case err != nil:
 		return sources, err
-	case len(sources.MetaSources) == 0 && engine.RequiresMetaSource(n.Engine):
+	case len(sources.MetaSources) == 0 && len(sources.CloneSources) == 0 && engine.RequiresMetaSource(n.Engine):
 		return sources, errors.New("--engine meta needs --meta-source; give the URL or path of a SEP-54 data lake, or a Stellar RPC endpoint")
 	case len(sources.MetaSources) > 0 && !engine.GetCapabilities(n.Engine).Has(chain.CapabilityMeta):
 		return sources, fmt.Errorf("--engine %s stores no meta; remove it or --meta-source", n.Engine)
@@ -176,7 +184,7 @@ func resolveSources(values *[]string, flagName string, parse func(string) (proto
 // CheckMirrorDirectory returns an error if a mirror is a local path that is not a directory.
 func CheckMirrorDirectory(mirror protocol.MirrorConfig) error {
 	parsed, err := url.Parse(mirror.URL)
-	if err != nil || parsed.Scheme != "file" {
+	if err != nil || parsed.Scheme != "file" || mirror.IsCloneSource {
 		return nil
 	}
 	info, err := os.Stat(parsed.Path)

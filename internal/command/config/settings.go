@@ -91,6 +91,7 @@ type Query struct {
 	Listen                         string
 	TLSCertificateFile, TLSKeyFile string
 	TokenFile                      string
+	BackupLocations                []string
 	CORSOrigins                    []string
 	MemoryMB                       uint32 // 0 selects the default
 }
@@ -103,7 +104,8 @@ func (q *Query) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&q.TokenFile, "token-file", q.TokenFile, "`file` with the bearer token that queries must present")
 	flags.StringArrayVar(&q.CORSOrigins, "cors-origin", q.CORSOrigins, "`origin`, such as https://app.example, or *, that may call /rpc from a browser (repeatable)")
 	flags.Uint32Var(&q.MemoryMB, "query-memory-mb", q.MemoryMB, "memory for all queries in progress on one store, in `MiB` (default: an eighth of the memory, from 128 to 4096)")
-	MarkPaths(flags, "tls-certificate", "tls-key", "token-file")
+	flags.StringArrayVar(&q.BackupLocations, "backup-location", q.BackupLocations, "`location` to which, or below which, the backup command may have the stores upload: a directory or s3://BUCKET/PREFIX (repeatable; default: none)")
+	MarkPaths(flags, "backup-location", "tls-certificate", "tls-key", "token-file")
 }
 
 // Access is the protection of the query port. Its zero value is plain HTTP without a token.
@@ -124,6 +126,9 @@ func (a Access) FormatURL(listener net.Listener) string {
 
 // LoadAccess reads the certificate and the token, and validates the origins.
 func (q *Query) LoadAccess() (access Access, err error) {
+	if err := q.ResolveBackupLocations(); err != nil {
+		return access, err
+	}
 	if (q.TLSCertificateFile == "") != (q.TLSKeyFile == "") {
 		return access, fmt.Errorf("--tls-certificate is %q and --tls-key is %q, expected both or neither", q.TLSCertificateFile, q.TLSKeyFile)
 	}

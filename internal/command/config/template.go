@@ -57,6 +57,9 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 			return err
 		}
 	}
+	if err := node.Clone.makeAbsolute(); err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	parsed := template.Must(template.New(FileName).Funcs(template.FuncMap{"toml": formatTOML}).Parse(templateText))
 	if err := parsed.Execute(&content, map[string]any{"Membership": membership, "Node": node, "Mirrors": mirrors}); err != nil {

@@ -60,6 +60,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
 	}
+	if stored.Identity == nil {
+		if err := preflight.AdoptCloneSources(ctx, &spec.Node, sources); err != nil {
+			return err
+		}
+	}
 	listener, url, err := options.Listen()
 	if err != nil {
 		return err

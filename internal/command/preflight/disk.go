@@ -28,7 +28,7 @@ const (
 
 // checkDiskSpace warns if the ledgers up to target are estimated not to fit.
 func (o *Options) checkDiskSpace(ctx context.Context, target chain.Sequence) {
-	if target <= o.Watermark {
+	if target <= o.Watermark || o.isCloning() { // a clone should leave the mirrors alone
 		return
 	}
 	expansion := uint64(replayExpansion)

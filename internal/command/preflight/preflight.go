@@ -60,6 +60,10 @@ type Options struct {
 	isThorough           bool // no sync follows that would find the remaining problems
 }
 
+func (o *Options) isCloning() bool {
+	return slices.ContainsFunc(o.Mirrors, func(config protocol.MirrorConfig) bool { return config.IsCloneSource })
+}
+
 func (o *Options) warnf(format string, arguments ...any) { o.Warn(fmt.Sprintf(format, arguments...)) }
 
 func (o *Options) informf(format string, arguments ...any) {

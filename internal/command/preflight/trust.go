@@ -21,7 +21,9 @@ func (o *Options) checkHistory(ctx context.Context, target chain.Sequence) {
 	defer pool.Close()
 	if o.isThorough {
 		o.checkAllTrustedHashes(ctx, pool)
-		o.checkSamples(ctx, pool, target)
+		if !o.isCloning() { // a backup has no transactions files, and a clone executes nothing
+			o.checkSamples(ctx, pool, target)
+		}
 	} else if count := len(o.Anchors); count > 0 && o.Anchors[count-1].Ledger > o.Watermark {
 		if problem := o.checkAnchor(ctx, pool, o.Anchors[count-1]); problem != "" {
 			o.Warn(problem)

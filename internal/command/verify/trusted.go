@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +15,19 @@ import (
 )
 
 const headerConcurrency = 16
+
+// selectLedgers returns the ledgers to verify, of those up to watermark, and their trusted hashes.
+func (o *Options) selectLedgers(watermark chain.Sequence) (chain.Range, []chain.Anchor, error) {
+	ledgers := chain.Range{First: max(o.From, 1), Last: cmp.Or(o.To, watermark)}
+	switch {
+	case watermark == 0:
+		return ledgers, nil, errors.New("there is no stitched ledger yet")
+	case ledgers.Count() == 0 || ledgers.Last > watermark:
+		return ledgers, nil, fmt.Errorf("%w: ledgers %s are not within the stitched ledgers 1..%d", ErrInvalidRange, ledgers, watermark)
+	}
+	anchors, err := o.selectAnchors(ledgers)
+	return ledgers, anchors, err
+}
 
 // selectAnchors returns the trusted hashes to compare with ledgers, in ascending order.
 func (o *Options) selectAnchors(ledgers chain.Range) ([]chain.Anchor, error) {

@@ -82,14 +82,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (*Repo
 	if err != nil {
 		return nil, err
 	}
-	ledgers := chain.Range{First: max(options.From, 1), Last: cmp.Or(options.To, status.Watermark)}
-	switch {
-	case status.Watermark == 0 || status.Identity.SegmentSize == 0:
-		return nil, errors.New("the node has no stitched ledger")
-	case ledgers.Count() == 0 || ledgers.Last > status.Watermark:
-		return nil, fmt.Errorf("%w: ledgers %s are not within the stitched ledgers 1..%d", ErrInvalidRange, ledgers, status.Watermark)
-	}
-	anchors, err := options.selectAnchors(ledgers)
+	ledgers, anchors, err := options.selectLedgers(status.Watermark)
 	if err != nil {
 		return nil, err
 	}

@@ -94,6 +94,7 @@ type Scheduler struct {
 
 	followStart        int // first index that the followers own; beyond all segments without any
 	isNetworkDown      bool
+	isCloning          bool
 	verifiedCheckpoint chain.Sequence
 	followRetryTime    time.Time // before which no second follower starts
 
@@ -158,6 +159,9 @@ func (s *Scheduler) SetVerifiedCheckpoint(checkpoint chain.Sequence) {
 // replayed, because a store that has not reported may hold them.
 func (s *Scheduler) HoldThrough(ledger chain.Sequence) { s.heldThrough = ledger }
 
+// SetCloning records whether stores are taking ledgers from a clone source. Meanwhile only header walks start.
+func (s *Scheduler) SetCloning(isCloning bool) { s.isCloning = isCloning }
+
 // Schedule returns the actions that the events so far and the time call for.
 // Call it after events, and about ten times a second without any.
 func (s *Scheduler) Schedule(now time.Time) []Action {
@@ -170,11 +174,13 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	}
 	s.expireState(now)
 	s.reviseLeases(now)
-	s.assignFollowers(now)
+	if !s.isCloning {
+		s.assignFollowers(now)
+	}
 	if s.isNetworkDown {
 		s.followStart = len(s.segments)
 	}
-	if !s.assignWalks(now) {
+	if !s.assignWalks(now) && !s.isCloning {
 		s.assignChunks(now)
 	}
 	actions := s.actions

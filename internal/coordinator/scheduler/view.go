@@ -52,7 +52,7 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool {
+	return s.isCloning || slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool {
 		return waiting.retryCheckpoint == 0 && s.size.Range(waiting.first).First <= last
 	})
 }

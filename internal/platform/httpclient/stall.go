@@ -59,3 +59,18 @@ func (b *Body) Read(buffer []byte) (int, error) {
 	}
 	return count, err
 }
+
+// OwnBody is MonitorBody for a caller that passes the body on. Closing the result also stops s.
+func (s *StallTimer) OwnBody(body io.ReadCloser) io.ReadCloser {
+	return ownedBody{s.MonitorBody(body), body}
+}
+
+type ownedBody struct {
+	*Body
+	closer io.Closer
+}
+
+func (b ownedBody) Close() error {
+	defer b.stall.Stop()
+	return b.closer.Close()
+}

@@ -44,9 +44,10 @@ type mirror struct {
 	requestCount atomic.Uint64
 	bytesFetched atomic.Uint64
 
-	location    *location
-	stats       protocol.MirrorStats
-	publication publication
+	location      *location
+	isCloneSource bool
+	stats         protocol.MirrorStats
+	publication   publication
 	// servedWrongPiece restricts the mirror to whole files, whose failures cost less.
 	servedWrongPiece bool
 
@@ -83,7 +84,7 @@ func newMirror(name string) *mirror {
 }
 
 func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
-	m.location = location
+	m.location, m.isCloneSource = location, config.IsCloneSource
 	if m.maxConcurrency = config.MaxConcurrency; m.maxConcurrency == 0 {
 		m.maxConcurrency = DefaultMaxConcurrency
 	}

@@ -51,6 +51,7 @@ type Pool struct {
 	// mutex guards the fields below, every mirror, and the answers of every fetch.
 	mutex            sync.Mutex
 	mirrors          []*mirror
+	hasCloneSource   bool
 	transientTimeout time.Duration
 	queue            []*fetch // waiting for a connection slot
 	typicalBytes     map[archive.Category]float64
@@ -98,7 +99,7 @@ func (p *Pool) Configure(config Config) error {
 		}
 		mirrors[len(mirrors)-1].configure(location, config.Mirrors[index])
 	}
-	p.mirrors = mirrors
+	p.mirrors, p.hasCloneSource = mirrors, slices.ContainsFunc(mirrors, func(m *mirror) bool { return m.isCloneSource })
 	if p.transientTimeout = config.TransientTimeout; p.transientTimeout <= 0 {
 		p.transientTimeout = DefaultTransientTimeout
 	}

@@ -39,7 +39,7 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	if m.isDemoted(f.File.Category) {
 		rank++
 	}
-	if slices.Contains(f.AvoidMirrors, m.name) {
+	if slices.Contains(f.AvoidMirrors, m.name) || m.isCloneSource != (f.File.Category == archive.CategoryLedger) && f.pool.hasCloneSource {
 		rank += 2
 	}
 	if answer.kind != "" || runningCount > 0 {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 
 	"ledgersync/internal/storage/vfs"
@@ -139,4 +140,23 @@ func (d *Directory) Delete(_ context.Context, key string) error {
 		return nil
 	}
 	return err
+}
+
+// Lock creates the directory and locks it until Close. The error matches vfs.ErrLocked if it is locked already.
+func (d *Directory) Lock() (io.Closer, error) {
+	if err := d.createDirectory(d.Path); err != nil {
+		return nil, err
+	}
+	return vfs.OS{}.Lock(d.Path)
+}
+
+var temporaryName = regexp.MustCompile(`\.[A-Z2-7]{8}` + regexp.QuoteMeta(vfs.TemporarySuffix) + `$`)
+
+// DeleteTemporaryFiles removes what killed calls of Put have left. A Put that is running fails.
+func (d *Directory) DeleteTemporaryFiles(ctx context.Context) error {
+	return d.List(ctx, "", func(key string, _ int64) {
+		if temporaryName.MatchString(key) {
+			_ = d.Delete(ctx, key) // it only takes space
+		}
+	})
 }

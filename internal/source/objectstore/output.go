@@ -3,9 +3,6 @@ package objectstore
 import (
 	"errors"
 	"io"
-	"os"
-
-	"ledgersync/internal/storage/vfs"
 )
 
 // Output is a Store that one process fills with many small objects. In a
@@ -26,10 +23,7 @@ func OpenOutput(store Store) (*Output, error) {
 	if !isDirectory {
 		return &Output{Store: store}, nil
 	}
-	if err := os.MkdirAll(directory.Path, directoryMode); err != nil {
-		return nil, err
-	}
-	lock, err := vfs.OS{}.Lock(directory.Path)
+	lock, err := directory.Lock()
 	if err != nil {
 		return nil, err
 	}

@@ -106,18 +106,7 @@ func (s *S3) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, 
 		stall.Stop()
 		return nil, 0, s.describeError("read", key, err)
 	}
-	return &objectBody{stall.MonitorBody(output.Body), output.Body, stall}, offset + aws.ToInt64(output.ContentLength), nil
-}
-
-type objectBody struct {
-	io.Reader
-	body  io.Closer
-	stall *httpclient.StallTimer
-}
-
-func (b *objectBody) Close() error {
-	defer b.stall.Stop()
-	return b.body.Close()
+	return stall.OwnBody(output.Body), offset + aws.ToInt64(output.ContentLength), nil
 }
 
 // SendRequest sends one signed GET of an object, for a caller with its own

@@ -39,14 +39,31 @@ type Provenance struct {
 	// ClonedFrom is the node, backup or directory that supplied the ledgers,
 	// without credentials. It is empty if this node closed them.
 	ClonedFrom string `json:"cloned_from,omitempty"`
+	// ProvenBy is what proved the headers, transactions, results and buckets of cloned
+	// ledgers, and MetaProvenBy their meta, if they have any. Both are empty otherwise.
+	ProvenBy     Proof `json:"proven_by,omitempty"`
+	MetaProvenBy Proof `json:"meta_proven_by,omitempty"`
 }
+
+// Proof is the evidence for part of a cloned ledger.
+type Proof string
+
+// Kinds of evidence.
+const (
+	// ProofSourceOfTrust: every hash was recomputed and leads to this node's own trusted hashes or network.
+	ProofSourceOfTrust Proof = "source_of_trust"
+	// ProofContentDigest: the meta yields the configured content digest.
+	ProofContentDigest Proof = "content_digest"
+	// ProofTrustedFromSource: nothing proves the meta.
+	ProofTrustedFromSource Proof = "trusted_from_source"
+)
 
 // AppendProvenance appends next to runs, which is in ascending order and ends
 // before next. It extends the last element if that is adjacent and otherwise equal.
 func AppendProvenance(runs []Provenance, next Provenance) []Provenance {
 	if len(runs) > 0 {
 		last := &runs[len(runs)-1]
-		if last.Range.Last+1 == next.Range.First && last.Method == next.Method && last.ClonedFrom == next.ClonedFrom {
+		if last.Range.Last+1 == next.Range.First && last.Method == next.Method && last.ClonedFrom == next.ClonedFrom && last.MetaProvenBy == next.MetaProvenBy {
 			last.Range.Last = next.Range.Last
 			return runs
 		}

@@ -136,11 +136,12 @@ type Party string
 
 // Responsible parties.
 const (
-	PartyMirror    Party = "mirror"
-	PartyLocalDisk Party = "local_disk"
-	PartyReplay    Party = "replay"
-	PartyTrust     Party = "trust_source"
-	PartyCluster   Party = "cluster"
+	PartyMirror      Party = "mirror"
+	PartyLocalDisk   Party = "local_disk"
+	PartyReplay      Party = "replay"
+	PartyTrust       Party = "trust_source"
+	PartyCloneSource Party = "clone_source"
+	PartyCluster     Party = "cluster"
 )
 
 // Problem is an error that status lists.

@@ -73,6 +73,8 @@ type SegmentBoundaries struct {
 	Start         chain.Boundary `json:"start"`
 	End           chain.Boundary `json:"end"`
 	ContentDigest chain.Hash     `json:"content_digest"` // as of Range.Last
+	// RunningDigests is chain.Receipt.CheckpointDigests, for clones. It is not in the report.
+	RunningDigests []chain.Hash `json:"-" cbor:"running_digests"`
 }
 
 // Timeline is the progress during the present leadership, oldest sample first.

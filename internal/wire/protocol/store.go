@@ -50,6 +50,10 @@ type StoreReport struct {
 	// Conflicts reports uploads that were refused because the store holds
 	// different content for the same range.
 	Conflicts []chain.Range
+	// Found lists, before the inventory, the unproven segments that a new directory came with.
+	Found []chain.Receipt
+	// Cloned reports each ended StoreCommand.Clone once.
+	Cloned []CloneResult
 }
 
 // SegmentChange adds the segment of Receipt, or with a nil Receipt removes that of Removed.
@@ -84,6 +88,8 @@ type StoreCommand struct {
 	Reported chain.Sequence
 	// Copy fetches segments from other stores; a failed copy is sent again.
 	Copy []CopyRequest
+	// Clone fetches and proves segments from outside the cluster.
+	Clone []CloneRequest
 	// Delete removes the segments with exactly these ranges.
 	Delete []chain.Range
 	// Drained tells the store that it has left the membership and may be stopped.

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/source/backup"
+	"ledgersync/internal/source/objectstore"
+)
+
+func init() { rootCommands = append(rootCommands, newBackupCommand) }
+
+const maxBackupConcurrency = 1024
+
+func newBackupCommand() *cobra.Command {
+	var node nodeFlags
+	var location string
+	var options backup.Options
+	command := &cobra.Command{
+		Use:   "backup --node URL --output PATH|s3://BUCKET/PREFIX",
+		Short: "Write or extend a backup that sync --clone-from restores",
+		Long: `Backup copies what the node stores, meta included, up to its watermark. Running it
+again adds only what is absent. An interrupted backup is valid up to an earlier ledger.
+
+The stores upload directly to a location within their --backup-location. Otherwise
+the data passes through this command.`,
+		Example: `  ledgersync backup --node http://127.0.0.1:8000 --output s3://backups/stellar
+  ledgersync verify --backup s3://backups/stellar --trusted-hashes hashes.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runBackup(command, &node, location, options) },
+	}
+	node.register(command)
+	command.Flags().StringVar(&location, "output", "", "`location` of the backup: a directory or s3://BUCKET/PREFIX")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of segments in flight (default: 8 for each store)")
+	return command
+}
+
+func runBackup(command *cobra.Command, node *nodeFlags, location string, options backup.Options) (err error) {
+	if location == "" {
+		return newUsageError("--output is required; set it to a directory or s3://BUCKET/PREFIX")
+	}
+	if options.Output, err = objectstore.Open(location); err != nil {
+		return newUsageError("--output: %w", err)
+	}
+	if options.Concurrency < 0 || options.Concurrency > maxBackupConcurrency {
+		return newUsageError("--concurrency is %d, expected 1 to %d", options.Concurrency, maxBackupConcurrency)
+	}
+	client, err := node.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	reporter := progress.Start(command.ErrOrStderr(), "backup", "ledgers")
+	options.Warn = func(message string) { reporter.Printf("note: %s", message) }
+	options.Progress = func(summary backup.Summary) {
+		reporter.Update(progress.State{Done: summary.LedgersDone, Total: uint64(summary.End.Ledger), Detail: humanize.Bytes(uint64(summary.BytesWritten))})
+	}
+	summary, err := backup.Run(command.Context(), client, options)
+	if reporter.Finish(); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
+		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s\n",
+		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest)
+	return err
+}

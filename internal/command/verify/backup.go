@@ -1,0 +1,188 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/query/verifyapi"
+	"ledgersync/internal/source/backup"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+)
+
+// backupChecker collects the checks of a backup's aligned ranges.
+type backupChecker struct {
+	source   *clonesource.Backup
+	manifest *clonesource.Manifest
+	anchors  []chain.Anchor
+	hashes   []chain.Hash // the stored hash of each of anchors
+	// endHash and endDigest are the stored hash and running digest of the manifest's last ledger.
+	endHash, endDigest chain.Hash
+
+	mutex     sync.Mutex
+	report    *Report
+	copies    []verifyapi.Copy
+	doneCount uint64
+}
+
+// RunBackup verifies a backup in place and modifies nothing. It returns an error
+// only if it could not read the manifest; damage and unreadable files are in the report.
+func RunBackup(ctx context.Context, source *clonesource.Backup, options Options) (*Report, error) {
+	manifest, err := source.GetManifest(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	if manifest.End.Ledger == 0 && options.To == 0 && len(options.TrustedHashes)+len(options.TrustedHashList) == 0 {
+		return &Report{DamagedRanges: []Damage{}, Problems: []protocol.Problem{}}, nil // the first run has published nothing yet
+	}
+	ledgers, anchors, err := options.selectLedgers(manifest.End.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Range: ledgers, Watermark: manifest.End.Ledger, DamagedRanges: []Damage{}, Problems: []protocol.Problem{}}
+	c := &backupChecker{source: source, manifest: manifest, anchors: anchors, hashes: make([]chain.Hash, len(anchors)), report: report}
+	var group errgroup.Group
+	group.SetLimit(min(2*runtime.GOMAXPROCS(0), 64))
+	size := manifest.Identity.SegmentSize
+	for index := size.Index(ledgers.First); index <= size.Index(ledgers.Last) && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			part := chain.Range{First: size.Range(index).First, Last: min(size.Range(index).Last, manifest.End.Ledger)}
+			err := c.checkRange(ctx, part)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.addFailure(part, err)
+			if c.doneCount += uint64(intersectRanges(part, ledgers).Count()); options.Progress != nil {
+				options.Progress(c.doneCount, uint64(ledgers.Count()))
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if report.CopiesChecked = len(c.copies); report.IsIntact() {
+		if receipts := linkReceipts(report, c.copies); receipts != nil {
+			c.addFailure(ledgers, c.checkDigests(ctx, receipts))
+			report.compareTrustedHashes(anchors, c.hashes)
+		}
+	}
+	slices.SortStableFunc(report.DamagedRanges, func(a, b Damage) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	return report, nil
+}
+
+func (c *backupChecker) addFailure(ledgers chain.Range, err error) {
+	switch {
+	case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), errors.Is(err, fs.ErrNotExist):
+		c.report.addDamage(ledgers, "%v", err)
+	case err != nil:
+		c.report.Problems = append(c.report.Problems, protocol.Problem{Party: protocol.PartyMirror, Source: c.source.String(), Message: err.Error(), Range: &ledgers})
+	}
+}
+
+func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) error {
+	segments, err := clonesource.FetchSegments(ctx, c.source, ledgers, os.TempDir())
+	if err != nil {
+		return err
+	}
+	defer segments.Close()
+	if err := segments.CheckContent(ctx, c.manifest.Identity.Passphrase); err != nil {
+		return err
+	}
+	start, _ := slices.BinarySearchFunc(c.anchors, ledgers.First, func(anchor chain.Anchor, ledger chain.Sequence) int { return cmp.Compare(anchor.Ledger, ledger) })
+	for index := start; index < len(c.anchors) && ledgers.Contains(c.anchors[index].Ledger) && err == nil; index++ {
+		c.hashes[index], err = segments.GetHash(c.anchors[index].Ledger)
+	}
+	if err == nil && ledgers.Last == c.manifest.End.Ledger {
+		if c.endHash, err = segments.GetHash(ledgers.Last); err == nil {
+			c.endDigest, err = segments.GetRunningDigest(ledgers.Last)
+		}
+	}
+	for _, held := range segments {
+		err = cmp.Or(err, c.checkCompanionFiles(ctx, held))
+		receipt := held.Info().Receipt
+		c.mutex.Lock()
+		c.copies = append(c.copies, verifyapi.Copy{Range: receipt.Range, Receipt: &receipt})
+		c.mutex.Unlock()
+	}
+	return err
+}
+
+// checkCompanionFiles checks the bucket objects and the archive files of held.
+func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesource.Segment) error {
+	objects, err := held.ListObjects()
+	if err != nil {
+		return err
+	}
+	for _, id := range objects {
+		body, _, err := c.source.OpenObject(ctx, id, 0)
+		if err == nil {
+			err = errors.Join(clonesource.CheckObject(id, body), body.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", clonesource.GetObjectKey(id), err)
+		}
+	}
+	for _, file := range backup.ListArchiveFiles(held.GetRange()) {
+		checkpoint, err := held.ReadLedger(file.Checkpoint)
+		if err != nil {
+			return err
+		}
+		stored, err := objectstore.ReadAll(ctx, c.source, file.Path(), archive.MaxStateBytes)
+		if err != nil {
+			return err
+		}
+		if file.Category == archive.CategoryHistory {
+			_, err = archive.VerifyState(stored, &checkpoint)
+		} else {
+			err = segment.DecodeFile(bytes.NewReader(stored), func(content io.Reader) error {
+				_, err := archive.ReadHeaders(content, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash})
+				return err
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %s: %w", clonesource.ErrWrongData, file.Path(), err)
+		}
+	}
+	return nil
+}
+
+// checkDigests compares the digest files with receipts, and with the manifest if the range reaches its end.
+func (c *backupChecker) checkDigests(ctx context.Context, receipts []*chain.Receipt) error {
+	end := c.manifest.End
+	digests, err := c.source.ListRunningDigests(ctx, chain.Range{First: 1, Last: end.Ledger.LastCheckpoint()})
+	if err != nil {
+		return err
+	}
+	for _, receipt := range receipts {
+		for ledger, digest := range listRunningDigests(receipt) {
+			if ledger.IsCheckpoint() && ledger <= end.Ledger && digests[ledger.CheckpointIndex()] != digest {
+				return fmt.Errorf("%w: %s differs from the segment at checkpoint %d", clonesource.ErrWrongData, clonesource.GetDigestKey(clonesource.DigestPageSize.Index(ledger)), ledger)
+			}
+		}
+	}
+	if c.endHash.IsZero() {
+		return nil
+	}
+	if c.endHash != end.HeaderHash {
+		return fmt.Errorf("%w: ledger %d has the hash %s, but %s states %s", clonesource.ErrWrongData, end.Ledger, c.endHash, clonesource.ManifestKey, end.HeaderHash)
+	}
+	if !end.Ledger.IsCheckpoint() {
+		digests = append(digests, c.endDigest)
+	}
+	return clonesource.CheckRunningDigests(digests, chain.Anchor{Ledger: end.Ledger, Hash: end.ContentDigest})
+}

@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// cloneState connects the prefix's cloning.Planner to the sources and the stores.
+type cloneState struct {
+	monitor *clonesource.Monitor // nil while no source is needed
+	view    *clonesource.View    // the latest that was applied
+	// isActive is true while replay waits for the clone.
+	isActive bool
+	// foundCount is the number of inventories when the found segments were last compared with the content digest.
+	foundCount int
+}
+
+// cloneReport is a result that a store has reported and the leader has not applied yet.
+type cloneReport struct {
+	store string
+	protocol.CloneResult
+}
+
+// needsClone reports whether more is absent than a follower replays anyway.
+func (l *leader) needsClone() bool {
+	stitched := l.prefix.getStitchedLedger()
+	if stitched == 0 || !l.prefix.unavailable.IsEmpty() {
+		return true
+	}
+	if l.network != nil {
+		return l.getTarget() > stitched+chain.Sequence(l.prefix.size)
+	}
+	return l.getTarget() > stitched
+}
+
+// updateClone applies the stores' results and sends the next requests. It leases no ledger up to heldThrough.
+func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
+	c, planner := &l.clone, l.prefix.clones
+	for _, report := range l.stores.takeCloneReports() {
+		if err := l.applyCloneResult(now, report.store, &report.CloneResult); err != nil {
+			return err
+		}
+	}
+	if c.isActive = false; !l.needsClone() {
+		if c.monitor != nil {
+			c.monitor.Stop()
+			c.monitor = nil
+		}
+		return nil
+	}
+	isWaiting, err := l.updateCloneSources(now)
+	if err != nil {
+		return err
+	}
+	l.checkFoundDigests(now)
+	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
+	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, isAnchoring)
+	for _, assignment := range assignments {
+		l.stores.sendCommand(assignment.Store, func(command *protocol.StoreCommand) { command.Clone = append(command.Clone, assignment.Request) })
+	}
+	c.isActive = isActive || isWaiting
+	return nil
+}
+
+// updateCloneSources passes the monitor's view on. isWaiting is true while a first answer that may allow a clone is due.
+func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
+	c := &l.clone
+	if len(l.options.CloneSources) == 0 {
+		return false, nil
+	}
+	if c.monitor == nil {
+		options := clonesource.MonitorOptions{URLs: l.options.CloneSources, Identity: l.identity, ContentDigest: l.options.ContentDigest, Notify: l.wakeStep.Notify}
+		if l.network != nil {
+			options.GetAnchor = l.network.client.GetAnchor
+		}
+		if c.monitor, err = clonesource.StartMonitor(l.ctx, &l.background, options); err != nil {
+			return false, &ConfigurationError{err}
+		}
+	}
+	view := c.monitor.GetView()
+	if view != c.view {
+		c.view = view
+		l.prefix.clones.SetSources(view.Sources, view.End)
+		if view.Digests != nil {
+			l.prefix.clones.SetDigests(view.Digests)
+		}
+		for _, failure := range view.Failures {
+			l.addCloneProblem(now, failure, nil)
+		}
+		if err := l.addProvenAnchors(view.Anchors); err != nil {
+			return false, err
+		}
+	}
+	isUsable := len(view.Sources) > 0 && !l.prefix.clones.NeedsDigests()
+	return !isUsable && view.IsUndecided && now.Sub(view.StartTime) < cloning.SourceTimeout, nil
+}
+
+// checkFoundDigests lets the segments that stores have found prove their own meta, if together they yield the content digest.
+func (l *leader) checkFoundDigests(now time.Time) {
+	planner, expected := l.prefix.clones, l.options.ContentDigest
+	if !planner.NeedsDigests() || !planner.HasFound() || l.clone.foundCount == l.stores.inventoryCount {
+		return
+	}
+	l.clone.foundCount = l.stores.inventoryCount
+	digests := planner.ListFoundDigests(clonesource.ListDigestLedgers(chain.Range{First: 1, Last: expected.Ledger}))
+	if err := clonesource.CheckRunningDigests(digests, expected); err == nil {
+		planner.SetDigests(digests)
+	} else if !l.prefix.table.HasUnknownStore() {
+		l.addCloneProblem(now, fmt.Sprintf("the segments found in the data directories are not used, since --content-digest does not prove them: %v", err), nil)
+	}
+}
+
+func (l *leader) applyCloneResult(now time.Time, store string, result *protocol.CloneResult) error {
+	l.prefix.clones.ApplyResult(now, store, result)
+	for _, failure := range result.Failures {
+		l.addCloneProblem(now, failure, &result.Range)
+	}
+	// The other replicas come from this store, which spares the source and the checks.
+	ranked := protocol.RankStores(l.storeList, uint64(l.prefix.size.Index(result.Range.First)))
+	if index := slices.IndexFunc(ranked, func(member protocol.Member) bool { return member.Name == store }); index >= 0 {
+		holder := ranked[index]
+		for _, target := range slices.Delete(ranked, index, index+1)[:min(l.nodeSettings.Replicas, len(ranked))-1] {
+			l.stores.sendCommand(target.Name, func(command *protocol.StoreCommand) {
+				for _, ledgers := range result.Segments {
+					command.Copy = append(command.Copy, protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{holder}})
+				}
+			})
+		}
+	}
+	return l.addProvenAnchors(result.Anchors)
+}
+
+func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
+	isNew := slices.ContainsFunc(anchors, func(anchor chain.Anchor) bool {
+		_, isKnown := l.prefix.anchors.GetHash(anchor.Ledger)
+		return !isKnown && anchor.Ledger > 0
+	})
+	if err := l.prefix.anchors.Add(anchors...); err != nil {
+		return newRefusal("%v", err)
+	}
+	if isNew {
+		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, anchors)
+	}
+	return nil
+}
+
+// addCloneProblem lists a source's failure until the node no longer needs a clone.
+func (l *leader) addCloneProblem(now time.Time, message string, ledgers *chain.Range) {
+	l.problems.add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message, Range: ledgers}, func() bool { return !l.needsClone() })
+}
+
+// selectMirrors leaves out the clone sources' header files once they are not needed, unless there is no other mirror.
+func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.MirrorConfig {
+	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return config.IsCloneSource })
+	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone()) {
+		return others
+	}
+	return mirrors
+}
+
+func (s *storeSet) takeCloneReports() (reports []cloneReport) {
+	reports, s.cloneReports = s.cloneReports, nil
+	return reports
+}
+
+// applyCloneFields records what a report of the named store has for the clone.
+func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) {
+	s.prefix.clones.AddFound(store, report.Found)
+	for _, result := range report.Cloned {
+		s.cloneReports = append(s.cloneReports, cloneReport{store, result})
+		s.wakeStep.Notify()
+	}
+}
+
+// sendCommand lets change add to the next command of the named store, if that is connected.
+func (s *storeSet) sendCommand(name string, change func(*protocol.StoreCommand)) {
+	if session := s.sessions[name]; session != nil {
+		change(&session.pending)
+		session.wake.Notify()
+	}
+}
+
+// checkContentDigest returns an error if the prefix has another digest than expected, which may be zero.
+// Cloned meta was checked before it was stored, so the cause is a wrong argument or data of an earlier run.
+func (p *prefix) checkContentDigest(expected chain.Anchor) error {
+	stitched, actual := p.stitcher.GetWatermark(), expected.Hash
+	if stitched.Ledger == expected.Ledger {
+		actual = stitched.ContentDigest
+	} else if stitched.Ledger > expected.Ledger && expected.Ledger.IsCheckpoint() {
+		actual = p.stitcher.GetDigests()[expected.Ledger.CheckpointIndex()]
+	}
+	if actual != expected.Hash {
+		return &ConfigurationError{fmt.Errorf("--content-digest is %d:%s, but this node's content digest at that ledger is %s", expected.Ledger, expected.Hash, actual)}
+	}
+	return nil
+}

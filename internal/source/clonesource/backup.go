@@ -1,0 +1,146 @@
+package clonesource
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"sync/atomic"
+
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/chain"
+)
+
+// The layout of a backup, beside the header files of an archive.
+const (
+	ManifestKey      = "backup.json"
+	SegmentDirectory = "segments"
+	ObjectDirectory  = "objects"
+	// DigestPageSize is the ledgers of one file of running digests.
+	DigestPageSize chain.SegmentSize = 1024 * chain.CheckpointLedgers
+
+	hashBytes = len(chain.Hash{})
+)
+
+// GetSegmentKey returns the key of a segment in a backup.
+func GetSegmentKey(ledgers chain.Range) string {
+	return fmt.Sprintf("%s/%04d/%010d-%010d.segment", SegmentDirectory, ledgers.First/1_000_000, ledgers.First, ledgers.Last)
+}
+
+var segmentKey = regexp.MustCompile(`^` + SegmentDirectory + `/\d{4}/\d{10}-\d{10}\.segment$`)
+
+// IsSegmentKey reports whether key has the form of GetSegmentKey.
+func IsSegmentKey(key string) bool { return segmentKey.MatchString(key) }
+
+// GetObjectKey returns the key of a bucket object in a backup.
+func GetObjectKey(id ObjectID) string { return ObjectDirectory + "/" + id.String() + ".bucket" }
+
+// GetDigestKey returns the key of the file with the running digests of the checkpoints of a page.
+func GetDigestKey(pageIndex int) string { return fmt.Sprintf("digests/%06d.digests", pageIndex) }
+
+// Backup is the files that package backup writes.
+type Backup struct {
+	objectstore.Store
+	manifest atomic.Pointer[Manifest] // the latest that was read
+}
+
+// NewBackup returns the backup in store.
+func NewBackup(store objectstore.Store) *Backup { return &Backup{Store: store} }
+
+// GetArchiveURL implements Source.
+func (b *Backup) GetArchiveURL() string { return b.String() }
+
+// GetManifest implements Source. The error matches fs.ErrNotExist if there is no backup.
+func (b *Backup) GetManifest(ctx context.Context) (*Manifest, error) {
+	content, err := objectstore.ReadAll(ctx, b.Store, ManifestKey, maxJSONBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newWrongDataError("it is not a backup: %w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	manifest := new(Manifest)
+	if err := json.Unmarshal(content, manifest); err != nil {
+		return nil, newWrongDataError("%s: %w", ManifestKey, err)
+	}
+	if err := manifest.validate(); err != nil {
+		return nil, err
+	}
+	b.manifest.Store(manifest)
+	return manifest, nil
+}
+
+// OpenSegment implements Files. A later run of the backup replaces short
+// segments, so it reads the manifest again before it reports one as absent.
+func (b *Backup) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	if manifest := b.manifest.Load(); manifest != nil {
+		if body, sizeBytes, err := b.openListedSegment(ctx, manifest, ledgers); !errors.Is(err, fs.ErrNotExist) {
+			return body, sizeBytes, err
+		}
+	}
+	manifest, err := b.GetManifest(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	return b.openListedSegment(ctx, manifest, ledgers)
+}
+
+func (b *Backup) openListedSegment(ctx context.Context, manifest *Manifest, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	size := manifest.Identity.SegmentSize
+	stored := size.Range(size.Index(ledgers.First))
+	if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.First == ledgers.First }); index >= 0 {
+		stored = manifest.ShortSegments[index]
+	}
+	if stored.First != ledgers.First || stored.Last < ledgers.Last {
+		return nil, 0, fmt.Errorf("segment %s: %w", ledgers, fs.ErrNotExist)
+	}
+	return b.Get(ctx, GetSegmentKey(stored), 0)
+}
+
+// OpenObject implements Files.
+func (b *Backup) OpenObject(ctx context.Context, id ObjectID, offset int64) (io.ReadCloser, int64, error) {
+	return b.Get(ctx, GetObjectKey(id), offset)
+}
+
+// ListRunningDigests implements Source.
+func (b *Backup) ListRunningDigests(ctx context.Context, ledgers chain.Range) (digests []chain.Hash, err error) {
+	var page []byte
+	pageIndex := -1
+	for _, ledger := range ListDigestLedgers(ledgers) {
+		if !ledger.IsCheckpoint() {
+			digest, err := b.readRunningDigest(ctx, ledger)
+			return append(digests, digest), err
+		}
+		if pageIndex != DigestPageSize.Index(ledger) {
+			pageIndex = DigestPageSize.Index(ledger)
+			if page, err = objectstore.ReadAll(ctx, b.Store, GetDigestKey(pageIndex), maxJSONBytes); err != nil {
+				return nil, err
+			}
+		}
+		offset := (ledger.CheckpointIndex() - DigestPageSize.Range(pageIndex).First.CheckpointIndex()) * hashBytes
+		if offset+hashBytes > len(page) {
+			return nil, newWrongDataError("%s ends before checkpoint %d", GetDigestKey(pageIndex), ledger)
+		}
+		digests = append(digests, chain.Hash(page[offset:]))
+	}
+	return digests, nil
+}
+
+// readRunningDigest takes the digest of a ledger within a checkpoint from its segment.
+func (b *Backup) readRunningDigest(ctx context.Context, ledger chain.Sequence) (chain.Hash, error) {
+	manifest, err := b.GetManifest(ctx)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	size := manifest.Identity.SegmentSize
+	segments, err := FetchSegments(ctx, b, chain.Range{First: size.Range(size.Index(ledger)).First, Last: ledger}, os.TempDir())
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	defer segments.Close()
+	return segments.GetRunningDigest(ledger)
+}

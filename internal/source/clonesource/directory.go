@@ -1,0 +1,88 @@
+package clonesource
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+)
+
+// Directory is the segment files and bucket objects below a directory, under any names but the objects' own.
+type Directory struct {
+	store *objectstore.Directory
+	// Receipts holds what the readable segments state about themselves.
+	Receipts []chain.Receipt
+	segments map[chain.Sequence]listedSegment // the longest by first ledger
+	objects  map[ObjectID]string              // keys
+	// files holds the segments and objects that DeleteThrough has not deleted, by ascending last ledger.
+	files []listedSegment
+}
+
+type listedSegment struct {
+	key  string
+	last chain.Sequence
+}
+
+// OpenDirectory lists path, which may be absent. It leaves out the segments whose footer is unreadable.
+func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
+	d := &Directory{store: &objectstore.Directory{Path: path}, segments: map[chain.Sequence]listedSegment{}, objects: map[ObjectID]string{}}
+	err := d.store.List(ctx, "", func(key string, _ int64) {
+		if !strings.HasSuffix(key, ".segment") {
+			if id, err := ParseObjectID(strings.TrimSuffix(filepath.Base(key), ".bucket")); err == nil {
+				d.objects[id], d.files = key, append(d.files, listedSegment{key, id.Checkpoint})
+			}
+			return
+		}
+		body, sizeBytes, err := d.store.Get(ctx, key, 0)
+		if err != nil {
+			return
+		}
+		defer body.Close()
+		if reader, err := segment.Open(body.(io.ReaderAt), sizeBytes); err == nil {
+			receipt := reader.Info().Receipt
+			d.files = append(d.files, listedSegment{key, receipt.Range.Last})
+			if receipt.Provenance = nil; receipt.Range.Last > d.segments[receipt.Range.First].last {
+				d.segments[receipt.Range.First] = listedSegment{key, receipt.Range.Last}
+				d.Receipts = append(d.Receipts, receipt)
+			}
+		}
+	})
+	slices.SortFunc(d.files, func(a, b listedSegment) int { return cmp.Compare(a.last, b.last) })
+	d.Receipts = slices.DeleteFunc(d.Receipts, func(receipt chain.Receipt) bool { return d.segments[receipt.Range.First].last != receipt.Range.Last })
+	slices.SortFunc(d.Receipts, func(a, b chain.Receipt) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	return d, err
+}
+
+// DeleteThrough deletes the files that hold nothing above ledger. Calls must not overlap.
+func (d *Directory) DeleteThrough(ctx context.Context, ledger chain.Sequence) error {
+	for ; len(d.files) > 0 && d.files[0].last <= ledger; d.files = d.files[1:] {
+		if err := d.store.Delete(ctx, d.files[0].key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenSegment implements Files.
+func (d *Directory) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	if listed := d.segments[ledgers.First]; listed.last >= ledgers.Last {
+		return d.store.Get(ctx, listed.key, 0)
+	}
+	return nil, 0, fmt.Errorf("segment %s: %w", ledgers, fs.ErrNotExist)
+}
+
+// OpenObject implements Files.
+func (d *Directory) OpenObject(ctx context.Context, id ObjectID, offset int64) (io.ReadCloser, int64, error) {
+	if key, isListed := d.objects[id]; isListed {
+		return d.store.Get(ctx, key, offset)
+	}
+	return nil, 0, fmt.Errorf("bucket object %s: %w", id, fs.ErrNotExist)
+}

@@ -1,0 +1,105 @@
+package clonesource
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// FetchProven returns the segments that hold the ledgers of request, once its
+// hash and digests have proven them. Their bucket objects are not checked yet.
+// The last segments may extend beyond request.Range; that part is not proven.
+func FetchProven(ctx context.Context, files Files, identity protocol.Identity, request *protocol.CloneRequest, temporaryDirectory string) (Segments, error) {
+	needed := request.Range
+	needed.Last = max(needed.Last, getLastDigestLedger(request))
+	segments, err := FetchSegments(ctx, files, needed, temporaryDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := segments.prove(ctx, identity, request); err != nil {
+		segments.Close()
+		return nil, err
+	}
+	return segments, nil
+}
+
+func getLastDigestLedger(request *protocol.CloneRequest) chain.Sequence {
+	if len(request.Digests) == 0 {
+		return 0
+	}
+	return request.Digests[len(request.Digests)-1].Ledger
+}
+
+// prove compares the stated hashes first, since that is cheap, and then recomputes them.
+func (s Segments) prove(ctx context.Context, identity protocol.Identity, request *protocol.CloneRequest) error {
+	if hash, err := s.GetHash(request.Range.Last); err != nil {
+		return err
+	} else if hash != request.Hash {
+		return newWrongDataError("its ledger %d has the hash %s, but the source of trust gives %s", request.Range.Last, hash, request.Hash)
+	}
+	for _, expected := range request.Digests {
+		if digest, err := s.GetRunningDigest(expected.Ledger); err != nil {
+			return err
+		} else if digest != expected.Hash {
+			return newWrongDataError("the meta of its checkpoint %d does not match --content-digest", expected.Ledger.Checkpoint())
+		}
+	}
+	for _, held := range s {
+		if !engine.GetCapabilities(held.Info().Engine).Has(engine.GetCapabilities(identity.Engine)) {
+			return newWrongDataError("segment %s has no meta", held.GetRange())
+		}
+	}
+	return s.CheckContent(ctx, identity.Passphrase)
+}
+
+// ListAnchors returns the hashes of the ledger before proven ledgers and of their checkpoints.
+func (s Segments) ListAnchors(ledgers chain.Range) ([]chain.Anchor, error) {
+	anchors := []chain.Anchor{{Ledger: ledgers.First - 1, Hash: s[0].Info().Receipt.Start.HeaderHash}}
+	for _, ledger := range ListDigestLedgers(ledgers) {
+		hash, err := s.GetHash(ledger)
+		if err != nil {
+			return nil, err
+		}
+		anchors = append(anchors, chain.Anchor{Ledger: ledger, Hash: hash})
+	}
+	return anchors, nil
+}
+
+// GetProvenance returns the provenance of the ledgers of s within request, as a clone from the source sourceName records it.
+func (s *Segment) GetProvenance(request *protocol.CloneRequest, sourceName string) (runs []chain.Provenance) {
+	digestLedger := getLastDigestLedger(request)
+	for _, stated := range s.Info().Receipt.Provenance {
+		for first, last := stated.Range.First, min(stated.Range.Last, request.Range.Last); first <= last; first = runs[len(runs)-1].Range.Last + 1 {
+			run := chain.Provenance{Range: chain.Range{First: first, Last: last}, Method: stated.Method, ClonedFrom: sourceName, ProvenBy: chain.ProofSourceOfTrust}
+			if engine.GetCapabilities(s.Info().Engine).Has(chain.CapabilityMeta) {
+				if run.MetaProvenBy = chain.ProofTrustedFromSource; first <= digestLedger {
+					run.Range.Last, run.MetaProvenBy = min(last, digestLedger), chain.ProofContentDigest
+				}
+			}
+			runs = chain.AppendProvenance(runs, run)
+		}
+	}
+	return runs
+}
+
+// PipeContent calls consume with what produce writes, and returns the first cause of a failure.
+func PipeContent(produce func(io.Writer) error, consume func(io.Reader) error) error {
+	reader, writer := io.Pipe()
+	produced := make(chan error, 1)
+	go func() {
+		err := produce(writer)
+		produced <- err
+		writer.CloseWithError(err)
+	}()
+	err := consume(reader)
+	reader.Close()
+	if produceError := <-produced; produceError != nil && !errors.Is(produceError, io.ErrClosedPipe) {
+		return fmt.Errorf("read the segment: %w", classifyError(produceError))
+	}
+	return err
+}

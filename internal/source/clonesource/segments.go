@@ -1,0 +1,170 @@
+package clonesource
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+)
+
+const (
+	// maxMemoryBytes is the largest segment that is held in memory and not in a temporary file.
+	maxMemoryBytes = 8 << 20
+	// maxSegmentBytes keeps a source from filling the disk with one reply. Version 1 holds whole buckets.
+	maxSegmentBytes = 256 << 30
+)
+
+var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Segment is a local copy of a source's segment. Its content is not proven.
+type Segment struct {
+	*segment.Reader
+	// File is its stored bytes. Use only ReadAt and Size.
+	File    *io.SectionReader
+	release func()
+}
+
+// GetRange returns the ledgers of s.
+func (s *Segment) GetRange() chain.Range { return s.Info().Receipt.Range }
+
+// Segments is adjacent segments. The holder must call Close.
+type Segments []*Segment
+
+// Close releases the copies.
+func (s Segments) Close() {
+	for _, held := range s {
+		held.release()
+	}
+}
+
+func (s Segments) find(ledger chain.Sequence) *Segment {
+	return s[slices.IndexFunc(s, func(held *Segment) bool { return held.GetRange().Contains(ledger) })]
+}
+
+// classifyError marks damage as ErrWrongData.
+func classifyError(err error) error {
+	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, segment.ErrUnknownVersion) {
+		return newWrongDataError("%w", err)
+	}
+	return err
+}
+
+// FetchSegment returns the longest segment that starts at ledgers.First, preferably one that
+// includes ledgers.Last. A large one is kept in a file without a name in temporaryDirectory.
+func FetchSegment(ctx context.Context, files Files, ledgers chain.Range, temporaryDirectory string) (*Segment, error) {
+	body, sizeBytes, err := files.OpenSegment(ctx, ledgers)
+	if errors.Is(err, fs.ErrNotExist) && ledgers.Count() > 1 {
+		if shortBody, shortBytes, shortError := files.OpenSegment(ctx, chain.Range{First: ledgers.First, Last: ledgers.First}); !errors.Is(shortError, fs.ErrNotExist) {
+			body, sizeBytes, err = shortBody, shortBytes, shortError
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	held, err := copySegment(body, sizeBytes, temporaryDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if held.Reader, err = segment.Open(held.File, held.File.Size()); err == nil && held.GetRange().First != ledgers.First {
+		err = newWrongDataError("the segment holds ledgers %s", held.GetRange())
+	}
+	if err != nil {
+		held.release()
+		return nil, fmt.Errorf("segment at ledger %d: %w", ledgers.First, classifyError(err))
+	}
+	return held, nil
+}
+
+// copySegment closes body, or passes it on if it is a file.
+func copySegment(body io.ReadCloser, sizeBytes int64, temporaryDirectory string) (*Segment, error) {
+	if file, isFile := body.(io.ReaderAt); isFile {
+		return &Segment{File: io.NewSectionReader(file, 0, sizeBytes), release: func() { body.Close() }}, nil
+	}
+	defer body.Close()
+	if sizeBytes >= 0 && sizeBytes <= maxMemoryBytes {
+		buffer := bufferPool.Get().(*bytes.Buffer)
+		buffer.Grow(int(sizeBytes))
+		content := buffer.AvailableBuffer()[:sizeBytes]
+		if _, err := io.ReadFull(body, content); err != nil {
+			return nil, err
+		}
+		return &Segment{File: io.NewSectionReader(bytes.NewReader(content), 0, sizeBytes), release: func() { bufferPool.Put(buffer) }}, nil
+	}
+	file, err := os.CreateTemp(temporaryDirectory, "clone-*"+vfs.TemporarySuffix)
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		sizeBytes, err = io.CopyBuffer(struct{ io.Writer }{file}, io.LimitReader(body, maxSegmentBytes), make([]byte, 256<<10))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Segment{File: io.NewSectionReader(file, 0, sizeBytes), release: func() { file.Close() }}, nil
+}
+
+// FetchSegments returns adjacent segments from ledgers.First that include ledgers.Last.
+func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, temporaryDirectory string) (segments Segments, err error) {
+	for ledgers.Count() > 0 {
+		held, err := FetchSegment(ctx, files, ledgers, temporaryDirectory)
+		if err != nil {
+			segments.Close()
+			return nil, err
+		}
+		segments, ledgers.First = append(segments, held), held.GetRange().Last+1
+	}
+	return segments, nil
+}
+
+// CheckContent recomputes every hash within the segments, which start a
+// checkpoint, and checks that each continues the one before.
+func (s Segments) CheckContent(ctx context.Context, passphrase string) error {
+	for index, held := range s {
+		receipt := &held.Info().Receipt
+		if held.Info().NetworkID != archive.ComputeNetworkID(passphrase) {
+			return newWrongDataError("segment %s is of another network", receipt.Range)
+		}
+		if err := held.CheckContent(ctx); err != nil {
+			return classifyError(err)
+		}
+		if index == 0 {
+			continue
+		}
+		previous := &s[index-1].Info().Receipt
+		first, ledgerError := held.ReadLedger(receipt.Range.First)
+		summary, err := held.ReadSummary(receipt.Range.First)
+		if err := errors.Join(ledgerError, err); err != nil {
+			return classifyError(err)
+		}
+		if receipt.Start != previous.End || summary.RunningDigest != chain.ComputeRunningDigest(previous.CheckpointDigests[len(previous.CheckpointDigests)-1], &first) {
+			return newWrongDataError("segment %s does not continue segment %s", receipt.Range, previous.Range)
+		}
+	}
+	return nil
+}
+
+// GetHash returns the hash of a ledger of the segments.
+func (s Segments) GetHash(sequence chain.Sequence) (chain.Hash, error) {
+	held := s.find(sequence)
+	if receipt := &held.Info().Receipt; receipt.Range.Last == sequence {
+		return receipt.End.HeaderHash, nil
+	}
+	ledger, err := held.ReadLedger(sequence)
+	return ledger.Hash, classifyError(err)
+}
+
+// GetRunningDigest returns the running digest of a ledger of the segments.
+func (s Segments) GetRunningDigest(sequence chain.Sequence) (chain.Hash, error) {
+	summary, err := s.find(sequence).ReadSummary(sequence)
+	return summary.RunningDigest, classifyError(err)
+}

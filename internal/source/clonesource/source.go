@@ -1,0 +1,132 @@
+// Package clonesource reads stored history from another node, from a backup or
+// from a directory of segment files, and proves it. Nothing that a source
+// states is trusted. docs/backup.md describes the layouts and the checks.
+package clonesource
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+)
+
+// ErrWrongData reports content that fails a check. Like fs.ErrNotExist it is a
+// definite answer; a source may recover from any other error.
+var ErrWrongData = errors.New("wrong data")
+
+func newWrongDataError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrWrongData, fmt.Errorf(format, arguments...))
+}
+
+// Files supplies segment files and bucket objects. It is safe for concurrent
+// use. An error matches fs.ErrNotExist if the file is absent.
+type Files interface {
+	// OpenSegment returns the longest segment that starts at ledgers.First, if it includes ledgers.Last.
+	OpenSegment(ctx context.Context, ledgers chain.Range) (content io.ReadCloser, sizeBytes int64, err error)
+	// OpenObject returns a bucket object from offset, and its whole size.
+	OpenObject(ctx context.Context, id ObjectID, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
+}
+
+// Source is a node or a backup.
+type Source interface {
+	Files
+	// String returns the URL without credentials.
+	String() string
+	// GetArchiveURL returns the URL, with credentials, of a mirror that has at least the source's header files.
+	GetArchiveURL() string
+	GetManifest(ctx context.Context) (*Manifest, error)
+	// ListRunningDigests returns the running digest of the last ledger that ledgers has of each checkpoint.
+	ListRunningDigests(ctx context.Context, ledgers chain.Range) ([]chain.Hash, error)
+}
+
+// Open returns the source at an http or https URL of a node, whose password is
+// its token, or at a location of a backup. It does no I/O.
+func Open(location string) (Source, error) {
+	switch scheme := objectstore.GetScheme(location); scheme {
+	case "http", "https":
+		return openNode(location)
+	case "", "file", "s3":
+		store, err := objectstore.Open(location)
+		if err != nil {
+			return nil, err
+		}
+		return NewBackup(store), nil
+	default:
+		return nil, fmt.Errorf("the URL scheme %s is not supported; give the http or https URL of a node, or the directory or s3 URL of a backup", scheme)
+	}
+}
+
+// Point is the state of a chain after one ledger.
+type Point struct {
+	Ledger        chain.Sequence `json:"ledger"`
+	HeaderHash    chain.Hash     `json:"header_hash"`
+	ContentDigest chain.Hash     `json:"content_digest"`
+}
+
+// Manifest is what a source states about itself.
+type Manifest struct {
+	Identity protocol.Identity `json:"identity"`
+	// End is the last ledger that it holds. It holds every earlier one too.
+	End Point `json:"end"`
+
+	// NodeID is equal among the stores of one node. Stores lists the HOST:PORT of their query endpoints, as far as they are not on loopback.
+	NodeID string   `json:"node_id,omitempty"`
+	Stores []string `json:"stores,omitempty"`
+
+	// Target is the ledger that the latest run of a backup was writing up to. Files up to it may be present.
+	Target Point `json:"target,omitzero"`
+	// ShortSegments lists the segments of a backup that do not fill their aligned range.
+	ShortSegments []chain.Range `json:"short_segments,omitempty"`
+}
+
+func (m *Manifest) validate() error {
+	size := m.Identity.SegmentSize
+	switch {
+	case m.Identity.FormatVersion > protocol.FormatVersion:
+		return newWrongDataError("it has format version %d, and this build reads up to %d; upgrade ledgersync", m.Identity.FormatVersion, protocol.FormatVersion)
+	case size <= 0 || size > segment.MaxLedgerCount || size%chain.CheckpointLedgers != 0 || m.End.Ledger > trust.MaxLedger:
+		return newWrongDataError("its manifest states segments of %d ledgers up to ledger %d", size, m.End.Ledger)
+	}
+	return nil
+}
+
+// CheckIdentity returns an error unless a node of identity can store the source's segments.
+func (m *Manifest) CheckIdentity(identity protocol.Identity) error {
+	switch other := m.Identity; {
+	case other.Passphrase != identity.Passphrase:
+		return newWrongDataError("it holds another chain: its passphrase is %.200q, expected %q", other.Passphrase, identity.Passphrase)
+	case other.SegmentSize != identity.SegmentSize:
+		return newWrongDataError("its segments have %d ledgers and this node's have %d; create the node with --segment-ledgers %[1]d", other.SegmentSize, identity.SegmentSize)
+	case engine.GetCapabilities(other.Engine) != engine.GetCapabilities(identity.Engine):
+		return newWrongDataError("it was synced with --engine %.20q and this node with %q; create the node with the same engine", other.Engine, identity.Engine)
+	}
+	return nil
+}
+
+// ListDigestLedgers returns the last ledger that ledgers has of each checkpoint.
+func ListDigestLedgers(ledgers chain.Range) (sequences []chain.Sequence) {
+	for first := ledgers.First; first <= ledgers.Last; first = first.Checkpoint() + 1 {
+		sequences = append(sequences, min(first.Checkpoint(), ledgers.Last))
+	}
+	return sequences
+}
+
+// CheckRunningDigests returns nil if digests, as ListRunningDigests gives them from ledger 1,
+// yield the content digest expected. Each of them then proves the meta of its checkpoint.
+func CheckRunningDigests(digests []chain.Hash, expected chain.Anchor) error {
+	var actual chain.Hash
+	for _, running := range digests {
+		actual = chain.ComputeContentDigest(actual, running)
+	}
+	if actual != expected.Hash || len(digests) != expected.Ledger.CheckpointIndex()+1 {
+		return newWrongDataError("its content digest at ledger %d is %s, expected %s", expected.Ledger, actual, expected.Hash)
+	}
+	return nil
+}

@@ -1,0 +1,352 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/source/backup"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+const (
+	// queryAddressPath, on the internal port only, answers with the store's element of clonesource.Manifest.Stores.
+	queryAddressPath = "/store/query-address"
+	// peerStallTimeout fails a relayed request early enough to try another replica before the client gives up.
+	peerStallTimeout = 4 * time.Second
+	// maxBackupUploads bounds the memory and the disk reads of uploads to a backup.
+	maxBackupUploads = 8
+)
+
+// cloneServer serves the files of this node to clones and backups: on the
+// query port, and on the internal port for the requests that other stores relay.
+type cloneServer struct {
+	*server
+	leader      *transport.LeaderClient
+	peers       *http.Client
+	uploadSlots chan struct{}
+}
+
+// cloneError is the body of an error reply.
+type cloneError struct {
+	statusCode int
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+}
+
+func (e *cloneError) Error() string { return e.Message }
+
+func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
+	c := &cloneServer{s, leader, transport.NewBulkClient(s.options.Credentials), make(chan struct{}, maxBackupUploads)}
+	context.AfterFunc(s.ctx, c.peers.CloseIdleConnections)
+	mux := http.NewServeMux()
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *segmentstore.Store) error{
+		"GET " + clonesource.ManifestPath: c.serveManifest,
+		"GET " + clonesource.DigestsPath:  c.serveDigests,
+		"GET " + clonesource.SegmentsPath: c.serveSegment,
+		"GET " + clonesource.ObjectsPath:  c.serveObject,
+		"POST " + clonesource.BackupPath:  c.serveBackup,
+		"/":                               func(http.ResponseWriter, *http.Request, *segmentstore.Store) error { return fs.ErrNotExist },
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			segments, err := s.waitForSegments(request.Context())
+			if err == nil {
+				err = serve(writer, request, segments)
+			}
+			if err != nil {
+				writeCloneError(writer, err)
+			}
+		})
+	}
+	return mux
+}
+
+// addCloneRoutes adds the routes that other stores call to the internal port.
+func (s *server) addCloneRoutes(mux *http.ServeMux) {
+	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
+	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {
+		if host, _, err := net.SplitHostPort(s.options.Address); err == nil && s.options.QueryPort > 0 {
+			_ = writeCloneReply(writer, net.JoinHostPort(host, strconv.Itoa(s.options.QueryPort)))
+		}
+	})
+}
+
+func writeCloneError(writer http.ResponseWriter, err error) {
+	failure, isClassified := errors.AsType[*cloneError](err)
+	switch {
+	case isClassified:
+	case errors.Is(err, fs.ErrNotExist):
+		failure = &cloneError{http.StatusNotFound, "not_found", err.Error()}
+	case errors.Is(err, reader.ErrNotSynced):
+		failure = &cloneError{http.StatusConflict, "not_synced", err.Error()}
+	default:
+		failure = &cloneError{http.StatusServiceUnavailable, "unavailable", err.Error()}
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(failure.statusCode)
+	_ = json.NewEncoder(writer).Encode(failure) // fails only if the client is gone
+}
+
+func writeCloneReply(writer http.ResponseWriter, reply any) error {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(reply) // fails only if the client is gone
+	return nil
+}
+
+func newCloneArgumentError(format string, arguments ...any) error {
+	return &cloneError{http.StatusBadRequest, "invalid_argument", fmt.Sprintf(format, arguments...)}
+}
+
+// parseRange returns the ledgers of a request, the first of which is stitched.
+func (c *cloneServer) parseRange(request *http.Request) (chain.Range, error) {
+	query := request.URL.Query()
+	first, firstError := parseSequence(query.Get("from"))
+	last, lastError := parseSequence(query.Get("to"))
+	if firstError != nil || lastError != nil || first == 0 || last < first || last-first >= clonesource.MaxDigestLedgers {
+		return chain.Range{}, newCloneArgumentError("from is %.20q and to is %.20q, expected a range of 1 to %d ledgers", query.Get("from"), query.Get("to"), clonesource.MaxDigestLedgers)
+	}
+	return chain.Range{First: first, Last: last}, c.reader.CheckSynced(request.Context(), first)
+}
+
+func isLocalOnly(request *http.Request) bool {
+	return request.URL.Query().Has(clonesource.LocalParameter)
+}
+
+func (c *cloneServer) serveManifest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
+	reply, err := c.reader.GetWatermark(request.Context())
+	if err != nil {
+		return err
+	}
+	members := c.record.GetState().Record.Members
+	manifest := clonesource.Manifest{
+		Identity: segments.GetIdentity(), NodeID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, members))), Stores: make([]string, len(members)),
+		End: clonesource.Point{Ledger: reply.Watermark.Ledger, HeaderHash: reply.Watermark.Boundary.HeaderHash, ContentDigest: reply.Watermark.ContentDigest},
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), peerStallTimeout/8)
+	defer cancel()
+	var group sync.WaitGroup
+	for index, member := range members {
+		group.Go(func() {
+			if response, err := c.callPeer(ctx, http.MethodGet, member, queryAddressPath); err == nil {
+				defer response.Body.Close()
+				_ = json.NewDecoder(response.Body).Decode(&manifest.Stores[index]) // a store that does not answer is left out
+			}
+		})
+	}
+	group.Wait()
+	manifest.Stores = slices.DeleteFunc(manifest.Stores, func(address string) bool { return address == "" })
+	return writeCloneReply(writer, &manifest)
+}
+
+func (c *cloneServer) serveDigests(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
+	ctx, size := request.Context(), segments.GetIdentity().SegmentSize
+	ledgers, err := c.parseRange(request)
+	if err == nil {
+		err = c.reader.CheckSynced(ctx, ledgers.Last)
+	}
+	if err != nil {
+		return err
+	}
+	// The leader has the digests of the complete aligned ranges, also of those that are unavailable.
+	callContext, cancel := context.WithTimeout(ctx, peerStallTimeout)
+	defer cancel()
+	page, err := transport.CallLeader[chain.Range, protocol.Page[protocol.SegmentBoundaries]](callContext, c.leader, protocol.ListBoundariesProcedure, &ledgers)
+	if err != nil {
+		return err
+	}
+	var reply clonesource.DigestsReply
+	for _, sequence := range clonesource.ListDigestLedgers(ledgers) {
+		if index := size.Index(sequence) - size.Index(ledgers.First); index < len(page.Items) {
+			item := &page.Items[index]
+			reply.RunningDigests = append(reply.RunningDigests, item.RunningDigests[sequence.CheckpointIndex()-item.Range.First.CheckpointIndex()])
+			continue
+		}
+		ledger, err := c.reader.ReadLedger(ctx, sequence)
+		if err != nil {
+			return err
+		}
+		reply.RunningDigests = append(reply.RunningDigests, ledger.RunningDigest)
+	}
+	return writeCloneReply(writer, &reply)
+}
+
+// sendFile answers with what write produces. It aborts the reply if that fails after it has called start.
+func sendFile(writer http.ResponseWriter, write func(output io.Writer, start func(sizeBytes int64)) error) error {
+	var isStarted bool
+	err := write(writer, func(sizeBytes int64) {
+		isStarted = true
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
+	})
+	if err != nil && isStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
+	ledgers, err := c.parseRange(request)
+	if err != nil {
+		return err
+	}
+	held, isHeld := segments.FindLongest(ledgers)
+	if !isHeld {
+		return c.relayRequest(writer, request, segments, ledgers.First)
+	}
+	return sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
+}
+
+func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
+	query := request.URL.Query()
+	id, idError := clonesource.ParseObjectID(query.Get("id"))
+	offset, err := strconv.ParseUint(query.Get("offset"), 10, 62)
+	if idError != nil || err != nil {
+		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
+	}
+	if !(objectSeam{segments}).HoldsObject(id) {
+		return c.relayRequest(writer, request, segments, id.Checkpoint)
+	}
+	return sendFile(writer, func(output io.Writer, start func(int64)) error {
+		return (objectSeam{segments}).WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
+	})
+}
+
+// serveBackup uploads one segment to a location that the store's configuration allows.
+// It sends a space each second, so that the client can tell a long upload from a stalled store.
+func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
+	output, err := backup.OpenAllowed(request.URL.Query().Get("location"), c.options.BackupLocations)
+	if err != nil {
+		return &cloneError{http.StatusForbidden, "permission_denied", err.Error()}
+	}
+	ledgers, err := c.parseRange(request)
+	if err != nil {
+		return err
+	}
+	held, isHeld := segments.FindLongest(ledgers)
+	if !isHeld {
+		return c.relayRequest(writer, request, segments, ledgers.First)
+	}
+	ctx, finished := request.Context(), make(chan backup.Upload, 1)
+	go func() {
+		var upload backup.Upload
+		err := context.Canceled
+		select {
+		case c.uploadSlots <- struct{}{}:
+			upload, err = backup.WriteSegment(ctx, localFiles{segments}, held, output, c.options.Directory)
+			<-c.uploadSlots
+		case <-ctx.Done():
+		}
+		if errors.Is(err, segment.ErrCorrupt) { // This read lets the store find the damage and have it repaired.
+			_ = segments.WriteSegment(held, io.Discard, func(int64) {})
+		}
+		if err != nil {
+			upload.Error = fmt.Sprintf("%s: %v", c.options.Name, err)
+		}
+		finished <- upload
+	}()
+	for writer.Header().Set("Content-Type", "application/json"); ; {
+		select {
+		case upload := <-finished:
+			return writeCloneReply(writer, &upload)
+		case <-time.After(time.Second):
+			_, _ = io.WriteString(writer, " ") // a client that is gone ends ctx
+			_ = http.NewResponseController(writer).Flush()
+		}
+	}
+}
+
+func (c *cloneServer) callPeer(ctx context.Context, method string, peer protocol.Member, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.peers.Do(request)
+}
+
+// relayRequest passes a request for a file of ledger's aligned range to the other stores, the likely holders first.
+func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledger chain.Sequence) error {
+	err := fmt.Errorf("no store has the file: %w", fs.ErrNotExist)
+	if isLocalOnly(request) {
+		return err
+	}
+	var stores []protocol.StoreInfo
+	for _, member := range c.record.GetState().Record.Members {
+		stores = append(stores, protocol.StoreInfo{Member: member, Writable: member.Name != c.options.Name})
+	}
+	for _, peer := range protocol.RankStores(stores, uint64(segments.GetIdentity().SegmentSize.Index(ledger))) {
+		switch isAnswered, peerError := c.relayToPeer(writer, request, peer); {
+		case isAnswered:
+			return nil
+		case peerError != nil:
+			err = fmt.Errorf("store %s: %s", peer.Name, peerError.Error()) // it may have the file
+		}
+	}
+	return err
+}
+
+func (c *cloneServer) relayToPeer(writer http.ResponseWriter, request *http.Request, peer protocol.Member) (isAnswered bool, err error) {
+	ctx, stall := httpclient.StartStallTimer(request.Context(), peerStallTimeout)
+	defer stall.Stop()
+	response, err := c.callPeer(ctx, request.Method, peer, request.URL.Path+"?"+request.URL.Query().Encode()+"&"+clonesource.LocalParameter+"=true")
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusServiceUnavailable {
+		_, _ = io.Copy(io.Discard, response.Body) // a failure costs only the connection
+		if response.StatusCode == http.StatusServiceUnavailable {
+			err = errors.New(response.Status)
+		}
+		return false, err
+	}
+	writer.Header()["Content-Type"], writer.Header()["Content-Length"] = response.Header["Content-Type"], response.Header["Content-Length"]
+	writer.WriteHeader(response.StatusCode)
+	if _, err := io.CopyBuffer(flushingWriter{writer}, stall.MonitorBody(response.Body), make([]byte, 256<<10)); err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return true, nil
+}
+
+type flushingWriter struct{ writer http.ResponseWriter }
+
+func (w flushingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	return count, errors.Join(err, http.NewResponseController(w.writer).Flush())
+}
+
+// localFiles is the clonesource.Files of one store.
+type localFiles struct{ segments *segmentstore.Store }
+
+func (f localFiles) OpenSegment(_ context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	file, err := f.segments.OpenRawFile(ledgers)
+	if err != nil {
+		return nil, 0, err
+	}
+	return file, file.Size(), nil
+}
+
+// OpenObject does not report the size, which a backup does not need.
+func (f localFiles) OpenObject(_ context.Context, id clonesource.ObjectID, offset int64) (io.ReadCloser, int64, error) {
+	reader, writer := io.Pipe()
+	go func() {
+		writer.CloseWithError((objectSeam{f.segments}).WriteObject(id, offset, writer, func(int64) {}))
+	}()
+	return reader, -1, nil
+}

@@ -1,0 +1,44 @@
+package nodeclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"ledgersync/internal/platform/httpclient"
+)
+
+// Open sends one request without a body, and returns the body of a successful
+// reply with its size, which is -1 if unknown. It does not retry.
+func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadCloser, sizeBytes int64, err error) {
+	path, query, _ := strings.Cut(path, "?")
+	target := c.baseURL.JoinPath(path)
+	target.RawQuery = query
+	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
+	defer func() {
+		if err != nil {
+			stall.Stop()
+		}
+	}()
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.http.Do(request) //nolint:bodyclose // The caller closes it.
+	if err != nil {
+		return nil, 0, errors.Unwrap(err) // without url.Error's copy of the URL
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		failure := &StatusError{StatusCode: response.StatusCode}
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body is not JSON.
+		return nil, 0, failure
+	}
+	return stall.OwnBody(response.Body), response.ContentLength, nil
+}
