@@ -25,29 +25,43 @@ import (
 )
 
 // linkRealLedgers returns the public network's recorded ledgers from protocol 20, renumbered
-// and linked into one chain. Their transactions, results and changes are unmodified.
-func linkRealLedgers(t *testing.T) *testChain {
+// and linked into one chain, and the last of them. Their transactions, results and changes are unmodified.
+func linkRealLedgers(t *testing.T) (*testChain, chain.Sequence) {
 	linked := &testChain{passphrase: network.PublicNetworkPassphrase}
 	linked.Engine, linked.NetworkID = engine.NameReplay, archive.ComputeNetworkID(linked.passphrase)
 	var previousHash xdr.Hash
+	appendLedger := func(meta *xdr.LedgerCloseMetaV2) {
+		entry := &meta.LedgerHeader
+		meta.TxSet.V1TxSet.PreviousLedgerHash = previousHash
+		entry.Header.LedgerSeq, entry.Header.PreviousLedgerHash = xdr.Uint32(len(linked.Ledgers)+1), previousHash
+		entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.TxSet))
+		entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
+		renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, xdr.LedgerCloseMeta{V: 2, V2: meta}))
+		requireNoError(t, err)
+		renumbered.Method = chain.MethodTrustedMeta
+		linked.Ledgers, previousHash = append(linked.Ledgers, renumbered), entry.Hash
+	}
+	var meta xdr.LedgerCloseMeta
 	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-[23]?.xdr.zst") {
 		for _, ledger := range recorded.Ledgers {
-			var meta xdr.LedgerCloseMeta
-			if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 == nil {
-				continue // the upgrade to protocol 20, which has a legacy set
+			meta = xdr.LedgerCloseMeta{}
+			if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 != nil { // The upgrade to 20 has a legacy set.
+				appendLedger(meta.V2)
 			}
-			entry := &meta.V2.LedgerHeader
-			meta.V2.TxSet.V1TxSet.PreviousLedgerHash = previousHash
-			entry.Header.LedgerSeq, entry.Header.PreviousLedgerHash = xdr.Uint32(len(linked.Ledgers)+1), previousHash
-			entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.V2.TxSet))
-			entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
-			renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, meta))
-			requireNoError(t, err)
-			renumbered.Method = chain.MethodProvenMeta
-			linked.Ledgers, previousHash = append(linked.Ledgers, renumbered), entry.Hash
 		}
 	}
-	return linked
+	// Empty ledgers with an empty state complete the segment.
+	last, state := chain.Sequence(len(linked.Ledgers)), archive.State{}
+	empty := &xdr.LedgerCloseMetaV2{LedgerHeader: meta.V2.LedgerHeader, TxSet: meta.V2.TxSet}
+	empty.TxSet.V1TxSet.Phases = nil
+	empty.LedgerHeader.Header.TxSetResultHash, empty.LedgerHeader.Header.BucketListHash = sha256.Sum256(make([]byte, 4)), xdr.Hash(state.ComputeHash())
+	linked.Snapshots = map[chain.Sequence]*chain.Snapshot{}
+	for state.CurrentLedger = last + 1; state.CurrentLedger <= segmentSize.Range(0).Last; state.CurrentLedger++ {
+		if appendLedger(empty); state.CurrentLedger.IsCheckpoint() {
+			linked.Snapshots[state.CurrentLedger] = &chain.Snapshot{State: state.Encode()}
+		}
+	}
+	return linked, last
 }
 
 // expectedTransaction is what the SDK's ingest package reads from the meta that was stored.
@@ -85,12 +99,12 @@ func listExpectedTransactions(t *testing.T, passphrase string, ledger *chain.Led
 
 func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 	t.Parallel()
-	linked := linkRealLedgers(t)
-	node := startNode(t, nodeOptions{source: linked, watermark: linked.GetRange().Last})
+	linked, last := linkRealLedgers(t)
+	node := startNode(t, nodeOptions{source: linked, watermark: last})
 	client := node.newRPCClient()
 	var sample []expectedTransaction // the first transactions, and the first calls with events, of each ledger
 	var stream []byte
-	for index := range linked.Ledgers {
+	for index := range linked.Ledgers[:last] {
 		ledger := &linked.Ledgers[index]
 		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: uint32(ledger.Sequence), Pagination: &rpc.LedgerPaginationOptions{Limit: 1}})
 		if requireNoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(ledger.Meta) {
@@ -107,7 +121,7 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 		}
 		stream = archive.AppendRecord(stream, ledger.Meta)
 	}
-	if response := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=1&to=%d", len(linked.Ledgers)), ""); !bytes.Equal(response.body, stream) {
+	if response := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=1&to=%d", last), ""); !bytes.Equal(response.body, stream) {
 		t.Errorf("/v1/meta: expected %d bytes, actual status %d with %d", len(stream), response.statusCode, len(response.body))
 	}
 	for _, expected := range sample {
