@@ -204,7 +204,7 @@ func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candi
 		return nil, err
 	}
 	suffix := []byte(asset)
-	versions, err := h.readVersions(ctx, newest, func(candidate []byte) bool {
+	versions, err := h.readVersions(ctx, newest, func(candidate []byte, _ chain.Sequence) bool {
 		return bytes.HasSuffix(candidate, suffix) && ledgerview.IsBalanceKey(candidate) && ledgerview.GetBalanceAsset(candidate) == asset
 	})
 	lines := map[index.Holder][]holderReply{}

@@ -122,8 +122,9 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 }
 
 // readVersions returns, in key order, the entries that changed in the ledgers that
-// newest gives for their index keys. It reads each ledger once. matches confirms a LedgerKey.
-func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, matches func(ledgerKey []byte) bool) ([]entryVersion, error) {
+// newest gives for their index keys. It reads each ledger once. matches confirms a
+// LedgerKey, and should reject most others, which saves hashing them.
+func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, matches func(ledgerKey []byte, sequence chain.Sequence) bool) ([]entryVersion, error) {
 	var mutex sync.Mutex
 	versions := make([]entryVersion, 0, len(newest))
 	group, ctx := errgroup.WithContext(ctx)
@@ -131,7 +132,7 @@ func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.S
 	for _, sequence := range slices.Compact(slices.Sorted(maps.Values(newest))) {
 		group.Go(func() error {
 			entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool {
-				return matches(candidate) && newest[index.NewEntryKey(candidate)] == sequence
+				return matches(candidate, sequence) && newest[index.NewEntryKey(candidate)] == sequence
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -150,21 +151,34 @@ func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.S
 // that it has had, as they are after ledger asOf.
 func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, asOf chain.Sequence) (map[[32]byte][]entryVersion, error) {
 	found := make(map[[32]byte][]entryVersion, len(accounts))
-	keySets := make([]index.KeySet, 0, 2*len(accounts))
+	keySets, owners := make([]index.KeySet, 0, 2*len(accounts)), make(map[uint64][][32]byte, 2*len(accounts))
 	for _, account := range accounts {
 		if _, isRepeated := found[account]; !isRepeated {
 			ledgerKey := ledgerview.EncodeBalanceKey(account, ledgerview.NativeAsset)
 			found[account] = []entryVersion{{key: ledgerKey}}
 			keySets = append(keySets, index.NewEntrySet(ledgerKey), index.NewTrustLineSet(account))
+			for _, keys := range keySets[len(keySets)-2:] {
+				owners[keys.Key.Prefix] = append(owners[keys.Key.Prefix], account)
+			}
 		}
 	}
 	newest, err := h.searchNewest(ctx, keySets, asOf)
 	if err != nil {
 		return nil, err
 	}
-	versions, err := h.readVersions(ctx, newest, func(candidate []byte) bool {
+	// A busy account changes in most ledgers, but only one of them has its newest change.
+	ownersByLedger := map[chain.Sequence]map[[32]byte]bool{}
+	for key, sequence := range newest {
+		if ownersByLedger[sequence] == nil {
+			ownersByLedger[sequence] = map[[32]byte]bool{}
+		}
+		for _, owner := range owners[key.Prefix] {
+			ownersByLedger[sequence][owner] = true
+		}
+	}
+	versions, err := h.readVersions(ctx, newest, func(candidate []byte, sequence chain.Sequence) bool {
 		owner, _ := ledgerview.GetOwner(candidate)
-		return ledgerview.IsBalanceKey(candidate) && found[owner] != nil
+		return ledgerview.IsBalanceKey(candidate) && ownersByLedger[sequence][owner]
 	})
 	if err != nil {
 		return nil, err
