@@ -97,7 +97,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 			},
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
 			Replicas: replicaCount, Stores: node.Stores, Workers: node.Workers,
-			Mirrors: sources.Mirrors, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
+			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
 			ReadThrough: options.readThrough, ReplacesSettings: options.replacesSettings,

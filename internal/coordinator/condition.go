@@ -57,7 +57,7 @@ func (l *leader) updateCondition(now time.Time) {
 		isTipKnown: l.network == nil || l.tip.describeDoubt(now) == "", isScheduling: workers.isScheduling,
 		isRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0,
 	}
-	if l.identity.Engine == engine.NameNone {
+	if !engine.ComputesState(l.identity.Engine) {
 		input.maxLag = maxArchiveLag
 		if input.isTipKnown {
 			input.target = max(input.reported, c.checkpoints.getDueTarget(now, input.target))

@@ -50,6 +50,7 @@ type Options struct {
 	Workers int
 
 	Mirrors       []protocol.MirrorConfig
+	MetaSources   []protocol.MirrorConfig
 	TrustedHashes []chain.Anchor // in ascending order
 	NetworkURLs   []string
 	ReadThrough   bool

@@ -168,7 +168,7 @@ func (l *leader) updateTip(now time.Time) error {
 		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, []chain.Anchor{l.tip.checkpoint})
 	}
 	l.workers.scheduler.SetNetworkDown(now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > l.tip.getDownDelay())
-	if l.identity.Engine != engine.NameNone {
+	if engine.ComputesState(l.identity.Engine) {
 		l.workers.scheduler.SetTip(l.tip.latest.Ledger)
 	}
 	return nil
@@ -267,7 +267,7 @@ func (l *leader) updateSettings() {
 	}
 	node := &l.nodeSettings
 	settings := &protocol.Settings{
-		Identity: l.identity, Replicas: node.Replicas, Mirrors: l.selectMirrors(listMirrors(node)), NetworkURLs: node.NetworkURLs,
+		Identity: l.identity, Replicas: node.Replicas, Mirrors: l.selectMirrors(listMirrors(node)), MetaSources: listMetaSources(node), NetworkURLs: node.NetworkURLs,
 		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough,
 	}
 	fetcherCount := max(1, len(l.workers.sessions))
@@ -276,6 +276,9 @@ func (l *leader) updateSettings() {
 	}
 	for i := range settings.Mirrors {
 		settings.Mirrors[i].MaxMbitPerSecond /= float64(fetcherCount)
+	}
+	for i := range settings.MetaSources {
+		settings.MetaSources[i].MaxMbitPerSecond /= float64(max(1, len(l.workers.sessions)))
 	}
 	if l.distribute(settings, l.prefix.table.ListStores()) {
 		l.stores.wakeSessions()
@@ -286,7 +289,7 @@ func (l *leader) updateSettings() {
 // getTarget returns the ledger that the node is syncing to.
 func (l *leader) getTarget() chain.Sequence {
 	target := max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)
-	if l.identity.Engine == engine.NameNone {
+	if !engine.ComputesState(l.identity.Engine) {
 		target = target.LastCheckpoint()
 	}
 	return max(target, l.reported.Ledger)

@@ -48,6 +48,7 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 			total = &mirrorTotal{}
 			u.totals[stats.URL] = total
 		}
+		total.Kind = stats.Kind
 		total.Requests += stats.Requests - last.Requests
 		total.BytesFetched += stats.BytesFetched - last.BytesFetched
 		total.FilesVerified += stats.FilesVerified - last.FilesVerified

@@ -128,7 +128,7 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []chai
 // stands. Otherwise neither is trusted, and the range is replayed again.
 func (p *prefix) resolveConflict(now time.Time, source string, ledgers chain.Range) {
 	p.clones.RejectRange(ledgers)
-	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept", ledgers)
+	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. Meta sources can differ in what no hash covers", ledgers)
 	if ledgers.First > p.getStitchedLedger() {
 		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)
 		p.table.DeleteSegment(ledgers)

@@ -21,7 +21,9 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 	if options.ReplacesSettings || stored.Revision == 0 {
 		applyValues(&merged, options.getValues())
 		merged.Mirrors, merged.NetworkURLs, merged.RemovedNetworkURLs = options.Mirrors, options.NetworkURLs, nil
+		merged.MetaSources = nil
 	}
+	merged.MetaSources = mergeMetaSources(merged.MetaSources, options.MetaSources)
 	merged.Replicas = cmp.Or(merged.Replicas, min(2, max(options.Stores, memberCount)))
 	merged.TransientTimeout, merged.PublishGrace = cmp.Or(merged.TransientTimeout, DefaultTransientTimeout), cmp.Or(merged.PublishGrace, DefaultPublishGrace)
 	for _, config := range options.Mirrors {
@@ -77,6 +79,7 @@ func changeSettings(settings protocol.NodeSettings, request *protocol.AdminReque
 	switch {
 	case request.SetMirror != nil:
 		err = setMirror(&settings, *request.SetMirror)
+	case request.RemoveMirror != "" && removeMetaSource(&settings, request.RemoveMirror):
 	case request.RemoveMirror != "":
 		err = removeMirror(&settings, request.RemoveMirror)
 	case request.ChangeSettings != nil:

@@ -87,7 +87,9 @@ func (l *leader) buildStatus() *protocol.Status {
 		State: l.condition.state, Watermark: l.reported.Ledger, Target: target, TipAgeSeconds: l.getTipAge(now).Seconds(),
 		UnavailableRanges: l.prefix.listUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
-		Mirrors: l.mirrorUse.listStatus(mirrors), Workers: l.workers.listStatus(), Stores: l.stores.listStatus(),
+		Mirrors:    append(l.mirrorUse.listStatus(mirrors), l.mirrorUse.listMetaStatus(&l.nodeSettings)...),
+		Provenance: l.prefix.stitcher.ListProvenance(l.reported.Ledger, protocol.MaxStatusRanges),
+		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
 		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.machine.GetState().Record.Epoch,
 		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, l.options.Stores),
 		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
@@ -136,7 +138,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	if search := l.finder.getSearch(); search.err != nil && len(l.condition.listedBlocks) == 0 {
 		add(search.party, search.since, search.err.Error())
 	}
-	if isClosed(l.survey.done) && l.survey.unsupported != nil {
+	if isClosed(l.survey.done) && l.survey.unsupported != nil && len(listMetaSources(&l.nodeSettings)) == 0 {
 		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())
 	}
 	switch doubt := l.tip.describeDoubt(now); {

@@ -153,7 +153,7 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 		operations += float64(sample.FeePool-previousFeePool) / float64(max(sample.BaseFee, 1))
 		previousFeePool = sample.FeePool
 		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: operations})
-		if s.options.Engine != engine.NameNone && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
+		if engine.ComputesState(s.options.Engine) && len(s.options.MetaSources) == 0 && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
 			// The upgrade may be in any ledger since the previous sample.
 			s.unsupported = fmt.Errorf("the sync will stop at or before ledger %d: %w", sample.Sequence-1,
 				&engine.UnsupportedError{Ledger: sample.Sequence, Feature: fmt.Sprintf("protocol %d", sample.Version)})

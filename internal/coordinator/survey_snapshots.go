@@ -27,7 +27,7 @@ const (
 // sampleSnapshots returns the sizes of some snapshots of ledgers 1 to last. It
 // waits for the others half as long as half of them took.
 func (s *surveyor) sampleSnapshots(ctx context.Context, estimate scheduler.Estimate, last chain.Sequence) []scheduler.SnapshotSample {
-	if s.options.Engine == engine.NameNone || estimate.GetWorkThrough(last) < minSizedWork {
+	if !engine.ComputesState(s.options.Engine) || estimate.GetWorkThrough(last) < minSizedWork {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)

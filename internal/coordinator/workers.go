@@ -47,7 +47,7 @@ type workerSession struct {
 func newWorkerSet(h *hub, anchors *trust.Anchors, expectedCount int) *workerSet {
 	return &workerSet{hub: h, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
 		SegmentSize: h.identity.SegmentSize, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
-		WholeCheckpoints: h.identity.Engine == engine.NameNone, Anchors: anchors,
+		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: anchors,
 	})}
 }
 

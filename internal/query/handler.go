@@ -185,7 +185,7 @@ func (h *Handler) getNetworkID() (chain.Hash, error) {
 // requireMeta refuses a query that the node's engine cannot answer.
 func (h *Handler) requireMeta(query string) error {
 	identity, err := h.backend.GetIdentity()
-	if err == nil && identity.Engine == engine.NameNone {
+	if err == nil && !engine.GetCapabilities(identity.Engine).Has(chain.CapabilityMeta) {
 		return newArgumentError("%s needs ledger meta, which a node synced with --engine none does not have", query)
 	}
 	return err

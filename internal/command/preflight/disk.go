@@ -32,7 +32,7 @@ func (o *Options) checkDiskSpace(ctx context.Context, target chain.Sequence) {
 		return
 	}
 	expansion := uint64(replayExpansion)
-	if o.Engine == engine.NameNone {
+	if !engine.ComputesState(o.Engine) {
 		expansion = noneExpansion
 	}
 	neededBytes := uint64(o.Replicas) * (uint64(target-o.Watermark)*storedBytesPerLedger + expansion*o.estimateTransactionBytes(ctx, target))

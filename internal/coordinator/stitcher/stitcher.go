@@ -25,8 +25,9 @@ type Stitcher struct {
 	size        chain.SegmentSize
 	checkAnchor func(chain.Anchor) error
 
-	receipts         []*chain.Receipt // one for each completed aligned range
-	digests          []chain.Hash     // content digest at each stitched checkpoint
+	receipts         []*chain.Receipt   // one for each completed aligned range
+	digests          []chain.Hash       // content digest at each stitched checkpoint
+	provenance       []chain.Provenance // up to the watermark
 	watermark        chain.Watermark
 	transactionCount uint64 // in receipts
 	tailTransactions uint64 // after receipts
@@ -75,6 +76,7 @@ func (s *Stitcher) Extend(path ...*chain.Receipt) error {
 		return err
 	}
 	s.digests = append(s.digests, digests...)
+	s.extendProvenance(&joined)
 	s.watermark = chain.Watermark{Ledger: joined.Range.Last, Boundary: joined.End, ContentDigest: contentDigest, CloseTime: joined.CloseTime}
 	s.tailTransactions = joined.TransactionCount
 	if joined.Range == aligned {
@@ -118,6 +120,9 @@ func appendReceipt(joined, next *chain.Receipt) {
 	joined.CheckpointDigests = append(joined.CheckpointDigests, next.CheckpointDigests...)
 	joined.Range.Last, joined.End, joined.CloseTime = next.Range.Last, next.End, next.CloseTime
 	joined.TransactionCount += next.TransactionCount
+	for _, run := range next.Provenance {
+		joined.Provenance = chain.AppendProvenance(joined.Provenance, run)
+	}
 }
 
 // computeDigests returns the content digests of the checkpoints that joined

@@ -14,6 +14,8 @@ type NodeSettings struct {
 	NetworkURLs []string
 	// Mirrors holds the configured mirrors, and SetMirrors and RemovedMirrors the changes made by commands.
 	Mirrors, SetMirrors []MirrorConfig
+	// MetaSources holds the configured meta sources. RemovedMirrors applies to them too.
+	MetaSources []MirrorConfig `json:",omitempty"`
 	// RemovedMirrors and RemovedNetworkURLs keep a configuration from adding these sources again.
 	RemovedMirrors, RemovedNetworkURLs []string
 }

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"slices"
+
+	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/wire/protocol"
+)
+
+// mergeMetaSources returns stored with each of configured added, or replacing the source with its URL.
+func mergeMetaSources(stored, configured []protocol.MirrorConfig) []protocol.MirrorConfig {
+	merged := slices.Clone(stored)
+	for _, config := range configured {
+		if index := findMirror(merged, config.URL); index >= 0 {
+			merged[index] = config
+		} else {
+			merged = append(merged, config)
+		}
+	}
+	return merged
+}
+
+// listMetaSources returns the meta sources that no command has removed.
+func listMetaSources(settings *protocol.NodeSettings) []protocol.MirrorConfig {
+	return slices.DeleteFunc(slices.Clone(settings.MetaSources), func(config protocol.MirrorConfig) bool {
+		return slices.Contains(settings.RemovedMirrors, datalake.GetName(config.URL))
+	})
+}
+
+// removeMetaSource reports whether url, which may be the name in status, is a meta source. If so it removes it.
+func removeMetaSource(settings *protocol.NodeSettings, url string) bool {
+	name := datalake.GetName(url)
+	isKnown := slices.ContainsFunc(settings.MetaSources, func(config protocol.MirrorConfig) bool { return datalake.GetName(config.URL) == name })
+	if isKnown {
+		settings.RemovedMirrors = append(withoutName(settings.RemovedMirrors, name), name)
+	}
+	return isKnown
+}
+
+// listMetaStatus returns the use of the meta sources, which status lists after the mirrors.
+func (u *mirrorUse) listMetaStatus(settings *protocol.NodeSettings) []protocol.MirrorStatus {
+	sources := listMetaSources(settings)
+	for index := range sources {
+		sources[index].URL = datalake.GetName(sources[index].URL)
+	}
+	list := u.listStatus(sources)
+	for index := range list {
+		list[index].Kind = protocol.KindMetaSource
+	}
+	return list
+}
