@@ -15,7 +15,6 @@ import (
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/source/trust"
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -84,11 +83,6 @@ func (s *surveyor) fetchHeaders(ctx context.Context, checkpoint chain.Sequence, 
 	return ledgers, mirrorURL, request.Anchor != nil, err
 }
 
-type headerSample struct {
-	archive.Header
-	hash chain.Hash
-}
-
 func (s *surveyor) sampleHeaders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -128,9 +122,7 @@ func (s *surveyor) fetchSamples(ctx context.Context, checkpoints []chain.Sequenc
 		go func() {
 			var sample *headerSample
 			if ledgers, _, _, err := s.fetchHeaders(ctx, checkpoint, nil); err == nil {
-				if header, err := archive.ParseHeader(ledgers[len(ledgers)-1].Header); err == nil {
-					sample = &headerSample{Header: header, hash: ledgers[len(ledgers)-1].Hash}
-				}
+				sample = newHeaderSample(ledgers)
 			}
 			results <- sample
 		}()
@@ -146,13 +138,7 @@ func (s *surveyor) fetchSamples(ctx context.Context, checkpoints []chain.Sequenc
 
 func (s *surveyor) applySamples(samples []*headerSample) {
 	slices.SortFunc(samples, func(a, b *headerSample) int { return int(a.Sequence) - int(b.Sequence) })
-	var load []scheduler.LoadSample
-	var operations float64
-	var previousFeePool int64
 	for _, sample := range samples {
-		operations += float64(sample.FeePool-previousFeePool) / float64(max(sample.BaseFee, 1))
-		previousFeePool = sample.FeePool
-		load = append(load, scheduler.LoadSample{Ledger: sample.Sequence, Operations: operations})
 		if engine.ComputesState(s.options.Engine) && len(s.options.MetaSources) == 0 && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
 			// The upgrade may be in any ledger since the previous sample.
 			s.unsupported = fmt.Errorf("the sync will stop at or before ledger %d: %w", sample.Sequence-1,
@@ -160,7 +146,7 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 			slog.Error("the chain cannot be replayed", "error", s.unsupported)
 		}
 	}
-	s.samples, s.estimate = samples, scheduler.NewEstimate(load)
+	s.samples, s.estimate = samples, scheduler.NewEstimate(listLoadSamples(samples))
 }
 
 // findVerifiedCheckpoint returns the highest sample that anchors prove, or 0. After a
