@@ -20,9 +20,18 @@ import (
 // change an entry or its file: every later release must open them all.
 var storedNodes = []struct {
 	file, trustedHash, contentDigest, transactionHash string
+	// leaseCount is the counter in the stored catalog, which opening the node must not raise.
+	leaseCount int
 }{
 	{
 		file:            "node-format-1.zip",
+		trustedHash:     "703:4590fe755ceb80d2ccb4e57b314ad11991d5d0e235905930e09a4df7f0ae4a67",
+		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
+		transactionHash: "d9c7006adc1619ef85c549f5702c2bea6a0afff1ebf122c8949df9debf7c9b78",
+	},
+	{
+		file:            "node-format-2.zip",
+		leaseCount:      1,
 		trustedHash:     "703:4590fe755ceb80d2ccb4e57b314ad11991d5d0e235905930e09a4df7f0ae4a67",
 		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
 		transactionHash: "d9c7006adc1619ef85c549f5702c2bea6a0afff1ebf122c8949df9debf7c9b78",
@@ -62,7 +71,7 @@ func TestStoredNodesOpenWithTheSameDigest(t *testing.T) {
 		if err := running.Process.Signal(os.Interrupt); err != nil {
 			t.Fatal(err)
 		}
-		running.requireExit(t, exitSuccess, " 0 granted")
+		running.requireExit(t, exitSuccess, fmt.Sprintf(" %d granted", stored.leaseCount))
 	}
 }
 

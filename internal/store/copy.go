@@ -40,9 +40,12 @@ func (s *server) startCopy(segments *segmentstore.Store, request protocol.CopyRe
 			if segments.Holds(request.Range) || s.ctx.Err() != nil {
 				return
 			}
-			err := s.client.FetchSegment(s.ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
-				return s.putSegment(segments, originCopy, content, sizeBytes)
-			})
+			err := s.copyObjects(s.ctx, segments, source.Address, request.Range)
+			if err == nil {
+				err = s.client.FetchSegment(s.ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
+					return s.putSegment(segments, originCopy, content, sizeBytes)
+				})
+			}
 			if err == nil || errors.Is(err, storeclient.ErrDiskFull) {
 				return
 			}

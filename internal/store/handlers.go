@@ -33,10 +33,14 @@ func (s *server) newHandler() http.Handler {
 		queries.ServeHTTP(response, request)
 	})
 	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"PUT " + storeclient.SegmentsPath:                     s.admitUpload(s.handleUpload),
-		"GET " + storeclient.SegmentsPath + "/{first}/{last}": s.handleSegment,
-		"GET " + storeclient.BucketsPath + "/{hash}":          s.handleBucket,
-		"GET " + storeclient.StatesPath + "/{checkpoint}":     s.handleState,
+		"PUT " + storeclient.SegmentsPath:                                                    s.admitUpload(s.handleUpload),
+		"GET " + storeclient.SegmentsPath + "/{first}/{last}":                                s.handleSegment,
+		"GET " + storeclient.SegmentsPath + "/{first}/{last}" + storeclient.ObjectListSuffix: s.handleObjectList,
+		"PUT " + storeclient.ObjectsPath + "/{id}":                                           s.admitUpload(s.handleObjectUpload),
+		"GET " + storeclient.ObjectsPath + "/{id}":                                           s.handleObject,
+		"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter:            s.handleObjectOffset,
+		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
+		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			if err := handle(response, request); err != nil {
@@ -78,6 +82,11 @@ func (s *server) putSegment(segments *segmentstore.Store, origin string, content
 	start := time.Now()
 	err := segments.Put(content, sizeBytes)
 	s.metrics.recordPut(origin, sizeBytes, time.Since(start), err)
+	return s.handlePutError(err)
+}
+
+// handlePutError reports a conflict or a full disk, and returns err.
+func (s *server) handlePutError(err error) error {
 	if conflict, isConflict := errors.AsType[*segmentstore.ConflictError](err); isConflict {
 		s.logger.Error("segment refused", "error", err)
 		s.problems.addConflict(conflict.Range)
@@ -97,16 +106,27 @@ func parseSequence(text string) (chain.Sequence, error) {
 	return chain.Sequence(value), nil
 }
 
-func (s *server) handleSegment(response http.ResponseWriter, request *http.Request) error {
+func (s *server) parseSegmentRequest(request *http.Request) (*segmentstore.Store, chain.Range, error) {
 	first, firstError := parseSequence(request.PathValue("first"))
 	last, lastError := parseSequence(request.PathValue("last"))
 	segments, err := s.waitForSegments(request.Context())
-	if err := errors.Join(firstError, lastError, err); err != nil {
+	return segments, chain.Range{First: first, Last: last}, errors.Join(firstError, lastError, err)
+}
+
+func (s *server) handleSegment(response http.ResponseWriter, request *http.Request) error {
+	segments, ledgers, err := s.parseSegmentRequest(request)
+	if err != nil {
 		return err
 	}
-	ledgers := chain.Range{First: first, Last: last}
+	return sendBulkFile(response, request, "segment "+ledgers.String(), func(output io.Writer, start func(int64)) error {
+		return segments.WriteSegment(ledgers, output, start)
+	})
+}
+
+// sendBulkFile responds with what write produces after it has called start with the size.
+func sendBulkFile(response http.ResponseWriter, request *http.Request, name string, write func(output io.Writer, start func(sizeBytes int64)) error) error {
 	var isStarted bool
-	err = segments.WriteSegment(ledgers, newDownloadResponse(response, request), func(sizeBytes int64) {
+	err := write(newDownloadResponse(response, request), func(sizeBytes int64) {
 		isStarted = true
 		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
 	})
@@ -116,7 +136,7 @@ func (s *server) handleSegment(response http.ResponseWriter, request *http.Reque
 	case isStarted:
 		panic(http.ErrAbortHandler)
 	default:
-		return fmt.Errorf("segment %s is %w: %w", ledgers, storeclient.ErrNotFound, err)
+		return fmt.Errorf("%s is %w: %w", name, storeclient.ErrNotFound, err)
 	}
 }
 
@@ -209,11 +229,14 @@ func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.R
 }
 
 func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {
+	keepAlive := startKeepAlive(response, func() bool { return true }) // Each read of a derivation is bounded.
 	file, err := s.reader.OpenSegmentFile(request.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, checkpoint)
-	if err == nil {
-		serveBucket(response, request, fmt.Sprint("segment-", file.SizeBytes), file)
+	if keepAlive.stop(); err != nil {
+		// Every store would fail alike, so the worker asks the mirrors.
+		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
 	}
-	return err
+	serveBucket(response, request, fmt.Sprint("segment-", file.SizeBytes), file)
+	return nil
 }
 
 func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {

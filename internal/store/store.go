@@ -206,7 +206,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	})
 	s.reader = reader.New(reader.Options{
 		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,
-		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub,
+		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory,
 	})
 	// These let the store serve stitched data before it reaches a leader.
 	state := s.record.GetState()
@@ -232,6 +232,9 @@ func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Opti
 }
 
 func (s *server) openSegments(identity protocol.Identity) error {
+	if err := statefile.UpgradeIdentity(s.options.FS, s.options.Directory); err != nil {
+		return err
+	}
 	segments, err := segmentstore.Open(s.getSegmentOptions(identity))
 	if err != nil {
 		return err

@@ -244,7 +244,7 @@ func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
 		}
 		requireNoError(t, os.RemoveAll(identityPath))
 	}
-	requireNoError(t, os.WriteFile(identityPath, []byte(`{"format_version": 2, "engine": {}}`), 0o600))
+	requireNoError(t, os.WriteFile(identityPath, []byte(`{"format_version": 3, "engine": {}}`), 0o600))
 	requireError(t, runRefused(), statefile.ErrUnknownVersion)
 }
 

@@ -72,7 +72,11 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	var content bytes.Buffer
-	info, _, err := segment.CopyValidated(&content, request.Body)
+	_, file, err := segment.SplitUpload(request.Body)
+	var info segment.Info
+	if err == nil {
+		info, _, err = segment.CopyValidated(&content, file)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err = cmp.Or(err, s.refusal); err != nil {

@@ -5,5 +5,11 @@ import "context"
 // sendSegment makes one attempt to store content on the store at address. It
 // passes onGranted, which is idempotent, to each upload of storeclient.
 func (l *lease) sendSegment(ctx context.Context, address string, content *spool, onGranted func()) error {
-	return l.worker.storeClient.UploadSegment(ctx, address, content, content.sizeBytes, onGranted)
+	for id, object := range content.objects {
+		if err := l.worker.storeClient.UploadObject(ctx, address, id.String(), object, object.sizeBytes, onGranted); err != nil {
+			return err
+		}
+	}
+	upload := prefixedSpool{content}
+	return l.worker.storeClient.UploadSegment(ctx, address, upload, upload.getSizeBytes(), onGranted)
 }

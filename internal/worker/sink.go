@@ -5,68 +5,142 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 )
 
-// maxQueuedBatches bounds the queue of small batches; a byteBudget bounds that of large ones.
-const maxQueuedBatches = 16
+// These bound the queue of small batches; a byteBudget bounds that of large ones. A follower
+// keeps closing ledgers while a large bucket of its full segment is compressed.
+const (
+	maxQueuedBatches         = 16
+	maxQueuedFollowerBatches = 1024
+)
 
 // minConcurrentBatchBytes is the size from which a batch always has several goroutines.
 const minConcurrentBatchBytes = 4 << 20
 
-// queuedBatch is a batch on its way to the segment writer.
+// queuedBatch is a batch on its way to the writer of full segments.
 type queuedBatch struct {
 	chain.Batch
-	// tip is the newest ledger that the follower knows of, or 0 in a chunk.
-	tip           chain.Sequence
-	reservedBytes int64
+	start chain.Boundary // before its first ledger
+	// isInShortSegments is true if the stores get the batch in a short segment too.
+	isInShortSegments bool
+	reservedBytes     int64
 }
 
 // openSegment is a segment that is being written.
 type openSegment struct {
+	first  chain.Sequence
 	writer *segment.Writer
 	spool  *spool
 }
 
-// segmentSink turns the batches of one lease into segments and uploads them,
-// on its own goroutine. A failure aborts the lease.
+// segmentSink turns the batches of one lease into segments and uploads them. Full segments
+// are written on a goroutine of their own, so that no short one waits for them. A failure aborts the lease.
 type segmentSink struct {
 	lease   *lease
 	budget  *byteBudget
 	batches chan queuedBatch
 	done    chan struct{}
+	// uploads advances the lease. The goroutine uses it only while it counts in unwrittenBatches.
+	uploads          *uploadQueue
+	unwrittenBatches sync.WaitGroup
 
-	// The remaining fields belong to the goroutine.
-	uploads  *uploadQueue
-	boundary chain.Boundary // after the last written ledger
-	earlier  []chain.Ledger // the written ledgers of the unfinished checkpoint, if isAtTip
-	// full starts at the aligned start. short starts after the last uploaded ledger.
-	full, short *openSegment
+	// These belong to the caller of addBatch.
+	boundary chain.Boundary // after the last added ledger
+	short    *openSegment   // starts after the last uploaded ledger
 	// isAtTip is true if the present aligned range is also uploaded in short segments.
-	isAtTip bool
+	isAtTip       bool
+	earlier       []chain.Ledger // the ledgers of the unfinished checkpoint without their meta, if isAtTip
+	runningDigest chain.Hash     // after the last finished short segment
+
+	// These belong to the goroutine.
+	full         *openSegment // starts at the aligned start
+	replacements *uploadQueue // of the full segments that replace short ones
 }
 
 // startSink starts a sink whose first ledger starts an aligned range and follows start.
 func startSink(l *lease, budget *byteBudget, start chain.Boundary) *segmentSink {
-	s := &segmentSink{
-		lease: l, budget: budget, boundary: start, uploads: newUploadQueue(l),
-		batches: make(chan queuedBatch, maxQueuedBatches), done: make(chan struct{}),
+	queueLength := maxQueuedBatches
+	if l.Kind.IsOpenEnded() {
+		queueLength = maxQueuedFollowerBatches
 	}
+	s := &segmentSink{
+		lease: l, budget: budget, boundary: start, uploads: newUploadQueue(l), replacements: newUploadQueue(l),
+		batches: make(chan queuedBatch, queueLength), done: make(chan struct{}),
+	}
+	s.replacements.isReplacement = true
 	go s.writeBatches()
 	return s
 }
 
-// addBatch takes ownership of a batch that is not empty. It waits while the writer is behind.
+// addBatch takes ownership of a batch that is not empty. tip is the newest ledger that
+// a follower knows of, or 0 in a chunk. It waits while the writer is behind.
 func (s *segmentSink) addBatch(batch chain.Batch, tip chain.Sequence) {
-	s.batches <- queuedBatch{Batch: batch, tip: tip, reservedBytes: s.budget.reserveBytes(s.lease.ctx, countBytes(batch.Ledgers))}
+	first, last := batch.Ledgers[0].Sequence, &batch.Ledgers[len(batch.Ledgers)-1]
+	segmentSize := s.lease.node.identity.SegmentSize
+	aligned := segmentSize.Range(segmentSize.Index(first))
+	if first == aligned.First {
+		s.isAtTip = tip != 0 && tip < aligned.Last
+	}
+	if s.short != nil && s.short.first == aligned.First && last.Sequence == aligned.Last { // It would be the full segment.
+		s.short.spool.release()
+		s.short, s.isAtTip = nil, false
+	}
+	if s.isAtTip && s.lease.ctx.Err() == nil {
+		s.abortOnError(s.appendShort(batch, last.Sequence >= min(tip, aligned.Last)))
+	}
+	if !s.isAtTip || last.Sequence.IsCheckpoint() {
+		s.earlier, s.runningDigest = nil, chain.Hash{}
+	}
+	if !s.isAtTip {
+		s.unwrittenBatches.Add(1)
+	}
+	s.batches <- queuedBatch{Batch: batch, start: s.boundary, isInShortSegments: s.isAtTip, reservedBytes: s.budget.reserveBytes(s.lease.ctx, countBytes(batch.Ledgers))}
+	s.boundary = chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
+}
+
+func (s *segmentSink) appendShort(batch chain.Batch, isLast bool) error {
+	s.unwrittenBatches.Wait()
+	options := segment.WriterOptions{Start: s.boundary, Earlier: slices.Clip(s.earlier), PreviousDigest: s.runningDigest, IsTemporary: true}
+	if err := s.appendBatch(&s.short, batch, options); err != nil {
+		return err
+	}
+	for _, ledger := range batch.Ledgers {
+		ledger.Meta = nil
+		s.earlier = append(s.earlier, ledger)
+	}
+	if !isLast {
+		return nil
+	}
+	receipt, err := s.finishSegment(&s.short, s.uploads)
+	if err == nil {
+		s.runningDigest = receipt.CheckpointDigests[len(receipt.CheckpointDigests)-1]
+	}
+	return err
 }
 
 // finish returns once every added ledger is on a store, or the lease is aborted.
 func (s *segmentSink) finish() {
+	s.finishOrDiscard(&s.short, true)
 	close(s.batches)
 	<-s.done
+	s.finishOrDiscard(&s.full, !s.isAtTip)
+	s.uploads.waitForUploads()
+	s.replacements.waitForUploads()
+}
+
+// finishOrDiscard ends *target, which may be nil, before the end of its aligned range.
+func (s *segmentSink) finishOrDiscard(target **openSegment, isNeeded bool) {
+	if *target != nil && isNeeded && s.lease.ctx.Err() == nil {
+		_, err := s.finishSegment(target, s.uploads)
+		s.abortOnError(err)
+	}
+	if *target != nil {
+		(*target).spool.release()
+	}
 }
 
 func countBytes(ledgers []chain.Ledger) int64 {
@@ -82,24 +156,14 @@ func (s *segmentSink) writeBatches() {
 	defer close(s.done)
 	for batch := range s.batches {
 		if s.lease.ctx.Err() == nil {
-			s.abortOnError(s.writeBatch(batch))
+			s.abortOnError(s.appendFull(batch))
 		}
 		batch.Snapshot.Release()
 		s.budget.releaseBytes(batch.reservedBytes)
-	}
-	if s.lease.ctx.Err() == nil {
-		if s.isAtTip {
-			s.abortOnError(s.finishSegment(&s.short))
-		} else {
-			s.abortOnError(s.finishSegment(&s.full))
+		if !batch.isInShortSegments {
+			s.unwrittenBatches.Done()
 		}
 	}
-	for _, abandoned := range []*openSegment{s.full, s.short} {
-		if abandoned != nil {
-			abandoned.spool.release()
-		}
-	}
-	s.uploads.waitForUploads()
 }
 
 func (s *segmentSink) abortOnError(err error) {
@@ -108,52 +172,35 @@ func (s *segmentSink) abortOnError(err error) {
 	}
 }
 
-func (s *segmentSink) writeBatch(batch queuedBatch) error {
-	segmentSize := s.lease.node.identity.SegmentSize
-	last := &batch.Ledgers[len(batch.Ledgers)-1]
-	alignedEnd := segmentSize.Range(segmentSize.Index(last.Sequence)).Last
-	if s.full == nil {
-		s.isAtTip = batch.tip != 0 && batch.tip < alignedEnd
-	}
-	// The short segment goes first, because queries wait for it.
-	if s.isAtTip {
-		isLast := last.Sequence >= min(batch.tip, alignedEnd)
-		if err := s.appendBatch(&s.short, batch.Batch, isLast); err != nil {
-			return err
-		}
-	}
-	if err := s.appendBatch(&s.full, batch.Batch, last.Sequence == alignedEnd); err != nil {
+func (s *segmentSink) appendFull(batch queuedBatch) error {
+	segmentSize, last := s.lease.node.identity.SegmentSize, batch.Ledgers[len(batch.Ledgers)-1].Sequence
+	err := s.appendBatch(&s.full, batch.Batch, segment.WriterOptions{Start: batch.start})
+	if err != nil || last != segmentSize.Range(segmentSize.Index(last)).Last {
 		return err
 	}
-	s.boundary = chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
-	if last.Sequence.IsCheckpoint() || !s.isAtTip {
-		s.earlier = nil
-	} else {
-		s.earlier = append(s.earlier, batch.Ledgers...)
+	uploads := s.uploads
+	if batch.isInShortSegments {
+		uploads = s.replacements
 	}
-	return nil
+	_, err = s.finishSegment(&s.full, uploads)
+	return err
 }
 
-// appendBatch appends to *target, which it opens if it is nil and finishes if isLast.
-func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, isLast bool) error {
-	l := s.lease
-	if *target == nil {
+// appendBatch appends to *target. If that is nil, it opens it with options, which it completes.
+func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, options segment.WriterOptions) error {
+	if l := s.lease; *target == nil {
 		content := l.worker.spooler.newSpool(l.ctx)
-		writer, err := segment.NewWriter(activityWriter{content, l}, segment.WriterOptions{
-			Engine: l.node.identity.Engine, NetworkID: l.node.networkID, First: batch.Ledgers[0].Sequence,
-			Start: s.boundary, Earlier: slices.Clip(s.earlier),
-		})
+		options.Engine, options.NetworkID, options.First = l.node.identity.Engine, l.node.networkID, batch.Ledgers[0].Sequence
+		options.CreateObject = func(id segment.ObjectID) (io.Writer, error) { return activityWriter{content.addObject(id), l}, nil }
+		writer, err := segment.NewWriter(activityWriter{content, l}, options)
 		if err != nil {
 			content.release()
 			return err
 		}
-		*target = &openSegment{writer: writer, spool: content}
+		*target = &openSegment{first: options.First, writer: writer, spool: content}
 	}
 	(*target).writer.SetConcurrency(s.chooseConcurrency(batch))
-	if err := (*target).writer.Append(batch); err != nil || !isLast {
-		return err
-	}
-	return s.finishSegment(target)
+	return (*target).writer.Append(batch)
 }
 
 // chooseConcurrency writes small batches on one goroutine while that keeps up with the engine. On a
@@ -165,18 +212,18 @@ func (s *segmentSink) chooseConcurrency(batch chain.Batch) int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// finishSegment starts the upload of *target, if it is open, and sets it to nil.
-func (s *segmentSink) finishSegment(target **openSegment) error {
-	if *target == nil {
-		return nil
+// finishSegment starts the upload of *target and sets it to nil.
+func (s *segmentSink) finishSegment(target **openSegment, uploads *uploadQueue) (chain.Receipt, error) {
+	finished := *target
+	receipt, err := finished.writer.Finish()
+	if err == nil {
+		finished.spool.prefix, err = finished.writer.GetUploadPrefix()
 	}
-	receipt, err := (*target).writer.Finish()
-	if err != nil {
-		return err
+	if err == nil {
+		*target = nil
+		uploads.startUpload(receipt.Range, finished.spool)
 	}
-	s.uploads.startUpload(receipt.Range, (*target).spool)
-	*target = nil
-	return nil
+	return receipt, err
 }
 
 // activityWriter counts each write as activity of a lease.

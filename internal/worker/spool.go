@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 )
 
@@ -37,7 +38,7 @@ type spoolBlock struct {
 	fileOffset int64
 }
 
-// spool is the bytes of one segment. It is written by one goroutine, and then read by any number.
+// spool is the bytes of one segment or object. It is written by one goroutine, and then read by any number.
 type spool struct {
 	*spooler
 	ctx       context.Context
@@ -45,10 +46,35 @@ type spool struct {
 	sizeBytes int64
 	file      vfs.File
 	fileBytes int64
+	// prefix precedes a segment in its upload.
+	prefix []byte
+	// objects holds the large buckets of a segment, which a store needs first.
+	objects map[segment.ObjectID]*spool
 }
 
 // newSpool returns an empty spool. ctx bounds the wait for disk space.
 func (s *spooler) newSpool(ctx context.Context) *spool { return &spool{spooler: s, ctx: ctx} }
+
+// addObject returns an empty spool for an object of the segment in s, which owns it.
+func (s *spool) addObject(id segment.ObjectID) *spool {
+	if s.objects == nil {
+		s.objects = map[segment.ObjectID]*spool{}
+	}
+	s.objects[id] = s.newSpool(s.ctx)
+	return s.objects[id]
+}
+
+// prefixedSpool is an io.ReaderAt of the prefix of a spool and then its content.
+type prefixedSpool struct{ *spool }
+
+func (s prefixedSpool) getSizeBytes() int64 { return int64(len(s.prefix)) + s.sizeBytes }
+
+func (s prefixedSpool) ReadAt(buffer []byte, offset int64) (int, error) {
+	prefixBytes := int64(len(s.prefix))
+	prefixCount := copy(buffer, s.prefix[min(offset, prefixBytes):])
+	count, err := s.spool.ReadAt(buffer[prefixCount:], max(offset-prefixBytes, 0))
+	return prefixCount + count, err
+}
 
 // Write waits while both the memory budget and the disk are full.
 func (s *spool) Write(content []byte) (int, error) {
@@ -119,27 +145,30 @@ func (s *spool) writeToFile(piece []byte, offset int64) error {
 }
 
 // ReadAt implements io.ReaderAt.
-func (s *spool) ReadAt(buffer []byte, position int64) (int, error) {
+func (s *spool) ReadAt(buffer []byte, spoolOffset int64) (int, error) {
 	count := 0
 	for count < len(buffer) {
-		if position >= s.sizeBytes {
+		if spoolOffset >= s.sizeBytes {
 			return count, io.EOF
 		}
-		block, offset := s.blocks[position/spoolBlockBytes], position%spoolBlockBytes
-		piece := buffer[count:][:min(int64(len(buffer)-count), spoolBlockBytes-offset, s.sizeBytes-position)]
+		block, offset := s.blocks[spoolOffset/spoolBlockBytes], spoolOffset%spoolBlockBytes
+		piece := buffer[count:][:min(int64(len(buffer)-count), spoolBlockBytes-offset, s.sizeBytes-spoolOffset)]
 		if block.memory != nil {
 			copy(piece, block.memory[offset:])
 		} else if readCount, err := s.file.ReadAt(piece, block.fileOffset+offset); readCount < len(piece) {
 			return count, fmt.Errorf("read a spooled segment in %s: %w", s.directory, err)
 		}
 		count += len(piece)
-		position += int64(len(piece))
+		spoolOffset += int64(len(piece))
 	}
 	return count, nil
 }
 
 // release frees the memory and the file.
 func (s *spool) release() {
+	for _, object := range s.objects {
+		object.release()
+	}
 	for _, block := range s.blocks {
 		if block.memory != nil {
 			blockPool.Put(block.memory)

@@ -31,6 +31,8 @@ var errNoWritableStore = errors.New("no store is writable")
 type uploadQueue struct {
 	lease  *lease
 	budget *byteBudget
+	// isReplacement is true if the segments replace uploaded ones, and so do not advance the lease.
+	isReplacement bool
 	// previousDone is closed once every segment started so far has succeeded or failed.
 	previousDone chan struct{}
 }
@@ -63,7 +65,7 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 		content.release()
 		q.budget.releaseBytes(reservedBytes) // before the wait, so that one slow upload does not stop the replay
 		<-previousDone
-		if l.ctx.Err() == nil {
+		if l.ctx.Err() == nil && !q.isReplacement {
 			l.uploaded.Store(uint32(ledgers.Last))
 		}
 	}()

@@ -99,8 +99,8 @@ func (d *Directory) readLayout() error {
 	if err := json.Unmarshal(content, &d.Layout); err != nil {
 		return fmt.Errorf("parse %s: %w", layoutFileName, err)
 	}
-	if d.Layout.FormatVersion != protocol.FormatVersion {
-		return fmt.Errorf("format version is %d, but this binary reads version %d", d.Layout.FormatVersion, protocol.FormatVersion)
+	if d.Layout.FormatVersion < 1 || d.Layout.FormatVersion > protocol.FormatVersion {
+		return fmt.Errorf("format version is %d, but this binary reads versions 1 to %d", d.Layout.FormatVersion, protocol.FormatVersion)
 	}
 	return nil
 }

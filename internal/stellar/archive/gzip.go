@@ -63,8 +63,13 @@ func (c *Compressor) Close() error {
 }
 
 // WriteBucketFile writes the compressed file of a bucket, such as a [chain.Bucket].
+// Content of more than [MaxSerialBucketBytes] must have its SizeBytes method.
 func WriteBucketFile(destination io.Writer, content io.WriterTo) error {
-	compressor := NewCompressor(destination)
+	var sizeBytes int64
+	if bucket, hasSize := content.(interface{ SizeBytes() int64 }); hasSize {
+		sizeBytes = bucket.SizeBytes()
+	}
+	compressor := NewBucketCompressor(destination, sizeBytes)
 	_, err := content.WriteTo(compressor)
 	if closeErr := compressor.Close(); err == nil {
 		err = closeErr

@@ -1,6 +1,9 @@
 package index
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // errNewerRules reports an intact run of a later release, whose keys this one may not be able to decode.
 var errNewerRules = errors.New("index run has newer key rules")
@@ -13,3 +16,9 @@ func (k Key) HasStableRules() bool {
 }
 
 func (r *runReader) isOutdated() bool { return r.rulesVersion != KeyRulesVersion }
+
+// IsCurrentRun reports whether runBytes is a run under the present key rules.
+func IsCurrentRun(runBytes []byte) bool {
+	reader, _, err := openRun(bytes.NewReader(runBytes), int64(len(runBytes)))
+	return err == nil && !reader.isOutdated()
+}

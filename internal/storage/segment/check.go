@@ -17,7 +17,8 @@ import (
 // set, result set, bucket list and bucket hashes, the archive files, running
 // digests and the receipt. A mismatch matches ErrCorrupt.
 //
-// It cannot see beyond the segment. The caller compares the receipt with its
+// It cannot see beyond the segment file: an object needs CheckObject, and a merge of
+// earlier buckets is proven when it is derived. The caller compares the receipt with its
 // neighbors and with a trusted hash.
 func (r *Reader) CheckContent(ctx context.Context) error {
 	if err := r.checkContent(ctx); err != nil {
@@ -34,6 +35,8 @@ type contentChecker struct {
 
 	receipt       chain.Receipt
 	runningDigest chain.Hash
+	spans         spanTracker
+	version       uint32         // the protocol of the newest ledger
 	state         *archive.State // of the previous checkpoint, if that ends in the segment
 }
 
@@ -92,6 +95,11 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	if !bytes.Equal(transactions, ledger.Transactions) || !bytes.Equal(results, ledger.Results) {
 		return errors.New("transactions or results are not in canonical form")
 	}
+	if ledger.Meta == nil && c.reader.info.Capabilities.Has(chain.CapabilityMeta) {
+		return errors.New("meta is absent although the segment states that it has meta")
+	}
+	c.spans.addLedger(ledger, ledger.Meta != nil)
+	c.version = header.Version
 	c.runningDigest = chain.ComputeRunningDigest(c.runningDigest, ledger)
 	if actual := (Summary{RunningDigest: c.runningDigest, CloseTime: header.CloseTime}); actual != stored {
 		return fmt.Errorf("running digest and close time: stored %v, recomputed %v", stored, actual)
@@ -109,7 +117,7 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 	count := 0
 	for count < len(c.files) && c.files[count].checkpoint == last.Sequence {
-		if c.files[count].kind != min(fileKind(count), kindBucket) {
+		if min(c.files[count].kind, kindBucket) != min(fileKind(count), kindBucket) {
 			return newCorruptionError("unexpected file %s", c.files[count].getFile().Path())
 		}
 		count++
@@ -124,7 +132,10 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 	var ledgers []chain.Ledger
 	var buckets []chain.Hash
 	for i := int(kindHeaders); i < len(files); i++ {
-		if files[i].isDerived() {
+		if files[i].kind >= kindBucket {
+			buckets = append(buckets, files[i].hash)
+		}
+		if files[i].isDerived() || files[i].kind > kindBucket {
 			continue
 		}
 		err := c.decodeFile(&files[i], func(content io.Reader) (err error) {
@@ -136,7 +147,6 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 			case kindResults:
 				err = archive.ReadResults(content, ledgers)
 			case kindBucket:
-				buckets = append(buckets, files[i].hash)
 				_, err = io.Copy(io.Discard, archive.NewBucketReader(content, files[i].hash))
 			}
 			return err
@@ -145,7 +155,37 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 			return err
 		}
 	}
-	return c.checkState(&files[kindState], last, buckets)
+	if err := c.checkState(&files[kindState], last, buckets); err != nil {
+		return err
+	}
+	for i := int(kindBucket); i < len(files); i++ {
+		if err := c.checkDerivation(&files[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDerivation checks a bucket of c.state that is not stored.
+func (c *contentChecker) checkDerivation(row *fileRow) error {
+	const minProtocolWithoutShadows = 12
+	switch row.kind {
+	case kindLedgerBucket:
+		source := c.spans.findSpan(c.state, row.hash)
+		if source.ledgers != row.getLedgers() {
+			return newCorruptionError("%s is derived from ledgers %s, expected %s", row.getFile().Path(), row.getLedgers(), source.ledgers)
+		}
+		content, err := source.getContent()
+		if err != nil {
+			return newCorruptionError("%s: %w", row.getFile().Path(), err)
+		}
+		return checkLedgerBucket(row, content)
+	case kindMergedBucket:
+		if level := int(row.offset); c.version < minProtocolWithoutShadows || !isMergeOfPrevious(c.state, level) || c.state.Levels[level].Curr != row.hash {
+			return newCorruptionError("%s is not a merge into level %d at checkpoint %d", row.getFile().Path(), level, row.checkpoint)
+		}
+	}
+	return nil
 }
 
 // checkState checks a state file and that buckets are exactly its new ones. For

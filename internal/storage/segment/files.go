@@ -18,21 +18,32 @@ func (r *Reader) readFileRows() ([]fileRow, error) {
 	rows := make([]fileRow, r.footer.FileCount)
 	for i := range rows {
 		rows[i] = parseFileRow(table[i*fileRowBytes:])
-		if rows[i].kind > kindBucket {
-			return nil, newCorruptionError("file %d has unknown kind %d", i, rows[i].kind)
-		}
-		if rows[i].isDerived() && !r.info.Receipt.Range.Covers(rows[i].checkpoint.CheckpointRange()) {
-			return nil, newCorruptionError("%s is derived from ledgers outside the segment", rows[i].getFile().Path())
-		}
-		if err := r.checkExtent(rows[i].extent); err != nil {
+		if err := r.checkFileRow(&rows[i]); err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
 }
 
+func (r *Reader) checkFileRow(row *fileRow) error {
+	own := r.info.Receipt.Range
+	switch {
+	case row.kind > kindMergedBucket || (row.kind > kindBucket && r.info.FormatVersion == 1):
+		return newCorruptionError("a file has unknown kind %d", row.kind)
+	case row.isDerived() && !own.Covers(row.checkpoint.CheckpointRange()),
+		row.kind == kindLedgerBucket && (row.getLedgers().Count() == 0 || row.getLedgers().Count() > chain.CheckpointLedgers || !own.Covers(row.getLedgers())):
+		return newCorruptionError("%s is derived from ledgers outside the segment", row.getFile().Path())
+	case row.kind <= kindBucket:
+		return r.checkExtent(row.extent)
+	case row.sizeBytes < 0 || row.sizeBytes > archive.MaxBucketBytes || !own.Contains(row.checkpoint) ||
+		(row.kind == kindMergedBucket && (row.offset < minMergedLevel || row.offset > maxMergedLevel)):
+		return newCorruptionError("%s has invalid size %d, checkpoint %d or level %d", row.getFile().Path(), row.sizeBytes, row.checkpoint, row.offset)
+	}
+	return nil
+}
+
 func (r *fileRow) getFile() archive.File {
-	if r.kind == kindBucket {
+	if r.kind >= kindBucket {
 		return archive.File{Category: archive.CategoryBucket, Bucket: r.hash}
 	}
 	return archive.File{Category: checkpointCategories[r.kind], Checkpoint: r.checkpoint}
@@ -45,28 +56,45 @@ func (r *Reader) openExtent(part extent) *io.SectionReader {
 // File is an archive file of a segment. It is in its stored encoding; see IsArchiveFile.
 // Its bytes are verified as they are read, so any read may report ErrCorrupt.
 type File struct {
-	*io.SectionReader
-	// Derived is the whole file if it is not stored. Each OpenFile compresses it again.
+	*io.SectionReader // nil if External is set
+	// Derived is the whole file if it is computed from the ledgers. Each OpenFile does that again.
 	Derived []byte
+	// External describes a bucket with StorageObject or StorageMerge.
+	External *BucketInfo
+}
+
+func (r *Reader) findFile(file archive.File) (*fileRow, error) {
+	rows, err := r.readFileRows()
+	if err != nil {
+		return nil, err
+	}
+	for i := range rows {
+		if rows[i].getFile() == file {
+			return &rows[i], nil
+		}
+	}
+	return nil, fmt.Errorf("%s is %w %s", file.Path(), ErrNotFound, r.info.Receipt.Range)
 }
 
 // OpenFile returns a file, or ErrNotFound.
 func (r *Reader) OpenFile(file archive.File) (File, error) {
-	rows, err := r.readFileRows()
+	row, err := r.findFile(file)
+	var content []byte
+	switch {
+	case err != nil:
+	case row.isDerived():
+		content, err = r.deriveFile(file)
+	case row.kind == kindLedgerBucket:
+		content, err = r.deriveBucket(row)
+	case row.kind > kindBucket:
+		return File{External: new(row.getBucketInfo())}, nil
+	default:
+		return File{SectionReader: r.openExtent(row.extent)}, nil
+	}
 	if err != nil {
 		return File{}, err
 	}
-	for i := range rows {
-		switch {
-		case rows[i].getFile() != file:
-		case rows[i].isDerived():
-			content, err := r.deriveFile(file)
-			return File{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Derived: content}, err
-		default:
-			return File{SectionReader: r.openExtent(rows[i].extent)}, nil
-		}
-	}
-	return File{}, fmt.Errorf("%s is %w %s", file.Path(), ErrNotFound, r.info.Receipt.Range)
+	return File{SectionReader: io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), Derived: content}, nil
 }
 
 // deriveFile returns the gzip file of a checkpoint's transactions or results.

@@ -1,14 +1,14 @@
 // Package segment writes and reads segment files. A segment is the immutable
-// database and archive of a ledger range: its ledgers, the archive files and new
-// buckets of the checkpoints that end in it, and an index run.
+// database and archive of a ledger range: its ledgers, and the archive files and
+// new buckets of the checkpoints that end in it. A bucket is stored in the file,
+// stored as an object beside it, or derived on request; see BucketStorage.
 //
-// The bytes of a segment depend only on the chain, the range, the engine and the
+// The content of a segment depends only on the chain, the range, the engine and the
 // format version. Every byte is covered by a checksum that is verified before
 // the byte is returned. docs/format.md specifies the layout.
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version that this package writes and reads.
-	FormatVersion = 1
+	// FormatVersion is the version that this package writes. It reads every earlier one too.
+	FormatVersion = 2
 	// MaxLedgerCount is the largest number of ledgers in a segment. It keeps the
 	// receipt within the last page.
 	MaxLedgerCount = 4096
@@ -43,8 +43,7 @@ var (
 	// ErrNotFound reports a ledger or file that the segment does not contain.
 	ErrNotFound = errors.New("not in the segment")
 
-	byteOrder   = binary.LittleEndian
-	footerBytes = binary.Size(footer{})
+	byteOrder = binary.LittleEndian
 )
 
 func newCorruptionError(format string, arguments ...any) error {
@@ -53,25 +52,11 @@ func newCorruptionError(format string, arguments ...any) error {
 
 // Info is what a segment states about itself.
 type Info struct {
-	Engine    string
-	NetworkID chain.Hash
-	Receipt   chain.Receipt
-}
-
-// footer ends the content. The receipt's checkpoint digests precede it. Offsets
-// are in the content, which excludes page checksums.
-type footer struct {
-	Engine           [engineNameBytes]byte
-	NetworkID        chain.Hash
-	Start, End       chain.Boundary
-	PreviousDigest   chain.Hash // running digest of ledger First-1; zero at the start of a checkpoint
-	CloseTime        int64
-	TransactionCount uint64
-	IndexOffset      int64 // the index run, which ends at TableOffset
-	TableOffset      int64 // the ledger table, followed by the file table
-	FileCount        uint32
-	Last             chain.Sequence
-	Identity         identity
+	FormatVersion int
+	Engine        string
+	NetworkID     chain.Hash
+	Capabilities  chain.Capabilities
+	Receipt       chain.Receipt
 }
 
 // identity is both the first and the last headerBytes of the content, in every
@@ -95,8 +80,8 @@ func (i identity) validate() error {
 	if string(i.Magic[:]) != magic {
 		return newCorruptionError("magic %q, expected %q", i.Magic[:], magic)
 	}
-	if i.Version != FormatVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, i.Version, FormatVersion)
+	if i.Version < 1 || i.Version > FormatVersion {
+		return fmt.Errorf("%w %d, expected at most %d", ErrUnknownVersion, i.Version, FormatVersion)
 	}
 	return nil
 }
@@ -107,48 +92,6 @@ func appendStruct(buffer []byte, value any) []byte {
 		panic(err) // value is not of fixed size
 	}
 	return buffer
-}
-
-func (f *footer) getRange() chain.Range { return chain.Range{First: f.Identity.First, Last: f.Last} }
-
-func (f *footer) getFileTableOffset() int64 {
-	return f.TableOffset + int64(f.getRange().Count())*ledgerRowBytes
-}
-
-// parseFooter parses lastPage, the verified payload of the last page of a
-// segment with contentBytes of content.
-func parseFooter(lastPage []byte, contentBytes int64) (parsed footer, info Info, err error) {
-	if len(lastPage) < footerBytes {
-		return parsed, info, newCorruptionError("last page has %d bytes, expected a footer of %d", len(lastPage), footerBytes)
-	}
-	if _, err := binary.Decode(lastPage[len(lastPage)-footerBytes:], byteOrder, &parsed); err != nil {
-		return parsed, info, newCorruptionError("decode footer: %w", err)
-	}
-	if err := parsed.Identity.validate(); err != nil {
-		return parsed, info, err
-	}
-	ledgers := parsed.getRange()
-	if ledgers.First == 0 || ledgers.Count() < 1 || ledgers.Count() > MaxLedgerCount {
-		return parsed, info, newCorruptionError("invalid range %s", ledgers)
-	}
-	digests := make([]chain.Hash, ledgers.Last.CheckpointIndex()-ledgers.First.CheckpointIndex()+1)
-	tailBytes := len(digests)*len(chain.Hash{}) + footerBytes
-	if tailBytes > len(lastPage) || parsed.IndexOffset < headerBytes || parsed.TableOffset < parsed.IndexOffset || parsed.TableOffset > contentBytes ||
-		parsed.getFileTableOffset()+int64(parsed.FileCount)*fileRowBytes+int64(tailBytes) > contentBytes {
-		return parsed, info, newCorruptionError("index offset %d, table offset %d and file count %d do not fit %d bytes",
-			parsed.IndexOffset, parsed.TableOffset, parsed.FileCount, contentBytes)
-	}
-	for i := range digests {
-		digests[i] = chain.Hash(lastPage[len(lastPage)-tailBytes+i*len(chain.Hash{}):])
-	}
-	return parsed, Info{
-		Engine:    string(bytes.TrimRight(parsed.Engine[:], "\x00")),
-		NetworkID: parsed.NetworkID,
-		Receipt: chain.Receipt{
-			Range: ledgers, Start: parsed.Start, End: parsed.End, CheckpointDigests: digests,
-			CloseTime: parsed.CloseTime, TransactionCount: parsed.TransactionCount,
-		},
-	}, nil
 }
 
 // extent is a range of the content.
@@ -192,9 +135,13 @@ const (
 	kindTransactions
 	kindResults
 	kindBucket
+	// The rows of the remaining kinds have the uncompressed size of their bucket and no extent.
+	kindObject
+	kindLedgerBucket // offset is the first ledger << 32 | the last ledger
+	kindMergedBucket // offset is the level
 )
 
-// fileRow is a row of the file table. A bucket that is new at several
+// fileRow is a row of the file table. An inline bucket that is new at several
 // checkpoints of a segment has a row for each, with one extent.
 type fileRow struct {
 	kind       fileKind

@@ -12,7 +12,7 @@ import (
 
 // A segment file is its content cut into pages, each followed by a CRC32C. Only
 // the last page may be short. The checksum is seeded with the page number and
-// the first ledger, so a page that lands at the wrong place does not verify.
+// the first ledger, so a page that lands at the wrong offset does not verify.
 const (
 	pageBytes        = 4096
 	checksumBytes    = 4
@@ -149,16 +149,41 @@ func (r *pageReader) ReadAt(content []byte, offset int64) (int, error) {
 	return count, nil
 }
 
+// verifyPages checks consecutive pages from offset in their file, and returns the payload of the last.
+func verifyPages(pages []byte, first chain.Sequence, offset int64) (payload []byte, err error) {
+	for start := 0; start < len(pages) && err == nil; start += pageBytes {
+		payload, err = verifyPage(pages[start:min(start+pageBytes, len(pages))], first, (offset+int64(start))/pageBytes)
+	}
+	return payload, err
+}
+
+// fileTail is an io.ReaderAt of the end of a file, which holds the provenance and the footer.
+type fileTail struct {
+	previous, last []byte
+	offset         int64 // of last
+}
+
+func (t *fileTail) ReadAt(buffer []byte, offset int64) (count int, _ error) {
+	if offset -= t.offset; offset < -int64(len(t.previous)) {
+		return 0, newCorruptionError("the provenance is not at the end of the file")
+	} else if offset < 0 {
+		count = copy(buffer, t.previous[int64(len(t.previous))+offset:])
+	}
+	return count + copy(buffer[count:], t.last[max(offset, 0):]), nil
+}
+
 // CopyValidated copies a segment file from source to destination while it checks
 // every page checksum and the footer, and returns the segment's Info and size.
-// It decompresses nothing. After an error the caller discards what was copied.
+// It decompresses no ledger. After an error the caller discards what was copied.
 func CopyValidated(destination io.Writer, source io.Reader) (Info, int64, error) {
-	buffer := transferPool.Get().(*[transferBytes]byte)
-	defer transferPool.Put(buffer)
+	buffers := [2]*[transferBytes]byte{transferPool.Get().(*[transferBytes]byte), transferPool.Get().(*[transferBytes]byte)}
+	defer transferPool.Put(buffers[0])
+	defer transferPool.Put(buffers[1])
 	var header identity
 	var fileBytes int64
-	lastPage := make([]byte, 0, pagePayloadBytes)
+	var tail fileTail
 	for isEnd := false; !isEnd; {
+		buffer := buffers[fileBytes/transferBytes%2]
 		count, err := fillBuffer(source, buffer[:])
 		if isEnd = errors.Is(err, io.EOF); err != nil && !isEnd {
 			return Info{}, fileBytes, fmt.Errorf("read segment at offset %d: %w", fileBytes+int64(count), err)
@@ -169,28 +194,28 @@ func CopyValidated(destination io.Writer, source io.Reader) (Info, int64, error)
 			}
 			header = parseIdentity(buffer[:])
 		}
-		var payload []byte
-		for start := 0; start < count; start += pageBytes {
-			if payload, err = verifyPage(buffer[start:min(start+pageBytes, count)], header.First, (fileBytes+int64(start))/pageBytes); err != nil {
-				return Info{}, fileBytes, err
-			}
+		if _, err := verifyPages(buffer[:count], header.First, fileBytes); err != nil {
+			return Info{}, fileBytes, err
 		}
 		if err := header.validate(); err != nil {
 			return Info{}, fileBytes, err
 		}
 		if count > 0 {
-			lastPage = append(lastPage[:0], payload...)
+			tail = fileTail{previous: tail.last, last: buffer[:count], offset: fileBytes}
 			if _, err := destination.Write(buffer[:count]); err != nil {
 				return Info{}, fileBytes, fmt.Errorf("write segment at offset %d: %w", fileBytes, err)
 			}
 			fileBytes += int64(count)
 		}
 	}
-	if len(lastPage) < headerBytes || parseIdentity(lastPage[len(lastPage)-headerBytes:]) != header {
-		return Info{}, fileBytes, newCorruptionError("file ends at offset %d without a footer", fileBytes)
+	reader, err := Open(&tail, fileBytes)
+	if err != nil {
+		return Info{}, fileBytes, err
 	}
-	_, info, err := parseFooter(lastPage, getContentBytes(fileBytes))
-	return info, fileBytes, err
+	if reader.footer.Identity != header {
+		return Info{}, fileBytes, newCorruptionError("file ends at offset %d without its footer", fileBytes)
+	}
+	return reader.info, fileBytes, nil
 }
 
 // fillBuffer is io.ReadFull, except that it returns the error of source

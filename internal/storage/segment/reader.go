@@ -21,7 +21,7 @@ type Reader struct {
 	info   Info
 }
 
-// Open reads the last page of a segment file, and nothing else.
+// Open reads the last page of a segment file, and earlier ones only as far as they hold provenance.
 func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	r := &Reader{pages: pageReader{file: file, fileBytes: sizeBytes}}
 	pageNumber := (sizeBytes - 1) / pageBytes
@@ -38,10 +38,19 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := trailer.validate(); err != nil {
+	if r.footer, r.info, err = parseFooter(payload, getContentBytes(sizeBytes)); err != nil {
 		return nil, err
 	}
-	if r.footer, r.info, err = parseFooter(payload, getContentBytes(sizeBytes)); err != nil {
+	if r.info.FormatVersion == 1 {
+		return r, nil
+	}
+	var stored []byte
+	if part := r.footer.getProvenanceExtent(); part.offset >= pageNumber*pagePayloadBytes {
+		stored = payload[part.offset-pageNumber*pagePayloadBytes:][:part.sizeBytes]
+	} else if stored, err = r.readExtent(part); err != nil {
+		return nil, err
+	}
+	if r.info.Receipt.Provenance, err = parseProvenance(stored, r.info.Receipt.Range); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -60,8 +69,8 @@ func (r *Reader) readExtent(part extent) ([]byte, error) {
 
 // checkExtent checks a table's reference to a block or file.
 func (r *Reader) checkExtent(part extent) error {
-	if part.offset < headerBytes || part.sizeBytes < 0 || part.sizeBytes > r.footer.IndexOffset-part.offset {
-		return newCorruptionError("%d bytes at offset %d are outside the data, which ends at %d", part.sizeBytes, part.offset, r.footer.IndexOffset)
+	if part.offset < headerBytes || part.sizeBytes < 0 || part.sizeBytes > r.footer.DataEnd-part.offset {
+		return newCorruptionError("%d bytes at offset %d are outside the data, which ends at %d", part.sizeBytes, part.offset, r.footer.DataEnd)
 	}
 	return nil
 }

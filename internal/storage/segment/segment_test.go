@@ -71,6 +71,9 @@ func checkFiles(t *testing.T, reader *segment.Reader, files map[string][]byte, c
 		expectedFiles = append(expectedFiles, archive.File{Category: category, Checkpoint: checkpoint})
 	}
 	for _, bucket := range snapshot.NewBuckets {
+		if info, err := reader.FindBucket(bucket.Hash()); err == nil && info.Storage == segment.StorageMerge {
+			continue // Its inputs are in other segments; the tests of the store derive it.
+		}
 		expectedFiles = append(expectedFiles, archive.File{Category: archive.CategoryBucket, Bucket: bucket.Hash()})
 	}
 	for _, file := range expectedFiles {

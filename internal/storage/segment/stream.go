@@ -36,6 +36,9 @@ var (
 
 // writeBucket writes a stored bucket.
 func writeBucket(output io.Writer, bucket chain.Bucket) error {
+	if inline, isInline := bucket.(*inlineBucket); isInline && inline.canCopyStored() {
+		return CopyBlocks(output, inline.openStored())
+	}
 	if bucket.SizeBytes() > maxDeferredBytes {
 		return archive.WriteBucketFile(output, bucket)
 	}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,16 @@ type WriterOptions struct {
 	// Earlier holds the closed ledgers of First's checkpoint before First. They
 	// enter the running digest and the checkpoint's files.
 	Earlier []chain.Ledger
+	// PreviousDigest, unless zero, is the running digest of ledger First-1. Earlier then needs no Meta.
+	PreviousDigest chain.Hash
+	// CreateObject returns the output of a large bucket's object, which is complete when the calling
+	// Append returns. If CreateObject is nil, such a bucket is stored within the segment.
+	CreateObject func(ObjectID) (io.Writer, error)
+	// IsTemporary marks a segment at the tip, which a full one will replace. It stores no bucket
+	// that is a merge of others, so a large bucket does not delay its ledgers.
+	IsTemporary bool
+	// SkipIndex saves the work for GetUploadPrefix, which then must not be called.
+	SkipIndex bool
 	// Concurrency is the number of goroutines that hash, index and compress within
 	// one Append; below 2, the caller's goroutine does. It does not affect the bytes.
 	Concurrency int
@@ -40,11 +51,11 @@ type WriterOptions struct {
 // index entries and the tables. It is not safe for concurrent use. After an
 // error, every call returns that error. An abandoned Writer needs no cleanup.
 type Writer struct {
-	concurrency int
-	pages       *pageWriter
-	indexer     *index.Builder
-	footer      footer // End and Last describe the newest ledger
-	err         error
+	options WriterOptions
+	pages   *pageWriter
+	indexer *index.Builder
+	footer  footer // End and Last describe the newest ledger
+	err     error
 
 	checkpoint []chain.Ledger // the open checkpoint, from its first ledger
 	// The last blockLedgerCount ledgers of checkpoint are not written yet.
@@ -53,6 +64,9 @@ type Writer struct {
 	runningDigest chain.Hash
 	ledgerRows    []ledgerRow
 	fileRows      []fileRow
+	provenance    []chain.Provenance
+	lastUnproven  chain.Sequence // the newest ledger whose state does not follow from its meta
+	spans         spanTracker
 }
 
 // NewWriter returns a Writer that writes to output in pieces of 256 KiB.
@@ -64,7 +78,7 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 	if expected := int(options.First - checkpointStart); len(options.Earlier) != expected {
 		return nil, fmt.Errorf("create segment at ledger %d: it has %d earlier ledgers, expected %d", options.First, len(options.Earlier), expected)
 	}
-	var digest chain.Hash
+	digest := options.PreviousDigest
 	for i := range options.Earlier {
 		ledger, nextPreviousHash := &options.Earlier[i], options.Start.HeaderHash
 		if i+1 < len(options.Earlier) {
@@ -73,18 +87,19 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 		if ledger.Sequence != checkpointStart+chain.Sequence(i) || ledger.Hash != nextPreviousHash {
 			return nil, fmt.Errorf("create segment at ledger %d: earlier ledger %d does not lead to the start boundary", options.First, ledger.Sequence)
 		}
-		digest = chain.ComputeRunningDigest(digest, ledger)
+		if options.PreviousDigest.IsZero() {
+			digest = chain.ComputeRunningDigest(digest, ledger)
+		}
 	}
 	w := &Writer{
-		concurrency:   options.Concurrency,
-		pages:         newPageWriter(output, options.First),
-		indexer:       index.NewBuilder(options.NetworkID),
-		checkpoint:    slices.Clone(options.Earlier),
-		runningDigest: digest,
-		footer: footer{
+		options: options, pages: newPageWriter(output, options.First), checkpoint: slices.Clone(options.Earlier), runningDigest: digest,
+		footer: footer{Capabilities: chain.CapabilityMeta, baseFooter: baseFooter{
 			NetworkID: options.NetworkID, Start: options.Start, End: options.Start, PreviousDigest: digest,
 			Last: options.First - 1, Identity: newIdentity(options.First),
-		},
+		}},
+	}
+	if w.options.Earlier = nil; !options.SkipIndex {
+		w.indexer = index.NewBuilder(options.NetworkID)
 	}
 	copy(w.footer.Engine[:], options.Engine)
 	_, err := w.pages.Write(appendStruct(nil, w.footer.Identity))
@@ -92,7 +107,7 @@ func NewWriter(output io.Writer, options WriterOptions) (*Writer, error) {
 }
 
 // SetConcurrency replaces WriterOptions.Concurrency for the following calls.
-func (w *Writer) SetConcurrency(concurrency int) { w.concurrency = concurrency }
+func (w *Writer) SetConcurrency(concurrency int) { w.options.Concurrency = concurrency }
 
 // Append writes the next ledgers. It has read the buckets of batch when it
 // returns, and does not release them. How ledgers are divided into batches does
@@ -139,9 +154,16 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 		}
 	}
 	if batch.Snapshot != nil {
-		tasks = w.appendFileTasks(tasks, batch.Snapshot)
+		var err error
+		if tasks, err = w.appendFileTasks(tasks, batch.Snapshot); err != nil {
+			return err
+		}
 	}
-	err := runTasks(w.pages, tasks, w.concurrency)
+	tasks = append(tasks, task{write: func(io.Writer) error {
+		w.spans.releaseLedgers()
+		return nil
+	}})
+	err := runTasks(w.pages, tasks, w.options.Concurrency)
 	for i := range len(w.checkpoint) - w.blockLedgerCount {
 		w.checkpoint[i].Meta = nil // The checkpoint's files do not need it, and it is most of a ledger.
 	}
@@ -161,6 +183,15 @@ func (w *Writer) addLedger(ledger *chain.Ledger) error {
 	if err != nil {
 		return fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
 	}
+	method := cmp.Or(ledger.Method, getDefaultMethod(ledger.Meta != nil))
+	w.provenance = chain.AppendProvenance(w.provenance, chain.Provenance{Range: chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, Method: method})
+	if ledger.Meta == nil {
+		w.footer.Capabilities &^= chain.CapabilityMeta
+	}
+	if ledger.Meta == nil || !method.IsStateProven() {
+		w.lastUnproven = ledger.Sequence
+	}
+	w.spans.addLedger(ledger, !w.options.IsTemporary && w.lastUnproven != ledger.Sequence && header.Version <= maxDerivableProtocol)
 	w.footer.Last, w.footer.CloseTime = ledger.Sequence, header.CloseTime
 	w.footer.End = chain.Boundary{HeaderHash: ledger.Hash, StateHash: ledger.StateHash}
 	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
@@ -172,6 +203,9 @@ func (w *Writer) addLedger(ledger *chain.Ledger) error {
 }
 
 func (w *Writer) indexBatch(batch chain.Batch) error {
+	if w.indexer == nil {
+		return nil
+	}
 	for i := range batch.Ledgers {
 		if err := w.indexer.AddLedger(&batch.Ledgers[i]); err != nil {
 			return err
@@ -200,63 +234,12 @@ func (w *Writer) finishBlock() task {
 	}
 }
 
-// appendFileTasks adds the files of the checkpoint that the newest ledger ends.
-func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) []task {
-	addFile := func(kind fileKind, hash chain.Hash, write func(io.Writer) error) {
-		position := len(w.fileRows)
-		w.fileRows = append(w.fileRows, fileRow{kind: kind, checkpoint: w.footer.Last, hash: hash})
-		tasks = append(tasks, task{write: write, setExtent: func(file extent) { w.fileRows[position].extent = file }})
-	}
-	earlierRows := w.fileRows
-	addFile(kindState, chain.Hash{}, func(output io.Writer) error {
-		_, err := output.Write(snapshot.State)
-		return err
-	})
-	// The blocks have the headers too, but a header walk should not read the meta.
-	addFile(kindHeaders, chain.Hash{}, func(output io.Writer) error { return writeHeaders(output, w.checkpoint) })
-	for kind := kindTransactions; kind <= kindResults; kind++ {
-		addFile(kind, chain.Hash{}, func(output io.Writer) error {
-			if w.isDerivable(kind) {
-				return nil
-			}
-			return archive.WriteCheckpointFile(output, checkpointCategories[kind], w.checkpoint)
-		})
-	}
-	for _, bucket := range snapshot.NewBuckets {
-		hash := bucket.Hash()
-		if position := slices.IndexFunc(earlierRows, func(row fileRow) bool { return row.hash == hash }); position >= 0 {
-			w.fileRows = append(w.fileRows, fileRow{kind: kindBucket, checkpoint: w.footer.Last, hash: hash, extent: earlierRows[position].extent})
-			continue
-		}
-		addFile(kindBucket, hash, func(output io.Writer) error {
-			if err := writeBucket(output, bucket); err != nil {
-				return fmt.Errorf("bucket %s: %w", hash, err)
-			}
-			return nil
-		})
-	}
-	return tasks
-}
-
-// isDerivable reports whether a file of the open checkpoint is left to Reader.OpenFile,
-// which writes it from the ledger blocks.
-func (w *Writer) isDerivable(kind fileKind) bool {
-	if w.checkpoint[0].Sequence < w.footer.Identity.First {
-		return false
-	}
-	var sizeBytes int64
-	for i := range w.checkpoint {
-		sizeBytes += int64(len(archive.GetRecord(&w.checkpoint[i], checkpointCategories[kind])))
-	}
-	return sizeBytes <= maxDeferredBytes
-}
-
 // Finish ends the segment at the last appended ledger and returns its receipt.
 func (w *Writer) Finish() (chain.Receipt, error) {
 	if w.err != nil {
 		return chain.Receipt{}, w.err
 	}
-	receipt, err := w.writeTail()
+	receipt, err := w.writeTables()
 	if err != nil {
 		w.err = fmt.Errorf("finish segment %s: %w", w.footer.getRange(), err)
 		return chain.Receipt{}, w.err
@@ -265,44 +248,30 @@ func (w *Writer) Finish() (chain.Receipt, error) {
 	return receipt, nil
 }
 
-func (w *Writer) writeTail() (chain.Receipt, error) {
+func (w *Writer) writeTables() (chain.Receipt, error) {
 	if len(w.ledgerRows) == 0 {
 		return chain.Receipt{}, errors.New("no ledger was appended")
 	}
-	var tasks []task
 	if w.blockLedgerCount > 0 {
-		tasks = append(tasks, w.finishBlock())
+		if err := runTasks(w.pages, []task{w.finishBlock()}, 1); err != nil {
+			return chain.Receipt{}, err
+		}
 	}
-	tasks = append(tasks, task{write: w.indexer.Finish, setExtent: func(run extent) {
-		w.footer.IndexOffset, w.footer.TableOffset = run.offset, run.offset+run.sizeBytes
-	}})
-	if err := runTasks(w.pages, tasks, 1); err != nil {
-		return chain.Receipt{}, err
+	w.footer.DataEnd, w.footer.TableOffset, w.footer.FileCount = w.pages.offset, w.pages.offset, uint32(len(w.fileRows))
+	receipt := chain.Receipt{
+		Range: w.footer.getRange(), Start: w.footer.Start, End: w.footer.End,
+		CloseTime: w.footer.CloseTime, TransactionCount: w.footer.TransactionCount, Provenance: w.provenance,
 	}
-	w.footer.FileCount = uint32(len(w.fileRows))
-
 	tables := make([]byte, 0, len(w.ledgerRows)*ledgerRowBytes+len(w.fileRows)*fileRowBytes)
-	var tail []byte
 	for i := range w.ledgerRows {
 		tables = w.ledgerRows[i].appendTo(tables)
 		if sequence := w.footer.Identity.First + chain.Sequence(i); sequence.IsCheckpoint() || sequence == w.footer.Last {
-			tail = append(tail, w.ledgerRows[i].RunningDigest[:]...)
+			receipt.CheckpointDigests = append(receipt.CheckpointDigests, w.ledgerRows[i].RunningDigest)
 		}
 	}
 	for i := range w.fileRows {
 		tables = w.fileRows[i].appendTo(tables)
 	}
-	tail = appendStruct(tail, &w.footer)
-
-	// Write errors are sticky, and finish returns them.
-	_, _ = w.pages.Write(tables)
-	if freeBytes := w.pages.getFreeBytes(); freeBytes < len(tail) {
-		_, _ = w.pages.Write(make([]byte, freeBytes)) // The tail must lie within the last page.
-	}
-	_, _ = w.pages.Write(tail)
-	if err := w.pages.finish(); err != nil {
-		return chain.Receipt{}, err
-	}
-	_, info, err := parseFooter(tail, w.pages.offset)
-	return info.Receipt, err
+	_, _ = w.pages.Write(tables) // Write errors are sticky.
+	return receipt, writeTail(w.pages, w.footer, receipt.CheckpointDigests, receipt.Provenance)
 }

@@ -11,8 +11,8 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/derivation"
 )
 
 const (
@@ -33,23 +33,18 @@ type readFileReply struct {
 	IsFound   bool
 	SizeBytes int64
 	Data      []byte
+	Merge     *segment.BucketInfo // replaces SizeBytes and Data for a bucket that is a merge of others
 }
 
 var readFileOperation = operation[readFileRequest, readFileReply]{"ReadFile", execution.readFile}
 
 func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	var reply readFileReply
-	return &reply, e.segments.Read(request.Checkpoint, func(source *segment.Reader) error {
-		reply = readFileReply{}
-		content, err := source.OpenFile(request.File)
-		if errors.Is(err, segment.ErrNotFound) {
+	err := e.segments.ReadFile(request.Checkpoint, request.File, func(content segment.File) (err error) {
+		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
 			return nil
 		}
-		if err != nil {
-			return err
-		}
-		reply.IsFound, reply.SizeBytes = true, content.Size()
-		if content.Derived != nil {
+		if reply.SizeBytes = content.Size(); content.Derived != nil {
 			reply.Data = content.Derived[min(request.Offset, reply.SizeBytes):]
 		} else if sizeBytes := min(request.MaxBytes, chunkBytes, reply.SizeBytes-request.Offset); sizeBytes > 0 {
 			reply.Data = make([]byte, sizeBytes)
@@ -57,6 +52,10 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 		}
 		return err
 	})
+	if errors.Is(err, segment.ErrNotFound) {
+		return &readFileReply{}, nil
+	}
+	return &reply, err
 }
 
 // File is an archive file, for http.ServeContent. It is read in chunks, each
@@ -93,9 +92,9 @@ func (f *chunkedFile) load(offset, maxBytes int64) (*readFileReply, error) {
 // ReadAt is called only within the file, by an io.SectionReader.
 func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
 	for byteCount < len(buffer) {
-		position := offset + int64(byteCount)
-		if position < f.request.Offset || position >= f.request.Offset+int64(len(f.chunk)) {
-			reply, err := f.load(position, chunkBytes)
+		fileOffset := offset + int64(byteCount)
+		if fileOffset < f.request.Offset || fileOffset >= f.request.Offset+int64(len(f.chunk)) {
+			reply, err := f.load(fileOffset, chunkBytes)
 			if err == nil && reply.SizeBytes != f.sizeBytes {
 				f.chunk = nil
 				err = fmt.Errorf("%w: another replica of %s has %d bytes, expected %d", ErrUnavailable, f.request.File.Path(), reply.SizeBytes, f.sizeBytes)
@@ -104,31 +103,42 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (byteCount int, _ erro
 				return byteCount, err
 			}
 		}
-		byteCount += copy(buffer[byteCount:], f.chunk[position-f.request.Offset:])
+		byteCount += copy(buffer[byteCount:], f.chunk[fileOffset-f.request.Offset:])
 	}
 	return byteCount, nil
 }
 
-// OpenSegmentFile opens file in the segment that contains checkpoint, whether or
-// not that is stitched. It is for workers, which verify what they read with segment.DecodeFile.
-func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
+// openStoredFile opens file in the segment that contains checkpoint, or describes a bucket that is a merge.
+func (r *Reader) openStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, *segment.BucketInfo, error) {
 	content := &chunkedFile{ctx: ctx, reader: r, request: readFileRequest{File: file, Checkpoint: checkpoint}}
 	reply, err := content.load(0, firstChunkBytes)
-	if err != nil {
-		return nil, err
-	}
-	if !reply.IsFound {
-		return nil, fmt.Errorf("%s is %w", file.Path(), ErrNotFound)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !reply.IsFound:
+		return nil, nil, fmt.Errorf("%s is %w", file.Path(), ErrNotFound)
+	case reply.Merge != nil:
+		return nil, reply.Merge, nil
 	}
 	content.sizeBytes = reply.SizeBytes
 	return &File{
 		ReadSeeker: io.NewSectionReader(content, 0, reply.SizeBytes), SizeBytes: reply.SizeBytes,
 		MemoryBytes: int64(len(reply.Data)), isArchiveFile: segment.IsArchiveFile(reply.Data),
-	}, nil
+	}, nil, nil
+}
+
+// OpenSegmentFile opens file in the segment that contains checkpoint, whether or not that is
+// stitched. It is for workers, which verify what they read with segment.DecodeFile. Reads of the file use ctx.
+func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
+	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
+	if merge != nil {
+		return r.deriveBucket(ctx, *merge, derivation.EncodingFast)
+	}
+	return stored, err
 }
 
 // OpenArchiveFile opens a file of a stitched checkpoint, or a bucket that one
-// references. It may compress the file first. Reads of the file use ctx.
+// references. It may derive or compress the file first. Reads of the file use ctx.
 func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File, error) {
 	if file.Category != archive.CategoryBucket {
 		if !file.Checkpoint.IsCheckpoint() {
@@ -139,23 +149,22 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File,
 		}
 		return r.openServedFile(ctx, file, file.Checkpoint)
 	}
-	checkpoint, err := findStitched(ctx, r, func(within chain.Range) (chain.Sequence, error) {
-		var location BucketLocation
-		err := findBucketOperation.search(ctx, r, within, &findHashRequest{file.Bucket, within}, location.newMerge(within))
-		if err == nil && location.Checkpoint == 0 {
-			err = fmt.Errorf("bucket %s is %w up to ledger %d", file.Bucket, ErrNotFound, within.Last)
-		}
-		return location.Checkpoint, err
-	})
-	if err != nil {
+	bucket, err := findStitched(ctx, r, func(within chain.Range) (segment.BucketInfo, error) { return r.findBucket(ctx, file.Bucket, within) })
+	switch {
+	case err != nil:
 		return nil, err
+	case bucket.IsDerived():
+		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive)
 	}
-	return r.openServedFile(ctx, file, checkpoint)
+	return r.openServedFile(ctx, file, bucket.Checkpoint)
 }
 
 // openServedFile is OpenSegmentFile for the bytes that an archive serves.
 func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
-	stored, err := r.OpenSegmentFile(ctx, file, checkpoint)
+	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
+	if merge != nil { // The search has found a replica of an earlier format version.
+		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive)
+	}
 	if err != nil || stored.isArchiveFile {
 		return stored, err
 	}
@@ -180,52 +189,10 @@ func (r *Reader) ReadSegmentState(ctx context.Context, checkpoint chain.Sequence
 	return state, isFound
 }
 
-// BucketLocation is a segment that has a bucket.
-type BucketLocation struct {
-	Checkpoint chain.Sequence // at which the bucket is new
-	Address    string         // of the store that holds the segment; empty for this one
-}
-
 var (
 	allLedgers = chain.Range{First: 1, Last: math.MaxUint32}
 	noLedgers  = chain.Range{First: 1}
-
-	// The reply has Checkpoint 0 if the store has no such bucket.
-	findBucketOperation = operation[findHashRequest, BucketLocation]{"FindBucket", execution.findBucket}
 )
-
-func (e execution) findBucket(request *findHashRequest) (*BucketLocation, error) {
-	for checkpoint, err := range e.snapshot.Search(index.NewBucketKey(request.Hash), request.Within, index.Ascending) {
-		if err != nil {
-			return nil, err
-		}
-		reply, err := e.readFile(&readFileRequest{File: archive.File{Category: archive.CategoryBucket, Bucket: request.Hash}, Checkpoint: checkpoint})
-		if err != nil || reply.IsFound {
-			return &BucketLocation{Checkpoint: checkpoint}, err
-		}
-	}
-	return &BucketLocation{}, nil
-}
-
-// newMerge returns a mergeFunc that sets l to the first hit.
-func (l *BucketLocation) newMerge(within chain.Range) mergeFunc[BucketLocation] {
-	return func(source *peer, reply *BucketLocation) chain.Range {
-		if reply.Checkpoint == 0 {
-			return within
-		}
-		if l.Checkpoint = reply.Checkpoint; source != nil {
-			l.Address = source.Address
-		}
-		return noLedgers
-	}
-}
-
-// LocateBucket finds a bucket in any segment, stitched or not. It asks each
-// store once and reports false if none has it or answered in time.
-func (r *Reader) LocateBucket(ctx context.Context, hash chain.Hash) (location BucketLocation, isFound bool) {
-	findBucketOperation.poll(ctx, r, &findHashRequest{hash, allLedgers}, location.newMerge(allLedgers))
-	return location, location.Checkpoint != 0
-}
 
 // poll is one attempt at a search whose miss proves nothing.
 func (o operation[Request, Reply]) poll(ctx context.Context, r *Reader, request *Request, merge mergeFunc[Reply]) {

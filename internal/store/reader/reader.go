@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/derivation"
 	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -44,6 +46,9 @@ type Options struct {
 	Credentials *transport.Credentials
 	Leader      *transport.LeaderClient
 	Digests     *statefile.DigestLog
+	// FS and Directory hold large derived buckets while they are read.
+	FS        vfs.FS
+	Directory string
 	// CacheBytes bounds the cache of decompressed ledgers.
 	CacheBytes int64
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
@@ -51,12 +56,13 @@ type Options struct {
 }
 
 // Reader answers for the whole cluster. It is safe for concurrent use. Except
-// for the Check methods, each call and each step of an iterator takes bounded time.
+// for the Check methods and the derivation of a bucket, each call and each step of an iterator takes bounded time.
 type Reader struct {
 	options    Options
 	httpClient *http.Client
 	cancel     context.CancelFunc
 	cache      *ledgerCache
+	deriver    *derivation.Deriver
 
 	local     atomic.Pointer[localStore] // nil until the store has an identity
 	peers     atomic.Pointer[[]*peer]
@@ -79,12 +85,14 @@ func New(options Options) *Reader {
 	}
 	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
 	r.peers.Store(new([]*peer))
+	r.deriver = newDeriver(r)
 	return r
 }
 
 // Close ends the calls to the leader and closes the idle connections.
 func (r *Reader) Close() {
 	r.cancel()
+	r.deriver.Close()
 	r.httpClient.CloseIdleConnections()
 }
 

@@ -36,7 +36,7 @@ func (w diskWriter) Write(data []byte) (int, error) {
 	return byteCount, nil
 }
 
-// Put stores the segment that source holds, and returns nil once it is durable
+// Put stores the segment that source holds, after an index run or without one, and returns nil once it is durable
 // and searchable. It is idempotent. sizeHintBytes is the expected size, or at
 // most zero if that is unknown. Errors match those of package storeclient.
 //
@@ -46,7 +46,7 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	if err := s.checkSpace(sizeHintBytes); err != nil {
 		return err
 	}
-	temporaryPath := filepath.Join(s.segmentDirectory, fmt.Sprint(s.temporaryCount.Add(1), vfs.TemporarySuffix))
+	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
 	receipt, added, run, err := s.receive(temporaryPath, source)
 	var isPublished bool
 	if err == nil {
@@ -55,6 +55,15 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	if !isPublished {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
 	}
+	return s.classifyPutError(err, sizeHintBytes)
+}
+
+func (s *Store) getTemporaryName() string {
+	return fmt.Sprint(s.temporaryCount.Add(1), vfs.TemporarySuffix)
+}
+
+// classifyPutError maps err to the errors of package storeclient, and reports a fault of the disk.
+func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
 	_, isDiskError := errors.AsType[diskError](err)
 	switch {
 	case isDiskError && vfs.IsDiskFull(err):
@@ -71,6 +80,9 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 
 // receive leaves a validated and synced segment at path.
 func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, added *entry, run []byte, err error) {
+	if run, source, err = segment.SplitUpload(source); err != nil {
+		return nil, nil, nil, err
+	}
 	s.directoryMutex.Lock()
 	file, err := s.options.FS.Create(path)
 	s.directoryMutex.Unlock()
@@ -87,7 +99,13 @@ func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, 
 	}
 	reader, err := segment.Open(file, sizeBytes)
 	if err == nil {
+		err = s.requireObjects(reader)
+	}
+	if err == nil && !index.IsCurrentRun(run) {
 		run, err = reader.BuildIndexRun()
+	}
+	if errors.Is(err, storeclient.ErrMissingObject) || errors.Is(err, segment.ErrCorrupt) {
+		return nil, nil, nil, err
 	}
 	if err == nil {
 		err = file.Sync()
@@ -95,7 +113,20 @@ func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, 
 	if err != nil {
 		return nil, nil, nil, diskError{err}
 	}
-	return &info.Receipt, &entry{id: index.NewSegmentID(&info.Receipt), sizeBytes: sizeBytes}, run, nil
+	added = &entry{id: index.NewSegmentID(&info.Receipt), sizeBytes: sizeBytes}
+	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion)
+	return &info.Receipt, added, run, nil
+}
+
+// renameDurably moves a synced file into the segment directory.
+func (s *Store) renameDurably(oldPath, newPath string) error {
+	s.directoryMutex.Lock()
+	err := s.options.FS.Rename(oldPath, newPath)
+	s.directoryMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.directorySync.wait()
 }
 
 // publish reports false without an error if the store holds the same content already.
@@ -123,13 +154,8 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	defer rangeMutex.Unlock()
 
 	path := s.getPath(added)
-	s.directoryMutex.Lock()
-	err := s.options.FS.Rename(temporaryPath, path)
-	s.directoryMutex.Unlock()
-	if err != nil {
-		return false, diskError{err}
-	}
-	if err = s.directorySync.wait(); err == nil {
+	err := s.renameDurably(temporaryPath, path)
+	if err == nil {
 		err = s.index.Add(added.id, run)
 	}
 	if err != nil {
@@ -139,6 +165,9 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.insertEntry(added)
+	if !added.isCurrentFormat.Load() {
+		s.mayHaveOldFormat.Store(true)
+	}
 	s.subscription.add(protocol.SegmentChange{Receipt: receipt})
 	return true, nil
 }

@@ -111,6 +111,17 @@ func (s *Store) loadQuarantine() error {
 	return err
 }
 
+func (s *Store) isQuarantined(sequence chain.Sequence) bool {
+	s.suspects.mutex.Lock()
+	defer s.suspects.mutex.Unlock()
+	for _, file := range s.suspects.quarantined {
+		if file.id.Range.Contains(sequence) {
+			return true
+		}
+	}
+	return false
+}
+
 // RecheckSuspects rereads the segments whose reads have failed. isReplaced reports
 // whether verified copies of a range are durable on enough stores.
 func (s *Store) RecheckSuspects(ctx context.Context, isReplaced func(chain.Range) bool) {
@@ -182,12 +193,12 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 	if err := s.checkIdentity(opened.reader.Info()); err != nil {
 		return err
 	}
-	if err := opened.reader.CheckContent(ctx); err != nil {
+	if err := s.checkContent(ctx, opened.reader); err != nil {
 		return err
 	}
 	run, err := opened.reader.BuildIndexRun()
 	if err == nil {
-		_, err = s.publish(path, &opened.reader.Info().Receipt, new(*file), run)
+		_, err = s.publish(path, &opened.reader.Info().Receipt, &entry{id: file.id, sizeBytes: file.sizeBytes}, run)
 	}
 	return err
 }

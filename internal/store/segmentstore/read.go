@@ -1,6 +1,8 @@
 package segmentstore
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -31,6 +33,21 @@ func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) 
 	}
 }
 
+// SegmentFile describes the file of a segment.
+type SegmentFile struct {
+	Range     chain.Range
+	Digest    uint64 // of index.SegmentID
+	SizeBytes int64
+}
+
+// ListSegments returns the segments in ascending order of their first ledger.
+func (s *Store) ListSegments() (files []SegmentFile) {
+	for _, held := range s.listEntries() {
+		files = append(files, SegmentFile{Range: held.id.Range, Digest: held.id.Digest, SizeBytes: held.sizeBytes})
+	}
+	return files
+}
+
 // WriteSegment writes the file of the segment of exactly ledgers to output,
 // and calls start with its size first. It stops at the first damaged page.
 func (s *Store) WriteSegment(ledgers chain.Range, output io.Writer, start func(sizeBytes int64)) error {
@@ -38,19 +55,34 @@ func (s *Store) WriteSegment(ledgers chain.Range, output io.Writer, start func(s
 	if held == nil {
 		return ErrNotHeld
 	}
-	start(held.sizeBytes)
-	_, err := s.validate(held, output)
+	return s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
+		start(opened.sizeBytes)
+		return opened.copyValidated(output)
+	}))
+}
+
+// validate reopens a segment and its objects, and copies them to sink while it verifies every checksum.
+func (s *Store) validate(held *entry, sink io.Writer) (receipt *chain.Receipt, err error) {
+	err = s.readUncached(held, func(opened *handle) error {
+		receipt = &opened.reader.Info().Receipt
+		if err := opened.copyValidated(sink); err != nil {
+			return err
+		}
+		return s.readObjects(opened.reader, func(id segment.ObjectID, object io.Reader) error { return segment.CopyObjectPages(sink, object, id, 0) })
+	})
+	return receipt, s.handleReadError(held, err)
+}
+
+func (h *handle) copyValidated(output io.Writer) error {
+	_, _, err := segment.CopyValidated(output, io.NewSectionReader(h.file, 0, h.sizeBytes))
 	return err
 }
 
-// validate reopens a segment and copies it to output while it verifies every checksum.
-func (s *Store) validate(held *entry, output io.Writer) (receipt *chain.Receipt, err error) {
-	err = s.readUncached(held, func(opened *handle) error {
-		receipt = &opened.reader.Info().Receipt
-		_, _, err := segment.CopyValidated(output, io.NewSectionReader(opened.file, 0, held.sizeBytes))
-		return err
-	})
-	return receipt, s.handleReadError(held, err)
+// checkContent recomputes every hash of a segment and of its objects.
+func (s *Store) checkContent(ctx context.Context, source *segment.Reader) error {
+	objectResult := make(chan error, 1)
+	go func() { objectResult <- s.readObjects(source, segment.CheckObject) }()
+	return cmp.Or(source.CheckContent(ctx), <-objectResult)
 }
 
 func (s *Store) acquireHandle(held *entry) (*handle, error) {
@@ -72,6 +104,9 @@ func (s *Store) acquireHandle(held *entry) (*handle, error) {
 // readUncached opens the file by its path, so it also detects a deleted or replaced file.
 func (s *Store) readUncached(held *entry, read func(*handle) error) error {
 	opened, err := s.openHandle(held)
+	if current := s.findExact(held.id.Range); err != nil && current != nil && current != held && current.id == held.id {
+		opened, err = s.openHandle(current) // A conversion has replaced the file.
+	}
 	if err != nil {
 		return err
 	}
@@ -86,7 +121,7 @@ func (s *Store) openFile(path string, held *entry) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &handle{file: file}
+	opened := &handle{file: file, sizeBytes: held.sizeBytes}
 	opened.referenceCount.Store(1)
 	sizeBytes, err := file.Size()
 	if err == nil && sizeBytes != held.sizeBytes {

@@ -66,7 +66,7 @@ func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 }
 
 // ReconcileDirectory removes the segments whose files were deleted, and adds those
-// whose files have returned, as after a remount. Otherwise it reads only the directory.
+// whose files have returned, as after a remount. It also deletes the objects without a segment.
 func (s *Store) ReconcileDirectory(ctx context.Context) {
 	entries := s.listEntries()
 	names, err := s.options.FS.List(s.segmentDirectory)
@@ -89,6 +89,7 @@ func (s *Store) ReconcileDirectory(ctx context.Context) {
 			_ = s.adoptFile(ctx, s.getPath(file), file) // The next call tries again.
 		}
 	}
+	s.removeOrphans()
 }
 
 // Check is the result of the deep check of one segment.
@@ -115,7 +116,7 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 			var receipt *chain.Receipt
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				receipt = &opened.reader.Info().Receipt
-				return opened.reader.CheckContent(ctx)
+				return s.checkContent(ctx, opened.reader)
 			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:

@@ -52,10 +52,12 @@ type Options struct {
 	ReportProblem func(protocol.Problem)
 }
 
-// entry is one segment file. It is immutable and identified by its address.
+// entry is one segment file. It is identified by its address.
 type entry struct {
 	id        index.SegmentID
 	sizeBytes int64
+	// isCurrentFormat is set once the file is known to need no conversion.
+	isCurrentFormat atomic.Bool
 }
 
 func (e *entry) getName() string {
@@ -71,7 +73,7 @@ func parseName(name string) (*entry, bool) {
 	last, lastError := strconv.ParseUint(fields[1], 10, 32)
 	digest, digestError := strconv.ParseUint(fields[2], 16, 64)
 	sizeBytes, sizeError := strconv.ParseInt(fields[3], 10, 64)
-	parsed := &entry{index.SegmentID{Range: chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}, Digest: digest}, sizeBytes}
+	parsed := &entry{id: index.SegmentID{Range: chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}, Digest: digest}, sizeBytes: sizeBytes}
 	return parsed, cmp.Or(firstError, lastError, digestError, sizeError) == nil && first > 0 && first <= last && parsed.getName() == name
 }
 
@@ -90,10 +92,16 @@ type Store struct {
 	directoryMutex sync.Mutex
 	temporaryCount atomic.Uint64
 	// rangeMutexes serializes the additions and removals within an aligned range.
-	rangeMutexes [1024]sync.Mutex
-	handles      *handleCache
-	space        spaceState
-	suspects     suspects
+	rangeMutexes  [1024]sync.Mutex
+	handles       *handleCache
+	space         spaceState
+	suspects      suspects
+	objects       objectTable
+	orphanTimeout time.Duration // the constant of that name, except in tests
+
+	mayHaveOldFormat atomic.Bool
+	unconvertedCount atomic.Int64
+	conversionBytes  atomic.Int64 // of the segments that are being converted
 
 	mutex        sync.RWMutex
 	entries      map[int][]*entry // by aligned range, longest first
@@ -109,13 +117,15 @@ func Open(options Options) (*Store, error) {
 		options:          options,
 		networkID:        archive.ComputeNetworkID(options.Identity.Passphrase),
 		segmentDirectory: filepath.Join(options.Directory, segmentDirectoryName),
-		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(int(machine.GetDescriptorLimit())/4, 1)))),
+		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(machine.GetDescriptorLimit()/4, 1)))),
 		entries:          map[int][]*entry{},
+		orphanTimeout:    orphanTimeout,
 	}
+	s.mayHaveOldFormat.Store(true)
 	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
 	ids, err := s.loadEntries()
 	if err == nil {
-		err = s.loadQuarantine()
+		err = errors.Join(s.loadQuarantine(), s.loadObjects())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open segments in %s: %w", s.segmentDirectory, err)
@@ -174,7 +184,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 		case isSegment && s.findExact(parsed.id.Range) == nil:
 			s.insertEntry(parsed)
 			ids = append(ids, parsed.id)
-		case isSegment, strings.HasSuffix(name, vfs.TemporarySuffix): // an unsynced removal, or an unfinished upload
+		case isSegment, strings.HasSuffix(name, vfs.TemporarySuffix): // an unsynced removal, an interrupted conversion or an unfinished upload
 			if err := s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)); err != nil {
 				return nil, err
 			}
@@ -228,14 +238,18 @@ func (s *Store) GetIdentity() protocol.Identity { return s.options.Identity }
 // PreloadIndex is index.Index.Preload.
 func (s *Store) PreloadIndex(ctx context.Context, limitBytes int64) { s.index.Preload(ctx, limitBytes) }
 
+// CountUnindexed returns the number of segments whose index run is still to be built.
+func (s *Store) CountUnindexed() int { return s.index.CountPendingSegments() }
+
 // AcquireIndex returns a snapshot of the index, which the caller releases.
 func (s *Store) AcquireIndex() *index.Snapshot { return s.index.Acquire() }
 
-// GetUsage returns the number and total size of the segments.
+// GetUsage returns the number and total size of the segments, with their objects.
 func (s *Store) GetUsage() (segmentCount int, storedBytes int64) {
+	objectBytes := s.objects.getStoredBytes()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.segmentCount, s.storedBytes
+	return s.segmentCount, s.storedBytes + objectBytes
 }
 
 // Holds reports whether the store has the segment of exactly ledgers.

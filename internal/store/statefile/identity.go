@@ -19,8 +19,27 @@ const identityFileName = "identity.json"
 // ErrUnknownVersion reports a directory of a format version that this build cannot read.
 var ErrUnknownVersion = errors.New("unknown format version")
 
-// ReadIdentity returns the identity of directory, or nil if it has none.
+// ReadIdentity returns the identity of directory, or nil if it has none. That of an
+// earlier format version is returned as the present one, since this build reads both.
 func ReadIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, error) {
+	identity, err := readStoredIdentity(fileSystem, directory)
+	if identity != nil {
+		identity.FormatVersion = protocol.FormatVersion
+	}
+	return identity, err
+}
+
+// UpgradeIdentity raises the stored format version, so that an earlier release refuses the directory from then on.
+func UpgradeIdentity(fileSystem vfs.FS, directory string) error {
+	identity, err := readStoredIdentity(fileSystem, directory)
+	if identity == nil || identity.FormatVersion == protocol.FormatVersion {
+		return err
+	}
+	identity.FormatVersion = protocol.FormatVersion
+	return WriteIdentity(fileSystem, directory, *identity)
+}
+
+func readStoredIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, error) {
 	path := filepath.Join(directory, identityFileName)
 	content, err := vfs.ReadFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -32,8 +51,8 @@ func ReadIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, erro
 	// Other fields may have other types in another version, so the version is checked before the error.
 	var identity protocol.Identity
 	err = json.Unmarshal(content, &identity)
-	if _, isSyntaxError := errors.AsType[*json.SyntaxError](err); !isSyntaxError && identity.FormatVersion != protocol.FormatVersion {
-		return nil, fmt.Errorf("%s: %w %d, expected %d", path, ErrUnknownVersion, identity.FormatVersion, protocol.FormatVersion)
+	if _, isSyntaxError := errors.AsType[*json.SyntaxError](err); !isSyntaxError && (identity.FormatVersion < 1 || identity.FormatVersion > protocol.FormatVersion) {
+		return nil, fmt.Errorf("%s: %w %d, expected at most %d", path, ErrUnknownVersion, identity.FormatVersion, protocol.FormatVersion)
 	}
 	if err == nil && (identity.SegmentSize == 0 || identity.SegmentSize%chain.CheckpointLedgers != 0) {
 		err = fmt.Errorf("segment_ledgers is %d, expected a positive multiple of %d", identity.SegmentSize, chain.CheckpointLedgers)

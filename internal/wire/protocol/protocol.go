@@ -15,9 +15,9 @@ import (
 
 const (
 	// Version is the version of these messages. Processes must agree on it.
-	Version = 1
+	Version = 2
 	// FormatVersion is the version of the on-disk format.
-	FormatVersion = 1
+	FormatVersion = 2
 
 	// HeartbeatInterval is the longest time between two messages on a stream,
 	// in either direction. An empty message is a heartbeat.

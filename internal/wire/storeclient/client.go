@@ -72,6 +72,7 @@ var errorsByStatus = map[int]error{
 	http.StatusConflict:            ErrConflict,
 	http.StatusPreconditionFailed:  ErrOtherIdentity,
 	http.StatusUnprocessableEntity: ErrInvalidSegment,
+	http.StatusFailedDependency:    ErrMissingObject,
 	http.StatusNotFound:            ErrNotFound,
 }
 

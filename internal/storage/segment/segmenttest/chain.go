@@ -144,8 +144,28 @@ func (c *Chain) GetWriterOptions(first chain.Sequence) segment.WriterOptions {
 // WriteSegment returns the segment file of a range.
 func (c *Chain) WriteSegment(t testing.TB, ledgers chain.Range) []byte {
 	t.Helper()
+	return c.writeSegment(t, ledgers, c.GetWriterOptions(ledgers.First))
+}
+
+// WriteSegmentWithObjects is WriteSegment, except that large buckets become objects.
+func (c *Chain) WriteSegmentWithObjects(t testing.TB, ledgers chain.Range) (file []byte, objects map[segment.ObjectID][]byte) {
+	t.Helper()
+	options, buffers := c.GetWriterOptions(ledgers.First), map[segment.ObjectID]*bytes.Buffer{}
+	options.CreateObject = func(id segment.ObjectID) (io.Writer, error) {
+		buffers[id] = new(bytes.Buffer)
+		return buffers[id], nil
+	}
+	file, objects = c.writeSegment(t, ledgers, options), map[segment.ObjectID][]byte{}
+	for id, buffer := range buffers {
+		objects[id] = buffer.Bytes()
+	}
+	return file, objects
+}
+
+func (c *Chain) writeSegment(t testing.TB, ledgers chain.Range, options segment.WriterOptions) []byte {
+	t.Helper()
 	var file bytes.Buffer
-	writer, err := segment.NewWriter(&file, c.GetWriterOptions(ledgers.First))
+	writer, err := segment.NewWriter(&file, options)
 	RequireNoError(t, err)
 	for first := ledgers.First; first <= ledgers.Last; first = first.Checkpoint() + 1 {
 		RequireNoError(t, writer.Append(c.GetBatch(chain.Range{First: first, Last: min(first.Checkpoint(), ledgers.Last)})))

@@ -1,0 +1,191 @@
+package bucketlist
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"ledgersync/internal/stellar/archive"
+)
+
+// VersionPrefixBytes is how much of a bucket HasNoShadows needs.
+const VersionPrefixBytes = maxMetadataSizeBytes
+
+// HasNoShadows reports whether the bucket that starts with prefix was merged without shadows.
+func HasNoShadows(prefix []byte) bool {
+	version, _ := parseMetadata(prefix)
+	return version >= versionWithoutShadows
+}
+
+// combineKinds returns the net kind of two consecutive changes to one entry, or false if they cancel.
+func combineKinds(older, newer Kind) (_ Kind, exists bool) {
+	switch {
+	case older == Init && newer == Dead:
+		return Dead, false
+	case older == Init:
+		return Init, true
+	case newer == Init:
+		return Live, true
+	}
+	return newer, true
+}
+
+// netChange is the net effect of consecutive changes to one entry.
+type netChange struct {
+	Change
+	exists bool // false before the first change, and after a creation and a removal
+}
+
+func (c *netChange) add(newer Change) {
+	if c.exists {
+		newer.Kind, c.exists = combineKinds(c.Kind, newer.Kind)
+	} else {
+		c.exists = true
+	}
+	c.Change = newer
+}
+
+// ChangeSet nets the changes of consecutive ledgers. Its zero value is empty.
+type ChangeSet struct {
+	indexes map[string]int // by LedgerKey
+	changes []netChange
+}
+
+// Add applies change after all earlier ones. It retains ledgerKey and change.Data, which must not be modified.
+func (s *ChangeSet) Add(ledgerKey []byte, change Change) {
+	name := unsafe.String(unsafe.SliceData(ledgerKey), len(ledgerKey))
+	index, isKnown := s.indexes[name]
+	if !isKnown {
+		if s.indexes == nil {
+			s.indexes = map[string]int{}
+		}
+		index = len(s.changes)
+		s.indexes[name], s.changes = index, append(s.changes, netChange{})
+	}
+	s.changes[index].add(change)
+}
+
+// EncodeBucket returns the content of the bucket that holds the net changes.
+func (s *ChangeSet) EncodeBucket(protocolVersion uint32) ([]byte, error) {
+	changes := make([]Change, 0, len(s.changes))
+	for _, current := range s.changes {
+		if current.exists {
+			changes = append(changes, current.Change)
+		}
+	}
+	fresh, err := buildFreshBucket(protocolVersion, changes)
+	if fresh == nil {
+		return nil, err
+	}
+	defer fresh.Release()
+	return slices.Clone(fresh.data), nil
+}
+
+// streamCursor reads the records of a bucket in order.
+type streamCursor struct {
+	input   *bufio.Reader
+	age     int // 0 for the oldest input
+	current record
+	key     key
+}
+
+// readRecord sets current, which is valid until the next call, or nil at the end.
+func (c *streamCursor) readRecord() error {
+	c.current = nil
+	mark, err := c.input.Peek(archive.RecordMarkBytes)
+	if err != nil {
+		if len(mark) == 0 && errors.Is(err, io.EOF) {
+			return nil
+		}
+		return fmt.Errorf("read a record mark: %w", err)
+	}
+	sizeBytes := archive.RecordMarkBytes + int(mark[0]&0x7f)<<24 + int(mark[1])<<16 + int(mark[2])<<8 + int(mark[3])
+	switch {
+	case sizeBytes < recordHeaderSizeBytes || sizeBytes > archive.RecordMarkBytes+archive.MaxRecordBytes:
+		return fmt.Errorf("bucket record has %d bytes", sizeBytes)
+	case sizeBytes > c.input.Size():
+		c.current = make(record, sizeBytes)
+		_, err = io.ReadFull(c.input, c.current)
+	default:
+		if c.current, err = c.input.Peek(sizeBytes); err == nil {
+			_, err = c.input.Discard(sizeBytes)
+		}
+	}
+	return err
+}
+
+func (c *streamCursor) advance() (err error) {
+	if err = c.readRecord(); err == nil && c.current != nil {
+		c.key, err = parsePayloadKey(c.current.getKind(), c.current.getPayload())
+	}
+	return err
+}
+
+// cursorQueue holds the cursors that have a record, by key and then by age.
+type cursorQueue []*streamCursor
+
+// advance moves cursor, which is not in q, to its next record and inserts it.
+func (q *cursorQueue) advance(cursor *streamCursor) error {
+	if err := cursor.advance(); err != nil || cursor.current == nil {
+		return err
+	}
+	index := sort.Search(len(*q), func(i int) bool {
+		order := (*q)[i].key.compare(cursor.key)
+		return order > 0 || (order == 0 && (*q)[i].age > cursor.age)
+	})
+	*q = slices.Insert(*q, index, cursor)
+	return nil
+}
+
+// MergeStreams writes the merge of the uncompressed buckets of inputs, oldest first, without
+// shadows and with tombstones, as levels 0 to 9 merge from protocol 12. Its memory does not
+// depend on their sizes. The caller checks the hash of the output.
+func MergeStreams(output io.Writer, inputs []io.Reader) error {
+	var queue cursorQueue
+	var version uint32
+	for age, input := range inputs {
+		cursor := &streamCursor{input: bufio.NewReaderSize(input, blockSizeBytes/4), age: age}
+		prefix, err := cursor.input.Peek(maxMetadataSizeBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		inputVersion, metadataBytes := parseMetadata(prefix)
+		version = max(version, inputVersion)
+		_, _ = cursor.input.Discard(metadataBytes) // These bytes are buffered.
+		if err := queue.advance(cursor); err != nil {
+			return err
+		}
+	}
+	block := appendMetadata(make([]byte, 0, blockSizeBytes+4096), version)
+	for equal := make([]*streamCursor, 0, len(inputs)); len(queue) > 0; equal = equal[:0] {
+		var net netChange
+		for _, cursor := range queue {
+			if len(equal) > 0 && cursor.key.compare(equal[0].key) != 0 {
+				break
+			}
+			equal = append(equal, cursor)
+			net.add(Change{Kind: cursor.current.getKind(), Data: cursor.current.getPayload()})
+		}
+		if net.exists {
+			block = append(appendRecordHeader(block, net.Kind, len(net.Data)), net.Data...)
+		}
+		queue = queue[:copy(queue, queue[len(equal):])]
+		for _, cursor := range equal {
+			if err := queue.advance(cursor); err != nil {
+				return err
+			}
+		}
+		if len(block) >= blockSizeBytes {
+			if _, err := output.Write(block); err != nil {
+				return err
+			}
+			block = block[:0]
+		}
+	}
+	_, err := output.Write(block)
+	return err
+}

@@ -1,0 +1,212 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+)
+
+// The levels whose buckets may be merges of the previous checkpoint's. Level 10 drops
+// tombstones, and the smaller levels change several times within a checkpoint.
+const (
+	minMergedLevel = 3
+	maxMergedLevel = archive.LevelCount - 2
+	// minStoredSnapLevel is the smallest level whose snap buckets are always stored. It bounds a derivation.
+	minStoredSnapLevel = 5
+)
+
+// BucketStorage is how a segment provides a bucket.
+type BucketStorage uint8
+
+// The ways to provide a bucket, in the order of the kinds of file.
+const (
+	// StorageInline is within the segment file.
+	StorageInline BucketStorage = iota
+	// StorageObject is in the file of BucketInfo.GetObjectID.
+	StorageObject
+	// StorageLedgers is derived from the segment's own meta by Reader.OpenFile.
+	StorageLedgers
+	// StorageMerge is the merge of the buckets of BucketInfo.ListMergeInputs.
+	StorageMerge
+)
+
+// BucketInfo describes a bucket that is new at a checkpoint.
+type BucketInfo struct {
+	Hash       chain.Hash
+	Checkpoint chain.Sequence
+	Storage    BucketStorage
+	SizeBytes  int64 // uncompressed; 0 for StorageInline
+	Level      int   // of StorageMerge
+}
+
+// IsDerived reports whether the bucket's content is computed on request.
+func (b *BucketInfo) IsDerived() bool { return b.Storage >= StorageLedgers }
+
+// GetObjectID returns the object of a bucket with StorageObject.
+func (b *BucketInfo) GetObjectID() ObjectID { return ObjectID{Checkpoint: b.Checkpoint, Hash: b.Hash} }
+
+// getCommitIndex returns how many merges the curr of level had received since its
+// last spill before the newest one as of checkpoint: from 0 to 3.
+func getCommitIndex(level int, checkpoint chain.Sequence) int {
+	return int(checkpoint >> (2*level - 1) % 4)
+}
+
+// ListMergeInputs returns the non-empty inputs of a bucket with StorageMerge, oldest first.
+// previous is the state of the checkpoint before b.Checkpoint.
+func (b *BucketInfo) ListMergeInputs(previous *archive.State) []chain.Hash {
+	own, upper, commitIndex := previous.Levels[b.Level], previous.Levels[b.Level-1], getCommitIndex(b.Level, b.Checkpoint)
+	newer := []chain.Hash{upper.Snap}
+	if b.Level == minMergedLevel { // It receives two merges in each checkpoint.
+		newer = append(newer, upper.Curr)
+	}
+	if commitIndex >= len(newer) {
+		newer = slices.Insert(newer, 0, own.Curr)
+	}
+	return slices.DeleteFunc(newer, chain.Hash.IsZero)
+}
+
+// isMergeOfPrevious reports whether the curr of level in state, if it was merged without
+// shadows, is the merge of ListMergeInputs.
+func isMergeOfPrevious(state *archive.State, level int) bool {
+	checkpoint := state.CurrentLedger
+	switch {
+	case level < minMergedLevel || level > maxMergedLevel:
+		return false
+	case level == minMergedLevel:
+		// The first of its two merges has no shadows either if the one pending into the next level has none.
+		return checkpoint >= 3*chain.CheckpointLedgers && state.Levels[level+1].Next.State == archive.NextClear
+	}
+	commitLedger := checkpoint.CheckpointRange().First
+	return commitLedger%(1<<(2*level-1)) == 0
+}
+
+// prefixWriter keeps the start of a bucket and then fails.
+type prefixWriter struct{ prefix []byte }
+
+var errPrefixComplete = errors.New("the prefix is complete")
+
+func (w *prefixWriter) Write(content []byte) (int, error) {
+	w.prefix = append(w.prefix, content[:min(len(content), bucketlist.VersionPrefixBytes-len(w.prefix))]...)
+	if len(w.prefix) == bucketlist.VersionPrefixBytes {
+		return 0, errPrefixComplete
+	}
+	return len(content), nil
+}
+
+// hasNoShadows reports false if bucket cannot be read, which storing it then reports.
+func hasNoShadows(bucket chain.Bucket) bool {
+	var start prefixWriter
+	_, _ = bucket.WriteTo(&start)
+	return bucketlist.HasNoShadows(start.prefix)
+}
+
+// deriveFromLedgers returns the bucket of the net changes in the meta of consecutive ledgers.
+// Stored segments depend on its result, so it must never change for meta up to protocol 19.
+func deriveFromLedgers(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
+	type keyedChange struct {
+		key []byte
+		bucketlist.Change
+	}
+	var set bucketlist.ChangeSet
+	var afterFees []keyedChange
+	var lastHeader []byte
+	visitor := ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
+		current := bucketlist.Change{Kind: bucketlist.Live, Data: change.After}
+		if change.IsCreation {
+			current.Kind = bucketlist.Init
+		} else if change.After == nil {
+			current = bucketlist.Change{Kind: bucketlist.Dead, Data: change.Key}
+		}
+		if change.Stage == ledgerview.StageFee {
+			set.Add(change.Key, current)
+		} else {
+			afterFees = append(afterFees, keyedChange{change.Key, current})
+		}
+	}}
+	for ledger, err := range ledgers {
+		if err != nil {
+			return nil, err
+		}
+		if err := ledgerview.VisitLedgerMeta(ledger.Meta, visitor); err != nil {
+			return nil, newCorruptionError("ledger %d: %w", ledger.Sequence, err)
+		}
+		for _, change := range afterFees {
+			set.Add(change.key, change.Change)
+		}
+		afterFees, lastHeader = afterFees[:0], ledger.Header
+	}
+	header, err := archive.ParseHeader(lastHeader)
+	var content []byte
+	if err == nil {
+		content, err = set.EncodeBucket(header.Version)
+	}
+	if err != nil {
+		return nil, newCorruptionError("net the changes of ledgers: %w", err)
+	}
+	return content, nil
+}
+
+func (r *fileRow) getBucketInfo() BucketInfo {
+	info := BucketInfo{Hash: r.hash, Checkpoint: r.checkpoint, Storage: BucketStorage(r.kind - kindBucket)}
+	if r.kind != kindBucket {
+		info.SizeBytes = r.sizeBytes
+	}
+	if r.kind == kindMergedBucket {
+		info.Level = int(r.offset)
+	}
+	return info
+}
+
+// getLedgers returns the range from which a row of kindLedgerBucket is derived.
+func (r *fileRow) getLedgers() chain.Range {
+	return chain.Range{First: chain.Sequence(r.offset >> 32), Last: chain.Sequence(r.offset)}
+}
+
+// FindBucket describes a bucket that is new in the segment, or returns ErrNotFound.
+func (r *Reader) FindBucket(hash chain.Hash) (BucketInfo, error) {
+	row, err := r.findFile(archive.File{Category: archive.CategoryBucket, Bucket: hash})
+	if err != nil {
+		return BucketInfo{}, err
+	}
+	return row.getBucketInfo(), nil
+}
+
+// ListObjects returns the objects that belong to the segment.
+func (r *Reader) ListObjects() (objects []ObjectID, err error) {
+	rows, err := r.readFileRows()
+	for i := range rows {
+		if rows[i].kind == kindObject {
+			objects = append(objects, ObjectID{Checkpoint: rows[i].checkpoint, Hash: rows[i].hash})
+		}
+	}
+	return objects, err
+}
+
+// checkLedgerBucket checks content against row.
+func checkLedgerBucket(row *fileRow, content []byte) error {
+	if actual := chain.Hash(sha256.Sum256(content)); actual != row.hash || int64(len(content)) != row.sizeBytes {
+		return newCorruptionError("bucket of ledgers %s: expected %s of %d bytes, actual %s of %d", row.getLedgers(), row.hash, row.sizeBytes, actual, len(content))
+	}
+	return nil
+}
+
+// deriveBucket returns the proven bucket of a row of kindLedgerBucket, as a MinLZ stream.
+func (r *Reader) deriveBucket(row *fileRow) ([]byte, error) {
+	r.PrefetchLedgers(row.getLedgers(), maxBlockBytes)
+	content, err := deriveFromLedgers(r.ReadLedgers(row.getLedgers()))
+	if err != nil {
+		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
+	}
+	stored := bytes.NewBuffer(make([]byte, 0, len(content)/2))
+	err = cmp.Or(checkLedgerBucket(row, content), writeStream(stored, bytes.NewReader(content)))
+	return stored.Bytes(), err
+}

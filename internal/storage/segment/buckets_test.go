@@ -1,0 +1,115 @@
+package segment_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+)
+
+// countBuckets returns the number of buckets of the segment of ledgers by their storage.
+func countBuckets(t *testing.T, source *segmenttest.Chain, ledgers chain.Range) map[segment.BucketStorage]int {
+	reader, counts := source.OpenSegment(t, ledgers), map[segment.BucketStorage]int{}
+	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
+		for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
+			info, err := reader.FindBucket(bucket.Hash())
+			requireNoError(t, err)
+			counts[info.Storage]++
+		}
+	}
+	return counts
+}
+
+func TestBucketIsStoredUnlessItFollowsFromProvenMeta(t *testing.T) {
+	source, ledgers := newReplayedChain(t, 511, 12), chain.Range{First: 256, Last: 511}
+	files, proven := source.WriteArchive(t), countBuckets(t, source, ledgers)
+	// The first snap of level 2 starts before the segment.
+	if proven[segment.StorageLedgers] != 23 || proven[segment.StorageMerge] != 5 || proven[segment.StorageInline] != 1 {
+		t.Fatalf("buckets of proven meta by storage: %v", proven)
+	}
+
+	// The meta of one ledger lacks its changes.
+	empty := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 1}).GetLedger(1).Meta
+	source.GetLedger(350).Meta = empty
+	checkRoundTrip(t, source, files, ledgers)
+	if actual := countBuckets(t, source, ledgers); actual[segment.StorageInline] != proven[segment.StorageInline]+1 {
+		t.Errorf("expected one more stored bucket than %v, actual %v", proven, actual)
+	}
+
+	for i := range source.Ledgers {
+		source.Ledgers[i].Method = chain.MethodTrustedMeta
+	}
+	if actual := countBuckets(t, source, ledgers); len(actual) != 1 || actual[segment.StorageInline] == 0 {
+		t.Errorf("expected only stored buckets for trusted meta, actual %v", actual)
+	}
+}
+
+func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: segment.MaxLedgerCount})
+	var expected []chain.Provenance
+	for i := range source.Ledgers {
+		ledger := &source.Ledgers[i]
+		ledger.Method = []chain.Method{chain.MethodExecuted, chain.MethodProvenMeta}[i%2]
+		expected = append(expected, chain.Provenance{Range: chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, Method: ledger.Method})
+	}
+	version1, err := os.ReadFile("testdata/version-1.segment")
+	requireNoError(t, err)
+	for _, test := range []struct {
+		file     []byte
+		expected []chain.Provenance
+	}{
+		{source.WriteSegment(t, source.GetRange()), expected},
+		{version1, []chain.Provenance{{Range: chain.Range{First: 60, Last: 80}, Method: chain.MethodExecuted}}},
+	} {
+		info, _, err := segment.CopyValidated(io.Discard, bytes.NewReader(test.file))
+		if err != nil || !reflect.DeepEqual(info.Receipt.Provenance, test.expected) || info.Capabilities != chain.CapabilityMeta {
+			t.Fatalf("version %d: %d elements of provenance, capabilities %d, error %v", info.FormatVersion, len(info.Receipt.Provenance), info.Capabilities, err)
+		}
+		original, err := segment.Open(bytes.NewReader(test.file), int64(len(test.file)))
+		requireNoError(t, err)
+		cloned := []chain.Provenance{{Range: info.Receipt.Range, Method: chain.MethodExecuted, ClonedFrom: "https://node.example"}}
+		var copied bytes.Buffer
+		requireNoError(t, original.CopyWithProvenance(&copied, cloned))
+		requireNoError(t, checkFile(t, copied.Bytes()))
+		actual, _, err := segment.CopyValidated(io.Discard, &copied)
+		if err != nil || !actual.Receipt.Equal(&info.Receipt) || !reflect.DeepEqual(actual.Receipt.Provenance, cloned) || actual.FormatVersion != segment.FormatVersion {
+			t.Errorf("copy of version %d: %+v, error %v", info.FormatVersion, actual, err)
+		}
+	}
+}
+
+func TestDamagedObjectIsDetected(t *testing.T) {
+	segment.SetMaxDeferredBytes(t, 100_000)
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 700_000})
+	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
+	requireNoError(t, checkFile(t, file))
+	if len(objects) != 1 {
+		t.Fatalf("expected one object, actual %d", len(objects))
+	}
+	for id, object := range objects {
+		requireNoError(t, segment.CheckObject(id, bytes.NewReader(object)))
+		var mislabeled bytes.Buffer
+		requireNoError(t, segment.WriteObject(&mislabeled, id, func(file io.Writer) error {
+			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
+		}))
+		flipped := slices.Clone(object)
+		flipped[len(object)/2] ^= 1
+		for name, damaged := range map[string][]byte{
+			"empty": nil, "flipped bit": flipped, "cut at a page": object[:8*segment.PageBytes], "last byte missing": object[:len(object)-1], "another bucket": mislabeled.Bytes(),
+		} {
+			if err := segment.CheckObject(id, bytes.NewReader(damaged)); !errors.Is(err, segment.ErrCorrupt) {
+				t.Errorf("%s: expected ErrCorrupt, actual %v", name, err)
+			}
+		}
+		if _, err := segment.OpenObject(id, bytes.NewReader(object), 8*segment.PageBytes); !errors.Is(err, segment.ErrCorrupt) {
+			t.Errorf("open a truncated object: expected ErrCorrupt, actual %v", err)
+		}
+	}
+}

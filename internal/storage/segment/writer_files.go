@@ -1,0 +1,128 @@
+package segment
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// maxTrivialBucketBytes is the size up to which a bucket is stored, because a derivation would cost more than it saves.
+const maxTrivialBucketBytes = 1 << 10
+
+// appendFileTasks adds the files of the checkpoint that the newest ledger ends.
+func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task, error) {
+	earlierRows := w.fileRows
+	// Tasks hold pointers to their rows.
+	w.fileRows = slices.Grow(w.fileRows, int(kindBucket)+len(snapshot.NewBuckets))
+	addRow := func(kind fileKind, hash chain.Hash) *fileRow {
+		w.fileRows = append(w.fileRows, fileRow{kind: kind, checkpoint: w.footer.Last, hash: hash})
+		return &w.fileRows[len(w.fileRows)-1]
+	}
+	addTask := func(row *fileRow, write func(io.Writer) error) {
+		tasks = append(tasks, task{write: write, setExtent: func(file extent) {
+			if row.kind <= kindBucket {
+				row.extent = file
+			}
+		}})
+	}
+	addTask(addRow(kindState, chain.Hash{}), func(output io.Writer) error {
+		_, err := output.Write(snapshot.State)
+		return err
+	})
+	// The blocks have the headers too, but a header walk should not read the meta.
+	addTask(addRow(kindHeaders, chain.Hash{}), func(output io.Writer) error { return writeHeaders(output, w.checkpoint) })
+	for kind := kindTransactions; kind <= kindResults; kind++ {
+		addTask(addRow(kind, chain.Hash{}), func(output io.Writer) error {
+			if w.isDerivable(kind) {
+				return nil
+			}
+			return archive.WriteCheckpointFile(output, checkpointCategories[kind], w.checkpoint)
+		})
+	}
+	var state *archive.State
+	for _, bucket := range snapshot.NewBuckets {
+		row := addRow(kindBucket, bucket.Hash())
+		if index := slices.IndexFunc(earlierRows, func(earlier fileRow) bool { return earlier.hash == row.hash && earlier.kind == kindBucket }); index >= 0 {
+			row.extent = earlierRows[index].extent
+			continue
+		}
+		var source span
+		if w.isStateProven() && bucket.SizeBytes() > maxTrivialBucketBytes {
+			if state == nil {
+				var err error
+				if state, err = archive.ParseState(snapshot.State); err != nil {
+					return nil, err
+				}
+			}
+			if level := w.findMergedLevel(state, bucket); level > 0 {
+				row.kind, row.extent = kindMergedBucket, extent{offset: int64(level), sizeBytes: bucket.SizeBytes()}
+				continue
+			}
+			source = w.spans.findSpan(state, row.hash)
+		}
+		write, err := w.prepareBucket(row, bucket, source)
+		if err != nil {
+			return nil, fmt.Errorf("bucket %s: %w", row.hash, err)
+		}
+		addTask(row, func(output io.Writer) error {
+			if err := write(output); err != nil {
+				return fmt.Errorf("bucket %s: %w", row.hash, err)
+			}
+			return nil
+		})
+	}
+	return tasks, nil
+}
+
+// isStateProven reports whether the meta of every ledger that the segment has of the newest checkpoint is proven.
+func (w *Writer) isStateProven() bool { return w.lastUnproven < w.footer.Last.CheckpointRange().First }
+
+// findMergedLevel returns the level at which bucket need not be stored because it is a merge, or 0.
+func (w *Writer) findMergedLevel(state *archive.State, bucket chain.Bucket) int {
+	level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })
+	isStoredSnap := level >= minStoredSnapLevel && getCommitIndex(level, state.CurrentLedger) == 3
+	if !isMergeOfPrevious(state, level) || (isStoredSnap && !w.options.IsTemporary) || !hasNoShadows(bucket) {
+		return 0
+	}
+	return level
+}
+
+// prepareBucket returns the write function of the task that completes row. The bucket is
+// left to its ledgers only if they give its hash, so no defect of the meta can lose it.
+func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, source span) (func(io.Writer) error, error) {
+	if bucket.SizeBytes() > maxDeferredBytes && w.options.CreateObject != nil {
+		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
+		row.kind, row.sizeBytes = kindObject, bucket.SizeBytes()
+		file, err := w.options.CreateObject(id)
+		return func(io.Writer) error {
+			return WriteObject(file, id, func(content io.Writer) error { return writeBucket(content, bucket) })
+		}, err
+	}
+	return func(output io.Writer) error {
+		if source.getContent != nil && bucket.SizeBytes() <= maxDeferredBytes {
+			derived := fileRow{kind: kindLedgerBucket, checkpoint: row.checkpoint, hash: row.hash}
+			derived.offset, derived.sizeBytes = int64(source.ledgers.First)<<32|int64(source.ledgers.Last), bucket.SizeBytes()
+			if content, err := source.getContent(); err == nil && checkLedgerBucket(&derived, content) == nil {
+				*row = derived
+				return nil
+			}
+		}
+		return writeBucket(output, bucket)
+	}, nil
+}
+
+// isDerivable reports whether a file of the open checkpoint is left to Reader.OpenFile,
+// which writes it from the ledger blocks.
+func (w *Writer) isDerivable(kind fileKind) bool {
+	if w.checkpoint[0].Sequence < w.footer.Identity.First {
+		return false
+	}
+	var sizeBytes int64
+	for i := range w.checkpoint {
+		sizeBytes += int64(len(archive.GetRecord(&w.checkpoint[i], checkpointCategories[kind])))
+	}
+	return sizeBytes <= maxDeferredBytes
+}

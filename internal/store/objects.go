@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// objectRequest is the parameters of a request for an object.
+type objectRequest struct {
+	segments *segmentstore.Store
+	id       segment.ObjectID
+	number   int64 // the value of one query parameter
+}
+
+func (s *server) parseObjectRequest(request *http.Request, parameter string) (parsed objectRequest, err error) {
+	var idError, numberError error
+	parsed.id, idError = segment.ParseObjectID(request.PathValue("id"))
+	parsed.number, numberError = strconv.ParseInt(request.URL.Query().Get(parameter), 10, 64)
+	parsed.segments, err = s.waitForSegments(request.Context())
+	return parsed, errors.Join(idError, numberError, err)
+}
+
+func (s *server) handleObjectOffset(response http.ResponseWriter, request *http.Request) error {
+	parsed, err := s.parseObjectRequest(request, storeclient.SizeParameter)
+	if err != nil {
+		return err
+	}
+	keepAlive := startKeepAlive(response, func() bool { return true }) // A large object takes long to reread.
+	offset := parsed.number
+	if !parsed.segments.HoldsObject(parsed.id) {
+		offset = parsed.segments.GetObjectOffset(parsed.id, parsed.number)
+	}
+	keepAlive.stop()
+	_, _ = fmt.Fprint(response, offset) // fails only if the client is gone
+	return nil
+}
+
+func (s *server) handleObjectUpload(request *http.Request, body io.Reader) error {
+	parsed, err := s.parseObjectRequest(request, storeclient.OffsetParameter)
+	if err != nil {
+		return err
+	}
+	return s.handlePutError(parsed.segments.PutTrustedObject(parsed.id, parsed.number, parsed.number+request.ContentLength, body))
+}
+
+func (s *server) handleObject(response http.ResponseWriter, request *http.Request) error {
+	parsed, err := s.parseObjectRequest(request, storeclient.OffsetParameter)
+	if err != nil {
+		return err
+	}
+	return sendBulkFile(response, request, "object "+parsed.id.String(), func(output io.Writer, start func(int64)) error {
+		return parsed.segments.WriteObject(parsed.id, parsed.number, output, func(sizeBytes int64) { start(sizeBytes - parsed.number) })
+	})
+}
+
+func (s *server) handleObjectList(response http.ResponseWriter, request *http.Request) error {
+	segments, ledgers, err := s.parseSegmentRequest(request)
+	if err != nil {
+		return err
+	}
+	ids, err := segments.ListObjects(ledgers)
+	for _, id := range ids {
+		_, _ = fmt.Fprintln(response, id, segments.GetObjectSize(id)) // fails only if the client is gone
+	}
+	return err
+}
+
+// copyObjects fetches what this store lacks of the objects of a segment that the store at address holds.
+func (s *server) copyObjects(ctx context.Context, segments *segmentstore.Store, address string, ledgers chain.Range) error {
+	sizes, err := s.client.ListObjects(ctx, address, ledgers)
+	if err != nil {
+		return err
+	}
+	for name, sizeBytes := range sizes {
+		id, err := segment.ParseObjectID(name)
+		if err == nil && !segments.HoldsObject(id) {
+			offset := segments.GetObjectOffset(id, sizeBytes)
+			err = s.client.FetchObject(ctx, address, name, offset, func(content io.Reader) error {
+				return s.handlePutError(segments.PutTrustedObject(id, offset, sizeBytes, content))
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

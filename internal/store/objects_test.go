@@ -1,0 +1,110 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// countingSource counts the bytes that are read from it.
+type countingSource struct {
+	io.ReaderAt
+	byteCount atomic.Int64
+}
+
+func (s *countingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.byteCount.Add(int64(len(buffer)))
+	return s.ReaderAt.ReadAt(buffer, offset)
+}
+
+func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, error) {
+	file, err := s.reader.OpenArchiveFile(t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash})
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(file)
+}
+
+func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
+	t.Parallel()
+	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
+	file, objects := source.WriteSegmentWithObjects(t, ledgers)
+	c := newCluster(t)
+	stores := c.startStores(2)
+	c.watermark.Store(63)
+	requireError(t, stores[0].upload(file), storeclient.ErrMissingObject)
+	for id, object := range objects {
+		uploadObject := func(content io.ReaderAt) error {
+			return c.client.UploadObject(t.Context(), stores[0].Address, id.String(), content, int64(len(object)), nil)
+		}
+		if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
+			t.Fatal("an incomplete upload succeeded")
+		}
+		for _, limitBytes := range []int{len(object) * 3 / 4, 0} {
+			content := &countingSource{ReaderAt: bytes.NewReader(object)}
+			if err := uploadObject(content); err != nil || content.byteCount.Load() > int64(limitBytes) {
+				t.Fatalf("expected at most %d more bytes, actual %d, error %v", limitBytes, content.byteCount.Load(), err)
+			}
+		}
+		requireNoError(t, stores[0].upload(file))
+		copyTo := func(target, from *testStore) {
+			target.send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{from.Member}}}})
+			target.waitForSegments(ledgers)
+		}
+		copyTo(stores[1], stores[0])
+
+		flipBit(t, stores[0].options.FS, stores[0].listFiles("objects")[0], 1<<20)
+		if actual, err := readServedBucket(t, stores[0], id.Hash); err != nil || !bytes.Equal(actual, source.WriteArchive(t)[archive.GetBucketPath(id.Hash)]) {
+			t.Fatalf("the bucket differs from the archive's file; error %v", err)
+		}
+		stores[0].waitForDiskProblem("segment 1..63 is damaged")
+		stores[0].waitForSegments()
+		copyTo(stores[0], stores[1])
+	}
+	if result := stores[0].reader.CheckSegments(t.Context(), ledgers); len(result.Segments) != 2 || result.Segments[0].Damage+result.Segments[1].Damage != "" {
+		t.Fatalf("expected two intact copies, actual %+v", result)
+	}
+}
+
+func TestDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
+	t.Parallel()
+	const last = 767
+	source := segmenttest.ReplayChain(t, generatortest.Generate(t, last, 4), last)
+	source.NetworkID = archive.ComputeNetworkID(segmenttest.Passphrase)
+	c, stores := startReplicatedCluster(t, source)
+	expected := source.WriteArchive(t)
+	for checkpoint, snapshot := range source.Snapshots {
+		for _, bucket := range snapshot.NewBuckets {
+			if actual, err := readServedBucket(t, stores[checkpoint.CheckpointIndex()%2], bucket.Hash()); err != nil || !bytes.Equal(actual, expected[archive.GetBucketPath(bucket.Hash())]) {
+				t.Fatalf("bucket %s of checkpoint %d differs from the archive's file; error %v", bucket.Hash(), checkpoint, err)
+			}
+		}
+	}
+	state, err := archive.ParseState(source.Snapshots[447].State)
+	requireNoError(t, err)
+	merged := state.Levels[4].Curr
+	requireNoError(t, c.client.FetchBucket(t.Context(), listStores(stores[0]), merged, func(stored io.Reader) error {
+		return segment.DecodeFile(stored, func(content io.Reader) error {
+			return segment.CopyBlocks(io.Discard, archive.NewBucketReader(content, merged))
+		})
+	}))
+
+	// A new store has cached nothing, and knows only a store that lacks a third of the inputs.
+	late := c.startStore(newMemoryOptions("late"))
+	late.publish(&protocol.StoreCommand{Stores: listStores(late, stores[0]), Publish: &protocol.Record{Epoch: 1}, Reported: last})
+	if _, err := readServedBucket(t, late, merged); !errors.Is(err, reader.ErrUnavailable) || errors.Is(err, reader.ErrNotFound) || !strings.Contains(err.Error(), "derive bucket") {
+		t.Fatalf("expected an unavailable input, actual %v", err)
+	}
+}

@@ -1,0 +1,103 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/derivation"
+)
+
+// Derivations in progress and their cache each get this share of the memory, up to a limit.
+const (
+	derivationMemoryDivisor  = 16
+	maxDerivationMemoryBytes = 4 << 30
+)
+
+func newDeriver(r *Reader) *derivation.Deriver {
+	memoryBytes := min(machine.GetMemoryBytes()/derivationMemoryDivisor, maxDerivationMemoryBytes)
+	return derivation.New(derivation.Options{
+		Source: derivationSource{r}, FS: r.options.FS, Directory: r.options.Directory, MemoryBytes: memoryBytes, CacheBytes: memoryBytes / 2,
+	})
+}
+
+// BucketLocation is a segment that has a bucket.
+type BucketLocation struct {
+	segment.BucketInfo
+	Address string // of the store that holds the segment; empty for this one
+}
+
+// The reply has Checkpoint 0 if the store has no such bucket.
+var findBucketOperation = operation[findHashRequest, BucketLocation]{"FindBucket", execution.findBucket}
+
+func (e execution) findBucket(request *findHashRequest) (*BucketLocation, error) {
+	var location BucketLocation
+	for checkpoint, err := range e.snapshot.Search(index.NewBucketKey(request.Hash), request.Within, index.Ascending) {
+		if err == nil {
+			err = e.segments.Read(checkpoint, func(source *segment.Reader) (err error) {
+				location.BucketInfo, err = source.FindBucket(request.Hash)
+				return err
+			})
+		}
+		if !errors.Is(err, segment.ErrNotFound) {
+			return &location, err
+		}
+	}
+	return &location, nil
+}
+
+// newMerge returns a mergeFunc that sets l to the first hit.
+func (l *BucketLocation) newMerge(within chain.Range) mergeFunc[BucketLocation] {
+	return func(source *peer, reply *BucketLocation) chain.Range {
+		if reply.Checkpoint == 0 {
+			return within
+		}
+		if l.BucketInfo = reply.BucketInfo; source != nil {
+			l.Address = source.Address
+		}
+		return noLedgers
+	}
+}
+
+// LocateBucket finds a bucket in any segment, stitched or not. It asks each
+// store once and reports false if none has it or answered in time.
+func (r *Reader) LocateBucket(ctx context.Context, hash chain.Hash) (location BucketLocation, isFound bool) {
+	findBucketOperation.poll(ctx, r, &findHashRequest{hash, allLedgers}, location.newMerge(allLedgers))
+	return location, location.Checkpoint != 0
+}
+
+// findBucket describes a bucket that is new within a range, or returns ErrNotFound.
+func (r *Reader) findBucket(ctx context.Context, hash chain.Hash, within chain.Range) (segment.BucketInfo, error) {
+	var location BucketLocation
+	err := findBucketOperation.search(ctx, r, within, &findHashRequest{hash, within}, location.newMerge(within))
+	if err == nil && location.Checkpoint == 0 {
+		err = fmt.Errorf("bucket %s is %w up to ledger %d", hash, ErrNotFound, within.Last)
+	}
+	return location.BucketInfo, err
+}
+
+// deriveBucket fails only with ErrUnavailable: the bucket exists, whichever input is missing.
+func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, encoding derivation.Encoding) (*File, error) {
+	file, err := r.deriver.Open(ctx, bucket, encoding)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	return &File{ReadSeeker: file, SizeBytes: file.Size(), MemoryBytes: file.MemoryBytes}, nil
+}
+
+// derivationSource implements derivation.Source.
+type derivationSource struct{ reader *Reader }
+
+func (s derivationSource) FindBucket(ctx context.Context, hash chain.Hash, last chain.Sequence) (segment.BucketInfo, error) {
+	return s.reader.findBucket(ctx, hash, chain.Range{First: 1, Last: last})
+}
+
+func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.Reader, *segment.BucketInfo, error) {
+	return s.reader.openStoredFile(ctx, file, checkpoint)
+}

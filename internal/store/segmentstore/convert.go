@@ -1,0 +1,177 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+)
+
+// conversionCoreDivisor leaves most cores to queries.
+const conversionCoreDivisor = 4
+
+// CountUnconverted returns the number of segments that may still have an earlier format version.
+func (s *Store) CountUnconverted() int { return int(s.unconvertedCount.Load()) }
+
+// ConvertSegments rewrites each segment of an earlier format version, and returns how many it
+// has replaced. Each needs free space for only itself, and one that fails is left for the next call.
+//
+// Order: write and sync the objects and the new file, check them, rename the file,
+// sync the directory, delete the old file. Open keeps either file if it finds both.
+func (s *Store) ConvertSegments(ctx context.Context) (convertedCount int) {
+	if !s.mayHaveOldFormat.Swap(false) {
+		return 0
+	}
+	entries := slices.DeleteFunc(s.listEntries(), func(held *entry) bool { return held.isCurrentFormat.Load() })
+	s.unconvertedCount.Store(int64(len(entries)))
+	var replacedCount atomic.Int64
+	var firstError atomic.Pointer[error]
+	var group errgroup.Group
+	group.SetLimit(max(runtime.GOMAXPROCS(0)/conversionCoreDivisor, 1))
+	for _, held := range entries {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			isReplaced, err := s.convertSegment(ctx, held)
+			if isReplaced {
+				replacedCount.Add(1)
+			}
+			if err == nil || errors.Is(err, ErrNotHeld) {
+				s.unconvertedCount.Add(-1)
+			} else {
+				firstError.CompareAndSwap(nil, new(fmt.Errorf("convert segment %s to format version %d: %w", held.id.Range, segment.FormatVersion, err)))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+	if err := firstError.Load(); err != nil && ctx.Err() == nil {
+		s.mayHaveOldFormat.Store(true)
+		s.reportProblem(nil, *err)
+	}
+	return int(replacedCount.Load())
+}
+
+func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced bool, _ error) {
+	opened, err := s.openHandle(held)
+	if err != nil {
+		return false, s.handleReadError(held, err)
+	}
+	defer opened.release()
+	if opened.reader.Info().FormatVersion == segment.FormatVersion {
+		held.isCurrentFormat.Store(true)
+		return false, nil
+	}
+	defer s.conversionBytes.Add(-held.sizeBytes)
+	requiredBytes := computeRequiredBytes(s.conversionBytes.Add(held.sizeBytes))
+	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < requiredBytes {
+		if requiredBytes > computeRequiredBytes(held.sizeBytes) { // It may fit once the others have finished.
+			s.mayHaveOldFormat.Store(true)
+			return false, nil
+		}
+		return false, fmt.Errorf("it needs %d free bytes in %s", requiredBytes, s.options.Directory)
+	}
+	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
+	added, err := s.writeConverted(ctx, opened.reader, temporaryPath)
+	if err == nil {
+		added.id = held.id
+		err = s.replaceEntry(held, added, temporaryPath)
+	}
+	if err != nil {
+		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
+		// Only a check of the old file itself may blame it.
+		if _, oldError := s.validate(held, io.Discard); errors.Is(oldError, ErrNotHeld) {
+			return false, oldError
+		}
+	}
+	return err == nil, err
+}
+
+// writeConverted leaves a checked and synced conversion of source at path, and publishes its objects.
+func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path string) (*entry, error) {
+	file, err := s.options.FS.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close() // Sync has reported any write error
+	type pendingObject struct {
+		id   segment.ObjectID
+		path string
+		file vfs.File
+	}
+	var objects []pendingObject
+	defer func() {
+		for _, object := range objects {
+			_, _ = object.file.Close(), s.options.FS.Remove(object.path) // A published one has another name.
+		}
+	}()
+	_, err = source.Convert(ctx, file, func(id segment.ObjectID) (_ io.Writer, err error) {
+		object := pendingObject{id: id, path: s.getObjectPath(s.getTemporaryName())}
+		if object.file, err = s.openObjectFile(object.path); err == nil {
+			objects = append(objects, object)
+		}
+		return object.file, err
+	})
+	for i := 0; i < len(objects) && err == nil; i++ {
+		added := objectFile{id: objects[i].id}
+		if added.sizeBytes, err = syncFile(objects[i].file); err == nil {
+			err = s.publishObject(objects[i].path, added)
+		}
+	}
+	added := new(entry)
+	if err == nil {
+		added.sizeBytes, err = syncFile(file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	converted, err := segment.Open(file, added.sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if !converted.Info().Receipt.Equal(&source.Info().Receipt) {
+		return nil, errors.New("the converted segment has another receipt")
+	}
+	added.isCurrentFormat.Store(true)
+	return added, s.checkContent(ctx, converted)
+}
+
+func syncFile(file vfs.File) (sizeBytes int64, _ error) {
+	if err := file.Sync(); err != nil {
+		return 0, err
+	}
+	return file.Size()
+}
+
+// replaceEntry publishes the file at temporaryPath, which has the content of held.
+func (s *Store) replaceEntry(held, added *entry, temporaryPath string) error {
+	rangeMutex := s.getRangeMutex(held.id.Range)
+	rangeMutex.Lock()
+	defer rangeMutex.Unlock()
+	if s.findExact(held.id.Range) != held {
+		return ErrNotHeld
+	}
+	if err := s.renameDurably(temporaryPath, s.getPath(added)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	group := s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)]
+	group[slices.Index(group, held)] = added
+	s.storedBytes += added.sizeBytes - held.sizeBytes
+	s.mutex.Unlock()
+	s.handles.remove(held)
+	if added.sizeBytes != held.sizeBytes {
+		_ = s.options.FS.Remove(s.getPath(held)) // otherwise the next Open removes one of the two
+	}
+	return nil
+}
