@@ -11,9 +11,10 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/store/bucketcache"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 const (
@@ -154,8 +155,8 @@ func (s *server) handleState(response http.ResponseWriter, request *http.Request
 }
 
 // handleBucket supplies a bucket from the cache, a local segment, a peer's
-// segment by redirect, or the mirrors, in this order. A burst of requests for a
-// cached bucket is shared with relays.
+// segment by redirect, or the mirrors, in this order. A worker that
+// passes buckets on may be redirected to another.
 func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
 	hash, err := chain.ParseHash(request.PathValue("hash"))
 	if err != nil {
@@ -168,10 +169,15 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		}
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
-	route := request.URL.Query()[storeclient.RouteParameter]
+	if address := request.URL.Query().Get(storeclient.PeerParameter); address != "" {
+		if source := s.peers.chooseSource(time.Now(), hash, address); source != "" {
+			http.Redirect(response, request, "https://"+source+request.URL.Path, http.StatusTemporaryRedirect)
+			return nil
+		}
+	}
 	// Before the first watermark, asking every peer for every bucket of every worker finds nothing.
 	isStarting := s.mirrors.isEnabled() && s.reader.GetReportedLedger() == 0
-	if len(route) == 0 && !isStarting && !s.bucketCache.Contains(hash) {
+	if !isStarting && !s.bucketCache.Contains(hash) {
 		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
 		case isFound && location.Address == "":
 			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
@@ -182,14 +188,6 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 		case !s.mirrors.isEnabled():
 			return fmt.Errorf("bucket %s is %w", hash, storeclient.ErrNotFound)
 		}
-	}
-	if len(route) == 0 {
-		if relays := s.relays.chooseRoute(time.Now(), hash, s.options.Name); len(relays) > 0 {
-			http.Redirect(response, request, "https://"+relays[0].Address+storeclient.GetRoutePath(hash, relays, isCompleteOnly(request)), http.StatusTemporaryRedirect)
-			return nil
-		}
-	} else if len(route) > 1 { // the first is this store
-		s.relays.setUpstream(time.Now(), hash, route[1:])
 	}
 	return s.serveCachedBucket(response, request, hash)
 }
@@ -203,18 +201,18 @@ func isCompleteOnly(request *http.Request) bool {
 func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) (err error) {
 	var stream *bucketcache.Stream
 	var cached *bucketcache.File
-	keepAlive := startKeepAlive(response, func() bool { return true }) // the cache abandons a fetch that stalls
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // the cache abandons a fetch that stalls
 	if !isCompleteOnly(request) {
 		stream, err = s.bucketCache.OpenStream(request.Context(), hash)
 	}
 	if stream == nil && err == nil {
 		cached, err = s.bucketCache.Open(request.Context(), hash)
 	}
-	keepAlive.stop()
+	keepAlive.Stop()
 	if stream != nil {
 		response.Header().Set("Content-Type", "application/octet-stream")
 		// The header tells the client that an abort is worth a second request.
-		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), newDownloadResponse(response, request)) != nil {
+		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), transport.NewDownloadResponse(response, request)) != nil {
 			panic(http.ErrAbortHandler)
 		}
 		return nil
@@ -242,5 +240,5 @@ func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.
 func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set("ETag", strconv.Quote(entityTag))
-	http.ServeContent(newDownloadResponse(response, request), request, "", time.Time{}, content)
+	http.ServeContent(transport.NewDownloadResponse(response, request), request, "", time.Time{}, content)
 }

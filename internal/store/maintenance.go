@@ -31,7 +31,7 @@ func (s *server) startMaintenance() {
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
 		segments.ReconcileDirectory(s.ctx)
-		s.bucketCache.EvictIdle()
+		s.bucketCache.EvictIdle(bucketIdleTimeout)
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
 		sink := segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)
@@ -73,3 +73,6 @@ func (s *server) isReplaced(ledgers chain.Range) bool {
 	return !slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Receipt == nil }) &&
 		slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Range.Covers(ledgers) })
 }
+
+// bucketIdleTimeout evicts a cached bucket. By then segments usually have it.
+const bucketIdleTimeout = 30 * time.Minute

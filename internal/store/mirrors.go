@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -57,4 +58,13 @@ func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart
 		return segment.EncodeFile(restart(), archive.NewBucketReader(content, hash))
 	})
 	return err
+}
+
+// fetchBucket implements bucketcache.Options.Fetch.
+func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+	if !s.mirrors.isEnabled() {
+		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
+	}
+	defer s.credits.takePriorityCredit()() // many workers may wait for it
+	return s.mirrors.fetchBucket(ctx, hash, restart)
 }

@@ -54,7 +54,7 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 	}
 	if command.Stores != nil {
 		s.reader.SetStores(command.Stores)
-		s.relays.setStores(command.Stores)
+
 	}
 	segments := s.segments.Load()
 	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Clone) > 0 || len(command.Delete) > 0) {

@@ -24,8 +24,8 @@ import (
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/vfs"
-	"ledgersync/internal/store/bucketcache"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
@@ -109,7 +109,7 @@ type server struct {
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
 	credits      creditPool
-	relays       relayTable
+	peers        peerTable
 	problems     problemList
 	problemCount atomic.Uint64
 	copies       copyQueue

@@ -12,6 +12,7 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (
@@ -113,3 +114,13 @@ func (b *byteBudget) reserveBytes(ctx context.Context, sizeBytes int64) int64 {
 func (b *byteBudget) tryReserveBytes(sizeBytes int64) bool { return b.semaphore.TryAcquire(sizeBytes) }
 
 func (b *byteBudget) releaseBytes(sizeBytes int64) { b.semaphore.Release(sizeBytes) }
+
+// getDefaultBucketCacheBytes returns a quarter of the free space at directory, so that the
+// deep buckets of a large state survive between two chunks. It returns 0 if that is unknown.
+func getDefaultBucketCacheBytes(fs vfs.FS, directory string) int64 {
+	if fs.MkdirAll(directory) != nil {
+		return 0
+	}
+	freeBytes, _ := fs.GetFreeBytes(directory)
+	return int64(freeBytes / 4)
+}

@@ -77,8 +77,8 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	if w.retained != nil {
 		report.RetainedLedger = w.retained.ledger
 	}
-	isDue := len(report.Results) > 0 || report.Leaving || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
-	if isDue && !reflect.DeepEqual(stats, r.mirrorStats) {
+	isDue := report.Leaving || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
+	if len(report.Results) > 0 || isDue && !reflect.DeepEqual(stats, r.mirrorStats) {
 		report.Mirrors, r.mirrorStats, r.mirrorStatsTime = stats, stats, time.Now()
 	}
 	return report

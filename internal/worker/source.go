@@ -91,8 +91,7 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 	if getLease(ctx).isLoading.Load() {
 		budget := s.worker.memory.bucketFetches
 		defer budget.releaseBytes(budget.reserveBytes(ctx, bucketFetchBytes))
-		stores, _, _ := s.worker.getStores()
-		err := s.worker.storeClient.FetchBucket(ctx, stores, hash, func(compressed io.Reader) error {
+		err := s.fetchFromCluster(ctx, hash, func(compressed io.Reader) error {
 			return segment.DecodeFile(compressed, func(content io.Reader) error {
 				return consume(archive.NewBucketReader(content, hash))
 			})
@@ -105,4 +104,17 @@ func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io
 		}
 	}
 	return s.pool.GetBucket(ctx, hash, consume)
+}
+
+// fetchFromCluster takes a bucket by way of other workers, and if that fails from the stores alone.
+func (s *source) fetchFromCluster(ctx context.Context, hash chain.Hash, consume func(compressed io.Reader) error) error {
+	if sharer := s.worker.getSharer(); sharer != nil {
+		err := sharer.readBucket(ctx, hash, consume)
+		if err == nil || errors.Is(err, storeclient.ErrNotFound) || ctx.Err() != nil {
+			return err
+		}
+		slog.Debug("other workers did not supply a bucket", "hash", hash, "error", err)
+	}
+	stores, _, _ := s.worker.getStores()
+	return s.worker.storeClient.FetchBucket(ctx, stores, hash, consume)
 }

@@ -32,6 +32,7 @@ type worker struct {
 	memory      *memoryPlan
 	buckets     *bucketlist.Directory
 	spooler     *spooler
+	sharer      *bucketSharer // nil without Options.Listener
 	storeClient *storeclient.Client
 	problems    problemSet
 	metrics     *metrics
@@ -48,6 +49,7 @@ type worker struct {
 	mutex         sync.Mutex
 	node          *node // nil until the first settings
 	replicaCount  int
+	hasOtherHosts bool // Settings.ReadThrough
 	stores        []protocol.StoreInfo
 	storesChanged chan struct{} // closed and replaced when stores changes
 	leases        map[protocol.LeaseID]*lease
@@ -85,9 +87,16 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 		reportDue: wait.NewSignal(), storesChanged: make(chan struct{}), leases: map[protocol.LeaseID]*lease{},
 	}
 	w.spooler = &spooler{fs: fs, directory: options.Directory, budget: memory.spool, problems: &w.problems}
+	cacheBytes := options.MaxBucketCacheBytes
+	if cacheBytes == 0 {
+		cacheBytes = getDefaultBucketCacheBytes(fs, cmp.Or(options.BucketDirectory, options.Directory))
+	}
+	if options.Listener != nil {
+		w.sharer = newBucketSharer(w, fs, cacheBytes)
+	}
 	var err error
 	w.buckets, err = bucketlist.OpenDirectory(cmp.Or(options.BucketDirectory, filepath.Join(options.Directory, "buckets")), bucketlist.DirectoryOptions{
-		MaxUnreferencedBytes: options.MaxBucketCacheBytes,
+		MaxUnreferencedBytes: cacheBytes,
 		MaxMemoryBucketBytes: memory.memoryBucketBytes,
 		ReportDamage:         func(err error) { w.problems.raiseProblem(problemDamage, err) },
 	})
@@ -109,6 +118,9 @@ func (w *worker) run(ctx context.Context) error {
 		}
 		endSessions()
 	})
+	if w.sharer != nil {
+		w.leaseGroup.Go(func() { w.sharer.serve(w.leaseContext) })
+	}
 	client := transport.NewLeaderClient(w.options.Credentials, w.options.Coordinators)
 	defer client.Close()
 	err := transport.RunSessions(sessionContext, client, protocol.WorkerSessionProcedure, func() transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand] {
@@ -177,7 +189,7 @@ func (w *worker) applySettings(settings *protocol.Settings) error {
 		}
 		w.node = created
 	}
-	w.replicaCount = settings.Replicas
+	w.replicaCount, w.hasOtherHosts = settings.Replicas, settings.ReadThrough
 	return w.node.applySettings(settings)
 }
 
@@ -247,4 +259,14 @@ func (w *worker) getStores() ([]protocol.StoreInfo, int, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.stores, w.replicaCount, w.storesChanged
+}
+
+// getSharer returns nil unless this worker passes buckets to workers on other hosts.
+func (w *worker) getSharer() *bucketSharer {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.hasOtherHosts {
+		return nil
+	}
+	return w.sharer
 }

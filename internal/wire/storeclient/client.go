@@ -30,9 +30,9 @@ const (
 	SegmentsPath = "/store/segments"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
-	// RouteParameter, repeated in such a GET, names the asked store and then those
-	// through which it copies the bucket. The last one fetches it from the mirrors.
-	RouteParameter = "route"
+	// PeerParameter, in such a GET, is the address at which the asking worker serves BucketsPath for
+	// PeerRetention afterwards. The store may redirect it to another worker that has asked.
+	PeerParameter = "peer"
 	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
 	CompleteParameter = "complete"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
@@ -41,7 +41,9 @@ const (
 
 const (
 	// KeepAliveInterval is how often a busy store sends "102 Processing".
-	KeepAliveInterval = 500 * time.Millisecond
+	KeepAliveInterval = transport.KeepAliveInterval
+	// PeerRetention is how long a store redirects requests for a bucket to the workers that have asked for it.
+	PeerRetention = time.Minute
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = 3 * time.Second
 

@@ -32,23 +32,19 @@ func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, h
 // GetBucketKey returns the key of a bucket for protocol.RankStores.
 func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-// GetRoutePath returns the path and query at which route[0] serves a bucket that it copies
-// through the other stores of route. Only their names are used.
-func GetRoutePath(hash chain.Hash, route []protocol.Member, isCompleteOnly bool) string {
-	query := url.Values{}
-	for _, store := range route {
-		query.Add(RouteParameter, store.Name)
+// FetchSharedBucket is FetchBucket in one attempt, for a worker that passes the bucket on at peerAddress.
+// The content may come from another worker. After an error other than ErrNotFound the caller uses FetchBucket.
+func (c *Client) FetchSharedBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, peerAddress string, consume func(compressed io.Reader) error) error {
+	ranked := rankReadableStores(stores, GetBucketKey(hash))
+	if len(ranked) == 0 {
+		return fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
 	}
-	if isCompleteOnly {
-		query.Set(CompleteParameter, "")
+	transfer := &download{ctx: ctx, client: c, url: fmt.Sprintf("https://%s%s/%s?%s", ranked[0].Address, BucketsPath, hash, url.Values{PeerParameter: {peerAddress}}.Encode())}
+	defer transfer.close()
+	if err := transfer.open(); err != nil {
+		return fmt.Errorf("fetch bucket %s through store %s: %w", hash, ranked[0].Name, err)
 	}
-	return fmt.Sprintf("%s/%s?%s", BucketsPath, hash, query.Encode())
-}
-
-// FetchRoutedBucket calls consume, at most twice, with the file of a bucket from
-// route[0]. The file ends without an error only if the last of route has verified it.
-func (c *Client) FetchRoutedBucket(ctx context.Context, route []protocol.Member, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	return c.fetch(ctx, route[0].Address, GetRoutePath(hash, route, false), func(transfer *download) error { return consume(transfer) })
+	return consume(transfer)
 }
 
 // FetchState returns the state file of checkpoint from a segment of any store,
@@ -71,12 +67,16 @@ func (c *Client) FetchSegment(ctx context.Context, address string, ledgers chain
 // maxStoreAttempts bounds the time that a caller loses before it falls back to the mirrors.
 const maxStoreAttempts = 3
 
-func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, consume func(io.Reader) error) error {
+func rankReadableStores(stores []protocol.StoreInfo, key uint64) []protocol.Member {
 	readable := make([]protocol.StoreInfo, len(stores))
 	for i, store := range stores {
 		readable[i] = protocol.StoreInfo{Member: store.Member, Writable: store.Connected || store.Writable}
 	}
-	ranked := protocol.RankStores(readable, key)
+	return protocol.RankStores(readable, key)
+}
+
+func (c *Client) fetchFromAny(ctx context.Context, stores []protocol.StoreInfo, key uint64, path string, consume func(io.Reader) error) error {
+	ranked := rankReadableStores(stores, key)
 	err := fmt.Errorf("fetch %s: no store is connected: %w", path, ErrNotFound)
 	for _, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
 		err = c.fetch(ctx, store.Address, path, func(transfer *download) error { return consume(transfer) })
@@ -97,12 +97,8 @@ func (c *Client) fetch(ctx context.Context, address, path string, consume func(*
 	// A response without a length passes on a mirror's copy before it is verified.
 	// If it fails, the same store soon has a better one.
 	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && ctx.Err() == nil {
-		separator := "?"
-		if strings.Contains(path, "?") {
-			separator = "&"
-		}
 		transfer.close()
-		*transfer = download{ctx: ctx, client: c, url: transfer.url + separator + CompleteParameter}
+		*transfer = download{ctx: ctx, client: c, url: transfer.url + "?" + CompleteParameter}
 		if err = transfer.open(); err == nil {
 			err = consume(transfer)
 		}

@@ -84,7 +84,7 @@ func TestAbortedStreamIsRepeatedOnTheSameStore(t *testing.T) {
 	defer client.Close()
 	client.StallTimeout = time.Minute
 	var actual []byte
-	err = client.FetchRoutedBucket(t.Context(), []protocol.Member{{Name: "a", Address: listener.Addr().String()}}, chain.Hash{1}, func(content io.Reader) (err error) {
+	err = client.FetchBucket(t.Context(), []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}, chain.Hash{1}, func(content io.Reader) (err error) {
 		actual, err = io.ReadAll(content)
 		return err
 	})

@@ -1,5 +1,5 @@
-// Package bucketcache is a store's read-through cache of snapshot buckets. It
-// lets a bucket that many workers need leave the mirrors once.
+// Package bucketcache is a read-through cache of compressed snapshot buckets. On a store it lets
+// a bucket that many workers need leave the mirrors once, and on a worker it passes buckets to others.
 //
 // The cache lasts as long as the process: its checksums are in memory, so its
 // files need no sync and a crash cannot leave a damaged one in use.
@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// idleTimeout evicts a bucket. By then segments usually have it.
-	idleTimeout = 30 * time.Minute
 	// defaultStallTimeout abandons a fetch, so that the workers ask the mirrors
 	// themselves and report which of them fail.
 	defaultStallTimeout = 20 * time.Second
@@ -197,10 +195,15 @@ func (c *Cache) removeFile(path string) {
 	}
 }
 
-// EvictIdle deletes the buckets that no worker has used recently.
-func (c *Cache) EvictIdle() {
+// EvictIdle deletes the buckets that have not been used for idleTimeout.
+func (c *Cache) EvictIdle(idleTimeout time.Duration) {
 	c.removeLeftovers()
 	c.evict(func(cached *entry) bool { return time.Since(cached.usedAt) > idleTimeout })
+}
+
+// Remove deletes a bucket, unless it is still being fetched.
+func (c *Cache) Remove(hash chain.Hash) {
+	c.evict(func(cached *entry) bool { return cached.hash == hash })
 }
 
 // Purge deletes every cached bucket, to make room for segments.

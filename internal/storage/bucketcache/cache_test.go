@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/store/bucketcache"
 )
 
 const bucketBytes = 600_000

@@ -11,8 +11,8 @@ import (
 
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/store/bucketcache"
 )
 
 func TestStreamSucceedsOnlyWithTheVerifiedAttempt(t *testing.T) {

@@ -94,3 +94,17 @@ func (s *Stream) Copy(ctx context.Context, output io.Writer) error {
 		}
 	}
 }
+
+// OpenReader returns the file of a bucket, complete or as it arrives. ctx bounds the reads too.
+func (c *Cache) OpenReader(ctx context.Context, hash chain.Hash) (io.ReadCloser, error) {
+	stream, err := c.OpenStream(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	if stream == nil {
+		return c.Open(ctx, hash)
+	}
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(stream.Copy(ctx, writer)) }()
+	return reader, nil
+}
