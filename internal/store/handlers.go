@@ -127,7 +127,7 @@ func (s *server) handleSegment(response http.ResponseWriter, request *http.Reque
 // sendBulkFile responds with what write produces after it has called start with the size.
 func sendBulkFile(response http.ResponseWriter, request *http.Request, name string, write func(output io.Writer, start func(sizeBytes int64)) error) error {
 	var isStarted bool
-	err := write(newDownloadResponse(response, request), func(sizeBytes int64) {
+	err := write(transport.NewDownloadResponse(response, request), func(sizeBytes int64) {
 		isStarted = true
 		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
 	})
@@ -227,9 +227,9 @@ func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.R
 }
 
 func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {
-	keepAlive := startKeepAlive(response, func() bool { return true }) // Each read of a derivation is bounded.
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each read of a derivation is bounded.
 	file, err := s.reader.OpenSegmentFile(request.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, checkpoint)
-	if keepAlive.stop(); err != nil {
+	if keepAlive.Stop(); err != nil {
 		// Every store would fail alike, so the worker asks the mirrors.
 		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
 	}

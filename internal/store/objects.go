@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
 )
 
 // objectRequest is the parameters of a request for an object.
@@ -34,12 +35,12 @@ func (s *server) handleObjectOffset(response http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	keepAlive := startKeepAlive(response, func() bool { return true }) // A large object takes long to reread.
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A large object takes long to reread.
 	offset := parsed.number
 	if !parsed.segments.HoldsObject(parsed.id) {
 		offset = parsed.segments.GetObjectOffset(parsed.id, parsed.number)
 	}
-	keepAlive.stop()
+	keepAlive.Stop()
 	_, _ = fmt.Fprint(response, offset) // fails only if the client is gone
 	return nil
 }

@@ -25,15 +25,21 @@ const (
 	unmanagedBytes = 32 << 20
 	// bucketFetchBytes is the memory of one arriving bucket: pieces of the file and their decompression.
 	bucketFetchBytes = 4 << 20
+	// minHeapBytes is the budget up to which there is no arena. It suffices for 1,000 transactions a ledger.
+	minHeapBytes = 512 << 20
 	// garbagePercent trades memory for fewer collections, up to the memory limit.
 	garbagePercent = 100
 )
 
 // memoryPlan divides the budget. What the parts leave is for compressors and garbage.
 type memoryPlan struct {
+	// heapBytes is the budget less arenaBytes.
+	heapBytes         int64
 	entryCacheBytes   int64
 	keyCacheBytes     int64
 	memoryBucketBytes int
+	// arenaBytes holds the larger merge outputs, outside the Go heap.
+	arenaBytes int64
 	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
 	fetchedBucketBytes int64
 	// advanceBytes bounds the input of one call to the engine, whose output is some six times as large.
@@ -50,7 +56,10 @@ type memoryPlan struct {
 }
 
 func newMemoryPlan(budgetBytes int64) *memoryPlan {
+	arenaBytes := max(budgetBytes-minHeapBytes, 0) / 4 * 3
+	budgetBytes -= arenaBytes
 	return &memoryPlan{
+		heapBytes: budgetBytes, arenaBytes: arenaBytes,
 		entryCacheBytes: budgetBytes / 32,
 		// More of these two saves no CPU time, and costs page faults; see journal/time-to-synced.md.
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),

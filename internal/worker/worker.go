@@ -69,8 +69,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	configureCollector(budgetBytes)
-	w, err := newWorker(options, newMemoryPlan(budgetBytes), vfs.OS{})
+	memory := newMemoryPlan(budgetBytes)
+	configureCollector(memory.heapBytes)
+	w, err := newWorker(options, memory, vfs.OS{})
 	if err != nil {
 		return err
 	}
@@ -98,6 +99,7 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 	w.buckets, err = bucketlist.OpenDirectory(cmp.Or(options.BucketDirectory, filepath.Join(options.Directory, "buckets")), bucketlist.DirectoryOptions{
 		MaxUnreferencedBytes: cacheBytes,
 		MaxMemoryBucketBytes: memory.memoryBucketBytes,
+		ArenaBytes:           int(memory.arenaBytes),
 		ReportDamage:         func(err error) { w.problems.raiseProblem(problemDamage, err) },
 	})
 	if err != nil {

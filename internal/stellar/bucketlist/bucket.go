@@ -17,6 +17,7 @@ type bucket struct {
 
 	referenceCount atomic.Int32
 	buffer         []byte      // pooled backing of data and index, or nil
+	arena          *arena      // the owner of buffer, or nil for the pool
 	file           *bucketFile // mapped backing of data and index, or nil
 }
 
@@ -55,7 +56,7 @@ func (b *bucket) Release() {
 	case b.file != nil:
 		b.file.close()
 	default:
-		buffers.put(b.buffer)
+		releaseBuffer(b.arena, b.buffer)
 	}
 }
 

@@ -20,9 +20,13 @@ type builder struct {
 	data    []byte
 	slots   []slot
 
-	// These are used only for a file, for which data and slots hold one block.
+	arena *arena // the owner of buffer, or nil for the pool
+
+	// A large bucket is hashed block by block, while that is in the CPU's cache.
+	hasher      hash.Hash
+	hashedBytes int // of data
+	// For a file, data and slots hold one block.
 	writer       *fileWriter
-	hasher       hash.Hash
 	flushedBytes int
 }
 
@@ -30,9 +34,27 @@ func alignOffset(offset int) int { return (offset + slotSizeBytes - 1) &^ (slotS
 
 // newMemoryBuilder returns a builder for at most recordCount records of sizeBytes in all.
 func newMemoryBuilder(version uint32, sizeBytes, recordCount int) builder {
+	return newBufferBuilder(version, sizeBytes, recordCount, buffers.get)
+}
+
+// newLargeBuilder is like newMemoryBuilder, for a bucket in the arena of directory or else in a file.
+func newLargeBuilder(directory *Directory, version uint32, sizeBytes, recordCount int) (builder, error) {
+	output := newBufferBuilder(version, sizeBytes, recordCount, directory.arena.allocate)
+	if output.buffer == nil {
+		return newFileBuilder(directory, version, sizeBytes, recordCount)
+	}
+	output.arena, output.hasher = directory.arena, sha256.New()
+	return output, nil
+}
+
+// newBufferBuilder returns the zero builder if allocate returns nil.
+func newBufferBuilder(version uint32, sizeBytes, recordCount int, allocate func(sizeBytes int) []byte) builder {
 	slotsOffset := alignOffset(sizeBytes + maxMetadataSizeBytes)
 	filterOffset := slotsOffset + (recordCount+1)*slotSizeBytes
-	buffer := buffers.get(filterOffset + 8*((recordCount+3)/4))
+	buffer := allocate(filterOffset + 8*((recordCount+3)/4))
+	if buffer == nil {
+		return builder{}
+	}
 	return builder{
 		version: version,
 		buffer:  buffer,
@@ -70,13 +92,19 @@ func (b *builder) appendRecord(kind Kind, payload []byte, recordSlot slot) {
 	b.data = append(appendRecordHeader(b.data, kind, len(payload)), payload...)
 }
 
-func (b *builder) isBlockFull() bool { return b.writer != nil && len(b.data) >= blockSizeBytes }
+func (b *builder) isBlockFull() bool {
+	return b.hasher != nil && len(b.data)-b.hashedBytes >= blockSizeBytes
+}
 
 func (b *builder) flushBlock() error {
 	if err := archive.CheckBucketSize(int64(b.flushedBytes + len(b.data))); err != nil {
 		return err
 	}
-	b.hasher.Write(b.data)
+	b.hasher.Write(b.data[b.hashedBytes:])
+	if b.writer == nil {
+		b.hashedBytes = len(b.data)
+		return nil
+	}
 	b.writer.writeContent(b.data)
 	b.writer.writeSlots(b.slots)
 	b.flushedBytes += len(b.data)
@@ -89,7 +117,7 @@ func (b *builder) finishRecords() *bucket {
 	if len(b.data) == 0 {
 		return nil
 	}
-	result := &bucket{version: b.version, data: b.data, buffer: b.buffer}
+	result := &bucket{version: b.version, data: b.data, buffer: b.buffer, arena: b.arena}
 	b.slots = append(b.slots, slot{}.moveTo(len(b.data)))
 	result.slots = b.slots
 	b.buffer = nil
@@ -101,7 +129,11 @@ func (b *bucket) seal() *bucket {
 	if b == nil {
 		return nil
 	}
-	b.hash = sha256.Sum256(b.data)
+	return b.sealWithHash(sha256.Sum256(b.data))
+}
+
+func (b *bucket) sealWithHash(hash chain.Hash) *bucket {
+	b.hash = hash
 	count := b.getRecordCount()
 	b.filter = castSlice[uint64](b.buffer[len(b.buffer)-8*getFilterWordCount(count):])
 	clear(b.filter)
@@ -111,11 +143,14 @@ func (b *bucket) seal() *bucket {
 }
 
 func (b *builder) finish() (*bucket, error) {
-	if b.writer == nil {
+	if b.hasher == nil {
 		return b.finishRecords().seal(), nil
 	}
-	if err := b.flushBlock(); err != nil || b.flushedBytes == 0 {
+	if err := b.flushBlock(); err != nil || b.flushedBytes+len(b.data) == 0 {
 		return nil, err
+	}
+	if b.writer == nil {
+		return b.finishRecords().sealWithHash(chain.Hash(b.hasher.Sum(nil))), nil
 	}
 	b.writer.writeSlots([]slot{slot{}.moveTo(b.flushedBytes)})
 	return b.writer.publish(chain.Hash(b.hasher.Sum(nil)))
@@ -123,7 +158,7 @@ func (b *builder) finish() (*bucket, error) {
 
 // close frees whatever was not handed to a bucket.
 func (b *builder) close() {
-	buffers.put(b.buffer)
+	releaseBuffer(b.arena, b.buffer)
 	if b.writer != nil {
 		b.writer.close()
 	}

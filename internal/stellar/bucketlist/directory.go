@@ -43,6 +43,8 @@ type DirectoryOptions struct {
 	// MaxMemoryBucketBytes is the largest merge input whose output stays in
 	// memory. A list holds up to about five times this. The default is 16 MiB.
 	MaxMemoryBucketBytes int
+	// ArenaBytes is the memory for larger merge outputs. Those that do not fit are files. The default is none.
+	ArenaBytes int
 	// StallTimeout is how long another process with a download may be paused
 	// before this process fetches the bucket itself. The default is 3 s.
 	StallTimeout time.Duration
@@ -57,6 +59,7 @@ type DirectoryOptions struct {
 type Directory struct {
 	path    string
 	options DirectoryOptions
+	arena   *arena
 	// closedBytes is the size of the files that this process has closed since its last eviction.
 	closedBytes *atomic.Int64
 	// noteProgress is called for each block that is merged, indexed or verified.
@@ -74,7 +77,7 @@ func OpenDirectory(path string, options DirectoryOptions) (*Directory, error) {
 	options.MaxUnreferencedBytes = cmp.Or(options.MaxUnreferencedBytes, defaultMaxUnreferencedBytes)
 	options.MaxMemoryBucketBytes = cmp.Or(options.MaxMemoryBucketBytes, defaultMaxMemoryBucketBytes)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
-	directory := &Directory{path: path, options: options, closedBytes: new(atomic.Int64), noteProgress: func() {}}
+	directory := &Directory{path: path, options: options, arena: newArena(options.ArenaBytes), closedBytes: new(atomic.Int64), noteProgress: func() {}}
 	directory.evictFiles(options.MaxUnreferencedBytes)
 	return directory, nil
 }
@@ -129,9 +132,13 @@ func (d *Directory) openBucket(hash chain.Hash) (*bucket, error) {
 	if err != nil {
 		return nil, newDiskError(path, err)
 	}
+	// A file in use was verified or written moments ago, and each record is checked when it is read.
+	isInUse := errors.Is(handle.TryLock(true), vfs.ErrLocked)
 	_ = handle.TryLock(false) // a file that is being evicted stays readable
 	file := &bucketFile{directory: d, handle: handle, footer: fileFooter{Hash: hash}}
-	if err = file.readFooter(); err == nil {
+	if err = file.readFooter(); err == nil && isInUse {
+		err = file.verifyIndex()
+	} else if err == nil {
 		err = file.verify()
 	}
 	if err != nil {

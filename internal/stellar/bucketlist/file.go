@@ -86,6 +86,10 @@ func (f *bucketFile) verify() error {
 	if _, err := f.writeContent(io.Discard); err != nil {
 		return err
 	}
+	return f.verifyIndex()
+}
+
+func (f *bucketFile) verifyIndex() error {
 	_, err := f.copyRegion(io.Discard, f.footer.IndexOffset, f.footer.getFooterOffset(), f.footer.IndexChecksum)
 	return err
 }

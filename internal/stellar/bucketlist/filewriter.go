@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -166,9 +168,13 @@ func (w *fileWriter) close() {
 }
 
 // copyContent copies a bucket in whole blocks, and refuses one above the size limit.
+// It writes one block while it reads the next: both are limited by one core.
 func copyContent(writer io.Writer, reader io.Reader) error {
-	block := buffers.get(blockSizeBytes)
+	block, written := buffers.get(blockSizeBytes), buffers.get(blockSizeBytes)
 	defer buffers.put(block)
+	defer buffers.put(written)
+	var write errgroup.Group
+	defer func() { _ = write.Wait() }() // after a read error
 	var total int64
 	for filled := 0; ; {
 		count, readErr := reader.Read(block[filled:])
@@ -180,9 +186,18 @@ func copyContent(writer io.Writer, reader io.Reader) error {
 			return err
 		}
 		if filled += count; filled == len(block) || readErr != nil {
-			if _, err := writer.Write(block[:filled]); err != nil || readErr != nil {
+			if err := write.Wait(); err != nil {
 				return err
 			}
+			content := block[:filled]
+			write.Go(func() error {
+				_, err := writer.Write(content)
+				return err
+			})
+			if readErr != nil {
+				return write.Wait()
+			}
+			block, written = written, block
 			filled = 0
 		}
 	}

@@ -58,7 +58,7 @@ func TestListMatchesModel(t *testing.T) {
 		}
 		versions := rapid.SampledFrom([][2]uint32{{1, 10}, {10, 11}, {11, 12}, {19, 19}, {19, 23}}).Draw(t, "versions")
 		upgradeLedger := chain.Sequence(rapid.IntRange(1, 200).Draw(t, "upgradeLedger"))
-		directory, err := OpenDirectory(path, DirectoryOptions{MaxMemoryBucketBytes: rapid.IntRange(4<<10, 128<<10).Draw(t, "memoryBytes"), MaxUnreferencedBytes: 1})
+		directory, err := OpenDirectory(path, DirectoryOptions{MaxMemoryBucketBytes: rapid.IntRange(4<<10, 128<<10).Draw(t, "memoryBytes"), ArenaBytes: rapid.IntRange(0, 1<<20).Draw(t, "arenaBytes"), MaxUnreferencedBytes: 1})
 		requireNoError(t, err)
 		var server bucketServer
 		expected, actual := New(nil), New(directory)

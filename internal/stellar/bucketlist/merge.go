@@ -61,17 +61,17 @@ func (m *merge) run(directory *Directory, canceled *atomic.Bool) (result *bucket
 	var output builder
 	if directory == nil || sizeBytes <= directory.options.MaxMemoryBucketBytes {
 		output = newMemoryBuilder(m.getOutputVersion(), sizeBytes, recordCount)
-	} else if output, err = newFileBuilder(directory, m.getOutputVersion(), sizeBytes, recordCount); err != nil {
+	} else if output, err = newLargeBuilder(directory, m.getOutputVersion(), sizeBytes, recordCount); err != nil {
 		return nil, err
 	}
 	defer output.close()
-	if err := m.mergeRecords(&output, canceled); err != nil {
+	if err := m.mergeRecords(&output, directory, canceled); err != nil {
 		return nil, err
 	}
 	return output.finish()
 }
 
-func (m *merge) mergeRecords(output *builder, canceled *atomic.Bool) error {
+func (m *merge) mergeRecords(output *builder, directory *Directory, canceled *atomic.Bool) error {
 	older, newer := m.older, m.newer
 	olderCount, newerCount := older.getRecordCount(), newer.getRecordCount()
 	for olderPosition, newerPosition := 0, 0; olderPosition < olderCount || newerPosition < newerCount; {
@@ -106,6 +106,7 @@ func (m *merge) mergeRecords(output *builder, canceled *atomic.Bool) error {
 			if canceled != nil && canceled.Load() {
 				return errMergeCanceled
 			}
+			directory.noteProgress() // a builder with blocks has a directory
 			if err := output.flushBlock(); err != nil {
 				return err
 			}

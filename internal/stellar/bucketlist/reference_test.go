@@ -48,7 +48,7 @@ func TestRestoredMergesMatchNextCheckpoint(t *testing.T) {
 	for _, reference := range testutil.ListReferenceArchives(t) {
 		t.Run(reference.Name, func(t *testing.T) {
 			t.Parallel()
-			directory := openTestDirectory(t, DirectoryOptions{MaxMemoryBucketBytes: 32 << 10})
+			directory := openTestDirectory(t, DirectoryOptions{MaxMemoryBucketBytes: 32 << 10, ArenaBytes: 256 << 10})
 			mergeCount := 0
 			for ledger := reference.Range.First.Checkpoint(); ledger < reference.Range.Last; ledger += chain.CheckpointLedgers {
 				state, levels := readReferenceState(t, reference, ledger)
