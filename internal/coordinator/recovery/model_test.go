@@ -128,10 +128,6 @@ func (w *world) save() {
 		w.unsaved = new(w.machine.GetState())
 		return
 	}
-	if w.unsaved.RemovedCount+len(w.unsaved.Gone) < w.catalog.RemovedCount+len(w.catalog.Gone) {
-		// A stated limit: a catalog from between a drain and its replacement counts too few stores.
-		w.catalogHistory = slices.DeleteFunc(w.catalogHistory, func(state State) bool { return state.RemovedCount+len(state.Gone) > 0 })
-	}
 	w.catalog, w.catalogHistory = *w.unsaved, append(w.catalogHistory, *w.unsaved)
 	w.machine.MarkSaved(w.catalog)
 	w.isWarm, w.unsaved = w.isWarm || w.machine.GetPublishedRecord() != nil, nil
@@ -171,7 +167,11 @@ func (w *world) injectFault(store *modelStore) {
 	case 0:
 		w.restartLeader(w.random.IntN(2) == 0)
 	case 1:
-		w.catalog = w.catalogHistory[w.random.IntN(len(w.catalogHistory))*w.random.IntN(2)]
+		// A stated limit: a catalog from between a drain and its replacement counts too few stores.
+		old := w.catalogHistory[w.random.IntN(len(w.catalogHistory))*w.random.IntN(2)]
+		if removedCount := old.RemovedCount + len(old.Gone); removedCount == 0 || len(w.listLiveStores())+removedCount <= w.storeCount {
+			w.catalog = old
+		}
 		w.restartLeader(true)
 	case 2, 3:
 		if w.disconnect(store); w.losesStoreDisks {
