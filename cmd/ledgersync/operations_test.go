@@ -182,7 +182,10 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	stopReads := startContinuousReads(t, cluster, before.Watermark)
 
 	added := cluster.startStore("added")
-	cluster.waitForStatus("the added store", func(status *protocol.Status) bool { return len(status.Stores) == 4 })
+	cluster.waitForStatus("the added store has its share", func(status *protocol.Status) bool {
+		store, _ := findStore(status, "added")
+		return store.Segments >= 2*32/4
+	})
 	cluster.administer("store", "drain", "drained")
 	cluster.waitForStatus("the end of the drain", func(status *protocol.Status) bool {
 		_, isMember := findStore(status, "drained")

@@ -19,6 +19,7 @@ const (
 	// name changes with each start, and the counters must fit in one catalog transaction.
 	maxAbsentStats = 2048
 	workerPrefix   = "worker "
+	storePrefix    = "store "
 )
 
 // auditCounters is the part of status and of the audit report that outlasts a leadership.

@@ -124,7 +124,7 @@ func (l *leader) step(now time.Time) error {
 	l.updateReported()
 	l.updateSettings()
 	if l.isWorking && l.hasIdentity() {
-		l.stores.executeRepairs(now, l.workers.scheduler.ListUploads(now), l.isReportable)
+		l.stores.executeRepairs(now, l.workers.scheduler.ListUploads(now), l.isReportable, l.workers.isScheduling && !l.condition.hasWork)
 		if err := l.scheduleWorkers(now); err != nil {
 			return err
 		}

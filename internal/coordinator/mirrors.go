@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgersync/internal/wire/protocol"
@@ -20,6 +21,8 @@ const outageDelay = 3 * time.Second
 type mirrorUse struct {
 	totals map[string]*mirrorTotal // by URL
 	last   map[statsKey]protocol.MirrorStats
+	// storeFetchTime is when a store last reported bytes from a mirror.
+	storeFetchTime time.Time
 }
 
 // statsKey holds the name of a process and the URL of a mirror.
@@ -49,6 +52,9 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 			u.totals[stats.URL] = total
 		}
 		total.Kind = stats.Kind
+		if stats.BytesFetched > last.BytesFetched && strings.HasPrefix(process, storePrefix) {
+			u.storeFetchTime = time.Now()
+		}
 		total.Requests += stats.Requests - last.Requests
 		total.BytesFetched += stats.BytesFetched - last.BytesFetched
 		total.FilesVerified += stats.FilesVerified - last.FilesVerified
@@ -124,6 +130,11 @@ func (u *mirrorUse) updateRates(elapsed time.Duration, weight float64) {
 		total.BytesPerSecond += (float64(total.BytesFetched-total.measuredBytes)/elapsed.Seconds() - total.BytesPerSecond) * weight
 		total.measuredBytes = total.BytesFetched
 	}
+}
+
+// isFetchedByStores reports whether the stores are fetching snapshots from the mirrors.
+func (u *mirrorUse) isFetchedByStores(now time.Time) bool {
+	return now.Sub(u.storeFetchTime) < rateWindow
 }
 
 // findOutage returns a problem if every mirror has done nothing but fail for outageDelay.

@@ -22,6 +22,7 @@ type problemLog struct{ entries []loggedProblem }
 type loggedProblem struct {
 	protocol.Problem
 	isResolved func() bool // nil if the cause stays
+	hasEnded   bool
 }
 
 // add records and logs an error, or renews an equal one. isResolved, if not nil, tells when its cause is gone.
@@ -32,7 +33,19 @@ func (p *problemLog) add(now time.Time, problem protocol.Problem, isResolved fun
 	} else {
 		p.entries = slices.Delete(p.entries, index, index+1)
 	}
-	p.entries = append(p.entries[max(0, len(p.entries)+1-maxProblems):], loggedProblem{problem, isResolved})
+	p.entries = append(p.entries[max(0, len(p.entries)+1-maxProblems):], loggedProblem{Problem: problem, isResolved: isResolved})
+}
+
+// addEnded records as resolved each of a process's previous problems that current no longer has.
+func (p *problemLog) addEnded(previous, current []protocol.Problem) {
+	for _, problem := range previous {
+		// The text of a problem that lasts may change, but its time does not.
+		if !slices.ContainsFunc(current, func(other protocol.Problem) bool {
+			return other.Message == problem.Message || other.Time.Equal(problem.Time)
+		}) {
+			p.entries = append(p.entries[max(0, len(p.entries)+1-maxProblems):], loggedProblem{Problem: problem, hasEnded: true})
+		}
+	}
 }
 
 // list returns the errors whose cause remains and the others, newest first.
@@ -40,8 +53,8 @@ func (p *problemLog) list(now time.Time) (present, resolved []protocol.Problem) 
 	for index, entry := range slices.Backward(p.entries) {
 		switch age := now.Sub(entry.Time); {
 		case age >= problemLifetime:
-		case age >= minProblemDuration && entry.isResolved != nil && entry.isResolved():
-			p.entries[index].isResolved = isAlwaysResolved
+		case entry.hasEnded, age >= minProblemDuration && entry.isResolved != nil && entry.isResolved():
+			p.entries[index].hasEnded = true
 			resolved = append(resolved, entry.Problem)
 		default:
 			present = append(present, entry.Problem)

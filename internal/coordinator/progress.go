@@ -14,6 +14,9 @@ const (
 	progressInterval = 200 * time.Millisecond
 	// rateWindow is the shortest time over which a rate is shown.
 	rateWindow = 3 * time.Second
+	// loadingWeight is the share of a loading chunk's time that is lost to replay. The others use the rest of its
+	// bandwidth. journal/status.md has the measurements.
+	loadingWeight = 0.5
 	// maxProgressSamples bounds progressMeter.samples. Every second one is dropped when it is reached.
 	maxProgressSamples = 512
 )
@@ -22,6 +25,8 @@ const (
 type progressSample struct {
 	time          time.Time
 	ledgers, work float64
+	// replaySeconds is the elapsed time without the part that went to snapshots, which later work does not repeat.
+	replaySeconds float64
 }
 
 // progressMeter derives the rate and the time left from the committed work. The zero value has measured nothing.
@@ -42,6 +47,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	m, workers := &l.progress, l.workers
 	if elapsed := now.Sub(m.measureTime); elapsed > 0 {
 		l.mirrorUse.updateRates(elapsed, min(1, elapsed.Seconds()/rateWindow.Seconds()))
+		l.limit.decay(elapsed)
 	}
 	m.measureTime = now
 	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
@@ -49,15 +55,21 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 		return
 	}
 	targetWork := workers.estimate.GetWorkThrough(target)
-	m.addSample(progressSample{now, float64(m.LedgersCommitted), m.Fraction * targetWork}, l.stores.inventoryCount)
-	m.LedgersPerSecond, m.SecondsLeft = m.getLedgerRate(), 0
+	m.addSample(progressSample{time: now, ledgers: float64(m.LedgersCommitted), work: m.Fraction * targetWork}, l.stores.inventoryCount, workers.getLoadingShare())
+	m.LedgersPerSecond, m.SecondsLeft, m.Limit = m.getLedgerRate(), 0, ""
+	if l.condition.hasWork {
+		m.Limit = l.limit.findLimit(l.options.ReadThrough && !l.mirrorUse.isFetchedByStores(now))
+	}
 	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
 	if l.condition.hasWork && len(l.condition.dueBlocks) == 0 && l.mirrorUse.findOutage(now, listMirrors(&l.nodeSettings)) == nil {
 		m.SecondsLeft = m.estimateSeconds((1 - m.Fraction) * targetWork)
 	}
 }
 
-func (m *progressMeter) addSample(committed progressSample, inventoryCount int) {
+func (m *progressMeter) addSample(committed progressSample, inventoryCount int, loadingShare float64) {
+	if len(m.samples) > 0 {
+		m.total.replaySeconds += committed.time.Sub(m.total.time).Seconds() * (1 - loadingWeight*loadingShare)
+	}
 	m.total.time = committed.time
 	if len(m.samples) > 0 && inventoryCount == m.inventoryCount {
 		m.total.ledgers += max(0, committed.ledgers-m.committed.ledgers)
@@ -73,18 +85,18 @@ func (m *progressMeter) addSample(committed progressSample, inventoryCount int) 
 	m.samples = append(m.samples, m.total)
 }
 
-// getRecent returns what was committed during the last window or longer, and that time.
-func (m *progressMeter) getRecent(window time.Duration) (ledgers, work, seconds float64) {
+// findStart returns the newest sample that is at least window old, or the first.
+func (m *progressMeter) findStart(window time.Duration) progressSample {
 	index := sort.Search(len(m.samples), func(index int) bool { return m.total.time.Sub(m.samples[index].time) < window })
-	start := m.samples[max(0, index-1)]
-	return m.total.ledgers - start.ledgers, m.total.work - start.work, m.total.time.Sub(start.time).Seconds()
+	return m.samples[max(0, index-1)]
 }
 
 func (m *progressMeter) getAge() time.Duration { return m.total.time.Sub(m.samples[0].time) }
 
 // getLedgerRate returns 0 until it has a second of samples. Its window grows with the age of the sync.
 func (m *progressMeter) getLedgerRate() float64 {
-	ledgers, _, seconds := m.getRecent(max(rateWindow, min(m.getAge()/10, time.Minute)))
+	start := m.findStart(max(rateWindow, min(m.getAge()/10, time.Minute)))
+	ledgers, seconds := m.total.ledgers-start.ledgers, m.total.time.Sub(start.time).Seconds()
 	if seconds < 1 {
 		return 0
 	}
@@ -93,7 +105,8 @@ func (m *progressMeter) getLedgerRate() float64 {
 
 // estimateSeconds returns the time that remainingWork takes, or 0 if that is unknown.
 func (m *progressMeter) estimateSeconds(remainingWork float64) float64 {
-	_, work, seconds := m.getRecent(m.getAge() / 2)
+	start := m.findStart(max(rateWindow, m.getAge()/2))
+	work, seconds := m.total.work-start.work, m.total.replaySeconds-start.replaySeconds
 	if work <= 0 || m.getAge() < time.Second {
 		return 0
 	}

@@ -39,6 +39,7 @@ type hub struct {
 	storeList []protocol.StoreInfo
 	problems  problemLog
 	mirrorUse mirrorUse
+	limit     limitMeter
 }
 
 func newHub(identity protocol.Identity) *hub {

@@ -29,6 +29,7 @@ type storeSession struct {
 	// pending collects the requests for the next command.
 	pending protocol.StoreCommand
 
+	waits                protocol.StoreWaits // as last reported
 	isInventoryRequested bool
 	// held and changes collect the inventory until it is complete.
 	held    []chain.Range
@@ -121,7 +122,10 @@ func (s *storeSession) disconnect(now time.Time, cause error) {
 
 func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) {
 	set, store := s.stores, s.member
-	s.reportTime = now
+	if report.Hello == nil {
+		set.limit.addStoreWaits(s.waits, report.Waits)
+	}
+	s.reportTime, s.waits = now, report.Waits
 	if report.Record != nil {
 		set.machine.Acknowledge(s.address.Name, *report.Record)
 	}
@@ -132,12 +136,13 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		s.sentDigestCount = report.DigestCount
 	}
 	s.digestCount = report.DigestCount
-	set.mirrorUse.applyReport("store "+s.address.Name, report.Hello != nil, report.Mirrors)
+	set.mirrorUse.applyReport(storePrefix+s.address.Name, report.Hello != nil, report.Mirrors)
 	set.applyCloneFields(s.address.Name, report)
 	if store == nil {
 		return
 	}
-	s.problems, store.freeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
+	set.problems.addEnded(s.problems, report.Problems)
+	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
 }

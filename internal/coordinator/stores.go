@@ -47,7 +47,6 @@ type storeSet struct {
 type member struct {
 	*inventory.Store
 	absentSince time.Time
-	freeBytes   uint64
 	build       string
 }
 
@@ -136,14 +135,19 @@ func (s *storeSet) isSettled(now time.Time) bool {
 	return s.machine.HasConnectedMajority() && (isComplete || age > grace)
 }
 
-// executeRepairs sends the copies and deletions that the table plans. Until isReportable, the replicas may be more than the leader knows.
-func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReportable bool) {
+// executeRepairs sends the copies and deletions that the table plans. Until isReportable, the replicas may be more than
+// the leader knows. Segments move to an added store only while isIdle, since they would compete with a sync.
+func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReportable, isIdle bool) {
 	if isReportable {
 		s.blameLostSegments(now)
 	}
 	s.prefix.table.KeepSurplus(!isReportable)
 	s.prefix.table.SetUploading(uploads)
-	for _, action := range s.prefix.table.Plan(now, s.prefix.floor.Ledger) {
+	actions := s.prefix.table.Plan(now, s.prefix.floor.Ledger)
+	if isReportable && isIdle {
+		actions = append(actions, s.prefix.table.PlanMoves(now, s.reported)...)
+	}
+	for _, action := range actions {
 		session := s.sessions[action.Store.Name]
 		if session == nil || session.member == nil || action.Store.Condition != inventory.Connected {
 			continue
@@ -179,7 +183,7 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 		store := s.members[name]
 		list = append(list, protocol.StoreStatus{
 			Name: name, Address: store.Address, Version: store.build, Connected: s.sessions[name] != nil, Draining: store.Draining, DiskFull: store.DiskFull,
-			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.freeBytes,
+			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
 		if s.sessions[name] == nil {
 			absentCount++

@@ -42,6 +42,7 @@ type workerSession struct {
 	// pending collects the leases and cancellations for the next command.
 	pending    protocol.WorkerCommand
 	noWorkLeft bool
+	waits      protocol.WorkerWaits // as last reported
 }
 
 func newWorkerSet(h *hub, anchors *trust.Anchors, expectedCount int) *workerSet {
@@ -78,7 +79,10 @@ func (s *workerSet) runSession(ctx context.Context, stream transport.Stream[prot
 
 func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport) {
 	s := w.workers
-	w.problems = report.Problems
+	if report.Hello == nil {
+		s.limit.addWorkerWaits(w.waits, report.Waits)
+	}
+	w.problems, w.waits = report.Problems, report.Waits
 	s.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
 	s.verifiedCheckpoint = max(s.verifiedCheckpoint, report.VerifiedCheckpoint)
 	for i := range report.Results {
@@ -189,6 +193,22 @@ func (s *workerSet) listStatus() []protocol.WorkerStatus {
 		}
 	}
 	return list
+}
+
+// getLoadingShare returns the share of the chunks that are loading their snapshots.
+func (s *workerSet) getLoadingShare() float64 {
+	var chunkCount, loadingCount float64
+	for _, worker := range s.scheduler.ListWorkers() {
+		for _, lease := range worker.Leases {
+			if lease.Kind != protocol.LeaseReplay {
+				continue
+			}
+			if chunkCount++; lease.Loading {
+				loadingCount++
+			}
+		}
+	}
+	return loadingCount / max(1, chunkCount)
 }
 
 func (s *workerSet) listProblems() (problems []protocol.Problem) {

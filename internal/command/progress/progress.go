@@ -31,7 +31,12 @@ type State struct {
 	// Fraction is the finished share of the work if that is not Done/Total; otherwise 0.
 	Fraction float64
 	Detail   string // appended to the line
+	// Estimate, if not nil, replaces the rate and the time left that a Reporter would derive.
+	Estimate *Estimate
 }
+
+// Estimate is a job's own rate and time left. A zero field is unknown and is not shown.
+type Estimate struct{ PerSecond, SecondsLeft float64 }
 
 func (s State) getFraction() float64 {
 	if s.Fraction > 0 || s.Total == 0 {
@@ -144,13 +149,23 @@ func formatState(older, latest sample, unit string) string {
 		count += " of " + humanize.Comma(int64(latest.Total))
 	}
 	parts = append(parts, count+" "+unit)
-	if seconds := latest.time.Sub(older.time).Seconds(); !older.time.IsZero() && seconds > 0 {
-		parts = append(parts, humanize.Comma(int64(float64(latest.Done-older.Done)/seconds))+"/s")
+	var estimate Estimate
+	seconds := latest.time.Sub(older.time).Seconds()
+	isMeasured := latest.Estimate == nil && !older.time.IsZero() && seconds > 0
+	if latest.Estimate != nil {
+		estimate = *latest.Estimate
+	} else if isMeasured {
+		estimate.PerSecond = float64(latest.Done-older.Done) / seconds
 		if gained := latest.getFraction() - older.getFraction(); gained > 0 {
-			const maxSecondsLeft = 1e9 // keeps the duration in range
-			secondsLeft := min((1-latest.getFraction())*seconds/gained, maxSecondsLeft)
-			parts = append(parts, (time.Duration(secondsLeft+0.5)*time.Second).String()+" left")
+			estimate.SecondsLeft = (1 - latest.getFraction()) * seconds / gained
 		}
+	}
+	if isMeasured || estimate.PerSecond > 0 {
+		parts = append(parts, humanize.Comma(int64(estimate.PerSecond))+"/s")
+	}
+	if estimate.SecondsLeft > 0 {
+		const maxSecondsLeft = 1e9 // keeps the duration in range
+		parts = append(parts, (time.Duration(min(estimate.SecondsLeft, maxSecondsLeft)+0.5)*time.Second).String()+" left")
 	}
 	if latest.Detail != "" {
 		parts = append(parts, latest.Detail)

@@ -13,6 +13,7 @@ func TestReporterPrintsPlainLines(t *testing.T) {
 		expected string
 	}{
 		"known total":   {State{Done: 2000, Total: 8000}, "sync: 25%, 2,000 of 8,000 ledgers, 1,000/s, 6s left\n"},
+		"own estimate":  {State{Done: 2000, Total: 8000, Estimate: &Estimate{PerSecond: 7}}, "sync: 25%, 2,000 of 8,000 ledgers, 7/s\n"},
 		"unknown total": {State{Done: 2000}, "sync: 2,000 ledgers, 1,000/s\n"},
 		"uneven work":   {State{Done: 4000, Total: 8000, Fraction: 0.1, Detail: "6 workers"}, "sync: 10%, 4,000 of 8,000 ledgers, 2,000/s, 18s left, 6 workers\n"},
 	} {

@@ -2,6 +2,7 @@
 package statustext
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -39,7 +40,10 @@ func GetProgress(status *protocol.Status) progress.State {
 	if anchored := status.Progress.LedgersAnchored; anchored < status.Target.LastCheckpoint() {
 		detail += ", " + formatCount(anchored) + " anchored"
 	}
-	return progress.State{Done: status.Progress.LedgersCommitted, Total: uint64(status.Target), Fraction: status.Progress.Fraction, Detail: detail}
+	return progress.State{
+		Done: status.Progress.LedgersCommitted, Total: uint64(status.Target), Fraction: status.Progress.Fraction, Detail: detail + formatLimit(status.Progress.Limit),
+		Estimate: &progress.Estimate{PerSecond: status.Progress.LedgersPerSecond, SecondsLeft: status.Progress.SecondsLeft},
+	}
 }
 
 // formatProvenance returns the name and the ranges of each way in which ledgers were obtained.
@@ -121,26 +125,34 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	t := newTable(output)
 	t.addRow("state", status.State)
 	if status.State != protocol.StateSynced {
-		text := fmt.Sprintf("%.1f%%, %s ledgers committed, %s/s", 100*status.Progress.Fraction,
-			formatCount(status.Progress.LedgersCommitted), formatCount(int(status.Progress.LedgersPerSecond)))
+		text := fmt.Sprintf("%.1f%%, %s ledgers committed", 100*status.Progress.Fraction, formatCount(status.Progress.LedgersCommitted))
+		if rate := status.Progress.LedgersPerSecond; rate > 0 {
+			text += ", " + formatCount(int(rate)) + "/s"
+		}
 		if seconds := status.Progress.SecondsLeft; seconds > 0 {
 			text += fmt.Sprintf(", %v left", time.Duration(seconds+0.5)*time.Second)
 		}
-		t.addRow("progress", text)
+		t.addRow("progress", text+formatLimit(status.Progress.Limit))
+	}
+	if status.Following {
+		t.addRow("lag", formatLag(status))
 	}
 	t.addRow("network", status.Identity.Passphrase)
 	t.addRow("cluster", fmt.Sprintf("engine %s, %d replicas, leader %s in epoch %d", status.Identity.Engine, status.Replicas, status.Leader, status.Epoch))
+	t.addRow("settings", formatSettings(status.Settings))
 	if len(status.UnavailableRanges) > 0 {
 		t.addRow("unavailable", status.UnavailableRanges)
 	}
 	t.addSummary(status)
+	t.addCoordinators(status)
 	t.addStores(status.Stores)
 	t.addWorkers(status.Workers)
-	if len(status.Errors) > 0 {
+	if len(status.Errors)+len(status.LostLeases) > 0 {
 		t.addRow()
 	}
+	t.addLostLeases(status.LostLeases)
 	for _, problem := range status.Errors {
-		t.addRow("error: " + FormatProblem(problem))
+		t.addRow("error: " + FormatProblem(problem) + " (" + formatTime(problem.Time) + ")")
 	}
 	if status.Halt != nil {
 		fmt.Fprintf(t, "\n%s\n", FormatHalt(status.Halt))
@@ -159,9 +171,9 @@ func (t table) addSummary(status *protocol.Status) {
 	t.addRow("leases", fmt.Sprintf("%d granted, %d split, %d lost, %d segments redone",
 		status.Progress.Leases, status.Progress.Splits, status.Progress.LeasesLost, status.Progress.SegmentsRedone))
 	t.addRow()
-	t.addRow("MIRROR", "FETCHED", "SPEED", "REQUESTS", "TRANSIENT ERRORS", "REJECTED FILES")
+	t.addRow("MIRROR", "FETCHED", "SPEED", "CAPS", "REQUESTS", "TRANSIENT ERRORS", "REJECTED FILES")
 	for _, mirror := range status.Mirrors {
-		t.addRow(mirror.URL, humanize.Bytes(mirror.BytesFetched), humanize.Bytes(uint64(mirror.BytesPerSecond))+"/s",
+		t.addRow(mirror.URL, humanize.Bytes(mirror.BytesFetched), humanize.Bytes(uint64(mirror.BytesPerSecond))+"/s", formatCaps(mirror),
 			formatCount(mirror.Requests), formatCount(mirror.TransientErrors), formatCount(mirror.RejectedCount))
 	}
 	for _, mirror := range status.Mirrors {
@@ -173,37 +185,39 @@ func (t table) addSummary(status *protocol.Status) {
 
 func (t table) addStores(stores []protocol.StoreStatus) {
 	t.addRow()
-	t.addRow("STORE", "ADDRESS", "CONDITION", "SEGMENTS", "STORED", "FREE")
+	t.addRow("STORE", "ADDRESS", "CONDITION", "SEGMENTS", "STORED", "FREE", "VERSION")
 	for _, store := range stores {
 		condition := "ok"
 		switch {
 		case !store.Connected:
 			condition = "disconnected"
+		case store.Waiting:
+			condition = "waiting to join"
 		case store.Draining:
 			condition = "draining"
 		case store.DiskFull:
 			condition = "disk full"
 		}
-		t.addRow(store.Name, store.Address, condition, formatCount(store.Segments), humanize.Bytes(store.StoredBytes), humanize.Bytes(store.FreeBytes))
+		t.addRow(store.Name, store.Address, condition, formatCount(store.Segments), humanize.Bytes(store.StoredBytes), humanize.Bytes(store.FreeBytes), cmp.Or(store.Version, "-"))
 	}
 }
 
 func (t table) addWorkers(workers []protocol.WorkerStatus) {
 	t.addRow()
-	t.addRow("WORKER", "LEASE", "LEDGERS", "POSITION")
+	t.addRow("WORKER", "LEASE", "LEDGERS", "POSITION", "VERSION")
 	for _, worker := range workers {
 		if len(worker.Leases) == 0 {
-			t.addRow(worker.Name, "idle", "-", "-")
+			t.addRow(worker.Name, "idle", "-", "-", worker.Version)
 		}
 		for _, lease := range worker.Leases {
-			ledgers, position := lease.Range.String(), fmt.Sprint(lease.Replayed)
+			ledgers, stage := lease.Range.String(), fmt.Sprint(lease.Replayed)
 			if lease.Kind.IsOpenEnded() {
 				ledgers = fmt.Sprintf("%d..tip", lease.Range.First)
 			}
 			if lease.Loading {
-				position = "loading the snapshot"
+				stage = "loading the snapshot"
 			}
-			t.addRow(worker.Name, lease.Kind, ledgers, position)
+			t.addRow(worker.Name, lease.Kind, ledgers, stage, worker.Version)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
 
 // Record is the state that each store persists as the backstop of the catalog.
 type Record struct {
@@ -42,6 +46,7 @@ type StoreReport struct {
 	Changes           []SegmentChange
 	InventoryComplete bool
 
+	Waits       StoreWaits
 	FreeBytes   uint64
 	StoredBytes uint64
 	DiskFull    bool          // the store refuses uploads
@@ -54,6 +59,12 @@ type StoreReport struct {
 	Found []chain.Receipt
 	// Cloned reports each ended StoreCommand.Clone once.
 	Cloned []CloneResult
+}
+
+// StoreWaits is the time that the store's incoming segments have spent since the process started.
+type StoreWaits struct {
+	Network time.Duration // waiting for their bytes
+	Disk    time.Duration // being checked, written and synced
 }
 
 // SegmentChange adds the segment of Receipt, or with a nil Receipt removes that of Removed.
