@@ -76,7 +76,9 @@ func syncToTarget(t *testing.T, directory string, expected *protocol.Status, arg
 	return report, output
 }
 
-func formatLedgerHash(ledger chain.Sequence, hash chain.Hash) string { return fmt.Sprintf("%d:%s", ledger, hash) }
+func formatLedgerHash(ledger chain.Sequence, hash chain.Hash) string {
+	return fmt.Sprintf("%d:%s", ledger, hash)
+}
 
 // requireProvenance compares the report with elements such as "1..255 trusted_from_source" and "256..511 replayed".
 func requireProvenance(t *testing.T, report protocol.Audit, sourceName string, expected ...string) {
@@ -92,7 +94,7 @@ func requireProvenance(t *testing.T, report protocol.Audit, sourceName string, e
 			actual = append(actual, fmt.Sprintf("%+v", run))
 		}
 	}
-	if !slices.Equal(expected, actual) && false {
+	if !slices.Equal(expected, actual) {
 		t.Fatalf("provenance: expected %q, actual %q", expected, actual)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/network"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
@@ -276,10 +277,12 @@ func (f *cloneFixture) testUnlistedLocation(t *testing.T) {
 func TestCloneAndRestoreOfAFollowingNodeFollowTheTip(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 447, 2)
-	live := openNetwork(t, source)
-	network := httptest.NewServer(live)
-	t.Cleanup(network.Close)
-	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--network", network.URL, "--segment-ledgers", "128", "--stores", "2")
+	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 1024})
+	requireNoError(t, err)
+	t.Cleanup(func() { live.Close() })
+	server := httptest.NewServer(live)
+	t.Cleanup(server.Close)
+	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--network", server.URL, "--segment-ledgers", "128", "--stores", "2")
 	closeLedgers := func(count int) chain.Sequence {
 		for range count {
 			requireNoError(t, live.CloseLedger(t.Context()))
@@ -301,13 +304,13 @@ func TestCloneAndRestoreOfAFollowingNodeFollowTheTip(t *testing.T) {
 
 	node.waitForLedger(t, closeLedgers(300)) // The backup is now more than two segments behind, and there is no mirror.
 	clones := []*runningNode{
-		startNode(t, "", "--clone-from", node.url, "--network", network.URL, contentDigest),
-		startNode(t, "", "--clone-from", backup, "--network", network.URL, contentDigest),
+		startNode(t, "", "--clone-from", node.url, "--network", server.URL, contentDigest),
+		startNode(t, "", "--clone-from", backup, "--network", server.URL, contentDigest),
 	}
 	for range 2 {
 		expected := node.waitForLedger(t, closeLedgers(1))
 		for index, clone := range clones {
-			if actual := clone.waitForLedger(t, expected.Watermark); actual.ContentDigest != expected.ContentDigest || actual.Provenance[0].ClonedFrom == "" && false {
+			if actual := clone.waitForLedger(t, expected.Watermark); actual.ContentDigest != expected.ContentDigest || actual.Provenance[0].ClonedFrom == "" {
 				t.Fatalf("clone %d: expected digest %s, actual %s with provenance %+v", index, expected.ContentDigest, actual.ContentDigest, actual.Provenance)
 			}
 		}

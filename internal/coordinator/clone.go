@@ -60,7 +60,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	}
 	l.checkFoundDigests(now)
 	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
-	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, isAnchoring)
+	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
 	for _, assignment := range assignments {
 		l.stores.sendCommand(assignment.Store, func(command *protocol.StoreCommand) { command.Clone = append(command.Clone, assignment.Request) })
 	}

@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
 )
 
 const (
@@ -140,7 +141,7 @@ func (s *server) cloneRange(segments *segmentstore.Store, request *protocol.Clon
 		switch _, isConflict := errors.AsType[*segmentstore.ConflictError](err); {
 		case errors.Is(err, fs.ErrNotExist) && candidate.isLocalOnly:
 			continue
-		case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), isConflict:
+		case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), errors.Is(err, storeclient.ErrInvalidSegment), errors.Is(err, storeclient.ErrOtherIdentity), isConflict:
 			result.Failures = append(result.Failures, message)
 		case errors.Is(err, fs.ErrNotExist):
 			otherFailures = append(otherFailures, message)
@@ -172,7 +173,7 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 		}
 		objects, err := held.ListObjects()
 		for index := 0; index < len(objects) && err == nil; index++ {
-			if id := objects[index]; id.Checkpoint <= ledgers.Last && !(objectSeam{segments}).HoldsObject(id) {
+			if id := objects[index]; id.Checkpoint <= ledgers.Last && !segments.HoldsObject(id) {
 				err = installObject(s.ctx, segments, candidate.files, id)
 			}
 		}
@@ -181,7 +182,7 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 		}
 		if err := clonesource.PipeContent(
 			func(output io.Writer) error {
-				return held.CopyWithProvenance(output, held.GetProvenance(request, candidate.Name))
+				return held.CopyWithProvenance(output, segments.GetIdentity().Engine, held.GetProvenance(request, candidate.Name))
 			},
 			func(content io.Reader) error { return s.putSegment(segments, originClone, content, held.File.Size()) },
 		); err != nil {
@@ -196,12 +197,12 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 }
 
 // installObject continues an interrupted transfer of the same object.
-func installObject(ctx context.Context, segments *segmentstore.Store, files clonesource.Files, id clonesource.ObjectID) error {
+func installObject(ctx context.Context, segments *segmentstore.Store, files clonesource.Files, id segment.ObjectID) error {
 	body, sizeBytes, err := files.OpenObject(ctx, id, 0)
 	if err != nil {
 		return err
 	}
-	offset := (objectSeam{segments}).GetObjectOffset(id, sizeBytes)
+	offset := segments.GetObjectOffset(id, sizeBytes)
 	if offset > 0 {
 		body.Close()
 		if body, _, err = files.OpenObject(ctx, id, offset); err != nil {
@@ -209,5 +210,5 @@ func installObject(ctx context.Context, segments *segmentstore.Store, files clon
 		}
 	}
 	defer body.Close()
-	return (objectSeam{segments}).PutObject(id, offset, sizeBytes, body)
+	return segments.PutObject(id, offset, sizeBytes, body)
 }

@@ -215,16 +215,16 @@ func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Req
 
 func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
 	query := request.URL.Query()
-	id, idError := clonesource.ParseObjectID(query.Get("id"))
+	id, idError := segment.ParseObjectID(query.Get("id"))
 	offset, err := strconv.ParseUint(query.Get("offset"), 10, 62)
 	if idError != nil || err != nil {
 		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
 	}
-	if !(objectSeam{segments}).HoldsObject(id) {
+	if segments.GetObjectSize(id) == 0 {
 		return c.relayRequest(writer, request, segments, id.Checkpoint)
 	}
 	return sendFile(writer, func(output io.Writer, start func(int64)) error {
-		return (objectSeam{segments}).WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
+		return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
 	})
 }
 
@@ -343,10 +343,10 @@ func (f localFiles) OpenSegment(_ context.Context, ledgers chain.Range) (io.Read
 }
 
 // OpenObject does not report the size, which a backup does not need.
-func (f localFiles) OpenObject(_ context.Context, id clonesource.ObjectID, offset int64) (io.ReadCloser, int64, error) {
+func (f localFiles) OpenObject(_ context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
 	reader, writer := io.Pipe()
 	go func() {
-		writer.CloseWithError((objectSeam{f.segments}).WriteObject(id, offset, writer, func(int64) {}))
+		writer.CloseWithError(f.segments.WriteObject(id, offset, writer, func(int64) {}))
 	}()
 	return reader, -1, nil
 }

@@ -131,7 +131,7 @@ func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesour
 	for _, id := range objects {
 		body, _, err := c.source.OpenObject(ctx, id, 0)
 		if err == nil {
-			err = errors.Join(clonesource.CheckObject(id, body), body.Close())
+			err = errors.Join(segment.CheckObject(id, body), body.Close())
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", clonesource.GetObjectKey(id), err)

@@ -133,10 +133,10 @@ type Assignment struct {
 	Request protocol.CloneRequest
 }
 
-// Plan returns the next requests for ledgers above heldThrough, and whether replay should
+// Plan returns the next requests for ledgers above heldThrough up to target, and whether replay should
 // wait for the clone. isAnchoring is true while ledgers without an anchor are expected to get one.
-func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough chain.Sequence, isAnchoring bool) (assignments []Assignment, isActive bool) {
-	end := max(p.end, p.found.end)
+func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, target chain.Sequence, isAnchoring bool) (assignments []Assignment, isActive bool) {
+	end := min(max(p.end, p.found.end), target, p.anchors.GetHighest())
 	if end == 0 || p.NeedsDigests() {
 		return nil, false
 	}
@@ -155,8 +155,8 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough c
 	if !p.failingSince.IsZero() {
 		limit /= 4
 	}
-	for index, skippedCount := p.firstNeeded, 0; index <= p.size.Index(min(end, p.anchors.GetHighest())) && skippedCount < maxStoreRequests*len(stores); index++ {
-		request, holder, isAnchored := p.chooseRange(index, stores)
+	for index, skippedCount := p.firstNeeded, 0; index <= p.size.Index(end) && skippedCount < maxStoreRequests*len(stores); index++ {
+		request, holder, isAnchored := p.chooseRange(index, end, stores)
 		if p.rejected[index] || request.Range.Last <= max(p.getCovered(index), heldThrough, request.Range.First-1) {
 			continue
 		}
@@ -188,13 +188,13 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough c
 
 // chooseRange returns the request for the longest provable prefix of an aligned
 // range, and the store that has found it, if any.
-func (p *Planner) chooseRange(index int, stores []protocol.StoreInfo) (request protocol.CloneRequest, holder string, isAnchored bool) {
+func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.StoreInfo) (request protocol.CloneRequest, holder string, isAnchored bool) {
 	request = protocol.CloneRequest{Range: p.size.Range(index), Sources: p.sources}
 	last := min(request.Range.Last, p.end)
 	if store, foundLast := p.found.findHolder(index, stores); foundLast >= last && foundLast > p.getCovered(index) {
 		holder, last, request.Sources = store, foundLast, []protocol.CloneSource{{Name: FoundSourceName}}
 	}
-	last = min(last, p.anchors.GetHighest())
+	last = min(last, end)
 	// A walk anchors only checkpoints.
 	if request.Hash, isAnchored = p.anchors.GetHash(last); !isAnchored {
 		last = last.LastCheckpoint()

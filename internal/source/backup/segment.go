@@ -81,13 +81,13 @@ func checkPresent(ctx context.Context, store objectstore.Store, key string) erro
 	return body.Close()
 }
 
-func copyObject(ctx context.Context, files clonesource.Files, id clonesource.ObjectID, output io.Writer) error {
+func copyObject(ctx context.Context, files clonesource.Files, id segment.ObjectID, output io.Writer) error {
 	body, _, err := files.OpenObject(ctx, id, 0)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	return clonesource.CheckObject(id, io.TeeReader(body, output))
+	return segment.CheckObject(id, io.TeeReader(body, output))
 }
 
 // ListArchiveFiles returns the files that a backup has beside the segment of ledgers. With them, it

@@ -14,6 +14,7 @@ import (
 
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 )
 
 // The layout of a backup, beside the header files of an archive.
@@ -38,7 +39,7 @@ var segmentKey = regexp.MustCompile(`^` + SegmentDirectory + `/\d{4}/\d{10}-\d{1
 func IsSegmentKey(key string) bool { return segmentKey.MatchString(key) }
 
 // GetObjectKey returns the key of a bucket object in a backup.
-func GetObjectKey(id ObjectID) string { return ObjectDirectory + "/" + id.String() + ".bucket" }
+func GetObjectKey(id segment.ObjectID) string { return ObjectDirectory + "/" + id.String() + ".bucket" }
 
 // GetDigestKey returns the key of the file with the running digests of the checkpoints of a page.
 func GetDigestKey(pageIndex int) string { return fmt.Sprintf("digests/%06d.digests", pageIndex) }
@@ -102,7 +103,7 @@ func (b *Backup) openListedSegment(ctx context.Context, manifest *Manifest, ledg
 }
 
 // OpenObject implements Files.
-func (b *Backup) OpenObject(ctx context.Context, id ObjectID, offset int64) (io.ReadCloser, int64, error) {
+func (b *Backup) OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
 	return b.Get(ctx, GetObjectKey(id), offset)
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,13 +16,16 @@ import (
 	"ledgersync/internal/storage/segment"
 )
 
+// objectID matches the start of an object's file name, in a store and in a backup.
+var objectID = regexp.MustCompile(`^\d{10}-[0-9a-f]{64}`)
+
 // Directory is the segment files and bucket objects below a directory, under any names but the objects' own.
 type Directory struct {
 	store *objectstore.Directory
 	// Receipts holds what the readable segments state about themselves.
 	Receipts []chain.Receipt
 	segments map[chain.Sequence]listedSegment // the longest by first ledger
-	objects  map[ObjectID]string              // keys
+	objects  map[segment.ObjectID]string      // keys
 	// files holds the segments and objects that DeleteThrough has not deleted, by ascending last ledger.
 	files []listedSegment
 }
@@ -33,10 +37,10 @@ type listedSegment struct {
 
 // OpenDirectory lists path, which may be absent. It leaves out the segments whose footer is unreadable.
 func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
-	d := &Directory{store: &objectstore.Directory{Path: path}, segments: map[chain.Sequence]listedSegment{}, objects: map[ObjectID]string{}}
+	d := &Directory{store: &objectstore.Directory{Path: path}, segments: map[chain.Sequence]listedSegment{}, objects: map[segment.ObjectID]string{}}
 	err := d.store.List(ctx, "", func(key string, _ int64) {
 		if !strings.HasSuffix(key, ".segment") {
-			if id, err := ParseObjectID(strings.TrimSuffix(filepath.Base(key), ".bucket")); err == nil {
+			if id, err := segment.ParseObjectID(objectID.FindString(filepath.Base(key))); err == nil && strings.HasSuffix(key, ".bucket") {
 				d.objects[id], d.files = key, append(d.files, listedSegment{key, id.Checkpoint})
 			}
 			return
@@ -80,7 +84,7 @@ func (d *Directory) OpenSegment(ctx context.Context, ledgers chain.Range) (io.Re
 }
 
 // OpenObject implements Files.
-func (d *Directory) OpenObject(ctx context.Context, id ObjectID, offset int64) (io.ReadCloser, int64, error) {
+func (d *Directory) OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
 	if key, isListed := d.objects[id]; isListed {
 		return d.store.Get(ctx, key, offset)
 	}

@@ -70,11 +70,12 @@ type Monitor struct {
 	mutex   sync.Mutex
 	sources []*polledSource
 	digests []chain.Hash
+	names   map[string]string // by node ID: the first of its URLs that answered
 }
 
 // StartMonitor polls in background until ctx ends or Stop is called.
 func StartMonitor(ctx context.Context, background *sync.WaitGroup, options MonitorOptions) (*Monitor, error) {
-	m := &Monitor{options: options, background: background}
+	m := &Monitor{options: options, background: background, names: map[string]string{}}
 	for _, url := range options.URLs {
 		source, err := Open(url)
 		if err != nil {
@@ -183,7 +184,6 @@ func (m *Monitor) addStores(ctx context.Context, source *polledSource) {
 // updateView requires the mutex.
 func (m *Monitor) updateView() {
 	view := &View{StartTime: m.GetView().StartTime, Digests: m.digests}
-	names := map[string]string{} // by node ID
 	for _, source := range m.sources {
 		if !source.isDiscovered {
 			view.IsUndecided = view.IsUndecided || !isDefinite(source.err) && (source.manifest == nil || source.err != nil)
@@ -195,10 +195,10 @@ func (m *Monitor) updateView() {
 			continue
 		}
 		name := source.String()
-		if id := source.manifest.NodeID; names[id] != "" {
-			name = names[id]
+		if id := source.manifest.NodeID; m.names[id] != "" {
+			name = m.names[id]
 		} else if id != "" {
-			names[id] = name
+			m.names[id] = name
 		}
 		view.Sources, view.End = append(view.Sources, protocol.CloneSource{URL: source.url, Name: name}), max(view.End, source.manifest.End.Ledger)
 		if source.anchor.Ledger > 0 {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -139,7 +140,7 @@ func (n *Node) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadClo
 }
 
 // OpenObject implements Files.
-func (n *Node) OpenObject(ctx context.Context, id ObjectID, offset int64) (io.ReadCloser, int64, error) {
+func (n *Node) OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
 	body, sizeBytes, err := n.open(ctx, fmt.Sprintf("%s?id=%s&offset=%d", ObjectsPath, id, offset))
 	return body, offset + sizeBytes, err
 }

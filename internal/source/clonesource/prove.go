@@ -50,7 +50,7 @@ func (s Segments) prove(ctx context.Context, identity protocol.Identity, request
 		}
 	}
 	for _, held := range s {
-		if !engine.GetCapabilities(held.Info().Engine).Has(engine.GetCapabilities(identity.Engine)) {
+		if !held.Info().Capabilities.Has(engine.GetCapabilities(identity.Engine)) {
 			return newWrongDataError("segment %s has no meta", held.GetRange())
 		}
 	}
@@ -76,7 +76,7 @@ func (s *Segment) GetProvenance(request *protocol.CloneRequest, sourceName strin
 	for _, stated := range s.Info().Receipt.Provenance {
 		for first, last := stated.Range.First, min(stated.Range.Last, request.Range.Last); first <= last; first = runs[len(runs)-1].Range.Last + 1 {
 			run := chain.Provenance{Range: chain.Range{First: first, Last: last}, Method: stated.Method, ClonedFrom: sourceName, ProvenBy: chain.ProofSourceOfTrust}
-			if engine.GetCapabilities(s.Info().Engine).Has(chain.CapabilityMeta) {
+			if s.Info().Capabilities.Has(chain.CapabilityMeta) {
 				if run.MetaProvenBy = chain.ProofTrustedFromSource; first <= digestLedger {
 					run.Range.Last, run.MetaProvenBy = min(last, digestLedger), chain.ProofContentDigest
 				}

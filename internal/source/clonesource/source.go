@@ -31,7 +31,7 @@ type Files interface {
 	// OpenSegment returns the longest segment that starts at ledgers.First, if it includes ledgers.Last.
 	OpenSegment(ctx context.Context, ledgers chain.Range) (content io.ReadCloser, sizeBytes int64, err error)
 	// OpenObject returns a bucket object from offset, and its whole size.
-	OpenObject(ctx context.Context, id ObjectID, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
+	OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
 }
 
 // Source is a node or a backup.

@@ -76,7 +76,7 @@ func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
 		requireNoError(t, err)
 		cloned := []chain.Provenance{{Range: info.Receipt.Range, Method: chain.MethodExecuted, ClonedFrom: "https://node.example"}}
 		var copied bytes.Buffer
-		requireNoError(t, original.CopyWithProvenance(&copied, cloned))
+		requireNoError(t, original.CopyWithProvenance(&copied, original.Info().Engine, cloned))
 		requireNoError(t, checkFile(t, copied.Bytes()))
 		actual, _, err := segment.CopyValidated(io.Discard, &copied)
 		if err != nil || !actual.Receipt.Equal(&info.Receipt) || !reflect.DeepEqual(actual.Receipt.Provenance, cloned) || actual.FormatVersion != segment.FormatVersion {

@@ -9,30 +9,12 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// CopyWithProvenance writes the segment in the present format version with
-// another provenance, which must cover its range. It decompresses nothing.
-func (r *Reader) CopyWithProvenance(output io.Writer, provenance []chain.Provenance) error {
-	copied := r.footer
-	copied.Identity, copied.TableOffset = newIdentity(copied.Identity.First), copied.DataEnd
-	pages := newPageWriter(output, copied.Identity.First)
-	_, _ = pages.Write(appendStruct(nil, copied.Identity)) // Write errors are sticky.
-	for _, part := range []extent{
-		{offset: headerBytes, sizeBytes: r.footer.DataEnd - headerBytes},
-		{offset: r.footer.TableOffset, sizeBytes: r.footer.getProvenanceExtent().offset - r.footer.TableOffset},
-	} {
-		if err := CopyBlocks(pages, r.openExtent(part)); err != nil {
-			return err
-		}
-	}
-	return writeTail(pages, copied, r.info.Receipt.CheckpointDigests, provenance)
-}
-
 // Convert writes a segment of version 1 as a Writer writes its ledgers today, and
 // returns the receipt, which the caller compares. createObject is that of WriterOptions.
 func (r *Reader) Convert(ctx context.Context, output io.Writer, createObject func(ObjectID) (io.Writer, error)) (chain.Receipt, error) {
 	receipt := &r.info.Receipt
 	if receipt.Range.First != receipt.Range.First.CheckpointRange().First { // A Writer needs the whole checkpoint.
-		return *receipt, r.CopyWithProvenance(output, receipt.Provenance)
+		return *receipt, r.CopyWithProvenance(output, r.info.Engine, receipt.Provenance)
 	}
 	rows, err := r.readFileRows()
 	if err != nil {

@@ -1,0 +1,62 @@
+package segment
+
+import (
+	"fmt"
+	"io"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// CopyWithProvenance writes the segment in the present format version, for a node of engine
+// and with another provenance. If provenance ends before the segment does, so does the copy,
+// which keeps the bytes of the later ledgers but no reference to them. It decompresses only those ledgers.
+func (r *Reader) CopyWithProvenance(output io.Writer, engine string, provenance []chain.Provenance) error {
+	if len(provenance) == 0 || !r.footer.getRange().Contains(provenance[len(provenance)-1].Range.Last) || len(engine) > engineNameBytes {
+		return fmt.Errorf("copy segment %s: invalid engine %q or provenance %v", r.footer.getRange(), engine, provenance)
+	}
+	copied, digests, err := r.cutFooter(provenance[len(provenance)-1].Range.Last)
+	if err != nil {
+		return err
+	}
+	copied.Identity, copied.TableOffset, copied.Engine = newIdentity(copied.Identity.First), copied.DataEnd, [engineNameBytes]byte{}
+	copy(copied.Engine[:], engine)
+	pages := newPageWriter(output, copied.Identity.First)
+	_, _ = pages.Write(appendStruct(nil, copied.Identity)) // Write errors are sticky.
+	for _, part := range []extent{
+		{offset: headerBytes, sizeBytes: r.footer.DataEnd - headerBytes},
+		{offset: r.footer.TableOffset, sizeBytes: int64(copied.getRange().Count()) * ledgerRowBytes},
+		{offset: r.footer.getFileTableOffset(), sizeBytes: int64(copied.FileCount) * fileRowBytes},
+	} {
+		if err := CopyBlocks(pages, r.openExtent(part)); err != nil {
+			return err
+		}
+	}
+	return writeTail(pages, copied, digests, provenance)
+}
+
+// cutFooter returns the footer and the checkpoint digests of the ledgers up to last.
+func (r *Reader) cutFooter(last chain.Sequence) (cut footer, digests []chain.Hash, err error) {
+	cut, digests = r.footer, r.info.Receipt.CheckpointDigests
+	if last == cut.Last {
+		return cut, digests, nil
+	}
+	rows, err := r.readFileRows()
+	if err != nil {
+		return cut, nil, err
+	}
+	for cut.FileCount > 0 && rows[cut.FileCount-1].checkpoint > last {
+		cut.FileCount--
+	}
+	err = r.visitLedgers(chain.Range{First: last, Last: cut.Last}, func(ledger chain.Ledger, summary Summary) bool {
+		if ledger.Sequence > last {
+			cut.TransactionCount -= uint64(archive.CountResults(ledger.Results))
+			return true
+		}
+		cut.Last, cut.End, cut.CloseTime = last, chain.Boundary{HeaderHash: ledger.Hash, StateHash: ledger.StateHash}, summary.CloseTime
+		count := last.CheckpointIndex() - cut.Identity.First.CheckpointIndex()
+		digests = append(digests[:count:count], summary.RunningDigest)
+		return true
+	})
+	return cut, digests, err
+}

@@ -1,0 +1,26 @@
+package segment_test
+
+import (
+	"bytes"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+)
+
+func TestCopyOfAPrefixEqualsTheSegmentOfThatPrefix(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 255, MaxTransactions: 2})
+	whole := source.OpenSegment(t, chain.Range{First: 64, Last: 255})
+	for _, last := range []chain.Sequence{64, 126, 127, 128, 200, 255} {
+		ledgers := chain.Range{First: 64, Last: last}
+		var file bytes.Buffer
+		segmenttest.RequireNoError(t, whole.CopyWithProvenance(&file, "meta", []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "source"}}))
+		copied, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		segmenttest.RequireNoError(t, err)
+		segmenttest.RequireNoError(t, copied.CheckContent(t.Context()))
+		if expected, actual := source.OpenSegment(t, ledgers).Info(), copied.Info(); !actual.Receipt.Equal(&expected.Receipt) || actual.Engine != "meta" || actual.Receipt.Provenance[0].ClonedFrom != "source" {
+			t.Errorf("ledgers %s: expected %+v, actual %+v", ledgers, expected, actual)
+		}
+	}
+}
