@@ -7,18 +7,12 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
-// Layout of a LedgerHeader, whose only fields of variable size are scpValue and ext.
-const (
-	hashBytes            = len(chain.Hash{})
-	consensusValueOffset = 4 + hashBytes
-	// fixedTailBytes covers the fields from txSetResultHash to skipList.
-	fixedTailBytes = 2*hashBytes + 4 + 8 + 8 + 4 + 8 + 4 + 4 + 4 + 4*hashBytes
-)
+const hashBytes = len(chain.Hash{})
 
 // consensusValue is a valid xdr(StellarValue).
 type consensusValue []byte
@@ -28,7 +22,7 @@ func newConsensusValue(setHash chain.Hash, closeTime uint64, upgrades [][]byte) 
 	value = binary.BigEndian.AppendUint32(value, uint32(len(upgrades)))
 	for _, upgrade := range upgrades {
 		value = append(binary.BigEndian.AppendUint32(value, uint32(len(upgrade))), upgrade...)
-		value = append(value, make([]byte, envelope.PadLength(len(upgrade))-len(upgrade))...)
+		value = append(value, make([]byte, xdrcursor.PadLength(len(upgrade))-len(upgrade))...)
 	}
 	return binary.BigEndian.AppendUint32(value, uint32(xdr.StellarValueTypeStellarValueBasic))
 }
@@ -37,11 +31,10 @@ func (v consensusValue) getSetHash() *chain.Hash { return (*chain.Hash)(v) }
 func (v consensusValue) getCloseTime() uint64    { return binary.BigEndian.Uint64(v[hashBytes:]) }
 
 func (v consensusValue) listUpgrades() (upgrades [][]byte) {
-	rest := v[hashBytes+8+4:]
-	for range binary.BigEndian.Uint32(v[hashBytes+8:]) {
-		length := int(binary.BigEndian.Uint32(rest))
-		upgrades = append(upgrades, rest[4:4+length])
-		rest = rest[4+envelope.PadLength(length):]
+	cursor := xdrcursor.Cursor(v[hashBytes+8:])
+	for range cursor.ReadUint32() {
+		length := int(cursor.ReadUint32())
+		upgrades = append(upgrades, cursor.ReadBytes(xdrcursor.PadLength(length))[:length])
 	}
 	return upgrades
 }
@@ -67,30 +60,18 @@ type header struct {
 
 // parseHeader reads a LedgerHeaderHistoryEntry. The header aliases record.
 func parseHeader(record []byte) (header, error) {
-	common, err := archive.ParseHeader(record)
+	parsed, err := archive.ParseHeader(record)
 	if err != nil {
 		return header{}, err
 	}
-	value, err := xdr.StellarValueView(common.XDR[consensusValueOffset:]).Raw()
-	if err != nil {
-		return header{}, fmt.Errorf("parse scpValue of ledger %d: %w", common.Sequence, err)
-	}
-	tail := common.XDR[consensusValueOffset+len(value):]
-	numbers := tail[2*hashBytes+4:]
 	h := header{
-		version: common.Version, previousHash: common.PreviousHash, value: value,
-		resultSetHash: common.ResultSetHash, stateHash: common.StateHash, sequence: common.Sequence,
-		totalCoins:        int64(binary.BigEndian.Uint64(numbers)),
-		feePool:           common.FeePool,
-		inflationSequence: binary.BigEndian.Uint32(numbers[16:]),
-		idPool:            binary.BigEndian.Uint64(numbers[20:]),
-		baseFee:           common.BaseFee,
-		baseReserve:       binary.BigEndian.Uint32(numbers[32:]),
-		maxTxSetSize:      binary.BigEndian.Uint32(numbers[36:]),
-		extension:         tail[fixedTailBytes:],
+		version: parsed.Version, previousHash: parsed.PreviousHash, value: parsed.ConsensusValue,
+		resultSetHash: parsed.ResultSetHash, stateHash: parsed.StateHash, sequence: parsed.Sequence,
+		totalCoins: parsed.TotalCoins, feePool: parsed.FeePool, inflationSequence: parsed.InflationSequence, idPool: parsed.IDPool,
+		baseFee: parsed.BaseFee, baseReserve: parsed.BaseReserve, maxTxSetSize: parsed.MaxTxSetSize, extension: parsed.Extension,
 	}
 	for index := range h.skipList {
-		h.skipList[index] = chain.Hash(numbers[40+index*hashBytes:])
+		h.skipList[index] = chain.Hash(parsed.SkipList[index*hashBytes:])
 	}
 	return h, nil
 }

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/stellar/go-stellar-sdk/xdr"
-
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // extractInput returns the canonical form of an encoded LedgerCloseMeta, verified
@@ -20,27 +19,15 @@ func extractInput(meta []byte) (chain.Ledger, error) {
 	if ledger, err := ledgermeta.Canonicalize(meta); err == nil {
 		return ledger, nil
 	}
-	const wordBytes = 4
-	if len(meta) < wordBytes {
+	if len(meta) == 0 {
 		return chain.Ledger{}, errors.New("its meta is empty")
 	}
-	// Every version starts with the header and the set; from version 1 an extension precedes them.
-	version, rest := binary.BigEndian.Uint32(meta), meta[wordBytes:]
-	if _, known := (xdr.LedgerCloseMeta{}).ArmForSwitch(int32(version)); !known {
-		return chain.Ledger{}, fmt.Errorf("its meta has the unknown version %d", version)
+	var headerRecord []byte
+	var set xdrcursor.TransactionSet
+	cursor := xdrcursor.Cursor(meta)
+	if err := xdrcursor.Try(func() { _, headerRecord, set = cursor.ReadMetaStart() }); err != nil {
+		return chain.Ledger{}, fmt.Errorf("parse the header and the transaction set in its meta: %w", err)
 	}
-	if version > 0 {
-		extension, err := xdr.LedgerCloseMetaExtView(rest).Raw()
-		if err != nil {
-			return chain.Ledger{}, fmt.Errorf("parse the extension of its meta: %w", err)
-		}
-		rest = rest[len(extension):]
-	}
-	headerRecord, err := xdr.LedgerHeaderHistoryEntryView(rest).Raw()
-	if err != nil {
-		return chain.Ledger{}, fmt.Errorf("parse its header: %w", err)
-	}
-	rest = rest[len(headerRecord):]
 	ledger, err := archive.NewLedger(bytes.Clone(headerRecord))
 	if err != nil {
 		return chain.Ledger{}, err
@@ -49,17 +36,11 @@ func extractInput(meta []byte) (chain.Ledger, error) {
 	if err != nil || !header.HasTransactions() {
 		return ledger, err
 	}
-	var set, record []byte
-	if version == 0 {
-		set, err = xdr.TransactionSetView(rest).Raw()
-		record = binary.BigEndian.AppendUint32(make([]byte, 0, len(set)+2*wordBytes), uint32(ledger.Sequence))
-		record = binary.BigEndian.AppendUint32(append(record, set...), 0)
+	var record []byte
+	if set.IsGeneralized {
+		record = archive.EncodeGeneralizedRecord(ledger.Sequence, set.XDR)
 	} else {
-		set, err = xdr.GeneralizedTransactionSetView(rest).Raw()
-		record = archive.EncodeGeneralizedRecord(ledger.Sequence, set)
-	}
-	if err != nil {
-		return chain.Ledger{}, fmt.Errorf("parse its transaction set: %w", err)
+		record = binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint32(nil, uint32(ledger.Sequence)), set.XDR...), 0)
 	}
 	ledger.Transactions, err = archive.VerifyTransactionsRecord(&header, record)
 	return ledger, err

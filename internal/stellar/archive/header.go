@@ -15,7 +15,7 @@ import (
 // typicalHeaderRecordBytes is the size of a header record with a signed value.
 const typicalHeaderRecordBytes = 464
 
-// Header holds the fields of a ledger header that do not depend on transaction semantics.
+// Header holds the fields of a ledger header. Its byte slices alias the parsed record.
 type Header struct {
 	Version            uint32
 	Sequence           chain.Sequence
@@ -27,7 +27,13 @@ type Header struct {
 	FeePool            int64      // stroops
 	InflationSequence  uint32
 	BaseFee            uint32 // stroops
-	// XDR is the encoded LedgerHeader, whose SHA-256 is the ledger hash. It aliases the parsed record.
+	BaseReserve        uint32 // stroops
+	TotalCoins         int64  // stroops
+	MaxTxSetSize       uint32
+	IDPool             uint64
+	// ConsensusValue, SkipList and Extension are the encoded scpValue, skipList and ext.
+	ConsensusValue, SkipList, Extension []byte
+	// XDR is the encoded LedgerHeader, whose SHA-256 is the ledger hash.
 	XDR []byte
 }
 
@@ -55,6 +61,13 @@ func ParseHeader(record []byte) (Header, error) {
 		FeePool:            int64(binary.BigEndian.Uint64(fields.FeePool)),
 		InflationSequence:  binary.BigEndian.Uint32(fields.InflationSeq),
 		BaseFee:            binary.BigEndian.Uint32(fields.BaseFee),
+		BaseReserve:        binary.BigEndian.Uint32(fields.BaseReserve),
+		TotalCoins:         int64(binary.BigEndian.Uint64(fields.TotalCoins)),
+		MaxTxSetSize:       binary.BigEndian.Uint32(fields.MaxTxSetSize),
+		IDPool:             binary.BigEndian.Uint64(fields.IdPool),
+		ConsensusValue:     fields.ScpValue,
+		SkipList:           fields.SkipList,
+		Extension:          fields.Ext,
 		XDR:                fields.View,
 	}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Layout of a TransactionHistoryEntry: ledgerSeq, previousLedgerHash, the
@@ -68,85 +69,20 @@ func AppendEnvelopes(envelopes [][]byte, record []byte) ([][]byte, error) {
 	if len(record) < generalizedSetOffset {
 		return nil, fmt.Errorf("parse transactions record of %d bytes: %w", len(record), io.ErrUnexpectedEOF)
 	}
-	parser := setParser{rest: record[envelopeCountOffset:], envelopes: envelopes}
-	parser.readEnvelopes()
-	if parser.readDiscriminant(1) == 1 {
-		parser.readGeneralizedSet()
-	}
-	if parser.err == nil && len(parser.rest) > 0 {
-		parser.err = fmt.Errorf("%d trailing bytes", len(parser.rest))
-	}
-	if parser.err != nil {
-		return nil, fmt.Errorf("parse transactions record of ledger %d: %w", binary.BigEndian.Uint32(record), parser.err)
-	}
-	return parser.envelopes, nil
-}
-
-// setParser walks a transaction set in one pass; nested views would traverse
-// each envelope once per nesting level. After an error every read returns zero.
-type setParser struct {
-	rest      []byte
-	envelopes [][]byte
-	err       error
-}
-
-func (p *setParser) readUint32() uint32 {
-	data := p.rest
-	if p.skipBytes(4); p.err != nil {
-		return 0
-	}
-	return binary.BigEndian.Uint32(data)
-}
-
-func (p *setParser) skipBytes(count int) {
-	if p.err == nil && len(p.rest) < count {
-		p.err = io.ErrUnexpectedEOF
-	}
-	if p.err == nil {
-		p.rest = p.rest[count:]
-	}
-}
-
-func (p *setParser) readDiscriminant(maximum uint32) uint32 {
-	value := p.readUint32()
-	if value > maximum {
-		p.err = fmt.Errorf("unknown union discriminant %d", value)
-		return 0
-	}
-	return value
-}
-
-func (p *setParser) readArray(readElement func()) {
-	for count := p.readUint32(); count > 0 && p.err == nil; count-- {
-		readElement()
-	}
-}
-
-func (p *setParser) readEnvelopes() {
-	p.readArray(func() {
-		var envelope []byte
-		if envelope, p.err = xdr.TransactionEnvelopeView(p.rest).Raw(); p.err == nil {
-			p.envelopes, p.rest = append(p.envelopes, envelope), p.rest[len(envelope):]
+	err := xdrcursor.Try(func() {
+		cursor := xdrcursor.Cursor(record[previousHashOffset:])
+		visit := func(envelope []byte) { envelopes = append(envelopes, envelope) }
+		if cursor.ReadTransactionSet(false, visit); cursor.ReadAtMost(1, "extension version") == 1 {
+			cursor.ReadTransactionSet(true, visit)
+		}
+		if len(cursor) > 0 {
+			xdrcursor.Reject("%d trailing bytes", len(cursor))
 		}
 	})
-}
-
-func (p *setParser) readGeneralizedSet() {
-	skipBaseFee := func() { p.skipBytes(8 * int(p.readDiscriminant(1))) }
-	p.readDiscriminant(1)
-	p.skipBytes(sha256.Size)
-	p.readArray(func() {
-		if p.readDiscriminant(1) == 1 { // A parallel phase has stages of clusters.
-			skipBaseFee()
-			p.readArray(func() { p.readArray(p.readEnvelopes) })
-			return
-		}
-		p.readArray(func() { // A sequential phase has components.
-			p.readDiscriminant(0)
-			skipBaseFee()
-			p.readEnvelopes()
-		})
-	})
+	if err != nil {
+		return nil, fmt.Errorf("parse transactions record of ledger %d: %w", binary.BigEndian.Uint32(record), err)
+	}
+	return envelopes, nil
 }
 
 // VerifyTransactionsRecord checks a TransactionHistoryEntry, or nil for an

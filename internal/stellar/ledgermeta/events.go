@@ -10,6 +10,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -35,10 +36,10 @@ func (t *Transaction) hasInvocationHash(events []byte) bool {
 // an outdated value. With BACKFILL_STELLAR_ASSET_EVENTS, which Galexie sets, they
 // rewrite earlier events of asset contracts into the format of protocol 23.
 func recoverEvents(transaction *Transaction, protocolVersion uint32, transactionsRecord []byte) []byte {
-	p := parser{rest: transaction.Events}
-	events := make([][]byte, p.readUint32())
+	p := xdrcursor.Cursor(transaction.Events)
+	events := make([][]byte, p.ReadUint32())
 	for index := range events {
-		events[index] = readValue[xdr.ContractEventView](&p)
+		events[index] = xdrcursor.ReadValue[xdr.ContractEventView](&p)
 	}
 	if protocolVersion > versionWithUnifiedEvents {
 		return nil

@@ -3,13 +3,13 @@ package ledgermeta
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -40,98 +40,51 @@ func (l *Ledger) ParseValid(meta []byte) error {
 		Transactions: l.Transactions[:0], Upgrades: l.Upgrades[:0], EvictedKeys: l.EvictedKeys[:0],
 		sizeBytes: len(meta), changes: l.changes[:0], operations: l.operations[:0], keys: l.keys[:0],
 	}
-	p := parser{ledger: l, rest: meta}
-	if err := cmp.Or(xdr.TryVoid(p.readLedger), p.err); err != nil {
+	p := parser{ledger: l, Cursor: meta}
+	if err := cmp.Or(xdrcursor.Try(p.readLedger), p.err); err != nil {
 		return fmt.Errorf("parse LedgerCloseMeta: %w", err)
 	}
 	return nil
 }
 
-// parser reads validated XDR in one pass, so it checks no bounds.
+// parser reads validated XDR in one pass.
 type parser struct {
+	xdrcursor.Cursor
 	ledger *Ledger
-	rest   []byte
 	err    error
-}
-
-func (p *parser) readBytes(count int) []byte {
-	value := p.rest[:count:count]
-	p.rest = p.rest[count:]
-	return value
-}
-
-func (p *parser) readUint32() uint32 { return binary.BigEndian.Uint32(p.readBytes(wordBytes)) }
-
-// readValue returns the encoding of the next value, whose view type is View.
-func readValue[View interface {
-	~[]byte
-	MustRaw() []byte
-}](p *parser) []byte {
-	return p.readBytes(len(View(p.rest).MustRaw()))
 }
 
 func (p *parser) readLedger() {
 	l := p.ledger
-	version := p.readUint32()
-	if l.IsGeneralized = version > 0; l.IsGeneralized {
-		readValue[xdr.LedgerCloseMetaExtView](p)
-	}
-	l.Header = readValue[xdr.LedgerHeaderHistoryEntryView](p)
-	if l.IsGeneralized {
-		p.readGeneralizedSet()
-	} else {
-		l.Set = readValue[xdr.TransactionSetView](p)
-	}
-	for range p.readUint32() {
+	version, header, set := p.ReadMetaStart()
+	l.Header, l.Set, l.IsGeneralized, l.parallelCount = header, set.XDR, set.IsGeneralized, set.ParallelCount
+	for range p.ReadUint32() {
 		l.Transactions = append(l.Transactions, p.readTransaction(version))
 	}
 	if l.parallelCount > len(l.Transactions) {
 		p.err = fmt.Errorf("the parallel phase has %d transactions and txProcessing has %d", l.parallelCount, len(l.Transactions))
 	}
-	for range p.readUint32() {
-		l.Upgrades = append(l.Upgrades, Upgrade{readValue[xdr.LedgerUpgradeView](p), p.readChanges()})
+	for range p.ReadUint32() {
+		l.Upgrades = append(l.Upgrades, Upgrade{xdrcursor.ReadValue[xdr.LedgerUpgradeView](&p.Cursor), p.readChanges()})
 	}
 	if !l.IsGeneralized {
 		return
 	}
-	for range p.readUint32() {
-		readValue[xdr.ScpHistoryEntryView](p)
+	for range p.ReadUint32() {
+		xdrcursor.ReadValue[xdr.ScpHistoryEntryView](&p.Cursor)
 	}
-	l.MeanStateSizeBytes = binary.BigEndian.Uint64(p.readBytes(8))
-	for range p.readUint32() {
-		l.EvictedKeys = append(l.EvictedKeys, readValue[xdr.LedgerKeyView](p))
+	l.MeanStateSizeBytes = p.ReadUint64()
+	for range p.ReadUint32() {
+		l.EvictedKeys = append(l.EvictedKeys, xdrcursor.ReadValue[xdr.LedgerKeyView](&p.Cursor))
 	}
 	slices.SortFunc(l.EvictedKeys, bucketlist.CompareKeys)
 }
 
-func (p *parser) readGeneralizedSet() {
-	start := p.rest
-	p.readBytes(wordBytes + hashBytes)
-	for range p.readUint32() {
-		if phaseVersion := p.readUint32(); phaseVersion == 0 {
-			for range p.readUint32() {
-				readValue[xdr.TxSetComponentView](p)
-			}
-			continue
-		}
-		p.readBytes(8 * int(p.readUint32())) // optional base fee
-		for range p.readUint32() {           // stages
-			for range p.readUint32() { // clusters
-				for range p.readUint32() {
-					readValue[xdr.TransactionEnvelopeView](p)
-					p.ledger.parallelCount++
-				}
-			}
-		}
-	}
-	p.ledger.Set = start[:len(start)-len(p.rest)]
-}
-
 func (p *parser) readTransaction(ledgerMetaVersion uint32) (transaction Transaction) {
 	if ledgerMetaVersion == 2 {
-		p.readUint32() // ExtensionPoint
+		p.ReadUint32() // ExtensionPoint
 	}
-	transaction.Result = readValue[xdr.TransactionResultPairView](p)
+	transaction.Result = xdrcursor.ReadValue[xdr.TransactionResultPairView](&p.Cursor)
 	transaction.outcome = parseOutcome(transaction.Result)
 	transaction.Fee = p.readChanges()
 	p.readTransactionMeta(&transaction)
@@ -146,9 +99,9 @@ func (p *parser) readTransaction(ledgerMetaVersion uint32) (transaction Transact
 
 func (p *parser) readTransactionMeta(transaction *Transaction) {
 	l := p.ledger
-	version := p.readUint32()
+	version := p.ReadUint32()
 	if version >= 3 {
-		p.readUint32() // ExtensionPoint
+		p.ReadUint32() // ExtensionPoint
 	}
 	if version >= 1 {
 		transaction.Before = p.readChanges()
@@ -157,46 +110,46 @@ func (p *parser) readTransactionMeta(transaction *Transaction) {
 		}
 	}
 	first := len(l.operations)
-	for range p.readUint32() {
+	for range p.ReadUint32() {
 		if version == 4 {
-			p.readUint32() // ExtensionPoint
+			p.ReadUint32() // ExtensionPoint
 		}
 		l.operations = append(l.operations, p.readChanges())
 		if version == 4 {
-			transaction.Events = readValue[xdr.OperationMetaV2EventsView](p)
+			transaction.Events = xdrcursor.ReadValue[xdr.OperationMetaV2EventsView](&p.Cursor)
 		}
 	}
 	transaction.Operations = slices.Clip(l.operations[first:])
 	if version >= 2 {
 		transaction.After = p.readChanges()
 	}
-	if version >= 3 && p.readUint32() == 1 {
-		readValue[xdr.SorobanTransactionMetaExtView](p)
+	if version >= 3 && p.ReadUint32() == 1 {
+		xdrcursor.ReadValue[xdr.SorobanTransactionMetaExtView](&p.Cursor)
 		if version == 3 {
-			transaction.Events = readValue[xdr.OperationMetaV2EventsView](p)
+			transaction.Events = xdrcursor.ReadValue[xdr.OperationMetaV2EventsView](&p.Cursor)
 		}
-		if version == 3 || p.readUint32() == 1 {
-			transaction.ReturnValue = readValue[xdr.ScValView](p)
+		if version == 3 || p.ReadUint32() == 1 {
+			transaction.ReturnValue = xdrcursor.ReadValue[xdr.ScValView](&p.Cursor)
 		}
 		if version == 3 {
-			readValue[xdr.TransactionMetaV4DiagnosticEventsView](p)
+			xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&p.Cursor)
 		}
 	}
 	if version == 4 {
-		readValue[xdr.TransactionMetaV4EventsView](p)
-		readValue[xdr.TransactionMetaV4DiagnosticEventsView](p)
+		xdrcursor.ReadValue[xdr.TransactionMetaV4EventsView](&p.Cursor)
+		xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&p.Cursor)
 	}
 }
 
 func (p *parser) readChanges() []Change {
 	l := p.ledger
 	first := len(l.changes)
-	for range p.readUint32() {
-		change := Change{Type: xdr.LedgerEntryChangeType(p.readUint32())}
+	for range p.ReadUint32() {
+		change := Change{Type: xdr.LedgerEntryChangeType(p.ReadUint32())}
 		if change.Type == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
-			change.Key = readValue[xdr.LedgerKeyView](p)
+			change.Key = xdrcursor.ReadValue[xdr.LedgerKeyView](&p.Cursor)
 		} else {
-			change.Entry = readValue[xdr.LedgerEntryView](p)
+			change.Entry = xdrcursor.ReadValue[xdr.LedgerEntryView](&p.Cursor)
 			keyStart := len(l.keys)
 			var err error
 			if l.keys, err = bucketlist.AppendKey(l.keys, change.Entry); err != nil {
@@ -251,25 +204,25 @@ type outcome struct {
 // parseOutcome reads a valid TransactionResultPair.
 func parseOutcome(pair []byte) (result outcome) {
 	const codeOffset = hashBytes + 8 // after the transaction hash and feeCharged
-	p := parser{rest: pair[codeOffset:]}
-	code := xdr.TransactionResultCode(p.readUint32())
+	p := xdrcursor.Cursor(pair[codeOffset:])
+	code := xdr.TransactionResultCode(p.ReadUint32())
 	result.isFeeBump = code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed
 	if code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess {
-		p.readBytes(codeOffset)
-		code = xdr.TransactionResultCode(p.readUint32())
+		p.ReadBytes(codeOffset)
+		code = xdr.TransactionResultCode(p.ReadUint32())
 	}
 	if code != xdr.TransactionResultCodeTxSuccess {
 		return result
 	}
-	result.operationCount = int(p.readUint32())
-	if result.operationCount != 1 || xdr.OperationResultCode(p.readUint32()) != xdr.OperationResultCodeOpInner {
+	result.operationCount = int(p.ReadUint32())
+	if result.operationCount != 1 || xdr.OperationResultCode(p.ReadUint32()) != xdr.OperationResultCodeOpInner {
 		return result
 	}
-	switch xdr.OperationType(p.readUint32()) {
+	switch xdr.OperationType(p.ReadUint32()) {
 	case xdr.OperationTypeInvokeHostFunction:
 		result.isSoroban = true
-		if xdr.InvokeHostFunctionResultCode(p.readUint32()) == xdr.InvokeHostFunctionResultCodeInvokeHostFunctionSuccess {
-			result.invocationHash = p.readBytes(hashBytes)
+		if xdr.InvokeHostFunctionResultCode(p.ReadUint32()) == xdr.InvokeHostFunctionResultCodeInvokeHostFunctionSuccess {
+			result.invocationHash = p.ReadBytes(hashBytes)
 		}
 	case xdr.OperationTypeExtendFootprintTtl, xdr.OperationTypeRestoreFootprint:
 		result.isSoroban = true

@@ -6,6 +6,9 @@ import (
 	"fmt"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Stage is the step of closing a ledger that made a change.
@@ -52,7 +55,7 @@ type MetaVisitor struct {
 
 // metaWalker reads a LedgerCloseMeta of any version in one pass.
 type metaWalker struct {
-	cursor
+	xdrcursor.Cursor
 	MetaVisitor
 	// visitTransaction, if set, receives transactions in apply order; false ends the walk.
 	visitTransaction func(feeChanges, meta, refundChanges []byte) bool
@@ -63,41 +66,37 @@ type metaWalker struct {
 }
 
 func (w *metaWalker) walkLedger() {
-	version := w.readVersion("LedgerCloseMeta", 2)
-	if version > 0 {
-		w.advance(xdr.LedgerCloseMetaExtView(w.cursor).MustRaw())
-	}
-	w.advance(xdr.LedgerHeaderHistoryEntryView(w.cursor).MustRaw())
-	w.sequentialCount = w.walkTransactionSet(version > 0, func([]byte) {})
-	for index := range int(w.readUint32()) {
+	version, _, set := w.ReadMetaStart()
+	w.sequentialCount = set.SequentialCount
+	for index := range int(w.ReadUint32()) {
 		if w.change.TransactionIndex = index; !w.walkTransaction(version) {
 			return
 		}
 	}
-	for range w.readUint32() {
-		w.advance(xdr.LedgerUpgradeView(w.cursor).MustRaw())
+	for range w.ReadUint32() {
+		xdrcursor.ReadValue[xdr.LedgerUpgradeView](&w.Cursor)
 		w.walkChanges(StageUpgrade)
 	}
 	if version == 0 || w.VisitChange == nil {
 		return
 	}
-	w.advance(xdr.LedgerCloseMetaV1ScpInfoView(w.cursor).MustRaw())
-	w.advance(xdr.Uint64View(w.cursor).MustRaw()) // totalByteSizeOfLiveSorobanState
-	for range w.readUint32() {
-		w.change = Change{Stage: StageEviction, Key: w.advance(xdr.LedgerKeyView(w.cursor).MustRaw())}
+	xdrcursor.ReadValue[xdr.LedgerCloseMetaV1ScpInfoView](&w.Cursor)
+	xdrcursor.ReadValue[xdr.Uint64View](&w.Cursor) // totalByteSizeOfLiveSorobanState
+	for range w.ReadUint32() {
+		w.change = Change{Stage: StageEviction, Key: xdrcursor.ReadValue[xdr.LedgerKeyView](&w.Cursor)}
 		w.VisitChange(&w.change)
 	}
 }
 
 func (w *metaWalker) walkTransaction(ledgerMetaVersion uint32) bool {
 	if ledgerMetaVersion == 2 {
-		w.readVersion("ExtensionPoint", 0)
+		w.ReadAtMost(0, "ExtensionPoint version")
 	}
-	w.advance(xdr.TransactionResultPairView(w.cursor).MustRaw())
+	xdrcursor.ReadValue[xdr.TransactionResultPairView](&w.Cursor)
 	feeChanges := w.walkChanges(StageFee)
-	start := w.cursor
+	start := w.Cursor
 	w.walkTransactionMeta()
-	meta := w.getConsumed(start)
+	meta := w.GetConsumed(start)
 	var refundChanges []byte
 	if ledgerMetaVersion == 2 {
 		refundChanges = w.walkChanges(StageRefund)
@@ -106,16 +105,16 @@ func (w *metaWalker) walkTransaction(ledgerMetaVersion uint32) bool {
 }
 
 func (w *metaWalker) walkTransactionMeta() {
-	version := w.readVersion("TransactionMeta", 4)
+	version := w.ReadAtMost(4, "TransactionMeta version")
 	if version >= 3 {
-		w.readVersion("ExtensionPoint", 0)
+		w.ReadAtMost(0, "ExtensionPoint version")
 	}
 	if version >= 1 {
 		w.walkChanges(StageBeforeOperations)
 	}
-	for index := range int(w.readUint32()) {
+	for index := range int(w.ReadUint32()) {
 		if version == 4 {
-			w.readVersion("ExtensionPoint", 0)
+			w.ReadAtMost(0, "ExtensionPoint version")
 		}
 		w.change.OperationIndex = index
 		w.walkChanges(StageOperation)
@@ -127,21 +126,21 @@ func (w *metaWalker) walkTransactionMeta() {
 		w.walkChanges(StageAfterOperations)
 	}
 	switch {
-	case version == 3 && w.readVersion("optional SorobanTransactionMeta", 1) == 1:
-		w.advance(xdr.SorobanTransactionMetaExtView(w.cursor).MustRaw())
+	case version == 3 && w.ReadBool():
+		xdrcursor.ReadValue[xdr.SorobanTransactionMetaExtView](&w.Cursor)
 		w.walkEvents(0)
-		w.advance(xdr.ScValView(w.cursor).MustRaw())
-		w.advance(xdr.SorobanTransactionMetaDiagnosticEventsView(w.cursor).MustRaw())
+		xdrcursor.ReadValue[xdr.ScValView](&w.Cursor)
+		xdrcursor.ReadValue[xdr.SorobanTransactionMetaDiagnosticEventsView](&w.Cursor)
 	case version == 4:
-		w.advance(xdr.TransactionMetaV4SorobanMetaOptView(w.cursor).MustRaw())
-		w.advance(xdr.TransactionMetaV4EventsView(w.cursor).MustRaw())
-		w.advance(xdr.TransactionMetaV4DiagnosticEventsView(w.cursor).MustRaw())
+		xdrcursor.ReadValue[xdr.TransactionMetaV4SorobanMetaOptView](&w.Cursor)
+		xdrcursor.ReadValue[xdr.TransactionMetaV4EventsView](&w.Cursor)
+		xdrcursor.ReadValue[xdr.TransactionMetaV4DiagnosticEventsView](&w.Cursor)
 	}
 }
 
 func (w *metaWalker) walkEvents(operationIndex int) {
-	for range w.readUint32() {
-		if event := w.advance(xdr.ContractEventView(w.cursor).MustRaw()); w.VisitEvent != nil {
+	for range w.ReadUint32() {
+		if event := xdrcursor.ReadValue[xdr.ContractEventView](&w.Cursor); w.VisitEvent != nil {
 			w.VisitEvent(operationIndex, event)
 		}
 	}
@@ -149,15 +148,15 @@ func (w *metaWalker) walkEvents(operationIndex int) {
 
 // walkChanges reads a LedgerEntryChanges and returns its bytes.
 func (w *metaWalker) walkChanges(stage Stage) []byte {
-	start := w.cursor
+	start := w.Cursor
 	var state []byte // the STATE that precedes a change of the same entry
-	for range w.readUint32() {
-		changeType := xdr.LedgerEntryChangeType(w.readVersion("LedgerEntryChange", uint32(xdr.LedgerEntryChangeTypeLedgerEntryRestored)))
+	for range w.ReadUint32() {
+		changeType := xdr.LedgerEntryChangeType(w.ReadAtMost(uint32(xdr.LedgerEntryChangeTypeLedgerEntryRestored), "LedgerEntryChange type"))
 		var key, entry []byte
 		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
-			key = w.advance(xdr.LedgerKeyView(w.cursor).MustRaw())
+			key = xdrcursor.ReadValue[xdr.LedgerKeyView](&w.Cursor)
 		} else {
-			entry = w.advance(xdr.LedgerEntryView(w.cursor).MustRaw())
+			entry = xdrcursor.ReadValue[xdr.LedgerEntryView](&w.Cursor)
 		}
 		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryState || w.VisitChange == nil {
 			state = entry
@@ -174,25 +173,19 @@ func (w *metaWalker) walkChanges(stage Stage) []byte {
 		w.VisitChange(&w.change)
 		state = nil
 	}
-	return w.getConsumed(start)
+	return w.GetConsumed(start)
 }
 
-// getEntryKey returns the LedgerKey of entry. It allocates only for contract
-// entries; the data of every other entry starts with its key.
-func getEntryKey(entry xdr.LedgerEntryView) []byte {
-	data := entry.MustData()
-	if entryType := data.MustType(); entryType != xdr.LedgerEntryTypeContractData && entryType != xdr.LedgerEntryTypeContractCode {
-		return xdr.LedgerKeyView(data).MustRaw()
-	}
-	key, err := entry.LedgerKey()
+func getEntryKey(entry []byte) []byte {
+	key, err := bucketlist.ExtractKey(entry)
 	if err != nil {
-		panic(err)
+		xdrcursor.Reject("%v", err)
 	}
 	return key
 }
 
 func (w *metaWalker) tryWalkLedger() error {
-	if err := xdr.TryVoid(w.walkLedger); err != nil {
+	if err := xdrcursor.Try(w.walkLedger); err != nil {
 		return fmt.Errorf("read LedgerCloseMeta: %w", err)
 	}
 	return nil
@@ -201,20 +194,20 @@ func (w *metaWalker) tryWalkLedger() error {
 // VisitLedgerMeta visits meta, a LedgerCloseMeta. The visitor may use the Must
 // accessors of views, whose failure becomes the returned error.
 func VisitLedgerMeta(meta []byte, visitor MetaVisitor) error {
-	return (&metaWalker{cursor: meta, MetaVisitor: visitor}).tryWalkLedger()
+	return (&metaWalker{Cursor: meta, MetaVisitor: visitor}).tryWalkLedger()
 }
 
 // VisitMeta is VisitLedgerMeta for the part of one transaction, which may have no meta.
 func (t *Transaction) VisitMeta(visitor MetaVisitor) error {
 	walker := metaWalker{MetaVisitor: visitor, change: Change{TransactionIndex: t.Index}}
-	err := xdr.TryVoid(func() {
-		if walker.cursor = t.FeeChanges; t.FeeChanges != nil {
+	err := xdrcursor.Try(func() {
+		if walker.Cursor = t.FeeChanges; t.FeeChanges != nil {
 			walker.walkChanges(StageFee)
 		}
-		if walker.cursor = t.Meta; t.Meta != nil {
+		if walker.Cursor = t.Meta; t.Meta != nil {
 			walker.walkTransactionMeta()
 		}
-		if walker.cursor = t.RefundChanges; t.RefundChanges != nil {
+		if walker.Cursor = t.RefundChanges; t.RefundChanges != nil {
 			walker.walkChanges(StageRefund)
 		}
 	})
@@ -250,7 +243,7 @@ func (w *metaWalker) getRank() Stage {
 func GetFinalEntries(meta []byte, matches func(key []byte) bool) (map[string][]byte, error) {
 	entries := map[string][]byte{}
 	ranks := map[string]Stage{}
-	walker := metaWalker{cursor: meta}
+	walker := metaWalker{Cursor: meta}
 	walker.VisitChange = func(change *Change) {
 		if matches(change.Key) && walker.getRank() >= ranks[string(change.Key)] && !isShorterExtension(change, entries[string(change.Key)]) {
 			entries[string(change.Key)], ranks[string(change.Key)] = change.After, walker.getRank()

@@ -1,3 +1,9 @@
+// Package ledgerview reads transactions, participants and entry changes from
+// the XDR of a ledger without decoding it. It handles every protocol version.
+// The index derives its keys with these functions and queries confirm their
+// hits with them, so the two cannot disagree.
+//
+// Returned byte slices alias the input. Malformed XDR gives an error.
 package ledgerview
 
 import (
@@ -7,6 +13,7 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Transaction is one transaction of a ledger, as XDR.
@@ -40,12 +47,12 @@ func walkResults(record []byte, visit func(Transaction) bool) error {
 	if record == nil {
 		return nil
 	}
-	err := xdr.TryVoid(func() {
-		remaining := cursor(record)
-		remaining.readUint32() // ledgerSeq
-		for index := range int(remaining.readUint32()) {
-			transaction := Transaction{Index: index, Hash: chain.Hash(remaining.advance(xdr.HashView(remaining).MustRaw()))}
-			transaction.Result = remaining.advance(xdr.TransactionResultView(remaining).MustRaw())
+	err := xdrcursor.Try(func() {
+		remaining := xdrcursor.Cursor(record)
+		remaining.ReadUint32() // ledgerSeq
+		for index := range int(remaining.ReadUint32()) {
+			transaction := Transaction{Index: index, Hash: chain.Hash(xdrcursor.ReadValue[xdr.HashView](&remaining))}
+			transaction.Result = xdrcursor.ReadValue[xdr.TransactionResultView](&remaining)
 			result := xdr.TransactionResultView(transaction.Result).MustResult()
 			if code := result.MustCode(); code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed {
 				transaction.InnerHash = chain.Hash(result.MustInnerResultPair().MustTransactionHash().MustRaw())
@@ -122,7 +129,7 @@ func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactio
 		return nil
 	}
 	next := -transactions[0].Index
-	walker := metaWalker{cursor: ledger.Meta, visitTransaction: func(feeChanges, meta, refundChanges []byte) bool {
+	walker := metaWalker{Cursor: ledger.Meta, visitTransaction: func(feeChanges, meta, refundChanges []byte) bool {
 		if next >= 0 {
 			transactions[next].FeeChanges, transactions[next].Meta, transactions[next].RefundChanges = feeChanges, meta, refundChanges
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	goxdr "github.com/xdrpp/goxdr/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // compiler holds the converter of each struct and union that it has begun, which ends the recursion of types.
@@ -36,24 +38,24 @@ func (k compiler) compileType(prototype goxdr.XdrType) converter {
 	case goxdr.XdrTypedef:
 		return k.compileType(value.XdrUnwrap())
 	case *goxdr.XdrBool:
-		return func(c *conversion) { c.output = strconv.AppendBool(c.output, c.readUint32() != 0) }
+		return func(c *conversion) { c.output = strconv.AppendBool(c.output, c.ReadUint32() != 0) }
 	case goxdr.XdrEnum:
 		return compileEnum(value)
 	case *goxdr.XdrInt32:
-		return func(c *conversion) { c.output = strconv.AppendInt(c.output, int64(int32(c.readUint32())), 10) }
+		return func(c *conversion) { c.output = strconv.AppendInt(c.output, int64(int32(c.ReadUint32())), 10) }
 	case *goxdr.XdrUint32:
-		return func(c *conversion) { c.output = strconv.AppendUint(c.output, uint64(c.readUint32()), 10) }
+		return func(c *conversion) { c.output = strconv.AppendUint(c.output, uint64(c.ReadUint32()), 10) }
 	case *goxdr.XdrInt64:
-		return quote(func(c *conversion) { c.output = strconv.AppendInt(c.output, int64(c.readUint64()), 10) })
+		return quote(func(c *conversion) { c.output = strconv.AppendInt(c.output, int64(c.ReadUint64()), 10) })
 	case *goxdr.XdrUint64:
-		return quote(func(c *conversion) { c.output = strconv.AppendUint(c.output, c.readUint64(), 10) })
+		return quote(func(c *conversion) { c.output = strconv.AppendUint(c.output, c.ReadUint64(), 10) })
 	case goxdr.XdrString:
-		return quote(func(c *conversion) { c.writeEscaped(c.readFixed(c.readLength())) })
+		return quote(func(c *conversion) { c.writeEscaped(c.ReadPadded(c.readLength())) })
 	case goxdr.XdrVarBytes:
-		return quote(func(c *conversion) { c.output = hex.AppendEncode(c.output, c.readFixed(c.readLength())) })
+		return quote(func(c *conversion) { c.output = hex.AppendEncode(c.output, c.ReadPadded(c.readLength())) })
 	case goxdr.XdrArrayOpaque:
 		sizeBytes := int(value.XdrArraySize())
-		return quote(func(c *conversion) { c.output = hex.AppendEncode(c.output, c.readFixed(sizeBytes)) })
+		return quote(func(c *conversion) { c.output = hex.AppendEncode(c.output, c.ReadPadded(sizeBytes)) })
 	case goxdr.XdrPtr:
 		value.SetPresent(true)
 		value.XdrMarshalValue(&members, "")
@@ -92,8 +94,8 @@ func (k compiler) compileAggregate(prototype goxdr.XdrAggregate) converter {
 	}
 	return func(c *conversion) {
 		if c.depth++; c.depth > maxDepth {
-			c.fail(fmt.Errorf("values are nested over %d deep", maxDepth))
-		} else if c.err == nil {
+			xdrcursor.Reject("values are nested over %d deep", maxDepth)
+		} else {
 			(*convert)(c)
 		}
 		c.depth--
@@ -110,7 +112,7 @@ func quote(convert converter) converter {
 
 func compileOptional(convert converter) converter {
 	return func(c *conversion) {
-		if c.readUint32() == 0 {
+		if c.ReadUint32() == 0 {
 			c.writeText("null")
 		} else {
 			convert(c)
@@ -121,7 +123,7 @@ func compileOptional(convert converter) converter {
 func compileArray(convert converter, readCount func(*conversion) int) converter {
 	return func(c *conversion) {
 		c.writeText("[")
-		for index, count := 0, readCount(c); index < count && c.err == nil; index++ {
+		for index, count := 0, readCount(c); index < count; index++ {
 			if index > 0 {
 				c.writeText(",")
 			}
@@ -157,10 +159,10 @@ type arm struct {
 
 func compileArms(typeName string, arms map[int32]arm) converter {
 	return func(c *conversion) {
-		tag := int32(c.readUint32())
+		tag := int32(c.ReadUint32())
 		selected, isValid := arms[tag]
 		if !isValid {
-			c.fail(fmt.Errorf("%s has no case %d", typeName, tag))
+			xdrcursor.Reject("%s has no case %d", typeName, tag)
 		}
 		if c.writeText(selected.prefix); selected.convert != nil {
 			selected.convert(c)

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"math/big"
 	"slices"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const keyBytes = 32
@@ -24,7 +25,7 @@ var (
 	convertAssetCode12      = compileAssetCode(12, 5)
 	convertClaimableBalance = compileCases(map[xdr.ClaimableBalanceIdType]converter{
 		xdr.ClaimableBalanceIdTypeClaimableBalanceIdTypeV0: func(c *conversion) {
-			c.writeKey(strkey.VersionByteClaimableBalance, append([]byte{0}, c.readFixed(keyBytes)...))
+			c.writeKey(strkey.VersionByteClaimableBalance, append([]byte{0}, c.ReadPadded(keyBytes)...))
 		},
 	})
 )
@@ -66,8 +67,8 @@ var stringForms = map[string]converter{
 // compileCases converts a union without naming its case.
 func compileCases[Tag ~int32](cases map[Tag]converter) converter {
 	return func(c *conversion) {
-		if tag := Tag(c.readUint32()); cases[tag] == nil {
-			c.fail(fmt.Errorf("%T has no case %d", tag, tag))
+		if tag := Tag(c.ReadUint32()); cases[tag] == nil {
+			xdrcursor.Reject("%T has no case %d", tag, tag)
 		} else {
 			cases[tag](c)
 		}
@@ -77,25 +78,25 @@ func compileCases[Tag ~int32](cases map[Tag]converter) converter {
 func (c *conversion) writeKey(version strkey.VersionByte, payload []byte) {
 	text, err := strkey.Encode(version, payload)
 	if err != nil {
-		c.fail(err)
+		xdrcursor.Reject("%v", err)
 	}
 	c.output = append(append(append(c.output, '"'), text...), '"')
 }
 
 func compileKey(version strkey.VersionByte) converter {
-	return func(c *conversion) { c.writeKey(version, c.readFixed(keyBytes)) }
+	return func(c *conversion) { c.writeKey(version, c.ReadPadded(keyBytes)) }
 }
 
 // compileMuxedKey converts an ID and a key, which the text has in the opposite order.
 func compileMuxedKey(version strkey.VersionByte) converter {
 	return func(c *conversion) {
-		id := c.readFixed(8)
-		c.writeKey(version, slices.Concat(c.readFixed(keyBytes), id))
+		id := c.ReadPadded(8)
+		c.writeKey(version, slices.Concat(c.ReadPadded(keyBytes), id))
 	}
 }
 
 func convertSignedPayload(c *conversion) {
-	key, payload := c.readFixed(keyBytes), c.readFixed(c.readLength())
+	key, payload := c.ReadPadded(keyBytes), c.ReadPadded(c.readLength())
 	c.writeKey(strkey.VersionByteSignedPayload,
 		slices.Concat(key, binary.BigEndian.AppendUint32(nil, uint32(len(payload))), payload, make([]byte, -len(payload)&3)))
 }
@@ -103,7 +104,7 @@ func convertSignedPayload(c *conversion) {
 // compileAssetCode drops the trailing zero bytes after the first minBytes.
 func compileAssetCode(sizeBytes, minBytes int) converter {
 	return quote(func(c *conversion) {
-		code := c.readFixed(sizeBytes)
+		code := c.ReadPadded(sizeBytes)
 		c.writeEscaped(code[:max(len(bytes.TrimRight(code, "\x00")), minBytes)])
 	})
 }
@@ -111,7 +112,7 @@ func compileAssetCode(sizeBytes, minBytes int) converter {
 func compileBigInteger(sizeBytes int, isSigned bool) converter {
 	modulus := new(big.Int).Lsh(big.NewInt(1), uint(8*sizeBytes))
 	return quote(func(c *conversion) {
-		encoded := c.readFixed(sizeBytes)
+		encoded := c.ReadPadded(sizeBytes)
 		value := new(big.Int).SetBytes(encoded)
 		if isSigned && encoded[0] >= 0x80 {
 			value.Sub(value, modulus)

@@ -4,13 +4,13 @@
 package xdrjson
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/stellar/go-stellar-sdk/gxdr"
 	goxdr "github.com/xdrpp/goxdr/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // maxDepth bounds the nesting of structs and unions. It is above the network's own limit.
@@ -40,12 +40,14 @@ func newType(prototype goxdr.XdrType) Type {
 
 // AppendJSON appends the JSON of encoded, which is exactly one value of type t.
 func (t Type) AppendJSON(output, encoded []byte) ([]byte, error) {
-	c := conversion{input: encoded, output: output}
-	if t.getConverter()(&c); c.err == nil && len(c.input) > 0 {
-		c.err = fmt.Errorf("%d bytes follow the value", len(c.input))
-	}
-	if c.err != nil {
-		return output, fmt.Errorf("convert XDR to JSON: %w", c.err)
+	c := conversion{Cursor: encoded, output: output}
+	err := xdrcursor.Try(func() {
+		if t.getConverter()(&c); len(c.Cursor) > 0 {
+			xdrcursor.Reject("%d bytes follow the value", len(c.Cursor))
+		}
+	})
+	if err != nil {
+		return output, fmt.Errorf("convert XDR to JSON: %w", err)
 	}
 	return c.output, nil
 }
@@ -53,44 +55,13 @@ func (t Type) AppendJSON(output, encoded []byte) ([]byte, error) {
 // converter moves one value from the input of a conversion to its output.
 type converter func(*conversion)
 
-// conversion keeps its first error. After that it has no input, and reads yield zeros.
 type conversion struct {
-	input, output []byte
-	depth         int
-	err           error
+	xdrcursor.Cursor
+	output []byte
+	depth  int
 }
-
-func (c *conversion) fail(err error) {
-	if c.input = nil; c.err == nil {
-		c.err = err
-	}
-}
-
-var errTruncated = errors.New("the value is truncated")
-
-// readFixed reads sizeBytes, a constant of the schema, and their padding.
-func (c *conversion) readFixed(sizeBytes int) []byte {
-	paddedBytes := (sizeBytes + 3) &^ 3
-	if paddedBytes > len(c.input) {
-		c.fail(errTruncated)
-		return make([]byte, sizeBytes)
-	}
-	value := c.input[:sizeBytes:sizeBytes]
-	c.input = c.input[paddedBytes:]
-	return value
-}
-
-func (c *conversion) readUint32() uint32 { return binary.BigEndian.Uint32(c.readFixed(4)) }
-func (c *conversion) readUint64() uint64 { return binary.BigEndian.Uint64(c.readFixed(8)) }
 
 // readLength reads a count of bytes or of elements.
-func (c *conversion) readLength() int {
-	length := int(c.readUint32())
-	if length > len(c.input) {
-		c.fail(errTruncated)
-		return 0
-	}
-	return length
-}
+func (c *conversion) readLength() int { return int(c.ReadAtMost(uint32(len(c.Cursor)), "length")) }
 
 func (c *conversion) writeText(text string) { c.output = append(c.output, text...) }

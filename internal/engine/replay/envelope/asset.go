@@ -102,20 +102,20 @@ func (p Path) AppendAssets(assets []Asset) []Asset {
 }
 
 func (r *reader) readAsset() Asset {
-	start := r.offset
-	if kind := r.readUint32(); kind != uint32(xdr.AssetTypeAssetTypeNative) {
+	start := r.Cursor
+	if kind := r.ReadUint32(); kind != uint32(xdr.AssetTypeAssetTypeNative) {
 		r.skipAssetCode(kind)
 		r.readAccountID()
 	}
-	return r.data[start:r.offset]
+	return r.GetConsumed(start)
 }
 
 func (r *reader) skipAssetCode(kind uint32) {
 	switch xdr.AssetType(kind) {
 	case xdr.AssetTypeAssetTypeCreditAlphanum4:
-		r.readBytes(4)
+		r.ReadBytes(4)
 	case xdr.AssetTypeAssetTypeCreditAlphanum12:
-		r.readBytes(12)
+		r.ReadBytes(12)
 	default:
 		r.reject("asset type", kind)
 	}
@@ -123,30 +123,30 @@ func (r *reader) skipAssetCode(kind uint32) {
 
 // readAssetCode reads an AssetCode and returns the asset that issuer issues under it.
 func (r *reader) readAssetCode(issuer *AccountID) Asset {
-	start := r.offset
-	r.skipAssetCode(r.readUint32())
-	asset := append(make(Asset, 0, MaxAssetBytes), r.data[start:r.offset]...)
+	start := r.Cursor
+	r.skipAssetCode(r.ReadUint32())
+	asset := append(make(Asset, 0, MaxAssetBytes), r.GetConsumed(start)...)
 	return append(append(asset, 0, 0, 0, 0), issuer[:]...)
 }
 
 func (r *reader) readChangeTrustAsset() Asset {
-	start := r.offset
-	if len(r.data)-start < assetTypeBytes || !Asset(r.data[start:]).IsPool() {
+	start := r.Cursor
+	if len(start) < assetTypeBytes || !Asset(start).IsPool() {
 		return r.readAsset()
 	}
-	r.readUint32()
+	r.ReadUint32()
 	r.expectUint32(uint32(xdr.LiquidityPoolTypeLiquidityPoolConstantProduct), "liquidity pool type")
 	r.readAsset()
 	r.readAsset()
-	r.readUint32() // fee
-	return r.data[start:r.offset]
+	r.ReadUint32() // fee
+	return r.GetConsumed(start)
 }
 
 func (r *reader) readPath() Path {
 	count := r.readLength(MaxPathAssets)
-	start := r.offset
+	start := r.Cursor
 	for range count {
 		r.readAsset()
 	}
-	return r.data[start:r.offset]
+	return r.GetConsumed(start)
 }

@@ -130,13 +130,13 @@ func (p Predicate) IsSatisfied(closeTime uint64) bool {
 }
 
 func (r *reader) readClaimants() Claimants {
-	start := r.offset
+	start := r.Cursor
 	for range r.readLength(MaxClaimants) {
 		r.expectUint32(uint32(xdr.ClaimantTypeClaimantTypeV0), "claimant type")
 		r.readAccountID()
 		r.skipPredicate(1)
 	}
-	return r.data[start:r.offset]
+	return r.GetConsumed(start)
 }
 
 func (r *reader) skipPredicate(depth uint32) {
@@ -144,7 +144,7 @@ func (r *reader) skipPredicate(depth uint32) {
 		r.reject("predicate depth", depth)
 	}
 	operandCount := 0
-	switch kind := xdr.ClaimPredicateType(r.readUint32()); kind {
+	switch kind := xdr.ClaimPredicateType(r.ReadUint32()); kind {
 	case xdr.ClaimPredicateTypeClaimPredicateUnconditional:
 	case xdr.ClaimPredicateTypeClaimPredicateAnd, xdr.ClaimPredicateTypeClaimPredicateOr:
 		operandCount = r.readLength(2)

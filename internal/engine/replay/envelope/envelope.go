@@ -9,8 +9,8 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Limits of the XDR definitions.
@@ -81,20 +81,32 @@ func (t *Transaction) CountFeeOperations() int64 {
 // of t; len(t.Envelope) is the number of bytes consumed. The error wraps
 // ErrMalformed, or is an *engine.UnsupportedError whose Ledger is not set.
 func (t *Transaction) Parse(networkID *chain.Hash, data []byte) error {
-	r := reader{data: data}
+	r := reader{Cursor: data, data: data}
 	*t = Transaction{Operations: t.Operations[:0], Signatures: t.Signatures[:0]}
-	t.Type = xdr.EnvelopeType(r.readUint32())
+	if err := xdrcursor.Try(func() { t.parseEnvelope(&r, networkID) }); r.unsupported != nil {
+		return r.unsupported
+	} else if err != nil {
+		return fmt.Errorf("%w: offset %d: %w", ErrMalformed, len(data)-len(r.Cursor), err)
+	}
+	t.Envelope = r.GetConsumed(data)
+	t.HasMuxedAccount = r.hasMuxedAccount
+	t.FullHash = sha256.Sum256(t.Envelope)
+	return nil
+}
+
+func (t *Transaction) parseEnvelope(r *reader, networkID *chain.Hash) {
+	t.Type = xdr.EnvelopeType(r.ReadUint32())
 	switch t.Type {
 	case xdr.EnvelopeTypeEnvelopeTypeTxV0, xdr.EnvelopeTypeEnvelopeTypeTx:
-		t.parseInner(&r, networkID)
+		t.parseInner(r, networkID)
 		t.Hash, t.FeeSource, t.FeeBid = t.InnerHash, t.Source, t.InnerFeeBid
 	case xdr.EnvelopeTypeEnvelopeTypeTxFeeBump:
 		t.FeeSource = r.readMuxedAccount()
 		t.FeeBid = r.readInt64()
 		r.expectUint32(uint32(xdr.EnvelopeTypeEnvelopeTypeTx), "inner envelope type")
-		t.parseInner(&r, networkID)
+		t.parseInner(r, networkID)
 		r.expectUint32(0, "fee bump extension")
-		t.Hash = hashTransaction(networkID, t.Type, data[4:r.offset])
+		t.Hash = hashTransaction(networkID, t.Type, r.GetConsumed(r.data[4:]))
 		// Outer signatures are checked by consensus and never at apply time.
 		for range r.readLength(maxSignatures) {
 			r.readSignature()
@@ -102,27 +114,20 @@ func (t *Transaction) Parse(networkID *chain.Hash, data []byte) error {
 	default:
 		r.reject("envelope type", uint32(t.Type))
 	}
-	if r.err != nil {
-		return r.err
-	}
-	t.Envelope = data[:r.offset:r.offset]
-	t.HasMuxedAccount = r.hasMuxedAccount
-	t.FullHash = sha256.Sum256(t.Envelope)
-	return nil
 }
 
 // parseInner reads a transaction and its signatures, after the envelope type.
 func (t *Transaction) parseInner(r *reader, networkID *chain.Hash) {
-	start := r.offset
+	start := r.Cursor
 	isV0 := t.Type == xdr.EnvelopeTypeEnvelopeTypeTxV0
 	if isV0 {
 		// The zero envelope type and the bare key equal the MuxedAccount of the V1 form.
-		start = 0
+		start = r.data
 		t.Source = r.readKey()
 	} else {
 		t.Source = r.readMuxedAccount()
 	}
-	t.InnerFeeBid = int64(r.readUint32())
+	t.InnerFeeBid = int64(r.ReadUint32())
 	t.Sequence = r.readInt64()
 	t.Preconditions.parse(r, isV0)
 	skipMemo(r)
@@ -130,35 +135,35 @@ func (t *Transaction) parseInner(r *reader, networkID *chain.Hash) {
 		t.Operations = append(t.Operations, Operation{})
 		t.Operations[len(t.Operations)-1].parse(r, t.Source)
 	}
-	switch extension := r.readUint32(); {
+	switch extension := r.ReadUint32(); {
 	case extension == 1 && !isV0:
-		r.fail(&engine.UnsupportedError{Feature: "Soroban transaction data"})
+		r.refuseFeature("Soroban transaction data")
 	case extension != 0:
 		r.reject("transaction extension", extension)
 	}
-	t.InnerHash = hashTransaction(networkID, xdr.EnvelopeTypeEnvelopeTypeTx, r.data[start:r.offset])
+	t.InnerHash = hashTransaction(networkID, xdr.EnvelopeTypeEnvelopeTypeTx, r.GetConsumed(start))
 	for range r.readLength(maxSignatures) {
 		t.Signatures = append(t.Signatures, r.readSignature())
 	}
 }
 
 func (p *Preconditions) parse(r *reader, isV0 bool) {
-	switch kind := xdr.PreconditionType(r.readUint32()); {
+	switch kind := xdr.PreconditionType(r.ReadUint32()); {
 	case kind == xdr.PreconditionTypePrecondNone:
 	case kind == xdr.PreconditionTypePrecondTime:
-		p.MinTime, p.MaxTime = r.readUint64(), r.readUint64()
+		p.MinTime, p.MaxTime = r.ReadUint64(), r.ReadUint64()
 	case kind == xdr.PreconditionTypePrecondV2 && !isV0:
 		p.IsV2 = true
-		if r.readBool() {
-			p.MinTime, p.MaxTime = r.readUint64(), r.readUint64()
+		if r.ReadBool() {
+			p.MinTime, p.MaxTime = r.ReadUint64(), r.ReadUint64()
 		}
-		if r.readBool() {
-			p.MinLedger, p.MaxLedger = r.readUint32(), r.readUint32()
+		if r.ReadBool() {
+			p.MinLedger, p.MaxLedger = r.ReadUint32(), r.ReadUint32()
 		}
-		if p.HasMinSequence = r.readBool(); p.HasMinSequence {
+		if p.HasMinSequence = r.ReadBool(); p.HasMinSequence {
 			p.MinSequence = r.readInt64()
 		}
-		p.MinSequenceAge, p.MinSequenceLedgerGap = r.readUint64(), r.readUint32()
+		p.MinSequenceAge, p.MinSequenceLedgerGap = r.ReadUint64(), r.ReadUint32()
 		for range r.readLength(maxExtraSigners) {
 			p.ExtraSigners = append(p.ExtraSigners, r.readSignerKey())
 		}
@@ -168,12 +173,12 @@ func (p *Preconditions) parse(r *reader, isV0 bool) {
 }
 
 func skipMemo(r *reader) {
-	switch kind := xdr.MemoType(r.readUint32()); kind {
+	switch kind := xdr.MemoType(r.ReadUint32()); kind {
 	case xdr.MemoTypeMemoNone:
 	case xdr.MemoTypeMemoText:
-		r.readOpaque(maxMemoTextBytes)
+		r.ReadOpaque(maxMemoTextBytes)
 	case xdr.MemoTypeMemoId:
-		r.readUint64()
+		r.ReadUint64()
 	case xdr.MemoTypeMemoHash, xdr.MemoTypeMemoReturn:
 		r.readKey()
 	default:
@@ -186,8 +191,4 @@ func hashTransaction(networkID *chain.Hash, kind xdr.EnvelopeType, transaction [
 	payload := append(buffer[:0], networkID[:]...)
 	payload = append(payload, 0, 0, 0, byte(kind))
 	return sha256.Sum256(append(payload, transaction...))
-}
-
-func newMalformedError(offset int, format string, arguments ...any) error {
-	return fmt.Errorf("%w: offset %d: %s", ErrMalformed, offset, fmt.Sprintf(format, arguments...))
 }

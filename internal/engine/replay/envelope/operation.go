@@ -6,7 +6,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -85,10 +85,10 @@ func FormatOperationType(kind xdr.OperationType) string {
 
 func (o *Operation) parse(r *reader, transactionSource *AccountID) {
 	o.Source = transactionSource
-	if o.HasSource = r.readBool(); o.HasSource {
+	if o.HasSource = r.ReadBool(); o.HasSource {
 		o.Source = r.readMuxedAccount()
 	}
-	switch o.Type = xdr.OperationType(r.readUint32()); o.Type {
+	switch o.Type = xdr.OperationType(r.ReadUint32()); o.Type {
 	case xdr.OperationTypeCreateAccount:
 		o.Destination, o.Amount = r.readAccountID(), r.readInt64()
 	case xdr.OperationTypePayment:
@@ -106,14 +106,14 @@ func (o *Operation) parse(r *reader, transactionSource *AccountID) {
 	case xdr.OperationTypeChangeTrust:
 		o.Asset, o.Amount = r.readChangeTrustAsset(), r.readInt64()
 	case xdr.OperationTypeAllowTrust:
-		o.Destination, o.Asset, o.SetFlags = r.readAccountID(), r.readAssetCode(o.Source), xdr.TrustLineFlags(r.readUint32())
+		o.Destination, o.Asset, o.SetFlags = r.readAccountID(), r.readAssetCode(o.Source), xdr.TrustLineFlags(r.ReadUint32())
 	case xdr.OperationTypeAccountMerge:
 		o.Destination = r.readMuxedAccount()
 	case xdr.OperationTypeInflation, xdr.OperationTypeEndSponsoringFutureReserves:
 	case xdr.OperationTypeManageData:
-		o.DataName = r.readOpaque(maxDataBytes)
-		if r.readBool() {
-			o.DataValue = r.readOpaque(maxDataBytes)
+		o.DataName = r.ReadOpaque(maxDataBytes)
+		if r.ReadBool() {
+			o.DataValue = r.ReadOpaque(maxDataBytes)
 		}
 	case xdr.OperationTypeBumpSequence:
 		o.Amount = r.readInt64()
@@ -125,68 +125,63 @@ func (o *Operation) parse(r *reader, transactionSource *AccountID) {
 	case xdr.OperationTypeBeginSponsoringFutureReserves:
 		o.Destination = r.readAccountID()
 	case xdr.OperationTypeRevokeSponsorship:
-		if isSigner := r.readBool(); isSigner {
+		if isSigner := r.ReadBool(); isSigner {
 			o.Destination, o.SignerKey = r.readAccountID(), r.readSignerKey()
 		} else {
 			o.LedgerKey = r.readLedgerKey()
 		}
 	case xdr.OperationTypeClawback:
 		o.Asset = r.readAsset()
-		start := r.offset
+		start := r.Cursor
 		o.Destination = r.readMuxedAccount()
-		o.IsDestinationMuxed = r.offset-start > accountIDBytes
+		o.IsDestinationMuxed = len(r.GetConsumed(start)) > accountIDBytes
 		o.Amount = r.readInt64()
 	case xdr.OperationTypeSetTrustLineFlags:
 		o.Destination, o.Asset = r.readAccountID(), r.readAsset()
-		o.ClearFlags, o.SetFlags = xdr.TrustLineFlags(r.readUint32()), xdr.TrustLineFlags(r.readUint32())
+		o.ClearFlags, o.SetFlags = xdr.TrustLineFlags(r.ReadUint32()), xdr.TrustLineFlags(r.ReadUint32())
 	case xdr.OperationTypeLiquidityPoolDeposit:
 		o.ID, o.Amount, o.CounterAmount, o.Price, o.MaxPrice = r.readKey(), r.readInt64(), r.readInt64(), r.readPrice(), r.readPrice()
 	case xdr.OperationTypeLiquidityPoolWithdraw:
 		o.ID, o.Amount, o.MinAmounts = r.readKey(), r.readInt64(), [2]int64{r.readInt64(), r.readInt64()}
 	default:
 		if o.Type.ValidEnum(int32(o.Type)) {
-			r.fail(&engine.UnsupportedError{Feature: FormatOperationType(o.Type)})
+			r.refuseFeature(FormatOperationType(o.Type))
 		}
 		r.reject("operation type", uint32(o.Type))
 	}
 }
 
-func (r *reader) readPrice() Price { return Price{int32(r.readUint32()), int32(r.readUint32())} }
+func (r *reader) readPrice() Price { return Price{int32(r.ReadUint32()), int32(r.ReadUint32())} }
 
 func (r *reader) readLedgerKey() []byte {
-	view := xdr.LedgerKeyView(r.data[r.offset:])
-	key, err := view.Raw()
-	if err == nil {
-		err = xdr.LedgerKeyView(key).ValidateFull()
+	key := xdrcursor.ReadValue[xdr.LedgerKeyView](&r.Cursor)
+	if err := xdr.LedgerKeyView(key).ValidateFull(); err != nil {
+		xdrcursor.Reject("invalid ledger key: %v", err)
 	}
-	if err != nil {
-		r.fail(newMalformedError(r.offset, "invalid ledger key: %v", err))
-		return nil
-	}
-	return r.readBytes(len(key))
+	return key
 }
 
 func parseOptions(r *reader) *Options {
 	options := new(Options)
-	if r.readBool() {
+	if r.ReadBool() {
 		options.InflationDestination = r.readAccountID()
 	}
 	options.ClearFlags, options.SetFlags = r.readOptionalUint32(), r.readOptionalUint32()
 	for index := range options.Thresholds {
 		options.Thresholds[index] = r.readOptionalUint32()
 	}
-	if r.readBool() {
-		options.HomeDomain = r.readOpaque(maxHomeDomainBytes)
+	if r.ReadBool() {
+		options.HomeDomain = r.ReadOpaque(maxHomeDomainBytes)
 	}
-	if r.readBool() {
-		options.SignerKey, options.SignerWeight = r.readSignerKey(), r.readUint32()
+	if r.ReadBool() {
+		options.SignerKey, options.SignerWeight = r.readSignerKey(), r.ReadUint32()
 	}
 	return options
 }
 
 func (r *reader) readOptionalUint32() OptionalUint32 {
-	if !r.readBool() {
+	if !r.ReadBool() {
 		return OptionalUint32{}
 	}
-	return OptionalUint32{IsSet: true, Value: r.readUint32()}
+	return OptionalUint32{IsSet: true, Value: r.ReadUint32()}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -20,7 +22,7 @@ func SliceSignerKey(data []byte) SignerKey {
 	if SignerKey(data).Type() != xdr.SignerKeyTypeSignerKeyTypeEd25519SignedPayload {
 		return data[:plainSignerKeyBytes]
 	}
-	return data[:plainSignerKeyBytes+4+PadLength(len(SignerKey(data).Payload()))]
+	return data[:plainSignerKeyBytes+4+xdrcursor.PadLength(len(SignerKey(data).Payload()))]
 }
 
 // Type returns the union discriminant.
@@ -51,14 +53,14 @@ func (k SignerKey) Compare(other SignerKey) int {
 }
 
 func (r *reader) readSignerKey() SignerKey {
-	start := r.offset
-	kind := r.readUint32()
+	start := r.Cursor
+	kind := r.ReadUint32()
 	if kind > uint32(xdr.SignerKeyTypeSignerKeyTypeEd25519SignedPayload) {
 		r.reject("signer key type", kind)
 	}
 	r.readKey()
 	if kind == uint32(xdr.SignerKeyTypeSignerKeyTypeEd25519SignedPayload) {
-		r.readOpaque(maxPayloadBytes)
+		r.ReadOpaque(maxPayloadBytes)
 	}
-	return r.data[start:r.offset]
+	return r.GetConsumed(start)
 }

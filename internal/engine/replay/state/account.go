@@ -4,6 +4,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Offsets in the LedgerEntry of an account.
@@ -76,7 +77,7 @@ func (a Account) SetFlags(flags xdr.AccountFlags) { a.setUint32(a.getFlagsOffset
 
 func (a Account) getThresholdsOffset() int {
 	homeDomainOffset := a.getFlagsOffset() + 4
-	return homeDomainOffset + 4 + envelope.PadLength(int(a.getUint32(homeDomainOffset)))
+	return homeDomainOffset + 4 + xdrcursor.PadLength(int(a.getUint32(homeDomainOffset)))
 }
 
 // SetHomeDomain sets homeDomain.

@@ -4,6 +4,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 // Data accesses a data entry.
@@ -20,5 +21,5 @@ func (d Data) Create() { d.resetValue(4 + 4 + 4) }
 // SetValue replaces dataValue.
 func (d Data) SetValue(value []byte) {
 	offset := d.getBodyOffset()
-	d.replaceBytes(offset, offset+4+envelope.PadLength(int(d.getUint32(offset))), appendOpaque(make([]byte, 0, 4+64), value))
+	d.replaceBytes(offset, offset+4+xdrcursor.PadLength(int(d.getUint32(offset))), appendOpaque(make([]byte, 0, 4+64), value))
 }

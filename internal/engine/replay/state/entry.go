@@ -7,6 +7,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine/replay/envelope"
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -178,7 +179,7 @@ func (s *State) startKey(kind xdr.LedgerEntryType, account *envelope.AccountID) 
 
 func appendOpaque(buffer, field []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(len(field))), field...)
-	return append(buffer, make([]byte, envelope.PadLength(len(field))-len(field))...)
+	return append(buffer, make([]byte, xdrcursor.PadLength(len(field))-len(field))...)
 }
 
 func appendOptionalAccountID(buffer []byte, id *envelope.AccountID) []byte {
