@@ -1,0 +1,57 @@
+# Proving outside meta
+
+## Problem
+
+The public network is past protocol 19, and its contracts cannot be executed in Go. A real node had to use `--engine none`, which has
+no balances. Operators already have meta, in SEP-54 lakes and Stellar RPC, but every consumer takes it on trust.
+
+## Canonical form
+
+The content digest hashes meta, so every source must give the same bytes.
+
+| Option | Result |
+|---|---|
+| Store what the source sent | Protocol 19 appears with `TransactionMeta` V2 and V4, and core orders changes by a seeded hash map. No two sources agree |
+| stellar-core's own normalization: key, type, hash | It puts RESTORED after UPDATED, which the SDK's ingest package cannot read. It also loses the order of a fee bump whose fee source is the inner source: that list has STATE, UPDATED, STATE, UPDATED for one key |
+| Sort by key and order of effect, with the fee source's pair first (chosen) | Equals the bytes that execution already stored, so old digests stay valid |
+
+The first version sorted `txChangesBefore` as one list. 4 real files and 1 recorded chain then failed the STATE check, with "one list has 4 changes".
+
+Galexie sets `BACKFILL_STELLAR_ASSET_EVENTS`, which rewrites asset events before protocol 23 and so breaks the hash in the result. Refusing
+such copies would refuse the public lake. Dropping the check would leave events unproven. The canonicalizer instead searches for the original:
+the removed administrator is an address of the envelope, and the hash selects the form. Of 1,124 real contract calls, 26 needed that, and all were recovered.
+
+## Order of effect
+
+From protocol 23 the encoded order is not the order of effect: all sequence numbers of the parallel phase are consumed before its first
+operation, and transactions of different clusters each see the TTL from before the stage. A STATE of a TTL may therefore be any value that it
+has had in the ledger. With these two rules, every STATE of the 2,475 real ledgers equals the value before it.
+
+Old producers omit a STATE when the entry already changed in that ledger, and one gave data entries `lastModifiedLedgerSeq` 0. The prover fills these in from
+the state; 450 of 1,156 Horizon ledgers are amended.
+
+## What a wrong copy can do
+
+Flipping one bit in the words of all recorded chains (every word of a record up to 16 KB, a stride above that) gave 6,521,809 copies: 5,820,893 were
+refused, 686,976 gave the same canonical meta, and 13,940 changed a value that the ledger overwrites without a STATE. Nearly all of those are in the
+old Horizon chains; 66 are TTLs and the like in the others.
+
+## One session for execution and proof
+
+| Option | Cost |
+|---|---|
+| The worker ends the lease and the scheduler reassigns the range to another engine | A snapshot load for each failure, and new scheduler states |
+| The executor applies meta itself | The fallback shares the state cache with the defect that it must survive |
+| A session that owns the executor, and passes the bucket list between it and the prover (chosen) | One list clone for each call. After a failure the group is closed again, one ledger at a time |
+
+A clone shares all buckets, so the prover also clones for each ledger, and for each of the up to 30 candidates of the size window. A refused copy
+then leaves no trace, and the next source can be tried inside the pool's verify callback, which gives failover and blame for free.
+
+Blame was wrong at first: a chunk that starts before protocol 12 from a mirror's false pending merge fails its first ledger with every copy, and all
+six lakes were blamed. That ledger now blames no source.
+
+## Sources
+
+Lakes differ in batch size and RPC has no paths, so the pool cannot name one file for all mirrors. A second downloader would have repeated
+its limits, hedging and backoff. Instead a request asks for "the batch with ledger N", and each attempt locates that on its mirror. A checkpoint is split by the largest
+batch size, and where a source with smaller batches answers, the rest of the part is fetched in parallel.
