@@ -73,7 +73,8 @@ func BenchmarkAudit(b *testing.B) {
 	}
 	b.Run("statement", func(b *testing.B) { a.measureStatement(b, getBusiest(counts)) })
 	if len(memoCounts) > 0 {
-		b.Run("memo", func(b *testing.B) { a.measureMemoPages(b, getBusiest(memoCounts)) })
+		b.Run("memo of deposits", func(b *testing.B) { a.measureMemoPages(b, getBusiest(memoCounts)) })
+		b.Run("memo of the busiest account", func(b *testing.B) { a.measureMemoPages(b, getBusiest(counts)) })
 	}
 	b.Run("balances", a.measureBalances)
 }
@@ -195,6 +196,9 @@ func (a *auditBenchmark) measureMemoPages(b *testing.B, account string) {
 			}
 		}
 	})
+	if len(memos) == 0 {
+		b.Skipf("account %s has no movement with a memo", account)
+	}
 	var latencies []time.Duration
 	for b.Loop() {
 		var page struct{ Movements []movement }

@@ -97,6 +97,8 @@ type nodeOptions struct {
 	watermark chain.Sequence // for a source that is not the default
 	isEmpty   bool           // the watermark is 0
 	hasNoMeta bool
+	// wrapBackend, if set, puts a faulty backend between the store and the API.
+	wrapBackend func(query.Backend) query.Backend
 }
 
 func startNode(t testing.TB, options nodeOptions) *testNode {
@@ -155,7 +157,11 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}
 
-	server := httptest.NewServer(query.NewHandler(backend, options.Options))
+	var served query.Backend = backend
+	if options.wrapBackend != nil {
+		served = options.wrapBackend(backend)
+	}
+	server := httptest.NewServer(query.NewHandler(served, options.Options))
 	t.Cleanup(server.Close)
 	node.url, node.client = server.URL, server.Client()
 	return node

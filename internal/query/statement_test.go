@@ -38,8 +38,7 @@ type balanceChange struct {
 	stroops int64
 }
 
-func runOnPublicNodes(t *testing.T, check func(*testing.T, *testNode)) {
-	t.Parallel()
+func getPublicChain(t *testing.T) *testChain {
 	publicChain.once.Do(func() {
 		publicChain.testChain = generateChainFrom(t, generatortest.NewPublicParameters(1023, 8))
 		publicChain.changes = map[string]map[string][]balanceChange{}
@@ -71,11 +70,17 @@ func runOnPublicNodes(t *testing.T, check func(*testing.T, *testNode)) {
 			}
 		}
 	})
+	return publicChain.testChain
+}
+
+func runOnPublicNodes(t *testing.T, check func(*testing.T, *testNode)) {
+	t.Parallel()
+	source := getPublicChain(t)
 	t.Run("one store", func(t *testing.T) {
 		t.Parallel()
-		check(t, startNode(t, nodeOptions{source: publicChain.testChain, watermark: publicWatermark}))
+		check(t, startNode(t, nodeOptions{source: source, watermark: publicWatermark}))
 	})
-	runOnClusters(t, publicChain.testChain, publicWatermark, check)
+	runOnClusters(t, source, publicWatermark, check)
 }
 
 // getExpectedBalances returns the balances of the entries that exist after a ledger.

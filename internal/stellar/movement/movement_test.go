@@ -14,6 +14,9 @@ import (
 	"github.com/stellar/go-stellar-sdk/processors/token_transfer"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/recording"
 	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -63,42 +66,69 @@ func describeActual(current *movement.Movement) string {
 }
 
 func TestMovementsEqualThoseOfTheTokenTransferProcessor(t *testing.T) {
-	recordingtest.RunOnEveryFile(t, func(t *testing.T, file *recordingtest.File) {
-		processor := token_transfer.NewEventsProcessor(file.Passphrase)
-		for _, recorded := range file.Chains {
-			for ledgerIndex, ledger := range recorded.Ledgers {
-				meta := decodeMeta(t, recorded.RecordedMeta[ledgerIndex])
-				if meta.ProtocolVersion() < 8 { // the processor adds the events that ListEvents adds
-					continue
-				} else if meta.ProtocolVersion() < 10 { // it refuses the oldest form of meta
-					meta = decodeMeta(t, ledger.Meta)
-				}
-				source, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(file.Passphrase, meta)
+	recordingtest.RunOnEveryFile(t, compareWithProcessor)
+}
+
+// The generated chain has the operations that no recorded ledger has.
+func TestMovementsOfThePublicMix(t *testing.T) {
+	parameters := generatortest.NewPublicParameters(2000, 15)
+	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
+	requireNoError(t, err)
+	defer stream.Close()
+	file := &recordingtest.File{Passphrase: generator.GetPassphrase(parameters), Chains: make([]recording.Chain, 1)}
+	file.NetworkID = archive.ComputeNetworkID(file.Passphrase)
+	types := map[movement.Type]bool{}
+	for range parameters.Ledgers {
+		closed, err := stream.CloseLedger(t.Context())
+		requireNoError(t, err)
+		closed.Snapshot.Release()
+		file.Chains[0].Ledgers, file.Chains[0].RecordedMeta = append(file.Chains[0].Ledgers, closed.Ledger), append(file.Chains[0].RecordedMeta, closed.Meta)
+		for _, transaction := range parseLedger(t, &closed.Ledger, file.NetworkID) {
+			for _, current := range transaction.Movements {
+				types[current.Type] = true
+			}
+		}
+	}
+	if compareWithProcessor(t, file); !types[movement.TypeClawbackClaimableBalance] || !types[movement.TypeInflation] {
+		t.Fatalf("expected the clawback of a claimable balance and inflation, actual %v", types)
+	}
+}
+
+func compareWithProcessor(t *testing.T, file *recordingtest.File) {
+	processor := token_transfer.NewEventsProcessor(file.Passphrase)
+	for _, recorded := range file.Chains {
+		for ledgerIndex, ledger := range recorded.Ledgers {
+			meta := decodeMeta(t, recorded.RecordedMeta[ledgerIndex])
+			if meta.ProtocolVersion() < 8 { // the processor adds the events that ListEvents adds
+				continue
+			} else if meta.ProtocolVersion() < 10 { // it refuses the oldest form of meta
+				meta = decodeMeta(t, ledger.Meta)
+			}
+			source, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(file.Passphrase, meta)
+			requireNoError(t, err)
+			for _, transaction := range parseLedger(t, &ledger, file.NetworkID) {
+				decoded, err := source.Read()
 				requireNoError(t, err)
-				for _, transaction := range parseLedger(t, &ledger, file.NetworkID) {
-					decoded, err := source.Read()
-					requireNoError(t, err)
-					events, err := processor.EventsFromTransaction(decoded)
-					requireNoError(t, err)
-					var expected, actual []string
-					for _, event := range slices.Concat(events.FeeEvents[:1], events.OperationEvents, events.FeeEvents[1:]) {
-						if event.GetAsset() != nil && (event.GetFee() == nil || event.GetAmount() != "0") {
-							expected = append(expected, describeExpected(event))
-						}
+				events, err := processor.EventsFromTransaction(decoded)
+				requireNoError(t, err)
+				var expected, actual []string
+				for _, event := range slices.Concat(events.FeeEvents[:1], events.OperationEvents, events.FeeEvents[1:]) {
+					if event.GetAsset() != nil && (event.GetFee() == nil || event.GetAmount() != "0") {
+						expected = append(expected, describeExpected(event))
 					}
-					for _, current := range transaction.Movements {
-						if current.Event != "" {
-							actual = append(actual, describeActual(&current))
-						}
+				}
+				for _, current := range transaction.Movements {
+					if current.Event != "" {
+						actual = append(actual, describeActual(&current))
 					}
-					slices.Sort(expected) // the processor lists the sides of a trade in the opposite order to stellar-core
-					if slices.Sort(actual); !slices.Equal(actual, expected) {
-						t.Fatalf("ledger %d, transaction %s:\nexpected %q\nactual   %q", ledger.Sequence, transaction.Stored.Hash, expected, actual)
-					}
+				}
+				slices.Sort(expected) // the processor lists the sides of a trade in the opposite order to stellar-core
+				if slices.Sort(actual); !slices.Equal(actual, expected) {
+					t.Fatalf("ledger %d, transaction %s:\nexpected %q\nactual   %q", ledger.Sequence, transaction.Stored.Hash, expected, actual)
 				}
 			}
 		}
-	})
+	}
 }
 
 func TestEventsEqualThoseOfStellarCore(t *testing.T) {
