@@ -81,7 +81,7 @@ func (s *server) handleUpload(request *http.Request, body io.Reader) error {
 
 func (s *server) putSegment(segments *segmentstore.Store, origin string, content io.Reader, sizeBytes int64) error {
 	start := time.Now()
-	err := segments.Put(content, sizeBytes)
+	err := s.metrics.waits.measure(content, func(content io.Reader) error { return segments.Put(content, sizeBytes) })
 	s.metrics.recordPut(origin, sizeBytes, time.Since(start), err)
 	return s.handlePutError(err)
 }

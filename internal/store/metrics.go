@@ -24,6 +24,7 @@ type metrics struct {
 	putBytes    prometheus.Counter
 	putDuration prometheus.Histogram
 	scrubPasses prometheus.Counter
+	waits       waitMeter
 }
 
 func registerMetrics(s *server) (*metrics, error) {

@@ -206,7 +206,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	if s.isRecordDue.Swap(false) {
 		report.Record = new(s.record.GetState().Record)
 	}
-	report.DigestCount = s.digests.GetCount()
+	report.DigestCount, report.Waits = s.digests.GetCount(), s.metrics.waits.getWaits()
 	report.Problems, report.Conflicts = s.problems.getRecent(), s.problems.takeConflicts()
 	if time.Since(s.sentMirrorsAt) >= reportInterval {
 		if stats := s.mirrors.getStats(); !reflect.DeepEqual(stats, s.sentMirrors) {

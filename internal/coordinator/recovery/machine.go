@@ -38,6 +38,8 @@ type Machine struct {
 	records map[string]protocol.Record
 	// named holds the members of the catalog and of each record that was heard.
 	named map[string]bool
+	// unnamedGone holds the stores that were declared gone although no record named them, since the last new store was heard.
+	unnamedGone []string
 	// connected is in order of arrival.
 	connected []protocol.Member
 
@@ -76,6 +78,9 @@ func (m *Machine) Disconnect(name string) { m.connected = withoutMember(m.connec
 func (m *Machine) Acknowledge(name string, record protocol.Record) {
 	_, wasHeard := m.records[name]
 	m.records[name] = record
+	if !wasHeard {
+		m.unnamedGone = nil // this store may replace one of them, and the two count once
+	}
 	epoch := m.state.Record.Epoch
 	isForeign := record.Epoch > epoch || record.Epoch == epoch && !wasHeard
 	// A new epoch also keeps the saved record, which lacks what was merged, from replacing the store's.
@@ -254,7 +259,12 @@ func (m *Machine) GetAbsence() (absence Absence) {
 }
 
 func (m *Machine) countExpectedStores() int {
-	removedCount := m.state.RemovedCount + len(m.state.Gone)
+	removedCount := m.state.RemovedCount
+	for _, name := range m.state.Gone {
+		if m.named[name] || slices.Contains(m.unnamedGone, name) {
+			removedCount++
+		}
+	}
 	for name := range m.records {
 		if len(m.named) > 0 && !m.named[name] {
 			removedCount-- // this store may replace a drained one, and the two count once

@@ -168,7 +168,8 @@ func (m *Machine) Drain(name string, replicaCount int) error {
 	remaining := slices.DeleteFunc(withoutMember(stores, name), func(member protocol.Member) bool { return slices.Contains(record.Draining, member.Name) })
 	absence := m.GetAbsence()
 	_, wasHeard := m.records[name]
-	isAwaited := !m.isRecovered && !slices.Contains(m.state.Gone, name) && (slices.Contains(absence.Names, name) || absence.UnnamedCount > 0 && !wasHeard)
+	isUnnamed := absence.UnnamedCount > 0 && !wasHeard && !slices.Contains(m.unnamedGone, name) && (!m.named[name] || !slices.Contains(m.state.Gone, name))
+	isAwaited := !m.isRecovered && (slices.Contains(absence.Names, name) || isUnnamed)
 	isConnected := hasMember(m.connected, name)
 	switch remainingCount := len(remaining) + len(m.ListWaiting()); {
 	case m.isDrained(name) && !isAwaited, isConnected && slices.Contains(record.Draining, name):
@@ -178,7 +179,7 @@ func (m *Machine) Drain(name string, replicaCount int) error {
 	case !isConnected && remainingCount < replicaCount, isConnected && len(remaining) < replicaCount:
 		return fmt.Errorf("draining store %s would leave %d stores for %d replicas; add a store first", name, len(remaining), replicaCount)
 	case !isConnected && !m.isRecovered:
-		m.state.Gone = append(slices.Clone(m.state.Gone), name)
+		m.state.Gone, m.unnamedGone = append(withoutName(m.state.Gone, name), name), append(m.unnamedGone, name)
 	case !isConnected:
 		m.removeGoneStore(name)
 	case !m.isRecovered:

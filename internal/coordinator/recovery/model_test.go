@@ -294,7 +294,11 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
+			seeds := []int{5760, 30572, 70304} // each found a defect of the machine or of the model
 			for seed := range *seedCount {
+				seeds = append(seeds, seed)
+			}
+			for _, seed := range seeds {
 				w := newWorld(seed, losesStoreDisks, New)
 				if err := w.run(); err != nil {
 					t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(w.log, "\n"))
