@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -73,7 +74,12 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 		return write(command.OutOrStdout())
 	}
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
-		return vfs.Publish(vfs.OS{}, path, write)
+		var writeError error // reported as it is, since its cause is usually not the file
+		err := vfs.Publish(vfs.OS{}, path, func(output io.Writer) error {
+			writeError = write(output)
+			return writeError
+		})
+		return cmp.Or(writeError, err)
 	}
 	file, err := os.Create(path)
 	if err != nil {

@@ -15,6 +15,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/stellar/go-stellar-sdk/xdr"
+
 	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -72,7 +74,8 @@ type subject struct {
 
 func (s *subject) encode() []byte {
 	encoded := []byte(magic)
-	for _, record := range [][]byte{[]byte(s.passphrase), s.hash[:], s.ledger.Header, s.ledger.Transactions, s.ledger.Results} {
+	passphrase, _ := xdr.ScString(s.passphrase).MarshalBinary() // an XDR string without a limit
+	for _, record := range [][]byte{passphrase, s.hash[:], s.ledger.Header, s.ledger.Transactions, s.ledger.Results} {
 		encoded = archive.AppendRecord(encoded, record)
 	}
 	return encoded
@@ -90,9 +93,13 @@ func readSubject(source io.Reader) (*subject, error) {
 	if len(records[1]) != len(chain.Hash{}) {
 		return nil, fmt.Errorf("the transaction hash has %d bytes, expected %d", len(records[1]), len(chain.Hash{}))
 	}
+	var passphrase xdr.ScString
+	if err := xdr.SafeUnmarshal(records[0], &passphrase); err != nil {
+		return nil, fmt.Errorf("the network passphrase is damaged: %w", err)
+	}
 	ledger, err := archive.NewLedger(records[2])
 	ledger.Transactions, ledger.Results = records[3], records[4]
-	return &subject{string(records[0]), chain.Hash(records[1]), ledger}, err
+	return &subject{string(passphrase), chain.Hash(records[1]), ledger}, err
 }
 
 // describe checks the transaction set and the results against the header, and finds the transaction in them.

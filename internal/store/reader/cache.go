@@ -17,7 +17,7 @@ const (
 	// ledgerOverheadBytes approximates the structures around a cached ledger.
 	ledgerOverheadBytes = 400
 	// transactionOverheadBytes is the size of a ledgerview.Transaction, which a cached ledger may keep.
-	transactionOverheadBytes = 168
+	transactionOverheadBytes = 192
 	// sharedBlockBytes is how much of other ledgers a segment's block may hold beside one ledger.
 	sharedBlockBytes = 64 << 10
 	// assumedLedgerBytes is the memory of a large ledger of the public network.
