@@ -25,6 +25,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
+	"ledgersync/internal/testutil"
 )
 
 // recordedLastLedger gives three segments of 64 ledgers, so that chunks start from snapshots.
@@ -208,6 +209,32 @@ func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
 	if sources := downloadStatus(t, url).Mirrors; len(sources) != 2 || len(sources[1].RejectedFiles) != 1 || sources[1].RejectedFiles[0].Path != sep54.NewConfig("", 64, 1000).GetPath(ledger) {
 		t.Errorf("expected the object of ledger %d to be held against the lake, actual %+v", ledger, sources)
 	}
+}
+
+func TestFirstStitchedCopyStaysWhenSourcesDiffer(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "standalone-protocol-23")
+	records := slices.Clone(n.RecordedMeta)
+	index := slices.IndexFunc(n.Ledgers, func(ledger chain.Ledger) bool { return ledger.Results != nil && ledger.Header[35] >= 20 })
+	records[index] = bytes.Clone(records[index])
+	var parsed ledgermeta.Ledger
+	requireNoError(t, parsed.Parse(records[index]))
+	// No hash covers the balance between the fee and the sequence number.
+	parsed.Transactions[0].Fee[1].Entry[51] ^= 1
+	parsed.Transactions[0].Before[0].Entry[51] ^= 1
+	ledger, directory := n.Ledgers[index].Sequence, t.TempDir()
+	start := func(last chain.Sequence, lakeDirectory string, arguments ...string) *commandProcess {
+		return startCommand(t, append([]string{"sync", "--data", directory, "--mirror", n.archiveDirectory, "--listen", "127.0.0.1:0", "--workers", "1",
+			"--trusted-hash", formatAnchor(last, n.Ledgers[last-2].Hash), "--engine", "meta", "--meta-source", lakeDirectory}, arguments...)...)
+	}
+	start(63, laketest.WriteLake(t, n.Passphrase, 64, records), "--exit-when-synced").requireExit(t, exitSuccess)
+	url := start(recordedLastLedger, n.lakeDirectory).waitForEndpoint(t, recordedLastLedger)
+	if actual := downloadBody(t, fmt.Sprintf("%s/v1/meta?from=%d&to=%[2]d", url, ledger), http.StatusOK); !bytes.Contains(actual, parsed.Transactions[0].Fee[1].Entry) {
+		t.Errorf("ledger %d no longer has the meta that it was stitched with", ledger)
+	}
+	testutil.WaitUntil(t, "status reports the difference", func() bool {
+		return bytes.Contains(downloadBody(t, url+"/v1/status", http.StatusOK), fmt.Appendf(nil, "ledger %d has other meta", ledger))
+	})
 }
 
 func TestSimulatedLakesGiveTheDigestOfExecution(t *testing.T) {

@@ -41,6 +41,7 @@ func (s *server) newHandler() http.Handler {
 		"GET " + storeclient.ObjectsPath + "/{id}":                                           s.handleObject,
 		"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter:            s.handleObjectOffset,
 		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
+		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {

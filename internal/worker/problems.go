@@ -20,11 +20,12 @@ type problemKind struct {
 }
 
 var (
-	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
-	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
-	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
-	problemMeta     = problemKind{"warning", protocol.PartyReplay, time.Hour}
-	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
+	problemDiskFull    = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
+	problemDamage      = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
+	problemUpload      = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
+	problemMeta        = problemKind{"warning", protocol.PartyReplay, time.Hour}
+	problemMetaDiffers = problemKind{"meta sources differ in what no hash covers", protocol.PartyMirror, time.Hour}
+	problemNetwork     = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
 )
 
 // problemSet holds the problems to report. It is safe for concurrent use.

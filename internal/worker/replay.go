@@ -21,6 +21,8 @@ type replayer struct {
 	lease atomic.Pointer[lease]
 	// provisional is set while the session's snapshot has pending merges that are not checked.
 	provisional *provisionalStart
+	// isAboveWatermark is set once a store has lacked a ledger of the session.
+	isAboveWatermark bool
 }
 
 // noteActivity counts progress for the present lease. The session keeps it for its background merges.
@@ -90,6 +92,9 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 	if first := &inputs[0][0]; first.Sequence != r.ledger+1 || first.PreviousHash != r.boundary.HeaderHash {
 		return fmt.Errorf("the trusted hashes contradict each other: ledger %d follows hash %s, but ledger %d has hash %s",
 			first.Sequence, first.PreviousHash, r.ledger, r.boundary.HeaderHash)
+	}
+	for _, input := range inputs {
+		r.preferStitchedMeta(input)
 	}
 	l.setStage(stageEngine)
 	batches, err := r.advanceProvisionally(func() ([]chain.Batch, error) {

@@ -19,6 +19,9 @@ type Options struct {
 	Buckets *bucketlist.Directory
 	Source  engine.Source
 	Meta    engine.MetaSource
+	// GetCheckpointHeader returns the last ledger of the checkpoint of ledger, which need not be
+	// anchored. Only the upgrade to protocol 24 needs it. It may be nil.
+	GetCheckpointHeader func(ctx context.Context, ledger chain.Sequence) (*chain.Ledger, error)
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but
@@ -43,6 +46,12 @@ func New(options Options) *Engine {
 func (e *Engine) NeedsMeta(ledgers []chain.Ledger) bool {
 	hasSources, _ := e.options.Meta.HasSources()
 	return hasSources && !e.canExecute(&ledgers[0])
+}
+
+// MayUseMeta reports whether ledger, or one before it, may be closed from meta.
+func (e *Engine) MayUseMeta(ledger *chain.Ledger) bool {
+	hasSources, _ := e.options.Meta.HasSources()
+	return hasSources || !e.canExecute(ledger)
 }
 
 func (e *Engine) canExecute(ledger *chain.Ledger) bool {
@@ -201,7 +210,7 @@ func (s *session) closeLedgers(ctx context.Context, input []chain.Ledger, horizo
 		if s.last != nil && anchored.PreviousHash != s.last.Hash || anchored.Sequence > input[0].Sequence.Checkpoint() {
 			return batch, fmt.Errorf("ledger %d does not follow the last closed ledger within its checkpoint", anchored.Sequence)
 		}
-		closed, snapshot, err := s.closeLedger(ctx, input[index:], horizon)
+		closed, snapshot, err := s.closeLedger(ctx, anchored, horizon)
 		if err != nil {
 			return batch, err
 		}
@@ -211,9 +220,7 @@ func (s *session) closeLedgers(ctx context.Context, input []chain.Ledger, horizo
 	return batch, nil
 }
 
-// closeLedger closes the first ledger of input.
-func (s *session) closeLedger(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Ledger, *chain.Snapshot, error) {
-	anchored := &input[0]
+func (s *session) closeLedger(ctx context.Context, anchored *chain.Ledger, horizon chain.Sequence) (chain.Ledger, *chain.Snapshot, error) {
 	var failure error
 	if s.canExecute(anchored) && !s.isTrusting {
 		if s.executor == nil {
@@ -224,7 +231,7 @@ func (s *session) closeLedger(ctx context.Context, input []chain.Ledger, horizon
 			}
 		}
 		var batches []chain.Batch
-		if batches, failure = s.execute(ctx, [][]chain.Ledger{input[:1]}, horizon); failure == nil {
+		if batches, failure = s.execute(ctx, [][]chain.Ledger{{*anchored}}, horizon); failure == nil {
 			return batches[0].Ledgers[0], batches[0].Snapshot, nil
 		} else if s.executor != nil {
 			return chain.Ledger{}, nil, failure
@@ -234,7 +241,7 @@ func (s *session) closeLedger(ctx context.Context, input []chain.Ledger, horizon
 		s.executor.Close()
 		s.executor = nil
 	}
-	closed, snapshot, err := s.closeFromMeta(ctx, input, horizon)
+	closed, snapshot, err := s.closeFromMeta(ctx, anchored, horizon)
 	switch {
 	case failure == nil:
 	case err == nil:

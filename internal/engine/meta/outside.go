@@ -8,17 +8,12 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
 
-// recentLevelCount is the number of levels within which a batch still is at the end of its checkpoint.
-const recentLevelCount = 4
-
-// closeFromMeta closes the first ledger of input, whose previous state is in s.prover.
-func (s *session) closeFromMeta(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (closed chain.Ledger, snapshot *chain.Snapshot, err error) {
-	anchored := &input[0]
+// closeFromMeta closes a ledger whose previous state is in s.prover.
+func (s *session) closeFromMeta(ctx context.Context, anchored *chain.Ledger, horizon chain.Sequence) (closed chain.Ledger, snapshot *chain.Snapshot, err error) {
 	switch {
 	case anchored.Sequence == 1:
 		closed, err = s.closeGenesis(anchored)
@@ -27,7 +22,7 @@ func (s *session) closeFromMeta(ctx context.Context, input []chain.Ledger, horiz
 	case s.isTrusting:
 		closed, err = s.takeTrustedMeta(ctx, anchored)
 	default:
-		closed, err = s.proveMeta(ctx, input, horizon)
+		closed, err = s.proveMeta(ctx, anchored, horizon)
 	}
 	if err == nil && s.isTrusting && anchored.Sequence.IsCheckpoint() {
 		err = s.reloadState(ctx, anchored)
@@ -57,20 +52,17 @@ func (s *session) closeGenesis(anchored *chain.Ledger) (chain.Ledger, error) {
 }
 
 // proveMeta tries the meta of the input, and then that of each source. If none is proven, it takes that of a trusted source.
-func (s *session) proveMeta(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (closed chain.Ledger, err error) {
+func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon chain.Sequence) (closed chain.Ledger, err error) {
 	previous, err := archive.ParseHeader(s.last.Header)
 	if err != nil {
 		return closed, err
 	}
 	s.prover.state.version = previous.Version
 	s.prover.state.setHorizon(horizon)
-	if s.prover.repairs, err = s.findArchiveRepairs(ctx, input); err != nil {
-		return closed, err
-	}
 	var rejection *engine.InvalidMetaError
 	accept := func(candidate *chain.Ledger) error {
 		closed = *candidate
-		err := s.prover.Prove(&closed)
+		err := s.proveWithRepairs(ctx, &closed)
 		invalid, isInvalid := errors.AsType[*engine.InvalidMetaError](err)
 		if isInvalid && rejection == nil {
 			rejection = invalid
@@ -81,9 +73,8 @@ func (s *session) proveMeta(ctx context.Context, input []chain.Ledger, horizon c
 		}
 		return err
 	}
-	anchored := &input[0]
 	if anchored.Meta != nil {
-		if err = accept(anchored); err == nil || isEnvironmentError(ctx, err) {
+		if err = accept(anchored); rejection == nil || isEnvironmentError(ctx, err) {
 			return closed, err
 		}
 	}
@@ -133,51 +124,4 @@ func (s *session) reloadState(ctx context.Context, checkpoint *chain.Ledger) err
 	s.prover.state.close()
 	s.prover.state, s.isTrusting = loaded, false
 	return err
-}
-
-// findArchiveRepairs returns the hot archive entries that the first ledger of
-// input rewrites, which no meta records. The public network's upgrade to protocol 24
-// corrected the entries that protocol 23 had archived with an outdated value.
-// They are the archived entries whose value differs in the small levels of the next checkpoint.
-func (s *session) findArchiveRepairs(ctx context.Context, input []chain.Ledger) (repairs []bucketlist.Change, err error) {
-	current, checkpoint := &s.prover.state, &input[len(input)-1]
-	if current.version != versionWithHotArchive || !checkpoint.Sequence.IsCheckpoint() {
-		return nil, nil
-	}
-	if header, err := archive.ParseHeader(input[0].Header); err != nil || header.Version < versionWithRepairedArchive {
-		return nil, err
-	}
-	published, err := fetchStateFile(ctx, s.options.Source, checkpoint)
-	if err != nil || published.HotArchive == nil {
-		return nil, err
-	}
-	clear(published.HotArchive[recentLevelCount:])
-	later, err := bucketlist.RestoreHotArchive(ctx, s.prover.directory, checkpoint.Sequence, *published.HotArchive, s.options.Source)
-	if err != nil {
-		return nil, err
-	}
-	defer later.Close()
-	return listRewrittenEntries(current.hotArchive, later, recentLevelCount)
-}
-
-// listRewrittenEntries returns the entries in the first levels of later that earlier has with another value.
-func listRewrittenEntries(earlier, later *bucketlist.List, levelCount int) (changes []bucketlist.Change, err error) {
-	isListed := map[string]bool{}
-	visit := func(entry []byte, _ int64) {
-		key, _ := bucketlist.AppendKey(nil, entry) // The key of a bucket record parses.
-		previous, found, getErr := earlier.Get(nil, key)
-		if err = errors.Join(err, getErr); found && string(previous) != string(entry) && !isListed[string(key)] {
-			isListed[string(key)] = true
-			changes = append(changes, bucketlist.Change{Kind: bucketlist.Live, Data: append(previous[:0], entry...)})
-		}
-	}
-	for index := 2*levelCount - 1; index >= 0; index-- { // oldest first
-		id := bucketlist.BucketID{Level: index / 2, IsCurr: index%2 == 0}
-		if version, sizeBytes := later.DescribeBucket(id); version >= versionWithRepairedArchive {
-			if _, scanErr := later.ScanBucket(id, 0, sizeBytes, visit); scanErr != nil {
-				return nil, scanErr
-			}
-		}
-	}
-	return changes, err
 }
