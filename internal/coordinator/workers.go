@@ -83,6 +83,13 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 		s.limit.addWorkerWaits(w.waits, report.Waits)
 	}
 	w.problems, w.waits = report.Problems, report.Waits
+	for _, warning := range report.Warnings {
+		if warning.Party == protocol.PartyMirror { // The sources still differ.
+			s.problems.add(now, warning, nil)
+		} else {
+			s.problems.add(now, warning, isAlwaysResolved)
+		}
+	}
 	s.mirrorUse.applyReport(workerPrefix+w.name, report.Hello != nil, report.Mirrors)
 	s.verifiedCheckpoint = max(s.verifiedCheckpoint, report.VerifiedCheckpoint)
 	for i := range report.Results {

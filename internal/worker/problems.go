@@ -20,12 +20,10 @@ type problemKind struct {
 }
 
 var (
-	problemDiskFull    = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
-	problemDamage      = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
-	problemUpload      = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
-	problemMeta        = problemKind{"warning", protocol.PartyReplay, time.Hour}
-	problemMetaDiffers = problemKind{"meta sources differ in what no hash covers", protocol.PartyMirror, time.Hour}
-	problemNetwork     = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
+	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
+	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
+	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
+	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
 )
 
 // problemSet holds the problems to report. It is safe for concurrent use.
@@ -33,6 +31,28 @@ type problemSet struct {
 	source   string
 	mutex    sync.Mutex
 	problems map[problemKind]protocol.Problem
+	warnings []protocol.Problem // since the last report
+}
+
+// maxWarnings bounds the warnings in one report. The log has the others.
+const maxWarnings = 4
+
+// addWarning logs an event that the worker has overcome, and reports it once.
+func (s *problemSet) addWarning(party protocol.Party, warning error) {
+	slog.Warn(warning.Error())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.warnings) < maxWarnings {
+		s.warnings = append(s.warnings, protocol.Problem{Party: party, Source: s.source, Message: "warning: " + warning.Error()})
+	}
+}
+
+func (s *problemSet) takeWarnings() []protocol.Problem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	warnings := s.warnings
+	s.warnings = nil
+	return warnings
 }
 
 func (s *problemSet) raiseProblem(kind problemKind, err error) {

@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/wire/protocol"
 )
 
 // preferStitchedMeta gives the ledgers of input that are stitched already the meta that they were
@@ -29,7 +30,7 @@ func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 			return
 		}
 		if fetched := input[index].Meta; fetched != nil && !bytes.Equal(fetched, stitched.Meta) {
-			l.worker.problems.raiseProblem(problemMetaDiffers, fmt.Errorf("ledger %d has other meta in a source than in the stitched copy, which is kept", stitched.Sequence))
+			l.worker.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledger %d has other meta in a source than in the stitched copy, which is kept; no hash covers the difference", stitched.Sequence))
 		}
 		input[index] = stitched
 	}

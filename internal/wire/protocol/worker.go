@@ -83,6 +83,8 @@ type WorkerReport struct {
 	VerifiedCheckpoint chain.Sequence
 	// Problems lists the errors that persist, such as a full disk.
 	Problems []Problem
+	// Warnings lists events since the last report that the worker has overcome, such as a ledger that it could not execute.
+	Warnings []Problem
 	Waits    WorkerWaits
 	// Leaving is true after SIGTERM: the worker takes no more leases.
 	Leaving bool
