@@ -72,15 +72,11 @@ func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced boo
 		held.isCurrentFormat.Store(true)
 		return false, nil
 	}
-	defer s.conversionBytes.Add(-held.sizeBytes)
-	requiredBytes := computeRequiredBytes(s.conversionBytes.Add(held.sizeBytes))
-	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < requiredBytes {
-		if requiredBytes > computeRequiredBytes(held.sizeBytes) { // It may fit once the others have finished.
-			s.mayHaveOldFormat.Store(true)
-			return false, nil
-		}
-		return false, fmt.Errorf("it needs %d free bytes in %s", requiredBytes, s.options.Directory)
+	release, err := s.reserveConversionSpace(held.sizeBytes)
+	if err != nil {
+		return false, err
 	}
+	defer release()
 	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
 	added, err := s.writeConverted(ctx, opened.reader, temporaryPath)
 	if err == nil {
@@ -95,6 +91,29 @@ func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced boo
 		}
 	}
 	return err == nil, err
+}
+
+// reserveConversionSpace waits until sizeBytes fit beside the conversions in progress, and fails if they do not fit alone.
+func (s *Store) reserveConversionSpace(sizeBytes int64) (release func(), _ error) {
+	s.conversionMutex.Lock()
+	defer s.conversionMutex.Unlock()
+	for {
+		otherBytes := s.conversionBytes.Load()
+		freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
+		if err != nil || freeBytes >= computeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
+			break
+		}
+		if otherBytes == 0 {
+			return nil, fmt.Errorf("it needs %d free bytes in %s", computeRequiredBytes(sizeBytes), s.options.Directory)
+		}
+		s.conversions.Wait()
+	}
+	s.conversionBytes.Add(sizeBytes)
+	s.conversions.Add(1)
+	return func() {
+		s.conversionBytes.Add(-sizeBytes)
+		s.conversions.Done()
+	}, nil
 }
 
 // writeConverted leaves a checked and synced conversion of source at path, and publishes its objects.

@@ -102,6 +102,8 @@ type Store struct {
 	mayHaveOldFormat atomic.Bool
 	unconvertedCount atomic.Int64
 	conversionBytes  atomic.Int64 // of the segments that are being converted
+	conversions      sync.WaitGroup
+	conversionMutex  sync.Mutex // held to start a conversion
 
 	mutex        sync.RWMutex
 	entries      map[int][]*entry // by aligned range, longest first

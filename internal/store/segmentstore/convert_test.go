@@ -1,0 +1,146 @@
+package segmentstore
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+const testDirectory = "/store-0"
+
+// loadFormat1Store returns the store directory of the node that the first release wrote.
+func loadFormat1Store(t *testing.T) (*memfs.FS, protocol.Identity) {
+	node, err := zip.OpenReader(filepath.Join(testutil.GetModuleDirectory(), "cmd/ledgersync/testdata/node-format-1.zip"))
+	requireNoError(t, err)
+	defer node.Close()
+	fileSystem := memfs.New()
+	requireNoError(t, fs.WalkDir(node, path.Base(testDirectory), func(name string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return errors.Join(err, fileSystem.MkdirAll("/"+name))
+		}
+		content, err := fs.ReadFile(node, name)
+		return errors.Join(err, vfs.WriteFile(fileSystem, "/"+name, content))
+	}))
+	identity, err := statefile.ReadIdentity(fileSystem, testDirectory)
+	requireNoError(t, err)
+	return fileSystem, *identity
+}
+
+func openTestStore(t *testing.T, fileSystem vfs.FS, identity protocol.Identity) *Store {
+	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: identity, ReportProblem: func(protocol.Problem) {}})
+	requireNoError(t, err)
+	return s
+}
+
+// checkStore returns the receipts of s after a check of every hash, and how many segments have format version 1.
+func checkStore(t *testing.T, s *Store) (receipts []*chain.Receipt, oldCount int) {
+	t.Helper()
+	checks, err := s.CheckSegments(t.Context(), chain.Range{First: 1, Last: 1 << 20})
+	requireNoError(t, err)
+	for _, check := range checks {
+		if check.Receipt == nil {
+			t.Fatal(check.Damage)
+		}
+		receipts = append(receipts, check.Receipt)
+		requireNoError(t, s.Read(check.Range.First, func(reader *segment.Reader) error {
+			oldCount += segment.FormatVersion - reader.Info().FormatVersion
+			return nil
+		}))
+	}
+	return receipts, oldCount
+}
+
+func TestConversionSurvivesAPowerLossAtEveryWrite(t *testing.T) {
+	original, identity := loadFormat1Store(t)
+	s := openTestStore(t, original, identity)
+	expected, oldCount := checkStore(t, s)
+	_, oldBytes := s.GetUsage()
+	if requireNoError(t, s.Close()); oldCount != 3 {
+		t.Fatalf("expected 3 segments of format version 1, actual %d", oldCount)
+	}
+	for writeCount, hasLostPower := 0, true; hasLostPower; writeCount++ {
+		fileSystem, _ := loadFormat1Store(t)
+		s := openTestStore(t, fileSystem, identity)
+		fileSystem.CutPowerAfter(writeCount)
+		s.ConvertSegments(t.Context())
+		requireNoError(t, s.Close())
+		hasLostPower = fileSystem.HasLostPower()
+
+		fileSystem = fileSystem.Reboot(rand.New(rand.NewPCG(uint64(writeCount), 0)))
+		s = openTestStore(t, fileSystem, identity)
+		before, _ := checkStore(t, s)
+		s.ConvertSegments(t.Context())
+		after, oldCount := checkStore(t, s)
+		names, err := fileSystem.List(s.segmentDirectory)
+		_, storedBytes := s.GetUsage()
+		if requireNoError(t, errors.Join(err, s.Close())); !slices.EqualFunc(before, expected, (*chain.Receipt).Equal) ||
+			!slices.EqualFunc(after, expected, (*chain.Receipt).Equal) || oldCount != 0 || len(names) != len(expected) || storedBytes >= oldBytes {
+			t.Fatalf("power loss after %d writes: %d and %d receipts, %d unconverted, files %v, %d of %d bytes", writeCount, len(before), len(after), oldCount, names, storedBytes, oldBytes)
+		}
+	}
+}
+
+func TestConversionNeedsSpaceForOneSegment(t *testing.T) {
+	fileSystem, identity := loadFormat1Store(t)
+	s := openTestStore(t, fileSystem, identity)
+	defer s.Close()
+	freeBytes, err := fileSystem.GetFreeBytes(testDirectory)
+	requireNoError(t, err)
+	usedBytes := 1<<40 - int64(freeBytes)
+	fileSystem.SetCapacity(usedBytes + reservedBytes)
+	if count := s.ConvertSegments(t.Context()); count != 0 || s.CountUnconverted() != 3 || s.GetSpace().FullError != nil {
+		t.Fatalf("expected no conversion and no full disk, actual %d converted, %d left and %v", count, s.CountUnconverted(), s.GetSpace().FullError)
+	}
+	largest := slices.MaxFunc(s.ListSegments(), func(a, b SegmentFile) int { return int(a.SizeBytes - b.SizeBytes) })
+	fileSystem.SetCapacity(usedBytes + reservedBytes + largest.SizeBytes)
+	if count := s.ConvertSegments(t.Context()); count != 3 || s.CountUnconverted() != 0 {
+		t.Fatalf("expected 3 conversions in one pass, actual %d with %d left", count, s.CountUnconverted())
+	}
+}
+
+func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
+	fileSystem, identity := memfs.New(), protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}
+	s := openTestStore(t, fileSystem, identity)
+	for id, object := range objects {
+		var forged bytes.Buffer
+		requireNoError(t, segment.WriteObject(&forged, id, func(file io.Writer) error {
+			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
+		}))
+		if err := s.PutObject(id, 0, int64(forged.Len()), &forged); !errors.Is(err, storeclient.ErrInvalidSegment) || s.HoldsObject(id) {
+			t.Fatalf("an object of another hash: expected ErrInvalidSegment, actual %v", err)
+		}
+		requireNoError(t, s.PutObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
+
+		s = openTestStore(t, fileSystem.Reboot(nil), identity)
+		s.orphanTimeout = -1
+		for _, expectedBytes := range []int{len(file) + len(object), 0} {
+			s.ReconcileDirectory(t.Context())
+			s.ReconcileDirectory(t.Context())
+			if _, actual := s.GetUsage(); actual != int64(expectedBytes) || s.HoldsObject(id) != (expectedBytes > 0) {
+				t.Fatalf("stored bytes: expected %d, actual %d", expectedBytes, actual)
+			}
+			s.Delete(source.GetRange())
+		}
+	}
+	requireNoError(t, s.Close())
+}
