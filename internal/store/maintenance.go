@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
@@ -26,6 +27,9 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
 		if count := segments.ConvertSegments(s.ctx); count > 0 {
 			s.logger.Info("segments converted to the present format", "count", count, "remaining", segments.CountUnconverted())
+		}
+		if segments.CountUnconverted() > 0 { // They have failed.
+			wait.Sleep(s.ctx, s.options.ScrubInterval)
 		}
 	})
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.

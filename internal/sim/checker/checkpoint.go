@@ -247,7 +247,7 @@ func (c *checkpointCheck) deriveFilesAndAccounts(ctx context.Context) error {
 		}
 		switch {
 		case fact.Subject == subjectFile:
-			digest, err := c.Reference.computeFileDigest(ctx, fact.Key)
+			digest, err := c.Reference.computeServedDigest(ctx, fact.Key, observation.Digest)
 			if err == nil {
 				c.expected[fact] = digest
 			} else if !errors.Is(err, fs.ErrNotExist) {
