@@ -33,7 +33,7 @@ func (a *Applier) appendResultPair(fee Fee, code xdr.TransactionResultCode) {
 	}
 	results = appendInt32(results, code)
 	if code == xdr.TransactionResultCodeTxSuccess || code == xdr.TransactionResultCodeTxFailed {
-		results = append(appendInt32(results, len(tx.Operations)), a.operationResults...)
+		results = append(appendInt32(results, choose(len(a.operationResults) > 0, len(tx.Operations), 0)), a.operationResults...)
 	}
 	if tx.IsFeeBump() {
 		results = appendInt32(results, 0) // extension of the inner result

@@ -31,6 +31,9 @@ func (a *Applier) validateTransaction(source state.Account) xdr.TransactionResul
 		code == xdr.TransactionResultCodeTxInsufficientBalance && !a.rules.removesSignersOnFailure
 	if checksOperations {
 		if !a.checkOperationSignatures(source) {
+			if code != xdr.TransactionResultCodeTxSuccess {
+				a.operationResults = a.operationResults[:0] // stellar-core has dropped the list with the earlier code
+			}
 			code = xdr.TransactionResultCodeTxFailed
 		} else if !a.signatures.areAllUsed() {
 			code = xdr.TransactionResultCodeTxBadAuthExtra
