@@ -25,7 +25,7 @@ const (
 type progressSample struct {
 	time          time.Time
 	ledgers, work float64
-	// replaySeconds is the elapsed time without the part that went to snapshots, which later work does not repeat.
+	// replaySeconds is the elapsed time without the part that went to snapshots and outages, which later work does not repeat.
 	replaySeconds float64
 }
 
@@ -55,20 +55,25 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 		return
 	}
 	targetWork := workers.estimate.GetWorkThrough(target)
-	m.addSample(progressSample{time: now, ledgers: float64(m.LedgersCommitted), work: m.Fraction * targetWork}, l.stores.inventoryCount, workers.getLoadingShare())
+	replayShare := 1 - loadingWeight*workers.getLoadingShare()
+	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
+	isOutage := l.mirrorUse.findOutage(now, listMirrors(&l.nodeSettings)) != nil
+	if isOutage || !l.condition.hasWork {
+		replayShare = 0
+	}
+	m.addSample(progressSample{time: now, ledgers: float64(m.LedgersCommitted), work: m.Fraction * targetWork}, l.stores.inventoryCount, replayShare)
 	m.LedgersPerSecond, m.SecondsLeft, m.Limit = m.getLedgerRate(), 0, ""
 	if l.condition.hasWork {
 		m.Limit = l.limit.findLimit(l.options.ReadThrough && !l.mirrorUse.isFetchedByStores(now))
 	}
-	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
-	if l.condition.hasWork && len(l.condition.dueBlocks) == 0 && l.mirrorUse.findOutage(now, listMirrors(&l.nodeSettings)) == nil {
+	if l.condition.hasWork && len(l.condition.dueBlocks) == 0 && !isOutage {
 		m.SecondsLeft = m.estimateSeconds((1 - m.Fraction) * targetWork)
 	}
 }
 
-func (m *progressMeter) addSample(committed progressSample, inventoryCount int, loadingShare float64) {
+func (m *progressMeter) addSample(committed progressSample, inventoryCount int, replayShare float64) {
 	if len(m.samples) > 0 {
-		m.total.replaySeconds += committed.time.Sub(m.total.time).Seconds() * (1 - loadingWeight*loadingShare)
+		m.total.replaySeconds += committed.time.Sub(m.total.time).Seconds() * replayShare
 	}
 	m.total.time = committed.time
 	if len(m.samples) > 0 && inventoryCount == m.inventoryCount {
@@ -107,7 +112,8 @@ func (m *progressMeter) getLedgerRate() float64 {
 func (m *progressMeter) estimateSeconds(remainingWork float64) float64 {
 	start := m.findStart(max(rateWindow, m.getAge()/2))
 	work, seconds := m.total.work-start.work, m.total.replaySeconds-start.replaySeconds
-	if work <= 0 || m.getAge() < time.Second {
+	// An outage shows only after some seconds. Until then the recent stall must not turn into days.
+	if recent := m.findStart(max(rateWindow, m.getAge()/10)); m.total.work <= recent.work || m.getAge() < time.Second {
 		return 0
 	}
 	return remainingWork / work * seconds

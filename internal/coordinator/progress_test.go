@@ -15,7 +15,7 @@ func TestInventoriesDoNotCountAsProgress(t *testing.T) {
 		// 100 ledgers a second. A store that connects after 0.6 s adds a million earlier ones.
 		inventoryCount := min(tick/3, 1)
 		ledgers := float64(20*tick + 1e6*inventoryCount)
-		meter.addSample(progressSample{time: start.Add(time.Duration(tick) * progressInterval), ledgers: ledgers, work: 2 * ledgers}, inventoryCount, 0)
+		meter.addSample(progressSample{time: start.Add(time.Duration(tick) * progressInterval), ledgers: ledgers, work: 2 * ledgers}, inventoryCount, 1)
 		rate, secondsLeft := meter.getLedgerRate(), meter.estimateSeconds(20000)
 		switch {
 		case tick < 5 && rate+secondsLeft != 0:
