@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# Times a replay, a clone, a backup and a restore of one generated chain, beside
+# the floor of copying and hashing the stored bytes. It needs Linux and openssl.
+#
+#   scripts/benchmark-clone.sh CHAIN_DIRECTORY WORK_DIRECTORY [ROUNDS]
+#
+# CHAIN_DIRECTORY is the output of sim generate. $LEDGERSYNC names the binary.
+set -euo pipefail
+readonly chain=$1 rounds=${3:-3} ledgersync=${LEDGERSYNC:-ledgersync}
+work=$(mktemp -d -p "$2")
+readonly work common=(--trusted-hashes "$chain/trusted-hashes.json" --listen 127.0.0.1:0)
+source_pid=
+trap '[[ -z $source_pid ]] || { kill "$source_pid"; wait "$source_pid"; }; rm -rf "$work"' EXIT
+
+# measure LABEL COMMAND... prints wall, user and system seconds, children included.
+measure() {
+  local TIMEFORMAT="$1: %1R s, cpu %1U + %1S s"
+  shift
+  sync
+  time "$@" >"$work/output" 2>&1 || { cat "$work/output" && return 1; }
+}
+
+copy_and_hash() {
+  mkdir "$work/copy"
+  # shellcheck disable=SC2016 # The inner shell expands them.
+  find "$work/source/store-0" \( -name '*.segment' -o -name '*.bucket' \) -printf '%s %p\n' | sort -rn | cut -d' ' -f2- |
+    xargs -d '\n' -n 1 -P "$(nproc)" sh -c 'dd status=none bs=1M conv=fsync if="$1" of="$0/${1##*/}" & openssl dgst -sha256 "$1"; wait' "$work/copy"
+}
+
+get_source_cpu_ticks() {
+  local pid ticks=0
+  for pid in $(pgrep -P "$source_pid"); do
+    ticks=$((ticks + $(awk '{print $14 + $15}' "/proc/$pid/stat")))
+  done
+  echo "$ticks"
+}
+
+measure replay "$ledgersync" sync --data "$work/source" --mirror "$chain/archive" "${common[@]}" --exit-when-synced
+rm -rf "$work/source/buckets" # the workers' cache
+"$ledgersync" sync --data "$work/source" --mirror "$chain/archive" "${common[@]}" --workers 1 --backup-location "$work" >"$work/source.log" 2>&1 &
+source_pid=$!
+until grep -q '^content digest' "$work/source.log"; do sleep 0.1; done
+url=$(sed -n 's/^Query endpoint: //p' "$work/source.log")
+digest=$(awk '/^watermark/ {ledger = $2} /^content digest/ {print ledger ":" $3}' "$work/source.log")
+echo "stored bytes: $(du -cb "$work/source/store-0/"{segments,objects} 2>/dev/null | tail -1 | cut -f1)"
+
+for _ in $(seq "$rounds"); do
+  measure floor copy_and_hash
+  rm -rf "$work/copy"
+  ticks=$(get_source_cpu_ticks)
+  measure clone "$ledgersync" sync --data "$work/clone" --clone-from "$url" --content-digest "$digest" --mirror "$chain/archive" "${common[@]}" --exit-when-synced
+  echo "  source cpu: $(($(get_source_cpu_ticks) - ticks))0 ms; mirror: $(awk '/^file:/ {print $2, $3}' "$work/output")"
+  rm -rf "$work/clone"
+done
+measure backup "$ledgersync" backup --node "$url" --output "$work/backup"
+measure verify "$ledgersync" verify --backup "$work/backup"
+measure restore "$ledgersync" sync --data "$work/clone" --clone-from "$work/backup" --content-digest "$digest" "${common[@]}" --exit-when-synced
