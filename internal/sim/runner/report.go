@@ -49,6 +49,7 @@ type Report struct {
 	MirrorBytesFetched int64            `json:"mirror_bytes_fetched"`
 	MirrorBytesNeeded  int64            `json:"mirror_bytes_needed"`
 	SegmentsRedone     int              `json:"segments_redone"`
+	LedgersCloned      int              `json:"ledgers_cloned,omitempty"`
 	LiveLatency        *LiveLatency     `json:"live_latency,omitempty"`
 
 	FaultsFired []FiredFault `json:"faults_fired"`
@@ -105,6 +106,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "\nstate hash\t%s\ncontent digest\t%s\n", r.StateHash, r.ContentDigest)
 	if r.ComparedWithCleanRun {
 		fmt.Fprintf(table, "clean run\tcontent digest compared at ledger %d\n", r.ComparedLedger)
+	}
+	if r.LedgersCloned > 0 {
+		fmt.Fprintf(table, "clone\t%d ledgers\n", r.LedgersCloned)
 	}
 	if r.SecondsToResume > 0 {
 		fmt.Fprintf(table, "resumed\tsynced %.2fs after the repair of a mirror\n", r.SecondsToResume)

@@ -60,6 +60,7 @@ type run struct {
 	workload    *checker.Workload // nil without queries
 	cluster     *cluster.Cluster
 	injector    *injector
+	source      *cloneSource // nil unless the scenario is a clone
 	// redoneCount is that of the last status. It falls when the catalog is lost.
 	redoneCount int
 	repairedAt  time.Time // zero until a mirror is repaired
@@ -89,6 +90,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		if r.workload, err = checker.NewWorkload(ctx, r.environment.reference, description.Chain.Ledgers.LastCheckpoint(), queries.Zipf, description.Chain.Seed); err != nil {
 			return nil, err
 		}
+	}
+	if r.source, err = r.startCloneSource(ctx); err != nil {
+		return nil, err
+	} else if r.source != nil {
+		defer r.source.stop()
+		options.Node.Clone = r.source.settings
 	}
 	if err := r.runCluster(ctx); err != nil {
 		return nil, err
@@ -233,6 +240,7 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 		}
 	}
 	r.checkMirrorFaults(counters)
+	r.source.checkClone(report, status)
 	if status != nil {
 		report.Watermark, report.StateHash, report.ContentDigest = status.Watermark, status.StateHash, status.ContentDigest
 		r.checkBlame(status, counters)

@@ -19,6 +19,7 @@ type Scenario struct {
 	Cluster       Cluster        `json:"cluster"`
 	Mirrors       []Mirror       `json:"mirrors"`
 	Lake          *Lake          `json:"lake,omitempty"`
+	Clone         *Clone         `json:"clone,omitempty"`
 	NoGoodCopy    []NoGoodCopy   `json:"no_good_copy,omitempty"`
 	ProcessFaults []ProcessFault `json:"process_faults,omitempty"`
 	Queries       *Queries       `json:"queries"` // nil: no query load

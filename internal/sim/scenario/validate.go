@@ -68,6 +68,7 @@ func (s *Scenario) Validate() error {
 	}
 	checkChoice(v, "cluster.engine", cmp.Or(s.Cluster.Engine, engine.NameReplay), engine.ListNames()...)
 	s.validateLake(v)
+	s.validateClone(v)
 	checkChoice(v, "trust", cmp.Or(s.Trust, TrustCheckpoints), TrustCheckpoints, TrustOneHash, TrustNetwork)
 	checkRange(v, "length of mirrors", len(s.Mirrors), 1, MaxMirrors)
 	for index := range s.Mirrors {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/nodeclient"
@@ -33,9 +34,10 @@ const (
 )
 
 const (
-	// stallTimeout fails a request to a node that sends nothing.
-	stallTimeout = 10 * time.Second
-	maxJSONBytes = 8 << 20
+	// stallTimeout fails a request to a node that sends less than minBlockBytes.
+	stallTimeout  = 10 * time.Second
+	minBlockBytes = 4 << 10
+	maxJSONBytes  = 8 << 20
 )
 
 // Node is one query endpoint of another node.
@@ -78,11 +80,28 @@ func (n *Node) open(ctx context.Context, path string) (io.ReadCloser, int64, err
 	if n.IsLocalOnly {
 		path += "&" + LocalParameter + "=true"
 	}
+	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
 	body, sizeBytes, err := n.Client.Open(ctx, http.MethodGet, path)
 	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && (failure.StatusCode == http.StatusNotFound || failure.StatusCode == http.StatusConflict) {
 		err = fmt.Errorf("%w (%w)", fs.ErrNotExist, err)
 	}
-	return body, sizeBytes, err
+	if err != nil {
+		stall.Stop()
+		return nil, 0, err
+	}
+	return stall.OwnBody(blockReader{body}), sizeBytes, nil
+}
+
+// blockReader reads at least minBlockBytes at a time, so that a source which sends a byte now and then counts as stalled.
+type blockReader struct{ io.ReadCloser }
+
+func (r blockReader) Read(buffer []byte) (count int, err error) {
+	for count < min(len(buffer), minBlockBytes) && err == nil {
+		var added int
+		added, err = r.ReadCloser.Read(buffer[count:])
+		count += added
+	}
+	return count, err
 }
 
 func (n *Node) getJSON(ctx context.Context, path string, reply any) error {
