@@ -64,6 +64,7 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 	for path, item := range description.Paths.Map() {
 		switch {
 		case path == "/v1/meta": // It is not JSON.
+		case strings.HasPrefix(path, "/v1/clone/"): // The store serves these, and the tests of the clone request them.
 		case path == "/v1/ledgers":
 			node.getJSON(path+"?at=1970-01-01", new(map[string]any))
 		case strings.HasPrefix(path, "/v1/contracts/"): // The chain has no contract.

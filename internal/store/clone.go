@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/source/clonesource"
@@ -24,7 +25,8 @@ import (
 const (
 	originClone = "clone"
 	// failedSourceDelay is how long a source that did not answer is asked last.
-	failedSourceDelay = 30 * time.Second
+	failedSourceDelay  = 30 * time.Second
+	maxObjectTransfers = 8 // of one segment
 )
 
 // cloneQueue holds the clone requests that wait or run, and the results that are not reported yet.
@@ -171,13 +173,7 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 		if ledgers.Last = min(ledgers.Last, request.Range.Last); ledgers.Count() == 0 {
 			break
 		}
-		objects, err := held.ListObjects()
-		for index := 0; index < len(objects) && err == nil; index++ {
-			if id := objects[index]; id.Checkpoint <= ledgers.Last && !segments.HoldsObject(id) {
-				err = installObject(s.ctx, segments, candidate.files, id)
-			}
-		}
-		if err != nil {
+		if err := installObjects(s.ctx, segments, candidate.files, held, ledgers); err != nil {
 			return err
 		}
 		if err := clonesource.PipeContent(
@@ -194,6 +190,22 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 		result.Segments, result.IsTransient = stored, false
 	}
 	return err
+}
+
+// installObjects stores the objects that held has for ledgers, all at once, since each hash takes one core.
+func installObjects(ctx context.Context, segments *segmentstore.Store, files clonesource.Files, held *clonesource.Segment, ledgers chain.Range) error {
+	objects, err := held.ListObjects()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxObjectTransfers)
+	for _, id := range objects {
+		if ledgers.Contains(id.Checkpoint) && !segments.HoldsObject(id) {
+			group.Go(func() error { return installObject(ctx, segments, files, id) })
+		}
+	}
+	return group.Wait()
 }
 
 // installObject continues an interrupted transfer of the same object.

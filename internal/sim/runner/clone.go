@@ -42,7 +42,7 @@ type cloneSource struct {
 	settings config.Clone
 	stop     func()
 
-	transferMutex sync.Mutex // held for the delay of a segment
+	transferMutex sync.Mutex // held while a segment passes the link
 	mutex         sync.Mutex
 	sentCount     int
 	isFired       []bool       // for each fault
@@ -173,17 +173,20 @@ func (s *cloneSource) newLink(address string) http.Handler {
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.StatusCode == http.StatusOK && response.Request.URL.Path == clonesource.SegmentsPath {
-			s.transferMutex.Lock()
-			if wait.Sleep(response.Request.Context(), time.Duration(s.SegmentDelayMilliseconds)*time.Millisecond) && !s.isCut() {
-				s.countSegment()
-			}
-			s.transferMutex.Unlock()
+			wait.Sleep(response.Request.Context(), time.Duration(s.SegmentDelayMilliseconds)*time.Millisecond)
+			s.countSegment()
 		}
-		for s.isCut() && wait.Sleep(response.Request.Context(), 10*time.Millisecond) {
-		}
-		return response.Request.Context().Err()
+		return nil
 	}
-	return proxy
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == clonesource.SegmentsPath {
+			s.transferMutex.Lock()
+			defer s.transferMutex.Unlock()
+		}
+		for s.isCut() && wait.Sleep(request.Context(), 10*time.Millisecond) {
+		}
+		proxy.ServeHTTP(writer, request)
+	})
 }
 
 func (s *cloneSource) isCut() bool { return s.cutCount.Load() > 0 }

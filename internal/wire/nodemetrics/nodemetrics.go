@@ -62,7 +62,7 @@ func (s sink) addProgress(status *protocol.Status) {
 	for _, state := range []protocol.NodeState{protocol.StateStarting, protocol.StateSyncing, protocol.StateSynced, protocol.StateRepairing, protocol.StateHalted} {
 		s.withLabel("state", string(state)).addMetric("state", "1 for the state of the node.", convertBool(state == status.State))
 	}
-	errorCounts := map[protocol.Party]int{protocol.PartyMirror: 0, protocol.PartyLocalDisk: 0, protocol.PartyReplay: 0, protocol.PartyTrust: 0, protocol.PartyCluster: 0}
+	errorCounts := map[protocol.Party]int{protocol.PartyMirror: 0, protocol.PartyLocalDisk: 0, protocol.PartyReplay: 0, protocol.PartyTrust: 0, protocol.PartyCloneSource: 0, protocol.PartyCluster: 0}
 	for _, problem := range status.Errors {
 		errorCounts[problem.Party]++
 	}
