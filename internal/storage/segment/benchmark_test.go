@@ -5,6 +5,7 @@ import (
 	"io"
 	"testing"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
@@ -65,6 +66,27 @@ func BenchmarkSegment(b *testing.B) {
 				requireNoError(b, err)
 				_, _, err = ledgerview.FindTransaction(&ledger, source.NetworkID, hashes[sequence])
 				requireNoError(b, err)
+			}
+		})
+	}
+}
+
+// BenchmarkDerive derives the files of one checkpoint that a segment does not store.
+func BenchmarkDerive(b *testing.B) {
+	source := newReplayedChain(b, 127, 300)
+	reader := source.OpenSegment(b, source.GetRange())
+	state, err := archive.ParseState(source.Snapshots[127].State)
+	requireNoError(b, err)
+	for name, file := range map[string]archive.File{
+		"bucket":  {Category: archive.CategoryBucket, Bucket: state.Levels[2].Curr},
+		"results": {Category: archive.CategoryResults, Checkpoint: 127},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if derived, err := reader.OpenFile(file); err != nil || derived.Derived == nil {
+					b.Fatalf("%s is not derived; error %v", file.Path(), err)
+				}
 			}
 		})
 	}

@@ -62,7 +62,7 @@ func compressBlock(buffer, plain []byte) ([]byte, error) {
 	return minlz.Encode(buffer, plain, minlz.LevelFastest)
 }
 
-func decompressBlock(compressed []byte) ([]byte, error) {
+func decompressBlock(destination, compressed []byte) ([]byte, error) {
 	sizeBytes, err := minlz.DecodedLen(compressed)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,10 @@ func decompressBlock(compressed []byte) ([]byte, error) {
 	if sizeBytes > maxBlockBytes {
 		return nil, fmt.Errorf("block claims %d bytes, the limit is %d", sizeBytes, maxBlockBytes)
 	}
-	return minlz.Decode(nil, compressed)
+	if destination != nil && cap(destination) < sizeBytes {
+		destination = make([]byte, sizeBytes+sizeBytes/4) // The next blocks have similar sizes.
+	}
+	return minlz.Decode(destination[:cap(destination)], compressed)
 }
 
 // isInMeta reports whether parseRecord can restore the header and the

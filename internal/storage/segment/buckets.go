@@ -116,7 +116,8 @@ func deriveFromLedgers(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
 		key []byte
 		bucketlist.Change
 	}
-	var set bucketlist.ChangeSet
+	set := bucketlist.NewChangeSet()
+	defer set.Release()
 	var afterFees []keyedChange
 	var lastHeader []byte
 	visitor := ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
@@ -201,8 +202,9 @@ func checkLedgerBucket(row *fileRow, content []byte) error {
 
 // deriveBucket returns the proven bucket of a row of kindLedgerBucket, as a MinLZ stream.
 func (r *Reader) deriveBucket(row *fileRow) ([]byte, error) {
-	r.PrefetchLedgers(row.getLedgers(), maxBlockBytes)
-	content, err := deriveFromLedgers(r.ReadLedgers(row.getLedgers()))
+	arena := arenaPool.Get().(*blockArena)
+	defer arena.release()
+	content, err := deriveFromLedgers(arena.readLedgers(r, row.getLedgers(), false))
 	if err != nil {
 		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
 	}

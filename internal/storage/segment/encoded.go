@@ -58,6 +58,6 @@ func (e *EncodedLedgers) VisitLedgers(visit func(chain.Ledger, Summary) bool) er
 		if blockCount++; blockCount > len(e.Blocks) {
 			return nil, newCorruptionError("encoded ledgers have only %d blocks", len(e.Blocks))
 		}
-		return decodeBlock(e.Blocks[blockCount-1], part)
+		return decodeBlock(nil, e.Blocks[blockCount-1], part)
 	}, visit)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -101,11 +100,13 @@ func (r *Reader) OpenFile(file archive.File) (File, error) {
 func (r *Reader) deriveFile(file archive.File) ([]byte, error) {
 	var content bytes.Buffer
 	compressor := archive.NewCompressor(&content)
-	r.PrefetchLedgers(file.Checkpoint.CheckpointRange(), math.MaxInt64)
-	err := r.visitLedgers(file.Checkpoint.CheckpointRange(), func(ledger chain.Ledger, _ Summary) bool {
+	arena := arenaPool.Get().(*blockArena)
+	defer arena.release()
+	var err error
+	for ledger, readError := range arena.readLedgers(r, file.Checkpoint.CheckpointRange(), true) {
 		compressor.WriteRecord(archive.GetRecord(&ledger, file.Category))
-		return true
-	})
+		err = readError
+	}
 	_ = compressor.Close() // a bytes.Buffer does not fail
 	return content.Bytes(), err
 }

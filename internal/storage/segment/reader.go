@@ -159,7 +159,10 @@ func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte
 	return nil
 }
 
-func (r *Reader) readBlock(part extent) ([]byte, error) {
+func (r *Reader) readBlock(part extent) ([]byte, error) { return r.readBlockInto(nil, part) }
+
+// readBlockInto decompresses into destination if that has the capacity.
+func (r *Reader) readBlockInto(destination []byte, part extent) ([]byte, error) {
 	if err := r.checkExtent(part); err != nil {
 		return nil, err
 	}
@@ -169,11 +172,11 @@ func (r *Reader) readBlock(part extent) ([]byte, error) {
 	if _, err := r.pages.ReadAt(compressed, part.offset); err != nil {
 		return nil, err
 	}
-	return decodeBlock(compressed, part)
+	return decodeBlock(destination, compressed, part)
 }
 
-func decodeBlock(compressed []byte, part extent) ([]byte, error) {
-	block, err := decompressBlock(compressed)
+func decodeBlock(destination, compressed []byte, part extent) ([]byte, error) {
+	block, err := decompressBlock(destination, compressed)
 	if err != nil {
 		return nil, newCorruptionError("decompress block at offset %d: %w", part.offset, err)
 	}

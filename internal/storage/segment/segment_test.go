@@ -167,7 +167,7 @@ func TestLedgerAboveTheBlockLimitOfMinLZ(t *testing.T) {
 	plain := bytes.Repeat([]byte("ledger"), 2<<20)
 	compressed, err := segment.CompressBlock(nil, plain)
 	requireNoError(t, err)
-	if actual, err := segment.DecompressBlock(compressed); err != nil || !bytes.Equal(actual, plain) {
+	if actual, err := segment.DecompressBlock(nil, compressed); err != nil || !bytes.Equal(actual, plain) {
 		t.Fatalf("expected the %d bytes back, actual %d, error %v", len(plain), len(actual), err)
 	}
 }
