@@ -35,7 +35,7 @@ function createLink(label, parameters) {
  */
 function createLookupLink(key, isShortened = false) {
   const text = String(key);
-  return createLink(createCode(isShortened ? `${text.slice(0, 6)}…${text.slice(-6)}` : text), { q: text });
+  return createLink(isShortened ? createElement("code", "short", `${text.slice(0, 6)}…${text.slice(-6)}`) : createCode(text), { q: text });
 }
 
 /** @param {unknown} error */
