@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -33,7 +34,7 @@ func TestIdleConnectionsAreReplacedAtTheLimit(t *testing.T) {
 	}
 	defer response.Body.Close()
 	for index, socket := range idle[:idleCount-limit+1] {
-		if _, err := socket.Read(make([]byte, 1)); err != io.EOF {
+		if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Errorf("idle connection %d: expected EOF, actual %v", index, err)
 		}
 	}
