@@ -71,8 +71,7 @@ type MetaRequest struct {
 	IsUnproven bool
 	// Rejection, if not nil, is what was wrong with the copy that the source supplied before.
 	Rejection *InvalidMetaError
-	// Accept receives Ledger with canonical Transactions, Results and Meta that
-	// match its header, apart from the state. An error other than an
+	// Accept receives Ledger with well-formed Meta of any version. An error other than an
 	// *InvalidMetaError ends the request and is returned as it is.
 	Accept func(candidate *chain.Ledger) error
 }

@@ -29,7 +29,7 @@ func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 		if err != nil || stitched.Hash != input[index].Hash {
 			return
 		}
-		if fetched := input[index].Meta; fetched != nil && !bytes.Equal(fetched, stitched.Meta) {
+		if fetched, err := ledgermeta.Canonicalize(input[index].Meta); err == nil && !bytes.Equal(fetched.Meta, stitched.Meta) {
 			l.worker.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledger %d has other meta in a source than in the stitched copy, which is kept; no hash covers the difference", stitched.Sequence))
 		}
 		input[index] = stitched

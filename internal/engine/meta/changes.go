@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -61,9 +62,7 @@ type changeSet struct {
 	values  []byte // backing of the values that were read from live
 	// hotChanges is the batch of the hot archive.
 	hotChanges []bucketlist.Change
-	// isAmended is set once the meta differs from its encoding.
-	isAmended bool
-	batch     []bucketlist.Change
+	batch      []bucketlist.Change
 }
 
 // begin starts a ledger. It invalidates every slice that the previous ledger returned.
@@ -73,7 +72,7 @@ func (c *changeSet) begin(ledger chain.Sequence, version uint32) {
 	}
 	clear(c.indexes)
 	clear(c.entries)
-	c.ledger, c.version, c.isAmended = ledger, version, false
+	c.ledger, c.version = ledger, version
 	c.entries, c.values, c.hotChanges = c.entries[:0], c.values[:0], c.hotChanges[:0]
 }
 
@@ -93,7 +92,8 @@ func (c *changeSet) track(key, assumed []byte) (*trackedEntry, error) {
 		}
 		entry.existed = entry.value != nil
 		index, c.entries = len(c.entries), append(c.entries, entry)
-		c.indexes[string(key)] = index
+		// The key is not modified before begin clears the map, so it needs no copy.
+		c.indexes[unsafe.String(&key[0], len(key))] = index
 	}
 	return &c.entries[index], nil
 }
@@ -120,7 +120,7 @@ func (c *changeSet) applyMeta(parsed *ledgermeta.Ledger) error {
 			}
 		}
 		if amended != nil {
-			*list, c.isAmended = amended, true
+			*list = amended
 		}
 		return nil
 	})
@@ -149,7 +149,7 @@ func (c *changeSet) applyKeyChanges(changes []ledgermeta.Change, isGeneralized b
 		err = c.restore(entry, first.Entry)
 	case first.Type == xdr.LedgerEntryChangeTypeLedgerEntryState && len(changes) == 2 && isWrite:
 		if c.hasUnsetLedger(entry, first.Entry) {
-			first.Entry, c.isAmended = entry.value, true
+			first.Entry = entry.value
 		}
 		err = c.checkState(entry, first.Entry)
 	case first.Type == xdr.LedgerEntryChangeTypeLedgerEntryState && isSingle && !isGeneralized:

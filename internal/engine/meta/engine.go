@@ -29,8 +29,8 @@ type Options struct {
 	Warn func(warning error)
 }
 
-// Engine implements engine.Engine. An input ledger may have canonical Meta,
-// Transactions and Results, which are then tried before those of Options.Meta.
+// Engine implements engine.Engine. An input ledger may have well-formed Meta of
+// any version, which is then tried before that of Options.Meta.
 type Engine struct{ options Options }
 
 // New returns an engine.

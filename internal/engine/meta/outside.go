@@ -104,8 +104,11 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 // takeTrustedMeta returns a ledger whose meta is checked against everything but the state.
 func (s *session) takeTrustedMeta(ctx context.Context, anchored *chain.Ledger) (closed chain.Ledger, err error) {
 	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, OnlyTrusted: true, Accept: func(candidate *chain.Ledger) error {
-		closed = *candidate
-		closed.Method = chain.MethodTrustedMeta
+		closed, err = s.prover.parseMeta(candidate)
+		if err != nil {
+			return &engine.InvalidMetaError{Ledger: anchored.Sequence, Detail: err.Error()}
+		}
+		closed.Meta, closed.Method = s.prover.parsed.Encode(), chain.MethodTrustedMeta
 		return nil
 	}})
 	return closed, err

@@ -7,6 +7,7 @@
 package meta
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -56,9 +57,9 @@ func (p *Prover) GetSnapshot(passphrase string) (*chain.Snapshot, error) {
 	return p.state.getSnapshot(passphrase)
 }
 
-// Prove closes the next ledger, which ledgermeta.Canonicalize has returned. It sets
-// ledger.Method, and replaces ledger.Meta if a part of it that follows from the state is not canonical.
-// After an *engine.InvalidMetaError the state is unchanged, and another copy may be tried.
+// Prove closes the next ledger, which is anchored and has well-formed Meta of any version. It
+// replaces ledger with its canonical form. After an *engine.InvalidMetaError, ledger and
+// the state are unchanged, and another copy may be tried.
 func (p *Prover) Prove(ledger *chain.Ledger) error {
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
@@ -67,29 +68,38 @@ func (p *Prover) Prove(ledger *chain.Ledger) error {
 	if expected := p.state.live.Ledger() + 1; header.Sequence != expected {
 		return fmt.Errorf("prove ledger %d: expected ledger %d", header.Sequence, expected)
 	}
-	next, err := p.applyLedger(&header, ledger.Meta)
-	if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
+	var next state
+	closed, err := p.parseMeta(ledger)
+	if err == nil {
+		next, err = p.applyLedger(&header)
+	}
+	_, isDiskError := errors.AsType[*bucketlist.DiskError](err)
+	switch _, isMismatch := errors.AsType[*engine.InvalidMetaError](err); {
+	case isDiskError || isMismatch:
 		return err
-	}
-	if invalid, isMismatch := errors.AsType[*engine.InvalidMetaError](err); isMismatch {
-		return invalid
-	}
-	if err != nil {
+	case err != nil:
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
 	p.state.close()
-	p.state, p.repairs, ledger.Method = next, nil, chain.MethodProvenMeta
-	if p.changes.isAmended {
-		ledger.Meta = p.parsed.Encode()
-	}
+	p.state, p.repairs = next, nil
+	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
+	*ledger = closed
 	return nil
 }
 
-// applyLedger returns the state that has the hash in header.
-func (p *Prover) applyLedger(header *archive.Header, meta []byte) (state, error) {
-	if err := p.parsed.ParseValid(meta); err != nil {
-		return state{}, err
+// parseMeta sets p.parsed, and returns the records that it holds if they match anchored.
+func (p *Prover) parseMeta(anchored *chain.Ledger) (chain.Ledger, error) {
+	if err := p.parsed.ParseValid(anchored.Meta); err != nil {
+		return chain.Ledger{}, err
 	}
+	if !bytes.Equal(p.parsed.Header, anchored.Header) {
+		return chain.Ledger{}, errors.New("it has another header")
+	}
+	return p.parsed.Verify()
+}
+
+// applyLedger returns the state that has the hash in header.
+func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	if p.parsed.IsGeneralized != (p.state.version >= versionWithSoroban) {
 		return state{}, fmt.Errorf("the format of its transaction set is not that of protocol %d", p.state.version)
 	}
@@ -137,9 +147,7 @@ func (p *Prover) sealWithSizeWindow(header *archive.Header, samplePeriod uint32)
 		}
 	}
 	// No hash covers the recorded mean, but the proven window determines it.
-	if mean := window.computeMean(); mean != p.parsed.MeanStateSizeBytes {
-		p.parsed.MeanStateSizeBytes, p.changes.isAmended = mean, true
-	}
+	p.parsed.MeanStateSizeBytes = window.computeMean()
 	return next, err
 }
 

@@ -20,27 +20,25 @@ const (
 // origin is where a batch came from.
 type origin struct{ mirrorURL, path string }
 
-// batch is a batch whose records are not checked.
+// batch is a batch and its origin.
 type batch struct {
 	origin
 	sep54.Batch
 }
 
-// extractLedgers returns the canonical form of as many of the leading ledgers, which are anchored, as b holds. That is at least one.
+// extractLedgers returns as many of the leading ledgers, which are anchored, as b holds, each with its record as Meta. That is at least one.
 func (b *batch) extractLedgers(ledgers []chain.Ledger) ([]chain.Ledger, error) {
 	if !b.Ledgers.Contains(ledgers[0].Sequence) {
 		return nil, fmt.Errorf("the batch has ledgers %s, expected ledger %d", b.Ledgers, ledgers[0].Sequence)
 	}
 	records := b.Records[ledgers[0].Sequence-b.Ledgers.First:]
-	extracted := make([]chain.Ledger, min(len(ledgers), len(records)))
+	extracted := slices.Clone(ledgers[:min(len(ledgers), len(records))])
 	for index := range extracted {
-		ledger, err := ledgermeta.Canonicalize(records[index])
-		if expected := &ledgers[index]; err != nil {
-			return nil, fmt.Errorf("meta of ledger %d: %w", expected.Sequence, err)
-		} else if ledger.Hash != expected.Hash {
-			return nil, fmt.Errorf("header in the meta of ledger %d: %w: expected %s, actual %s", expected.Sequence, archive.ErrHashMismatch, expected.Hash, ledger.Hash)
+		ledger := &extracted[index]
+		if actual, _ := ledgermeta.GetLedgerHash(records[index]); actual != ledger.Hash { // The record is well-formed.
+			return nil, fmt.Errorf("header in the meta of ledger %d: %w: expected %s, actual %s", ledger.Sequence, archive.ErrHashMismatch, ledger.Hash, actual)
 		}
-		extracted[index] = ledger
+		ledger.Meta = records[index]
 	}
 	return extracted, nil
 }

@@ -134,9 +134,9 @@ func (s *Source) HasSources() (hasAny, hasTrusted bool) {
 	return hasAny, hasTrusted
 }
 
-// GetMeta sets canonical Transactions, Results and Meta in ledgers, consecutive
-// anchored ledgers of one checkpoint. They match the header, apart from the
-// state, which the engine checks. The error is a *mirror.NoGoodCopyError, or the cause of ctx.
+// GetMeta sets Meta in ledgers, consecutive anchored ledgers of one checkpoint. It is
+// well-formed and states the anchored hash; the engine checks the rest.
+// The error is a *mirror.NoGoodCopyError, or the cause of ctx.
 func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	if ledgers[0].Sequence < sep54.FirstLedger {
 		ledgers = ledgers[1:]

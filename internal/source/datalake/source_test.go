@@ -94,7 +94,7 @@ func fetchAll(t *testing.T, source *datalake.Source) error {
 	actual := slices.Clone(getLedgers())
 	var group errgroup.Group
 	for index := range actual {
-		actual[index].Transactions, actual[index].Results, actual[index].Meta = nil, nil, nil
+		actual[index].Meta = nil
 	}
 	for last := chain.Sequence(63); last <= lastLedger; last += chain.CheckpointLedgers {
 		group.Go(func() error { return source.GetMeta(t.Context(), actual[last.CheckpointRange().First-1:last]) })
@@ -103,7 +103,7 @@ func fetchAll(t *testing.T, source *datalake.Source) error {
 		return err
 	}
 	for _, expected := range getLedgers()[1:] {
-		if ledger := &actual[expected.Sequence-1]; !bytes.Equal(ledger.Meta, expected.Meta) || !bytes.Equal(ledger.Results, expected.Results) || !bytes.Equal(ledger.Transactions, expected.Transactions) {
+		if ledger := &actual[expected.Sequence-1]; !bytes.Equal(ledger.Meta, expected.Meta) {
 			t.Fatalf("ledger %d differs from that of execution", expected.Sequence)
 		}
 	}
@@ -137,9 +137,9 @@ func TestLakeWithoutPartitionDirectoriesIsRead(t *testing.T) {
 	source := datalake.NewSource("")
 	defer source.Close()
 	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: filepath.Join(testutil.GetReferenceDirectory(t), "data-lake")}}}))
-	expected := laketest.ReadChains(t, "data-lake/*998*")[0].Ledgers[0]
-	actual := []chain.Ledger{{Sequence: 998, Hash: expected.Hash}}
-	if requireNoError(t, source.GetMeta(t.Context(), actual)); !bytes.Equal(actual[0].Meta, expected.Meta) {
+	expected := laketest.ReadChains(t, "data-lake/*998*")[0]
+	actual := []chain.Ledger{{Sequence: 998, Hash: expected.Ledgers[0].Hash}}
+	if requireNoError(t, source.GetMeta(t.Context(), actual)); !bytes.Equal(actual[0].Meta, expected.RecordedMeta[0]) {
 		t.Fatal("the meta differs from that of the file")
 	}
 }

@@ -26,15 +26,16 @@ const (
 var (
 	encoder, _ = zstd.NewWriter(nil) // The default options are valid.
 	decoders   = sync.Pool{New: func() any {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(128<<20))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(128<<20))
 		return decoder
 	}}
+	inputs = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 // Batch is a LedgerCloseMetaBatch.
 type Batch struct {
 	Ledgers chain.Range
-	// Records holds the LedgerCloseMeta of each ledger. They are not validated.
+	// Records holds the LedgerCloseMeta of each ledger. Each is well-formed XDR.
 	Records   [][]byte
 	SizeBytes int
 }
@@ -67,46 +68,51 @@ func DecodeBatch(content io.Reader, ledgers chain.Range) ([][]byte, error) {
 
 // ReadBatch reads a batch, compressed or not, whose size is that of at most ledgerCount ledgers.
 func ReadBatch(content io.Reader, ledgerCount int) (Batch, error) {
-	maxBytes := min(int64(ledgerCount)*archive.MaxRecordBytes, MaxBatchBytes)
-	data, err := readLimited(content, 0, maxBytes)
-	if err == nil && IsCompressed(data) {
-		data, err = decompress(data, maxBytes)
-	}
-	if err != nil {
+	maxBytes := int(min(int64(ledgerCount)*archive.MaxRecordBytes, MaxBatchBytes))
+	input := inputs.Get().(*bytes.Buffer)
+	defer inputs.Put(input)
+	input.Reset()
+	if _, err := input.ReadFrom(io.LimitReader(content, int64(maxBytes)+1)); err != nil {
 		return Batch{}, err
+	}
+	switch {
+	case input.Len() > maxBytes:
+		return Batch{}, newSizeError(maxBytes)
+	case !IsCompressed(input.Bytes()):
+		return SplitBatch(bytes.Clone(input.Bytes()))
+	}
+	data, err := decompress(input.Bytes(), maxBytes)
+	if err != nil {
+		return Batch{}, fmt.Errorf("decompress the batch: %w", err)
 	}
 	return SplitBatch(data)
 }
 
-func decompress(compressed []byte, maxBytes int64) ([]byte, error) {
-	const typicalRatio, maxInitialBytes = 8, 64 << 20
-	expectedBytes := typicalRatio * len(compressed)
-	var header zstd.Header
-	if header.Decode(compressed) == nil && header.HasFCS {
-		expectedBytes = int(min(header.FrameContentSize, maxInitialBytes))
-	}
-	decoder := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
-	err := decoder.Reset(bytes.NewReader(compressed))
-	var data []byte
-	if err == nil {
-		data, err = readLimited(decoder, min(expectedBytes, maxInitialBytes), maxBytes)
-	}
-	if err = errors.Join(err, decoder.Reset(nil)); err != nil {
-		return nil, fmt.Errorf("decompress the batch: %w", err)
-	}
-	return data, nil
+func newSizeError(maxBytes int) error {
+	return fmt.Errorf("%w: the batch has more than %d bytes", archive.ErrLimitExceeded, maxBytes)
 }
 
-func readLimited(content io.Reader, expectedBytes int, maxBytes int64) ([]byte, error) {
-	buffer := bytes.NewBuffer(make([]byte, 0, expectedBytes+bytes.MinRead))
-	if _, err := buffer.ReadFrom(io.LimitReader(content, maxBytes+1)); err != nil {
-		return nil, err
+// decompress decodes a frame that states its size in place, which saves a copy, and anything else as a stream.
+func decompress(compressed []byte, maxBytes int) ([]byte, error) {
+	const typicalRatio, maxStatedRatio = 8, 1000
+	const slackBytes = 64 // lets the decoder copy whole words
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	var header zstd.Header
+	if header.Decode(compressed) == nil && header.HasFCS && header.FrameContentSize <= uint64(min(maxStatedRatio*len(compressed), maxBytes)) {
+		if data, err := decoder.DecodeAll(compressed, make([]byte, 0, header.FrameContentSize+slackBytes)); err == nil {
+			return data, nil
+		}
 	}
-	if int64(buffer.Len()) > maxBytes {
-		return nil, fmt.Errorf("%w: the batch has more than %d bytes", archive.ErrLimitExceeded, maxBytes)
+	output := bytes.NewBuffer(make([]byte, 0, min(typicalRatio*len(compressed), maxBytes)))
+	err := decoder.Reset(bytes.NewReader(compressed))
+	if err == nil {
+		_, err = output.ReadFrom(io.LimitReader(decoder, int64(maxBytes)+1))
 	}
-	return buffer.Bytes(), nil
+	if err = errors.Join(err, decoder.Reset(nil)); err == nil && output.Len() > maxBytes {
+		err = newSizeError(maxBytes)
+	}
+	return output.Bytes(), err
 }
 
 // SplitBatch parses an uncompressed batch. The records alias data.
@@ -120,14 +126,16 @@ func SplitBatch(data []byte) (Batch, error) {
 	if count != batch.Ledgers.Count() || count == 0 {
 		return Batch{}, fmt.Errorf("the content is not a LedgerCloseMetaBatch: it states ledgers %s and %d elements", batch.Ledgers, count)
 	}
-	// The last element is the remainder, so that a batch of one ledger is not traversed.
-	for range count - 1 {
-		record, err := xdr.LedgerCloseMetaView(rest).Raw()
-		if err != nil {
-			return Batch{}, fmt.Errorf("parse element %d of the batch of ledgers %s: %w", len(batch.Records), batch.Ledgers, err)
+	for index := range count {
+		// One pass validates an element and, through the error for the bytes after it, measures it.
+		sizeBytes, err := len(rest), xdr.ValidateExact(xdr.LedgerCloseMetaView(rest))
+		if failure, isViewError := errors.AsType[*xdr.ViewError](err); isViewError && failure.Kind == xdr.ViewErrTrailingBytes && index < count-1 {
+			sizeBytes, err = int(failure.Offset), nil
 		}
-		batch.Records, rest = append(batch.Records, record), rest[len(record):]
+		if err != nil {
+			return Batch{}, fmt.Errorf("parse element %d of the batch of ledgers %s: %w", index, batch.Ledgers, err)
+		}
+		batch.Records, rest = append(batch.Records, rest[:sizeBytes:sizeBytes]), rest[sizeBytes:]
 	}
-	batch.Records = append(batch.Records, rest)
 	return batch, nil
 }
