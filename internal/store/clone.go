@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -180,7 +181,9 @@ func (s *server) installClone(segments *segmentstore.Store, request *protocol.Cl
 			func(output io.Writer) error {
 				return held.CopyWithProvenance(output, segments.GetIdentity().Engine, held.GetProvenance(request, candidate.Name))
 			},
-			func(content io.Reader) error { return s.putSegment(segments, originClone, content, held.File.Size()) },
+			func(content io.Reader) error {
+				return s.putSegment(segments, originClone, io.MultiReader(bytes.NewReader(held.UploadPrefix), content), held.File.Size())
+			},
 		); err != nil {
 			return err
 		}

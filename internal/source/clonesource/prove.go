@@ -54,7 +54,14 @@ func (s Segments) prove(ctx context.Context, identity protocol.Identity, request
 			return newWrongDataError("segment %s has no meta", held.GetRange())
 		}
 	}
-	return s.CheckContent(ctx, identity.Passphrase)
+	return s.checkChain(identity.Passphrase, func(held *Segment) error {
+		last := held.GetRange().Last
+		prefix, err := held.CheckForUpload(ctx, last <= getLastDigestLedger(request))
+		if last <= request.Range.Last {
+			held.UploadPrefix = prefix
+		}
+		return err
+	})
 }
 
 // ListAnchors returns the hashes of the ledger before proven ledgers and of their checkpoints.

@@ -30,8 +30,10 @@ var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 type Segment struct {
 	*segment.Reader
 	// File is its stored bytes. Use only ReadAt and Size.
-	File    *io.SectionReader
-	release func()
+	File *io.SectionReader
+	// UploadPrefix is set by FetchProven, unless the segment extends beyond the request.
+	UploadPrefix []byte
+	release      func()
 }
 
 // GetRange returns the ledgers of s.
@@ -129,12 +131,16 @@ func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, tempor
 // CheckContent recomputes every hash within the segments, which start a
 // checkpoint, and checks that each continues the one before.
 func (s Segments) CheckContent(ctx context.Context, passphrase string) error {
+	return s.checkChain(passphrase, func(held *Segment) error { return held.CheckContent(ctx) })
+}
+
+func (s Segments) checkChain(passphrase string, checkSegment func(*Segment) error) error {
 	for index, held := range s {
 		receipt := &held.Info().Receipt
 		if held.Info().NetworkID != archive.ComputeNetworkID(passphrase) {
 			return newWrongDataError("segment %s is of another network", receipt.Range)
 		}
-		if err := held.CheckContent(ctx); err != nil {
+		if err := checkSegment(held); err != nil {
 			return classifyError(err)
 		}
 		if index == 0 {

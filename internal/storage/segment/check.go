@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 )
 
 // CheckContent rereads the whole segment and recomputes what it states: page
@@ -21,7 +22,21 @@ import (
 // earlier buckets is proven when it is derived. The caller compares the receipt with its
 // neighbors and with a trusted hash.
 func (r *Reader) CheckContent(ctx context.Context) error {
-	if err := r.checkContent(ctx); err != nil {
+	return r.runChecker(contentChecker{ctx: ctx})
+}
+
+// CheckForUpload is CheckContent, and builds in the same pass what Writer.GetUploadPrefix returns. If other
+// evidence proves the meta, skipsDerivations leaves the buckets that follow from it to be proven when they are served.
+func (r *Reader) CheckForUpload(ctx context.Context, skipsDerivations bool) (uploadPrefix []byte, err error) {
+	indexer := index.NewBuilder(r.info.NetworkID)
+	if err := r.runChecker(contentChecker{ctx: ctx, indexer: indexer, skipsDerivations: skipsDerivations}); err != nil {
+		return nil, err
+	}
+	return buildUploadPrefix(indexer)
+}
+
+func (r *Reader) runChecker(c contentChecker) error {
+	if err := r.checkContent(c); err != nil {
 		return fmt.Errorf("check segment %s: %w", r.info.Receipt.Range, err)
 	}
 	return nil
@@ -32,6 +47,9 @@ type contentChecker struct {
 	ctx    context.Context
 	reader *Reader
 	files  []fileRow // those not checked yet
+	// indexer, if not nil, receives the ledgers and the buckets.
+	indexer          *index.Builder
+	skipsDerivations bool
 
 	receipt       chain.Receipt
 	runningDigest chain.Hash
@@ -40,7 +58,8 @@ type contentChecker struct {
 	state         *archive.State // of the previous checkpoint, if that ends in the segment
 }
 
-func (r *Reader) checkContent(ctx context.Context) error {
+func (r *Reader) checkContent(c contentChecker) error {
+	ctx := c.ctx
 	file := io.NewSectionReader(r.pages.file, 0, r.pages.fileBytes)
 	if _, _, err := CopyValidated(io.Discard, &contextReader{ctx: ctx, source: file}); err != nil {
 		return err
@@ -50,10 +69,8 @@ func (r *Reader) checkContent(ctx context.Context) error {
 		return err
 	}
 	expected := &r.info.Receipt
-	c := contentChecker{
-		ctx: ctx, reader: r, files: files, runningDigest: r.footer.PreviousDigest,
-		receipt: chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start},
-	}
+	c.reader, c.files, c.runningDigest = r, files, r.footer.PreviousDigest
+	c.receipt = chain.Receipt{Range: expected.Range, Start: expected.Start, End: expected.Start}
 	var checkErr error
 	err = r.visitLedgers(expected.Range, func(ledger chain.Ledger, summary Summary) bool {
 		if checkErr = c.checkLedger(&ledger, summary); checkErr != nil {
@@ -98,7 +115,14 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	if ledger.Meta == nil && c.reader.info.Capabilities.Has(chain.CapabilityMeta) {
 		return errors.New("meta is absent although the segment states that it has meta")
 	}
-	c.spans.addLedger(ledger, ledger.Meta != nil)
+	if !c.skipsDerivations {
+		c.spans.addLedger(ledger, ledger.Meta != nil)
+	}
+	if c.indexer != nil {
+		if err := c.indexer.AddLedger(ledger); err != nil {
+			return err
+		}
+	}
 	c.version = header.Version
 	c.runningDigest = chain.ComputeRunningDigest(c.runningDigest, ledger)
 	if actual := (Summary{RunningDigest: c.runningDigest, CloseTime: header.CloseTime}); actual != stored {
@@ -133,7 +157,9 @@ func (c *contentChecker) checkFiles(last *chain.Ledger) error {
 	var buckets []chain.Hash
 	for i := int(kindHeaders); i < len(files); i++ {
 		if files[i].kind >= kindBucket {
-			buckets = append(buckets, files[i].hash)
+			if buckets = append(buckets, files[i].hash); c.indexer != nil {
+				c.indexer.AddBucket(files[i].hash, last.Sequence)
+			}
 		}
 		if files[i].isDerived() || files[i].kind > kindBucket {
 			continue
@@ -171,6 +197,9 @@ func (c *contentChecker) checkDerivation(row *fileRow) error {
 	const minProtocolWithoutShadows = 12
 	switch row.kind {
 	case kindLedgerBucket:
+		if c.skipsDerivations {
+			return nil
+		}
 		source := c.spans.findSpan(c.state, row.hash)
 		if source.ledgers != row.getLedgers() {
 			return newCorruptionError("%s is derived from ledgers %s, expected %s", row.getFile().Path(), row.getLedgers(), source.ledgers)

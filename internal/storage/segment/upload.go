@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"io"
+
+	"ledgersync/internal/storage/index"
 )
 
 // An upload is a segment file, optionally after its index run, which saves the store the
@@ -16,11 +18,16 @@ const (
 
 // GetUploadPrefix returns what precedes the segment file in an upload. It may be called after Finish.
 func (w *Writer) GetUploadPrefix() ([]byte, error) {
-	prefix := bytes.NewBuffer(byteOrder.AppendUint32([]byte(uploadMagic), 0))
 	indexer := w.indexer
 	if w.indexer = nil; indexer == nil || !errors.Is(w.err, errFinished) {
 		return nil, errors.New("the upload prefix is available once, after Finish")
 	}
+	return buildUploadPrefix(indexer)
+}
+
+// buildUploadPrefix returns nil for a run that is too large, which the store then builds.
+func buildUploadPrefix(indexer *index.Builder) ([]byte, error) {
+	prefix := bytes.NewBuffer(byteOrder.AppendUint32([]byte(uploadMagic), 0))
 	if err := indexer.Finish(prefix); err != nil || prefix.Len() > maxUploadRunBytes {
 		return nil, err
 	}
