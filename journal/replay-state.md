@@ -16,8 +16,7 @@ Entries stay in XDR, and accessors edit them in place.
   therefore records the entry, and no values are compared.
 - The cache is a chained hash table of fixed-size entries with the key and value inline, recycled by clock eviction between
   ledgers. A miss allocates nothing once the cache is full. Absent entries are cached too.
-- An entry is validated once, when it is loaded. Sponsorship and pool shares are refused there, so no operation has to
-  consider them. Liabilities were first to be refused too, but honoring them took ten lines.
+- An entry is validated once, when it is loaded.
 
 ## Measured
 
@@ -45,8 +44,7 @@ each step and keeps the steps in order, as stellar-core's real output does. The 
 
 ## Old protocols
 
-Before protocol 10, stellar-core has defects that history depends on, such as a stale copy of the source account. They
-are not reproduced. The engine accepts only the kinds of transaction that recorded chains contain at protocols 0 and 1 and
-refuses the rest. The first list lacked ChangeTrust; a Horizon chain uses it at protocol 0.
+The first version refused sponsorship, pool shares and the defects of protocols before 10.
+[classic-replay.md](classic-replay.md) describes how they are reproduced now.
 
 Comparing the envelope parser with the SDK on every truncation of three envelopes found a panic on empty input.

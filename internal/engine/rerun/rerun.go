@@ -276,5 +276,13 @@ func (r *chainRun) recloseLedger(l *ledger, developmentOrder map[chain.Hash]int)
 			r.addMismatch(l, t, difference)
 		}
 	}
+	// A ledger object records no changes for its upgrades.
+	for index := 0; l.meta != nil && index < min(len(l.meta.Upgrades), len(computed.Upgrades)); index++ {
+		if expected := l.meta.Upgrades[index].Changes; len(expected) > 0 {
+			if difference := (comparer{}).compareChanges(fmt.Sprintf("upgrade %d", index), expected, computed.Upgrades[index].Changes); difference != "" {
+				r.addMismatch(l, nil, difference)
+			}
+		}
+	}
 	return nil
 }
