@@ -52,6 +52,8 @@ for _ in $(seq "$rounds"); do
   echo "  source cpu: $(($(get_source_cpu_ticks) - ticks))0 ms; mirror: $(awk '/^file:/ {print $2, $3}' "$work/output")"
   rm -rf "$work/clone"
 done
+measure "clone without a content digest" "$ledgersync" sync --data "$work/clone" --clone-from "$url" "${common[@]}" --exit-when-synced
+rm -rf "$work/clone"
 measure backup "$ledgersync" backup --node "$url" --output "$work/backup"
 measure verify "$ledgersync" verify --backup "$work/backup"
 measure restore "$ledgersync" sync --data "$work/clone" --clone-from "$work/backup" --content-digest "$digest" "${common[@]}" --exit-when-synced

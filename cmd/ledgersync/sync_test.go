@@ -21,9 +21,11 @@ const endpointMarker = "Query endpoint: "
 
 func startSync(t *testing.T, directory string, source *generatortest.Chain, arguments ...string) *commandProcess {
 	t.Helper()
-	return startCommand(t, slices.Concat([]string{
-		"sync", "--data", directory, "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--listen", "127.0.0.1:0", "--workers", "2",
-	}, arguments)...)
+	defaults := []string{"--mirror", source.ArchiveDirectory}
+	if !slices.Contains(arguments, "--trusted-hashes") {
+		defaults = append(defaults, "--trusted-hashes", source.TrustedHashesPath)
+	}
+	return startCommand(t, listSyncArguments(directory, append(defaults, arguments...))...)
 }
 
 // describeTree lists every entry under directory with its size and modification time.
