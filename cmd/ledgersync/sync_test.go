@@ -56,7 +56,7 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	startSync(t, directory, source, "--network-passphrase", "other").requireExit(t, exitFailure, "another chain")
 	startSync(t, directory, source, "--engine", "none").requireExit(t, exitFailure, `engine is "replay"`)
 	startSync(t, directory, source, "--segment-ledgers", "64").requireExit(t, exitFailure, "segment size is 256")
-	startSync(t, directory, source, "--stores", "1").requireExit(t, exitFailure, "store-1 holds part of the node")
+	startSync(t, directory, source, "--stores", "1", "--replicas", "1").requireExit(t, exitFailure, "store-1 holds part of the node")
 	if after := describeTree(t, directory); after != before {
 		t.Fatalf("a refused sync modified the directory: expected\n%s\nactual\n%s", before, after)
 	}
