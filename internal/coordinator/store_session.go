@@ -143,6 +143,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	set.problems.addEnded(s.problems, report.Problems)
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
+	store.isDiskBlocked = report.DiskBlocked
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
 }

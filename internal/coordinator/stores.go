@@ -46,8 +46,9 @@ type storeSet struct {
 
 type member struct {
 	*inventory.Store
-	absentSince time.Time
-	build       string
+	absentSince   time.Time
+	build         string
+	isDiskBlocked bool
 }
 
 func newStoreSet(h *hub, machine *recovery.Machine, p *prefix) *storeSet {
@@ -182,7 +183,8 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
 		list = append(list, protocol.StoreStatus{
-			Name: name, Address: store.Address, Version: store.build, Connected: s.sessions[name] != nil, Draining: store.Draining, DiskFull: store.DiskFull,
+			Name: name, Address: store.Address, Version: store.build, Connected: s.sessions[name] != nil, Draining: store.Draining,
+			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
 		if s.sessions[name] == nil {

@@ -109,7 +109,7 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 		t.Fatalf("expected a blocked disk, actual %v", err)
 	}
 	s.waitForDiskProblem("the disk of /store does not respond")
-	if view := s.getView(); !view.lastReport.DiskFull || view.record.Epoch != 1 {
+	if view := s.getView(); !view.lastReport.DiskFull || !view.lastReport.DiskBlocked || view.record.Epoch != 1 {
 		t.Errorf("expected an unwritable store without an acknowledgement, actual %+v", view.lastReport)
 	}
 	requireLedger(t, s, source, 100)

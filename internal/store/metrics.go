@@ -75,7 +75,7 @@ func registerMetrics(s *server) (*metrics, error) {
 			return float64(segments.GetSpace().FreeBytes)
 		}),
 		newGauge("disk_full", "1 while the store refuses uploads for lack of space.", func(segments *segmentstore.Store) float64 {
-			if segments.GetSpace().FullError != nil {
+			if errors.Is(segments.GetSpace().FullError, storeclient.ErrDiskFull) {
 				return 1
 			}
 			return 0

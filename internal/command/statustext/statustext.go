@@ -195,6 +195,8 @@ func (t table) addStores(stores []protocol.StoreStatus) {
 			condition = "waiting to join"
 		case store.Draining:
 			condition = "draining"
+		case store.DiskBlocked:
+			condition = "disk blocked"
 		case store.DiskFull:
 			condition = "disk full"
 		}

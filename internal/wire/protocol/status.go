@@ -147,6 +147,7 @@ type StoreStatus struct {
 	Waiting     bool   `json:"waiting,omitempty"` // not a member: it joins once a store is drained
 	Draining    bool   `json:"draining"`
 	DiskFull    bool   `json:"disk_full"`
+	DiskBlocked bool   `json:"disk_blocked,omitempty"` // a write or sync does not return
 	Segments    int    `json:"segments"`
 	StoredBytes uint64 `json:"stored_bytes"`
 	FreeBytes   uint64 `json:"free_bytes"`

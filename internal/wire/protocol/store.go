@@ -50,6 +50,7 @@ type StoreReport struct {
 	FreeBytes   uint64
 	StoredBytes uint64
 	DiskFull    bool          // the store refuses uploads
+	DiskBlocked bool          // it does so because the disk does not respond
 	Mirrors     []MirrorStats // of read-through fetches; sent when changed
 	Problems    []Problem     // errors that persist or are recent
 	// Conflicts reports uploads that were refused because the store holds

@@ -8,7 +8,7 @@
  * @typedef {{url: string, requests: number, bytes_fetched: number, bytes_per_second: number, transient_errors: number,
  *   rejected_count: number, rejected_files: {path: string, reason: string}[] | null, last_error?: string,
  *   max_concurrency?: number, max_mbit_s?: number, failing_since?: string}} MirrorStatus
- * @typedef {{name: string, address: string, version: string, waiting?: boolean, connected: boolean, draining: boolean, disk_full: boolean, segments: number,
+ * @typedef {{name: string, address: string, version: string, waiting?: boolean, connected: boolean, draining: boolean, disk_full: boolean, disk_blocked?: boolean, segments: number,
  *   stored_bytes: number, free_bytes: number}} StoreStatus
  * @typedef {{path: string, range: LedgerRange, mirrors: {url: string, kind: string, reason: string}[] | null}} FileFailure
  * @typedef {{cause: string, message: string, boundary: number, settled: boolean, file?: FileFailure}} Halt
