@@ -178,6 +178,9 @@ func TestRecordedChainsSyncAcrossProtocol20(t *testing.T) {
 			n.requireExportedLake(t, url, recordedLastLedger)
 			n.requireExportedLake(t, url, 179, "--ledgers-per-batch", "30", "--batches-per-partition", "2")
 
+			follower := startSyncFromMirror(t, n.archiveDirectory, "--network", url+"/rpc").waitForEndpoint(t, recordedLastLedger)
+			requireMethods(t, follower, fmt.Sprintf("executed 1..%d, proven_meta %d..%d", upgrade-1, upgrade, recordedLastLedger))
+
 			second := n.startSync(t, "--engine", "meta", "--meta-source", url+"/rpc").waitForEndpoint(t, recordedLastLedger)
 			requireMethods(t, second, fmt.Sprintf("proven_meta 1..%d", recordedLastLedger))
 			if expected, actual := downloadStatus(t, url).ContentDigest, downloadStatus(t, second).ContentDigest; actual != expected {
@@ -209,6 +212,19 @@ func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
 	if sources := downloadStatus(t, url).Mirrors; len(sources) != 2 || len(sources[1].RejectedFiles) != 1 || sources[1].RejectedFiles[0].Path != sep54.NewConfig("", 64, 1000).GetPath(ledger) {
 		t.Errorf("expected the object of ledger %d to be held against the lake, actual %+v", ledger, sources)
 	}
+}
+
+func TestCheckProbesMetaSources(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "standalone-protocol-22")
+	check := func(source string) *commandProcess {
+		return startCommand(t, "check", "--mirror", n.archiveDirectory, "--trusted-hash", formatAnchor(recordedLastLedger, n.Ledgers[len(n.Ledgers)-1].Hash),
+			"--network-passphrase", n.Passphrase, "--meta-source", source)
+	}
+	check(n.lakeDirectory).requireExit(t, exitSuccess, "is a SEP-54 data lake")
+	check(n.archiveDirectory).requireExit(t, exitFailure, "not a SEP-54 data lake")
+	check(laketest.WriteLake(t, "other", 1, nil)).requireExit(t, exitFailure, `network passphrase "other"`)
+	check(n.lakeDirectory+"#trusted=yes").requireExit(t, exitUsage, `option "trusted=yes" is invalid`)
 }
 
 func TestFirstStitchedCopyStaysWhenSourcesDiffer(t *testing.T) {

@@ -22,7 +22,7 @@ func newSimLakeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "lake --data DIR",
 		Short:   "Write the meta of a generated chain as a SEP-54 data lake",
-		Example: "  ledgersync sim lake --data chain && ledgersync sync --engine meta --meta-source chain/lake ...",
+		Example: "  ledgersync sim lake --data chain --ledgers-per-batch 64",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runSimLake(command, dataDirectory, cmp.Or(outputDirectory, lake.GetDirectory(dataDirectory)), ledgersPerBatch)

@@ -35,7 +35,7 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	if firstIncomplete := l.prefix.size.Range(len(l.prefix.stitcher.GetReceipts())); status.Watermark > firstIncomplete.Last {
 		audit.BoundariesThrough = firstIncomplete.First - 1
 	}
-	audit.Provenance = l.prefix.stitcher.ListProvenance(status.Watermark, math.MaxInt)
+	audit.Provenance = l.listProvenance(math.MaxInt)
 	if l.network != nil {
 		audit.Trust.NetworkURL = l.network.client.String()
 	}

@@ -3,9 +3,20 @@ package coordinator
 import (
 	"slices"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
+
+// listProvenance returns how the first reported ledgers were obtained, in at most limit elements.
+func (l *leader) listProvenance(limit int) []chain.Provenance {
+	defaultMethod := chain.MethodFiles
+	if engine.GetCapabilities(l.identity.Engine).Has(chain.CapabilityMeta) {
+		defaultMethod = chain.MethodExecuted
+	}
+	return l.prefix.stitcher.ListProvenance(l.reported.Ledger, limit, defaultMethod)
+}
 
 // mergeMetaSources returns stored with each of configured added, or replacing the source with its URL.
 func mergeMetaSources(stored, configured []protocol.MirrorConfig) []protocol.MirrorConfig {

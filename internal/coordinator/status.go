@@ -88,7 +88,7 @@ func (l *leader) buildStatus() *protocol.Status {
 		UnavailableRanges: l.prefix.listUnavailableRanges(l.reported.Ledger, protocol.MaxStatusRanges),
 		HeaderHash:        l.reported.Boundary.HeaderHash, StateHash: l.reported.Boundary.StateHash, ContentDigest: l.reported.ContentDigest,
 		Mirrors:    append(l.mirrorUse.listStatus(mirrors), l.mirrorUse.listMetaStatus(&l.nodeSettings)...),
-		Provenance: l.prefix.stitcher.ListProvenance(l.reported.Ledger, protocol.MaxStatusRanges),
+		Provenance: l.listProvenance(protocol.MaxStatusRanges),
 		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
 		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.machine.GetState().Record.Epoch,
 		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, l.options.Stores),

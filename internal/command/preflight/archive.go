@@ -107,7 +107,7 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 }
 
 func (o *Options) checkProtocols(ledgers []chain.Ledger, target chain.Sequence) error {
-	if !engine.ComputesState(o.Engine) || o.HasMetaSource {
+	if !engine.ComputesState(o.Engine) || len(o.MetaSources) > 0 {
 		return nil
 	}
 	for _, ledger := range ledgers {

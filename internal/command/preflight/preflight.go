@@ -53,8 +53,8 @@ type Options struct {
 	// Inform, if not nil, receives the result of each check that passes.
 	Inform func(message string)
 
-	// HasMetaSource is true if ledgers that the engine cannot execute are taken from meta.
-	HasMetaSource bool
+	// MetaSources supply the ledgers that the engine cannot execute.
+	MetaSources []protocol.MirrorConfig
 
 	checkpointsPerSample int  // of the disk estimate
 	isThorough           bool // no sync follows that would find the remaining problems
@@ -131,6 +131,9 @@ func startChecks(ctx context.Context, options Options, background *sync.WaitGrou
 		return fmt.Errorf("no --mirror is usable: %s", strings.Join(problems, "; "))
 	}
 	background.Go(func() { options.warnOfMirrors(failures, probes, pendingCount) })
+	for _, config := range options.MetaSources {
+		background.Go(func() { options.checkMetaSource(ctx, config) })
+	}
 	background.Go(func() { options.checkHistory(ctx, target) })
 	background.Go(func() { options.checkDiskSpace(ctx, target) })
 	return nil

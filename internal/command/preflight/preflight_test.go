@@ -84,7 +84,7 @@ func TestCheckProtocolsNamesAProtocolThatNothingCloses(t *testing.T) {
 	if err := (&Options{Engine: engine.NameReplay}).checkProtocols(ledgers, 7); err == nil || !strings.Contains(err.Error(), "ledger 7 uses protocol 22") {
 		t.Errorf("expected an error that names the protocol, actual %v", err)
 	}
-	for _, options := range []Options{{Engine: engine.NameNone}, {Engine: engine.NameReplay, HasMetaSource: true}} {
+	for _, options := range []Options{{Engine: engine.NameNone}, {Engine: engine.NameReplay, MetaSources: make([]protocol.MirrorConfig, 1)}} {
 		if err := options.checkProtocols(ledgers, 7); err != nil {
 			t.Errorf("%+v: %v", options, err)
 		}

@@ -1,19 +1,25 @@
 package stitcher
 
-import (
-	"slices"
-
-	"ledgersync/internal/stellar/chain"
-)
+import "ledgersync/internal/stellar/chain"
 
 // ListProvenance returns how the ledgers of the prefix up to last were obtained, in ascending order and at most limit elements.
-func (s *Stitcher) ListProvenance(last chain.Sequence, limit int) []chain.Provenance {
-	runs := slices.Clone(s.provenance[:min(len(s.provenance), limit)])
-	runs = slices.DeleteFunc(runs, func(run chain.Provenance) bool { return run.Range.First > last })
-	if count := len(runs); count > 0 {
-		runs[count-1].Range.Last = min(runs[count-1].Range.Last, last)
+// Receipts of format 1 have no provenance, and count as closed by defaultMethod.
+func (s *Stitcher) ListProvenance(last chain.Sequence, limit int, defaultMethod chain.Method) (runs []chain.Provenance) {
+	last, next := min(last, s.watermark.Ledger), chain.Sequence(1)
+	add := func(run chain.Provenance) {
+		if run.Range.Last = min(run.Range.Last, last); run.Range.Count() > 0 {
+			runs, next = chain.AppendProvenance(runs, run), run.Range.Last+1
+		}
 	}
-	return runs
+	for _, run := range s.provenance {
+		if len(runs) > limit {
+			return runs[:limit]
+		}
+		add(chain.Provenance{Range: chain.Range{First: next, Last: run.Range.First - 1}, Method: defaultMethod})
+		add(run)
+	}
+	add(chain.Provenance{Range: chain.Range{First: next, Last: last}, Method: defaultMethod})
+	return runs[:min(len(runs), limit)]
 }
 
 // extendProvenance adds the ledgers of joined above the watermark. The others keep the provenance of their first stitched copy.
