@@ -211,7 +211,8 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		}
 		index := testSize.Index(l.Replayed)
 		l.Uploaded, h.covered[index] = l.Replayed, max(h.covered[index], l.Replayed)
-		h.SetCoverage(index, h.covered[index], h.covered[index] == testSize.Range(index).Last)
+		aligned := testSize.Range(index)
+		h.SetCoverage(index, h.covered[index], h.covered[index] == aligned.Last && l.Range.First <= aligned.First)
 	}
 	for range max(1, w.ledgersPerStep/chain.Sequence(len(w.leases))) {
 		if l.Replayed >= last || h.needsTransientFile(l) {

@@ -143,7 +143,7 @@ func (d *Directory) openBucket(hash chain.Hash) (*bucket, error) {
 	}
 	if err != nil {
 		handle.Close()
-		if d.options.ReportDamage != nil {
+		if d.options.ReportDamage != nil && !errors.Is(err, errOtherVersion) {
 			d.options.ReportDamage(err)
 		}
 		return nil, nil

@@ -17,6 +17,9 @@ import (
 // fileMagic identifies the format, its version and the host's byte order.
 const fileMagic = 0x4c53_4255_434b_0003
 
+// errOtherVersion reports an intact file of another release, which is not damage.
+var errOtherVersion = errors.New("bucket file has another version")
+
 // fileFooter ends a bucket file. The file is a cache of one host, in its byte order:
 //
 //	0             content: the uncompressed bucket, ContentSize bytes
@@ -73,7 +76,11 @@ func (f *bucketFile) readFooter() error {
 	if _, err := binary.Decode(encoded, binary.NativeEndian, &footer); err != nil {
 		return f.discard(err)
 	}
-	if !bytes.Equal(footer.encode(), encoded) || footer.Magic != fileMagic || footer.Hash != f.footer.Hash ||
+	if bytes.Equal(footer.encode(), encoded) && footer.Magic != fileMagic {
+		f.directory.removeIfSameFile(f.getPath(), f.handle)
+		return errOtherVersion
+	}
+	if !bytes.Equal(footer.encode(), encoded) || footer.Hash != f.footer.Hash ||
 		footer.getFooterOffset()+footerSizeBytes != sizeBytes {
 		return f.discard(errors.New("invalid footer"))
 	}
