@@ -26,6 +26,7 @@ import (
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/s3test"
 )
 
 // recordedLastLedger gives three segments of 64 ledgers, so that chunks start from snapshots.
@@ -212,6 +213,15 @@ func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
 	if sources := downloadStatus(t, url).Mirrors; len(sources) != 2 || len(sources[1].RejectedFiles) != 1 || sources[1].RejectedFiles[0].Path != sep54.NewConfig("", 64, 1000).GetPath(ledger) {
 		t.Errorf("expected the object of ledger %d to be held against the lake, actual %+v", ledger, sources)
 	}
+}
+
+func TestLakeInS3IsWrittenAndRead(t *testing.T) {
+	server := s3test.Start(t)
+	server.SetEnvironment(t)
+	n, location := buildRecordedNetwork(t, "standalone-protocol-22"), server.GetURL(s3test.PrivateBucket, "lake")
+	url := n.startSync(t, "--meta-source", n.lakeDirectory).waitForEndpoint(t, recordedLastLedger)
+	startCommand(t, "export", "--node", url, "--format", "data-lake", "--output", location, "--ledgers-per-batch", "8").requireExit(t, exitSuccess, "24 objects written")
+	n.startSync(t, "--exit-when-synced", "--engine", "meta", "--meta-source", location+"#trusted=true").requireExit(t, exitSuccess, downloadStatus(t, url).ContentDigest.String())
 }
 
 func TestCheckProbesMetaSources(t *testing.T) {

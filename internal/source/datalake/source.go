@@ -242,6 +242,9 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			if err != nil {
 				return err
 			}
+			if last := decoded.Ledgers.Last; last < needed.First && sep54.AlignRange(needed.First, served.getBatchSize()).Contains(last) {
+				return mirror.NewMissingError(fmt.Sprintf("missing (the batch ends at ledger %d)", last)) // as the last one of a lake may
+			}
 			received := &batch{origin{name, path}, decoded}
 			contentErr, localErr := s.offerBatch(ctx, received, r)
 			if localErr != nil {

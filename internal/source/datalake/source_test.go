@@ -209,9 +209,11 @@ func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 	if requireNoError(t, fetchAll(t, source)); strings.Contains(source.GetStats()[0].URL, key) {
 		t.Errorf("the name %s shows the key", source.GetStats()[0].URL)
 	}
-	lagging := writeLake(t, 64, nil)
-	config := sep54.NewConfig("", 64, 1000)
-	requireNoError(t, os.Remove(filepath.Join(lagging, config.GetPath(lastLedger))))
+	var records [][]byte
+	for _, ledger := range getLedgers()[1:150] { // The last batch is short, and the next is absent.
+		records = append(records, ledger.Meta)
+	}
+	lagging := laketest.WriteLake(t, generator.GetPassphrase(parameters), 64, records)
 	source = openSource(t, []string{url}, lagging)
 	if requireNoError(t, fetchAll(t, source)); source.GetStats()[0].RejectedCount > 0 {
 		t.Errorf("the lagging lake is blamed: %+v", source.GetStats())

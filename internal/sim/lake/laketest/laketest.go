@@ -91,10 +91,25 @@ func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 	if genesis.Hash != c.Ledgers[0].PreviousHash {
 		t.Fatalf("%s does not start from the genesis of its passphrase", c.Path)
 	}
+	directory := t.TempDir()
+	for index, batch := range c.Extend(t, last) {
+		if index == 0 {
+			batch.Ledgers = append([]chain.Ledger{genesis}, batch.Ledgers...)
+		}
+		_, err := generator.WriteCheckpoint(directory, batch)
+		requireNoError(t, errors.Join(err, generator.WriteRootState(directory, batch.Snapshot.State)))
+	}
+	return directory
+}
+
+// Extend appends empty ledgers to c, which starts at ledger 2, until it ends at the
+// checkpoint ledger last. It returns the checkpoints, which are released when the test ends.
+func (c *Chain) Extend(t testing.TB, last chain.Sequence) (checkpoints []chain.Batch) {
+	t.Helper()
 	prover, err := meta.NewProver(c.Genesis.Version, c.Genesis.Entries)
 	requireNoError(t, err)
 	defer prover.Close()
-	directory, batch := t.TempDir(), chain.Batch{Ledgers: []chain.Ledger{genesis}}
+	var batch chain.Batch
 	for index := range int(last - 1) {
 		if index == len(c.Ledgers) {
 			c.appendEmptyLedger(t, prover)
@@ -103,13 +118,11 @@ func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 		batch.Ledgers = append(batch.Ledgers, c.Ledgers[index])
 		batch.Snapshot, err = prover.GetSnapshot(c.Passphrase)
 		if requireNoError(t, err); batch.Snapshot != nil {
-			_, err := generator.WriteCheckpoint(directory, batch)
-			requireNoError(t, errors.Join(err, generator.WriteRootState(directory, batch.Snapshot.State)))
-			batch.Snapshot.Release()
-			batch = chain.Batch{}
+			t.Cleanup(batch.Snapshot.Release)
+			checkpoints, batch = append(checkpoints, batch), chain.Batch{}
 		}
 	}
-	return directory
+	return checkpoints
 }
 
 // appendEmptyLedger appends a ledger from protocol 20. Its state hash is the one that prover computes for it.
