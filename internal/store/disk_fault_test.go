@@ -120,3 +120,17 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	})
 	requireNoError(t, s.upload(content))
 }
+
+func TestDamagedCopyIsDeletedOnceOtherStoresHaveAllReplicas(t *testing.T) {
+	t.Parallel()
+	source, ledgers := newChain(t, 1), segmentSize.Range(0)
+	_, stores := startReplicatedCluster(t, source)
+	flipBit(t, stores[0].options.FS, stores[0].listFiles("segments")[0], 100)
+	requireLedger(t, stores[0], source, 1)
+	time.Sleep(1500 * time.Millisecond) // longer than the interval of the rechecks
+	if paths := stores[0].listFiles("quarantine"); len(paths) != 1 {
+		t.Fatalf("with one of two replicas: expected a quarantined file, actual %v", paths)
+	}
+	stores[2].uploadRanges(source, ledgers)
+	testutil.WaitUntil(t, "the quarantine is empty", func() bool { return len(stores[0].listFiles("quarantine")) == 0 })
+}

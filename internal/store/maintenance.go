@@ -1,12 +1,10 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 )
 
@@ -71,11 +69,16 @@ func (s *server) flushState() {
 	}
 }
 
-// isReplaced reports whether other stores have just verified a copy of ledgers, and none of them has a damaged one.
+// isReplaced reports whether other stores have just verified all replicas of ledgers.
 func (s *server) isReplaced(ledgers chain.Range) bool {
-	checks := s.reader.CheckSegments(s.ctx, ledgers).Segments
-	return !slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Receipt == nil }) &&
-		slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Range.Covers(ledgers) })
+	holders := map[string]bool{}
+	for _, check := range s.reader.CheckSegments(s.ctx, ledgers).Segments {
+		if check.Receipt != nil && check.Range.Covers(ledgers) {
+			holders[check.Store] = true
+		}
+	}
+	replicaCount := int(s.replicaCount.Load())
+	return replicaCount > 0 && len(holders) >= replicaCount
 }
 
 // bucketIdleTimeout evicts a cached bucket. By then segments usually have it.

@@ -46,6 +46,7 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 		}
 	}
 	if command.Settings != nil {
+		s.replicaCount.Store(int32(command.Settings.Replicas))
 		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
 			return err
 		}

@@ -112,6 +112,7 @@ type server struct {
 	peers        peerTable
 	problems     problemList
 	problemCount atomic.Uint64
+	replicaCount atomic.Int32 // 0 until the first settings
 	copies       copyQueue
 	clones       *cloneQueue
 	cloneHandler http.Handler

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
 	"testing"
 
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil"
 )
 
 // countBuckets returns the number of buckets of the segment of ledgers by their storage.
@@ -111,5 +115,37 @@ func TestDamagedObjectIsDetected(t *testing.T) {
 		if _, err := segment.OpenObject(id, bytes.NewReader(object), 8*segment.PageBytes); !errors.Is(err, segment.ErrCorrupt) {
 			t.Errorf("open a truncated object: expected ErrCorrupt, actual %v", err)
 		}
+	}
+}
+
+func TestMergesOfRealArchivesFollowFromThePreviousState(t *testing.T) {
+	mergeCount := 0
+	for _, reference := range testutil.ListReferenceArchives(t) {
+		source, contents := segmenttest.LoadChain(t, reference), map[chain.Hash][]byte{}
+		var previous *archive.State
+		for _, checkpoint := range slices.Sorted(maps.Keys(source.Snapshots)) {
+			state, err := archive.ParseState(source.Snapshots[checkpoint].State)
+			requireNoError(t, err)
+			for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
+				contents[bucket.Hash()] = bucket.(segmenttest.Bucket)
+				level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })
+				if previous == nil || !segment.IsMergeOfPrevious(state, level) || !bucketlist.HasNoShadows(contents[bucket.Hash()]) {
+					continue
+				}
+				var inputs []io.Reader
+				for _, hash := range (&segment.BucketInfo{Checkpoint: checkpoint, Level: level}).ListMergeInputs(previous) {
+					inputs = append(inputs, bytes.NewReader(contents[hash]))
+				}
+				var merged bytes.Buffer
+				if err := bucketlist.MergeStreams(&merged, inputs); err != nil || !bytes.Equal(merged.Bytes(), contents[bucket.Hash()]) {
+					t.Errorf("%s: the merge into level %d at checkpoint %d differs; error %v", reference.Name, level, checkpoint, err)
+				}
+				mergeCount++
+			}
+			previous = state
+		}
+	}
+	if t.Logf("%d merges", mergeCount); mergeCount == 0 {
+		t.Error("the archives have no merge without shadows")
 	}
 }

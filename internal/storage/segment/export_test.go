@@ -23,9 +23,10 @@ func RewriteChecksums(file []byte) {
 
 // Functions under test.
 var (
-	IsInMeta        = isInMeta
-	CompressBlock   = compressBlock
-	DecompressBlock = decompressBlock
+	IsMergeOfPrevious = isMergeOfPrevious
+	IsInMeta          = isInMeta
+	CompressBlock     = compressBlock
+	DecompressBlock   = decompressBlock
 )
 
 // SetMaxDeferredBytes changes the limit until the end of a test that is not parallel.

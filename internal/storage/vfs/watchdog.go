@@ -13,6 +13,7 @@ const (
 	busyTimeoutFactor = 4
 	// slowDiskDuration is how long a raised timeout lasts after the last slow operation.
 	slowDiskDuration = time.Minute
+	maxDoublingCount = 10
 	// cleanupTimeout bounds a removal on a disk that is known to be blocked.
 	cleanupTimeout = 100 * time.Millisecond
 )
@@ -23,19 +24,19 @@ var ErrBlocked = errors.New("disk is blocked")
 // Watchdog is an FS whose modifications fail with ErrBlocked instead of waiting for a
 // disk that does not respond. Such an operation has an unknown outcome. Until it returns,
 // later ones fail at once, so none is reordered with it. If it does return, the disk is
-// only slow, and the timeout becomes twice its duration so that a retry succeeds.
+// only slow, and the timeout doubles, so that some retry succeeds.
 type Watchdog struct {
 	FS
 
-	mutex        sync.Mutex
-	timeout      time.Duration // zero: disabled
-	shouldFail   func() bool
-	slowDuration time.Duration // of the longest recent operation that exceeded timeout
-	slowTime     time.Time
-	syncTime     time.Time // when the last sync completed
-	blockedCount int
-	blockedError error
-	blockedSince time.Time
+	mutex         sync.Mutex
+	timeout       time.Duration // zero: disabled
+	shouldFail    func() bool
+	doublingCount int       // of timeout, valid for slowDiskDuration after slowTime
+	slowTime      time.Time // when an operation last exceeded timeout
+	syncTime      time.Time // when the last sync completed
+	blockedCount  int
+	blockedError  error
+	blockedSince  time.Time
 }
 
 // NewWatchdog returns a Watchdog that waits without a limit until SetTimeout.
@@ -103,8 +104,8 @@ func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	timeout := w.timeout
-	if time.Since(w.slowTime) < slowDiskDuration {
-		timeout = max(timeout, 2*w.slowDuration)
+	if call.start.Sub(w.slowTime) < slowDiskDuration {
+		timeout <<= w.doublingCount
 	}
 	elapsed := time.Since(call.start)
 	remaining := min(timeout-min(elapsed, time.Since(w.syncTime)), busyTimeoutFactor*timeout-elapsed)
@@ -129,15 +130,15 @@ func (w *Watchdog) finishCall(call *watchedCall) {
 	if call.isDone = true; call.operation == "sync" {
 		w.syncTime = now
 	}
-	if duration := now.Sub(call.start); duration > w.timeout {
-		if now.Sub(w.slowTime) >= slowDiskDuration {
-			w.slowDuration = 0
+	if now.Sub(call.start) > w.timeout {
+		if call.start.Sub(w.slowTime) >= slowDiskDuration {
+			w.doublingCount = 0
 		}
-		w.slowDuration, w.slowTime = max(w.slowDuration, duration), now
+		w.slowTime = now
 	}
 	if call.isOverdue {
 		if w.blockedCount--; w.blockedCount == 0 {
-			w.blockedError = nil
+			w.blockedError, w.doublingCount = nil, min(w.doublingCount+1, maxDoublingCount)
 		}
 	}
 }

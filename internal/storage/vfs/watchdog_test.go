@@ -31,9 +31,17 @@ func TestWatchdogFailsOnABlockedDiskAndAdaptsToASlowOne(t *testing.T) {
 				blockage == nil || !strings.Contains(blockage.Error(), blockedOperation+" /first") {
 				t.Fatalf("%s: expected ErrBlocked after %v, actual %v, %v and %v after %v", blockedOperation, timeout, firstError, secondError, blockage, time.Since(start))
 			}
-			time.Sleep(delay)
-			if err := vfs.WriteFile(watchdog, "/first", []byte("content")); err != nil {
-				t.Fatalf("%s: a retry on the slow disk failed: %v", blockedOperation, err)
+			// The timeout doubles until it exceeds the delay.
+			for expected := 2 * timeout; ; expected *= 2 {
+				time.Sleep(delay)
+				start := time.Now()
+				err := vfs.WriteFile(watchdog, "/first", []byte("content"))
+				if (err == nil) != (expected > delay) || (err != nil && time.Since(start) != expected) {
+					t.Fatalf("%s with a timeout of %v: error %v after %v", blockedOperation, expected, err, time.Since(start))
+				}
+				if err == nil {
+					return
+				}
 			}
 		})
 	}

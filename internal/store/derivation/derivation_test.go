@@ -94,7 +94,7 @@ func readBucket(d *Deriver, bucket segment.BucketInfo) ([]byte, error) {
 func TestEveryDerivedBucketEqualsTheArchiveFile(t *testing.T) {
 	t.Parallel()
 	const last = 10495
-	parameters := generatortest.NewPublicParameters(last, 1.5)
+	parameters := generatortest.NewPublicParameters(last, 0.6)
 	parameters.Upgrades = slices.Clone(scenario.PublicUpgrades)
 	for i := range parameters.Upgrades {
 		parameters.Upgrades[i][0] /= 3
@@ -103,7 +103,7 @@ func TestEveryDerivedBucketEqualsTheArchiveFile(t *testing.T) {
 	source, expected := newTestSource(t, replayed), replayed.WriteArchive(t)
 	derivedCounts := map[int]int{} // by level; 0 for those from ledgers
 	inMemory, _ := newTestDeriver(t, source, maxMemoryBucketBytes, 1<<20)
-	streaming, fileSystem := newTestDeriver(t, source, 20_000, 0)
+	streaming, fileSystem := newTestDeriver(t, source, 10_000, 100_000)
 	var group sync.WaitGroup
 	for _, bucket := range source.buckets {
 		if !bucket.IsDerived() {
@@ -113,7 +113,11 @@ func TestEveryDerivedBucketEqualsTheArchiveFile(t *testing.T) {
 		if bucket.Level >= maxLevelFromMeta && bucket.Checkpoint>>(2*bucket.Level-1)%4 == 3 {
 			t.Errorf("the snap of level %d at checkpoint %d is not stored", bucket.Level, bucket.Checkpoint)
 		}
-		for _, d := range []*Deriver{inMemory, streaming, streaming} {
+		derivers := []*Deriver{inMemory}
+		if bucket.SizeBytes > streaming.maxMemoryBucketBytes {
+			derivers = append(derivers, streaming, streaming)
+		}
+		for _, d := range derivers {
 			group.Go(func() {
 				if actual, err := readBucket(d, bucket); err != nil || !bytes.Equal(actual, expected[archive.GetBucketPath(bucket.Hash)]) {
 					t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
