@@ -65,6 +65,10 @@ An offer update names an offer ID, which depends on the apply order. Options:
 Market accounts are too rich to need a model, and the population exchanges only lumens with them, so no outcome in the
 market can invalidate a later transaction. Generation fails on any result other than success or `txFAILED`.
 
+`public.json` (16M transactions, 12 GB) takes 264 s on idle cores, or 16.5 µs a transaction, all of it on the core that closes
+ledgers; 6.5 GB were resident. A fifth of that core waits for the entry cache's memory. Caches of 4 MiB, 16 MiB and 1 GiB
+gave 25.4, 22.6 and 25.0 µs on a busy machine, so the size was left. Shards divide the disk and the compression, not this time.
+
 A wrong guess: that any upgrade can be skipped. From 9 to 19 with offers, the rebuild of liabilities runs under the rules
 of 19, which forbid an increase, so stellar-core and the engine drop the upgrade.
 

@@ -83,3 +83,33 @@ That run now takes 66.5 s, or 61.8 without queries, which put 2.2 GB on the capp
 the rest are links at 95% and the tail. The model's snapshots are up to a fifth too small in the middle of the chain, and its workers pay
 nothing for the tunnels. Neither was fitted. The least hardware and the predictions for `mirror-bound` and `slow-engine` did not move.
 The prediction for four times the data was not computed again; neither addition applies to one machine.
+
+## Format 2 and the public mix
+
+Measured at b57e022 on 32 idle cores, three runs with the scenarios' faults:
+
+| Chain | Time | Worker CPU | Store CPU | Stored | Model after the fit |
+|---|---|---|---|---|---|
+| `public.json` | 36.2, 38.6, 39.2 s | 988 to 1,054 s | 48 to 54 s | 11.5 GB | 35.9 s |
+| `standard.json` | 19.0, 20.4, 20.8 s | 464 to 492 s | 36 to 40 s | 6.3 GB | 16.4 s |
+
+Only the total of the stored bytes is fitted. Its split into ledger blocks (560 bytes a transaction) and the stored share
+of the archive (26%) is an estimate, which matters little because both scale alike to 48M ledgers.
+
+Snapshots now leave the stores twice and pass between workers after that. Two first guesses were wrong for
+`public-cluster.json`, whose last snapshot takes a one-core worker 45 s:
+
+| Model | 175 workers, 5% crashes | 100 workers |
+|---|---|---|
+| The scheduler's estimate counts transactions, and a worker keeps no bucket | 98.7 s | 163.0 s |
+| It counts operations, as the coordinator's does | 130.5 s | 152.5 s |
+| And a worker's buckets survive its crash | **93.9 s** (79.2 s without crashes) | **130.9 s** (111.3 s) |
+
+The last row is the prediction, recorded before any run. The floors are 46.5 and 76.0 s. The spread between the rows
+shows how much a single late snapshot load moves the result.
+
+```sh
+ledgersync sim model --scenario scenarios/public-cluster.json --host-cores 0 --workers 175 --worker-cores 1 --store-cores 4 \
+  --store-mbit-s 2000 --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --startup-seconds 1.6 \
+  --mirror-mbit-s 5000,5000,5000,5000,5000,10 --crash-fraction 0.05
+```

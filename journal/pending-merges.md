@@ -22,6 +22,20 @@ is a bad snapshot and not a divergence; the chunk before replays through and rep
 A lease carries the anchors of both proving checkpoints for each level, at most 14. With a single trusted hash the
 earlier one may not be anchored yet, which is when the fallback is used.
 
+## Measurements
+
+Emulated at 2 ms a ledger, on 65,535 ledgers of the public mix, with one of two mirrors tampering with 10% of its files. One run each:
+
+| Protocols | 1 worker | 4 workers | 16 workers | Mirror bytes over needed, at 16 |
+|---|---|---|---|---|
+| 2 to 11 | 132.5 s | 34.3 s | 9.7 s | 1.21 |
+| 19 | 132.7 s | 34.2 s | 9.6 s | 1.05 |
+
+The bytes needed do not count shadows. Two faults appeared only with real chains. A false `next` that named no bucket made
+every mirror's 404 count against it, so such buckets are now fetched as unproven. And inflation leaves new lumens in the fee
+pool, so the work estimate put 99% of `public.json` into its first 13%; across an inflation it now uses the density inside
+the sampled checkpoints.
+
 ## Limits
 
 An archive in which every mirror omits `next`, such as the export of a node with `--engine none`, is still replayed

@@ -29,6 +29,8 @@ func newSimModelCommand() *cobra.Command {
 Stellar's public network, this engine's measured costs, 256 workers and 16 stores.`,
 		Example: `  ledgersync sim model --stores 4 --mirror-mbit-s 2000,2000,1000
   ledgersync sim model --replay-hours 1008 --deadline 8h
+  ledgersync sim model --meta-from-ledger 40000000
+  ledgersync sim model --clone --stores 8
   ledgersync sim model --scenario scenarios/standard.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -65,7 +67,9 @@ Stellar's public network, this engine's measured costs, 256 workers and 16 store
 }
 
 func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
-	flags.StringVar(&p.Engine, "engine", p.Engine, "replay or none")
+	flags.StringVar(&p.Engine, "engine", p.Engine, "replay, meta or none")
+	flags.Uint32Var(&p.MetaFromLedger, "meta-from-ledger", 0, "first ledger that is closed from proven meta and not executed (default: none)")
+	flags.BoolVar(&p.IsClone, "clone", false, "project a clone of another node")
 	flags.Uint32Var(&p.Ledgers, "ledgers", p.Ledgers, "ledgers in the chain")
 	flags.Uint32Var(&p.SegmentLedgers, "segment-ledgers", p.SegmentLedgers, "ledgers in a segment")
 	flags.IntVar(&p.Workers, "workers", p.Workers, "number of workers")
@@ -89,9 +93,14 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 		{&p.TransactionGB, "transaction-gb", "size of the transactions files"},
 		{&p.ArchiveGB, "archive-gb", "size of the whole archive"},
 		{&p.DatabaseGB, "database-gb", "size of meta and indexes"},
+		{&p.StoredArchiveFraction, "stored-archive-fraction", "share of the buckets, results and state files that a store cannot derive"},
+		{&p.MetaSourceGB, "meta-source-gb", "size of the whole chain in a meta source"},
+		{&p.SourceMbit, "source-mbit-s", "bandwidth of all meta or clone sources"},
 		{&p.SnapshotGB, "snapshot-gb", "size of the snapshot at the tip"},
 		{&p.ReplayHours, "replay-hours", "fix the replay of the whole chain at this many single-core hours"},
 		{&p.TransactionMicroseconds, "transaction-us", "worker CPU time for a transaction"},
+		{&p.MetaTransactionMicroseconds, "meta-transaction-us", "worker CPU time for a transaction of proven meta"},
+		{&p.CloneSecondsPerGB, "clone-seconds-per-gb", "store CPU time to prove and index cloned segments"},
 		{&p.LedgerMicroseconds, "ledger-us", "worker CPU time for an empty ledger"},
 		{&p.VerifySecondsPerGB, "verify-seconds-per-gb", "worker CPU time of --engine none"},
 		{&p.SnapshotSecondsPerGB, "snapshot-seconds-per-gb", "worker CPU time to load a snapshot"},
@@ -136,10 +145,12 @@ func printProjection(output io.Writer, projection model.Projection) error {
 floor           %s, limited by the %s
 hardware        %d workers, %d stores
 mirror bytes    %s
+source bytes    %s
 stored bytes    %s
 cpu             %.2f core-hours
 leases          %d
 `, formatSeconds(projection.Seconds), formatSeconds(projection.FloorSeconds), projection.Limit, projection.Workers, projection.Stores,
-		humanize.SIWithDigits(projection.MirrorBytes, 2, "B"), humanize.SIWithDigits(projection.StoredBytes, 2, "B"), projection.CoreSeconds/3600, projection.Leases)
+		humanize.SIWithDigits(projection.MirrorBytes, 2, "B"), humanize.SIWithDigits(projection.SourceBytes, 2, "B"),
+		humanize.SIWithDigits(projection.StoredBytes, 2, "B"), projection.CoreSeconds/3600, projection.Leases)
 	return err
 }

@@ -14,12 +14,13 @@ import (
 type Resource string
 
 // Resources, in the order of the elements of usage.
-var resources = [...]Resource{"worker CPU", "worker network", "mirrors", "store network", "store egress", "store disks", "store CPU", "machine CPU"}
+var resources = [...]Resource{"worker CPU", "worker network", "mirrors", "meta or clone sources", "store network", "store egress", "store disks", "store CPU", "machine CPU"}
 
 const (
 	workerCPU = iota
 	workerNetwork
 	mirrorBytes
+	sourceBytes
 	storeNetwork // inbound
 	storeEgress
 	storeDisk
@@ -53,7 +54,7 @@ func (p *Parameters) getCapacity() usage {
 		workerCPU: p.WorkerCores, workerNetwork: p.WorkerMbit * payloadBytesPerMbit, mirrorBytes: p.getMirrorMbit() * bytesPerMbit,
 		storeNetwork: stores * p.StoreMbit * payloadBytesPerMbit, storeEgress: stores * p.StoreMbit * payloadBytesPerMbit,
 		storeDisk: stores * p.StoreDiskMB * 1e6, storeCPU: stores * p.StoreCores,
-		hostCPU: math.Inf(1),
+		sourceBytes: p.SourceMbit * bytesPerMbit, hostCPU: math.Inf(1),
 	}
 	if p.ReplayHours > 0 && p.Engine == engine.NameReplay {
 		capacity[workerCPU] = min(p.WorkerCores, 1)
@@ -85,10 +86,13 @@ func (c loadCurve) countThrough(ledger chain.Sequence) float64 {
 
 // costs converts ledgers and snapshots to resource usage.
 type costs struct {
-	parameters                *Parameters
-	curve                     loadCurve
-	transactionCount          float64
-	perLedger, perTransaction usage
+	parameters       *Parameters
+	curve            loadCurve
+	transactionCount float64
+	perLedger        usage
+	// A transaction costs perExecuted through lastExecuted, and perProven after it.
+	perExecuted, perProven usage
+	lastExecuted           chain.Sequence
 	// requestCounts holds each bucket that has left the mirrors.
 	requestCounts map[bucketID]int
 }
@@ -97,35 +101,43 @@ func newCosts(p *Parameters) *costs {
 	c := &costs{parameters: p, curve: newLoadCurve(p), requestCounts: map[bucketID]int{}}
 	c.transactionCount = c.curve.countThrough(chain.Sequence(p.Ledgers))
 	ledgers, replicas := float64(p.Ledgers), float64(p.getReplicas())
-	newUsage := func(cpuSeconds, fetchedGB, storedGB float64) usage {
+	newUsage := func(cpuSeconds, mirrorGB, metaGB, storedGB float64) usage {
 		storeSeconds := storedGB * replicas * p.StoreSecondsPerGB
 		return usage{
-			workerCPU: cpuSeconds, workerNetwork: max(fetchedGB, storedGB*replicas) * 1e9, mirrorBytes: fetchedGB * 1e9,
+			workerCPU: cpuSeconds, workerNetwork: max(mirrorGB+metaGB, storedGB*replicas) * 1e9, mirrorBytes: mirrorGB * 1e9, sourceBytes: metaGB * 1e9,
 			storeNetwork: storedGB * replicas * 1e9, storeDisk: storedGB * replicas * 1e9, storeCPU: storeSeconds, hostCPU: cpuSeconds + storeSeconds,
 		}
 	}
-	perLedger := newUsage(p.LedgerMicroseconds*1e-6*ledgers, p.HeaderGB, p.HeaderGB)
-	var perTransaction usage
-	if restGB := p.ArchiveGB - p.HeaderGB; p.Engine == engine.NameNone {
-		perTransaction = newUsage(restGB*p.VerifySecondsPerGB, restGB, restGB)
-	} else {
-		// A store derives the transactions files from the meta.
-		perTransaction = newUsage(p.TransactionMicroseconds*1e-6*c.transactionCount, p.TransactionGB, restGB-p.TransactionGB+p.DatabaseGB)
-		if p.ReplayHours > 0 {
-			perTransaction[workerCPU] = p.ReplayHours * 3600
-		}
+	c.perLedger.add(newUsage(p.LedgerMicroseconds*1e-6*ledgers, p.HeaderGB, 0, p.HeaderGB), 1/ledgers)
+	// Each of these is the cost of the whole chain.
+	storedGB := p.getStoredGB() - p.HeaderGB
+	executed := newUsage(p.TransactionMicroseconds*1e-6*c.transactionCount, p.TransactionGB, 0, storedGB)
+	proven := newUsage(p.MetaTransactionMicroseconds*1e-6*c.transactionCount, 0, p.MetaSourceGB, storedGB)
+	c.lastExecuted = chain.Sequence(p.Ledgers)
+	switch {
+	case p.Engine == engine.NameNone:
+		executed = newUsage(storedGB*p.VerifySecondsPerGB, storedGB, 0, storedGB)
+	case p.Engine == engine.NameMeta:
+		c.lastExecuted = 0
+	case p.MetaFromLedger > 0:
+		c.lastExecuted = chain.Sequence(p.MetaFromLedger - 1)
 	}
-	c.perLedger.add(perLedger, 1/ledgers)
+	if p.ReplayHours > 0 && p.Engine == engine.NameReplay {
+		executed[workerCPU] = p.ReplayHours * 3600
+	}
 	if c.transactionCount > 0 {
-		c.perTransaction.add(perTransaction, 1/c.transactionCount)
+		c.perExecuted.add(executed, 1/c.transactionCount)
+		c.perProven.add(proven, 1/c.transactionCount)
 	}
 	return c
 }
 
 // getReplayUsage returns the cost of the ledgers after from, through to.
 func (c *costs) getReplayUsage(from, to chain.Sequence) (total usage) {
+	boundaryCount := c.curve.countThrough(min(max(c.lastExecuted, from), to))
 	total.add(c.perLedger, float64(to-from))
-	total.add(c.perTransaction, c.curve.countThrough(to)-c.curve.countThrough(from))
+	total.add(c.perExecuted, boundaryCount-c.curve.countThrough(from))
+	total.add(c.perProven, c.curve.countThrough(to)-boundaryCount)
 	return total
 }
 
@@ -138,14 +150,15 @@ func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
 }
 
 // takeSnapshotUsage returns the cost of loading the snapshot at ledger, and its downloads from the stores. A level holds the
-// share of the state that the transactions of its span touch. Each bucket leaves the mirrors once.
-func (c *costs) takeSnapshotUsage(ledger chain.Sequence) (usage, []*download) {
+// share of the state that the transactions of its span touch. Each bucket leaves the mirrors once
+// and the stores requestsFromStores times; other workers supply it after that. cached holds those on the worker's disk.
+func (c *costs) takeSnapshotUsage(ledger chain.Sequence, cached map[bucketID]bool) (usage, []*download) {
 	const changedBytesPerTransaction = 100
 	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
 	if sizeBytes == 0 {
 		return usage{}, nil
 	}
-	var totalWeight, newWeight float64
+	var totalWeight, missingWeight, newWeight, sentWeight float64
 	var downloads []*download
 	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
 		older := min(chain.Sequence(4)<<(2*level), ledger)
@@ -157,31 +170,33 @@ func (c *costs) takeSnapshotUsage(ledger chain.Sequence) (usage, []*download) {
 		totalWeight += weight
 		for _, isSnap := range []bool{false, true} {
 			id := bucketID{level, int(ledger >> (2 * level)), isSnap}
+			if cached[id] {
+				continue
+			}
+			cached[id], missingWeight = true, missingWeight+weight/2
 			if c.requestCounts[id] == 0 {
 				newWeight += weight / 2
 			}
-			downloads = append(downloads, c.startDownload(id, weight/2))
+			if c.requestCounts[id]++; c.requestCounts[id] <= requestsFromStores {
+				sentWeight, downloads = sentWeight+weight/2, append(downloads, c.newDownload(id, weight/2))
+			}
 		}
 		younger = older
 	}
-	newBytes := sizeBytes * newWeight / totalWeight
+	newBytes, missingBytes := sizeBytes*newWeight/totalWeight, sizeBytes*missingWeight/totalWeight
 	if p.HostCores > 0 {
-		sizeBytes = newBytes
+		missingBytes = newBytes
 	}
-	cpuSeconds := sizeBytes / 1e9 * p.SnapshotSecondsPerGB
+	cpuSeconds := missingBytes / 1e9 * p.SnapshotSecondsPerGB
 	if p.HostCores > 0 {
 		return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: newBytes}, nil
 	}
-	var relayedBytes float64
-	if p.Stores > 1 {
-		relayedBytes = (sizeBytes - newBytes) / requestsPerRelay
-	}
-	receivedBytes, sentBytes := newBytes+relayedBytes, sizeBytes+relayedBytes
+	receivedBytes, sentBytes := newBytes, sizeBytes*sentWeight/totalWeight
 	for _, d := range downloads {
-		d.remainingBytes *= sentBytes / totalWeight
+		d.remainingBytes *= sizeBytes / totalWeight
 	}
 	return usage{
-		workerCPU: cpuSeconds, workerNetwork: sizeBytes, mirrorBytes: newBytes,
+		workerCPU: cpuSeconds, workerNetwork: missingBytes, mirrorBytes: newBytes,
 		storeNetwork: receivedBytes, storeEgress: sentBytes, storeCPU: (receivedBytes + sentBytes) / 1e9 * p.StoreSecondsPerGB,
 	}, downloads
 }
@@ -191,7 +206,7 @@ func (c *costs) newEstimate(sampleCount int) scheduler.Estimate {
 	samples := make([]scheduler.LoadSample, sampleCount)
 	for i := range samples {
 		ledger := chain.Sequence(uint64(c.parameters.Ledgers) * uint64(i+1) / uint64(sampleCount))
-		samples[i] = scheduler.LoadSample{Ledger: ledger, Operations: c.curve.countThrough(ledger)}
+		samples[i] = scheduler.LoadSample{Ledger: ledger, Operations: c.parameters.OperationsPerTransaction * c.curve.countThrough(ledger)}
 	}
 	snapshots := make([]scheduler.SnapshotSample, sampleCount)
 	for i, sample := range samples {

@@ -7,13 +7,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// requestsPerRelay is the number of requests for one bucket that a store serves before the next one does.
-const requestsPerRelay = 8
+// requestsFromStores is the number of workers that take one bucket from a store, and pass it on.
+const requestsFromStores = 2
 
 // bucketID identifies the curr or the snap of a level for as long as it does not change.
 type bucketID struct {
-	level, position int
-	isSnap          bool
+	level, period int
+	isSnap        bool
 }
 
 // download is a bucket on its way from a store to a worker.
@@ -22,12 +22,10 @@ type download struct {
 	remainingBytes float64
 }
 
-// startDownload counts a request for a bucket. A hash chooses the store, so the few
+// newDownload returns a request for a bucket. A hash chooses the store, so the few
 // large buckets load the stores' links unevenly, and a snapshot waits for the busiest.
-func (c *costs) startDownload(id bucketID, sizeBytes float64) *download {
-	turn := c.requestCounts[id] / requestsPerRelay
-	c.requestCounts[id]++
-	return &download{storeIndex: int(xxhash.Sum64(fmt.Append(nil, id, turn)) % uint64(c.parameters.Stores)), remainingBytes: sizeBytes}
+func (c *costs) newDownload(id bucketID, sizeBytes float64) *download {
+	return &download{storeIndex: int(xxhash.Sum64(fmt.Append(nil, id)) % uint64(c.parameters.Stores)), remainingBytes: sizeBytes}
 }
 
 // advanceDownloads divides what each store sends in the given time fairly among its downloads.

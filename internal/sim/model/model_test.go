@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/scenario"
 )
 
 // newTestParameters is a hundredth of the public network's ledgers on 16 workers.
@@ -14,10 +15,12 @@ func newTestParameters() Parameters {
 	p := NewPublicParameters()
 	p.Ledgers, p.Workers, p.SnapshotGB, p.RestartSeconds = 480_000, 16, 0.1, 1
 	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.DatabaseGB = 0.6, 84, 300, 300
+	p.StoredArchiveFraction, p.MetaSourceGB, p.StoreSecondsPerGB = 0.5, 150, 1
 	return p
 }
 
 func TestProjectionFollowsTheLimitingResource(t *testing.T) {
+	const storedBytes = 0.6e9 + 300e9 + (300e9-84.6e9)/2
 	for _, test := range []struct {
 		limit        Resource
 		floorSeconds float64
@@ -26,7 +29,13 @@ func TestProjectionFollowsTheLimitingResource(t *testing.T) {
 		{"worker CPU", 10 * 3600 / 16, func(p *Parameters) { p.ReplayHours = 10 }},
 		{"mirrors", 84.6e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit = []float64{60, 40} }},
 		{"mirrors", 300e9 * 8 / 100e6, func(p *Parameters) { p.MirrorMbit, p.Engine = []float64{100}, engine.NameNone }},
-		{"store disks", 2 * (600e9 - 84e9) / (4 * 100e6), func(p *Parameters) { p.Stores, p.StoreDiskMB = 4, 100 }},
+		{"store disks", 2 * storedBytes / (4 * 100e6), func(p *Parameters) { p.Stores, p.StoreDiskMB = 4, 100 }},
+		{"meta or clone sources", 150e9 * 8 / 100e6, func(p *Parameters) { p.SourceMbit, p.Engine = 100, engine.NameMeta }},
+		{"meta or clone sources", 150e9 / 4 * 8 / 10e6, func(p *Parameters) {
+			p.SourceMbit, p.MetaFromLedger, p.Load = 10, 360_001, []scenario.LoadPoint{{0, 100}}
+		}},
+		{"meta or clone sources", storedBytes * 8 / 1000e6, func(p *Parameters) { p.SourceMbit, p.IsClone = 1000, true }},
+		{"store CPU", storedBytes / 1e9 * (99 + 1) / (2 * 16), func(p *Parameters) { p.Stores, p.CloneSecondsPerGB, p.IsClone = 2, 99, true }},
 	} {
 		p := newTestParameters()
 		test.change(&p)

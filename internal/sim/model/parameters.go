@@ -26,13 +26,27 @@ type Parameters struct {
 	Ledgers uint32
 	// Load is the mean transactions of a ledger, by fraction of the chain.
 	Load []scenario.LoadPoint
+	// OperationsPerTransaction converts Load to the unit of the scheduler's estimate.
+	OperationsPerTransaction float64
 	// HeaderGB, TransactionGB and ArchiveGB are the header files, the
 	// transactions files and the whole archive. DatabaseGB is meta and indexes.
 	HeaderGB, TransactionGB, ArchiveGB, DatabaseGB float64
+	// StoredArchiveFraction is the share of the other archive files that a store cannot derive.
+	StoredArchiveFraction float64
+	// MetaSourceGB is the whole chain in a meta source.
+	MetaSourceGB float64
 	// SnapshotGB is the snapshot at the tip.
 	SnapshotGB float64
 
 	Engine string
+	// MetaFromLedger, if not zero, is the first ledger that is closed from proven meta and not executed.
+	MetaFromLedger uint32
+	// IsClone takes every segment from another node.
+	IsClone bool
+	// MetaTransactionMicroseconds is the CPU time of a worker to prove and store the meta of a transaction.
+	MetaTransactionMicroseconds float64
+	// CloneSecondsPerGB is the CPU time of a store to prove and index cloned segments.
+	CloneSecondsPerGB float64
 	// The CPU time of a worker. ReplayHours, if not zero, replaces the first
 	// two by a total that is spread by transaction count and uses one core.
 	TransactionMicroseconds, LedgerMicroseconds, ReplayHours float64
@@ -58,28 +72,48 @@ type Parameters struct {
 	MTUBytes float64
 	// MirrorMbit is the usable bandwidth of each mirror.
 	MirrorMbit []float64
+	// SourceMbit is the bandwidth of all meta or clone sources.
+	SourceMbit float64
 	// CrashFraction of the workers die, evenly spread over the sync, and restart after RestartSeconds.
 	CrashFraction, RestartSeconds float64
 	SegmentLedgers                uint32
 }
 
+// mixCosts holds what was measured on the generated chains of one mix; see docs/sizing.md.
+type mixCosts struct {
+	transactionMicroseconds, operationCount, storedArchiveFraction float64
+	// The bytes of one transaction.
+	transactionBytes, archiveBytes, databaseBytes, metaSourceBytes, snapshotBytes float64
+	// accountBytes is the snapshot bytes of one account.
+	accountBytes float64
+}
+
+var (
+	paymentsCosts = mixCosts{42, 1.3, 0.13, 164, 850, 453, 266, 9.4, 77}
+	publicCosts   = mixCosts{63, 2.2, 0.26, 191, 747, 560, 406, 13, 55}
+)
+
 // newMeasuredParameters returns the unit costs that docs/sizing.md reports, and default hardware.
-func newMeasuredParameters() Parameters {
+func newMeasuredParameters(mix *mixCosts) Parameters {
 	return Parameters{
-		Engine: engine.NameReplay, TransactionMicroseconds: 42, LedgerMicroseconds: 20,
-		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, StartupSeconds: 0.4,
-		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500,
+		Engine: engine.NameReplay, TransactionMicroseconds: mix.transactionMicroseconds, StoredArchiveFraction: mix.storedArchiveFraction,
+		OperationsPerTransaction: mix.operationCount, MetaTransactionMicroseconds: 49, LedgerMicroseconds: 20,
+		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 17, StartupSeconds: 0.4,
+		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500, SourceMbit: 80_000,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
 }
 
 // NewPublicParameters describes 48M ledgers of Stellar's public network on 256
 // workers, with six mirrors of 2 Gbit/s of which one is slow and one useless.
+// Meta is as large against the transactions files as in the public mix.
 func NewPublicParameters() Parameters {
-	p := newMeasuredParameters()
+	p := newMeasuredParameters(&publicCosts)
 	p.Ledgers = 48_000_000
 	p.Load = []scenario.LoadPoint{{0, 0}, {0.2, 0.1}, {0.42, 12}, {0.62, 110}, {0.795, 330}, {0.8, 820}, {0.806, 820}, {0.81, 330}, {1, 320}}
-	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.DatabaseGB, p.SnapshotGB = 60, 8400, 30_000, 30_000, 12
+	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.SnapshotGB = 60, 8400, 30_000, 12
+	scale := p.TransactionGB / publicCosts.transactionBytes
+	p.DatabaseGB, p.MetaSourceGB = math.Round(scale*publicCosts.databaseBytes), math.Round(scale*publicCosts.metaSourceBytes)
 	p.Workers, p.Stores, p.MirrorMbit = 256, 16, []float64{2000, 2000, 2000, 2000, 200, 0}
 	p.CrashFraction, p.RestartSeconds = 0.05, 120
 	return p
@@ -91,12 +125,16 @@ const unlimitedMbit = 12_000
 // NewScenarioParameters describes a scenario on one machine with hostCores
 // cores. The sizes are those of generated chains.
 func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parameters {
-	p := newMeasuredParameters()
+	mix := &paymentsCosts
+	if description.Chain.Mix == scenario.MixPublic {
+		mix = &publicCosts
+	}
+	p := newMeasuredParameters(mix)
 	p.Ledgers, p.Load = uint32(description.Chain.Ledgers), description.Chain.Load
 	ledgers, transactions := float64(p.Ledgers), newLoadCurve(&p).countThrough(chain.Sequence(p.Ledgers))
-	p.HeaderGB, p.TransactionGB = 151e-9*ledgers, 164e-9*transactions
-	p.ArchiveGB, p.DatabaseGB = 215e-9*ledgers+850e-9*transactions, 300e-9*ledgers+453e-9*transactions
-	p.SnapshotGB = 77e-9*min(float64(description.Chain.Accounts), transactions) + 9.4e-9*transactions
+	p.HeaderGB, p.TransactionGB, p.MetaSourceGB = 151e-9*ledgers, 1e-9*mix.transactionBytes*transactions, 1e-9*mix.metaSourceBytes*transactions
+	p.ArchiveGB, p.DatabaseGB = 1e-9*(215*ledgers+mix.archiveBytes*transactions), 1e-9*(300*ledgers+mix.databaseBytes*transactions)
+	p.SnapshotGB = 1e-9 * (mix.accountBytes*min(float64(description.Chain.Accounts), transactions) + mix.snapshotBytes*transactions)
 	p.Workers, p.Stores, p.HostCores = description.Cluster.Workers, description.Cluster.Stores, float64(hostCores)
 	p.ReplayHours = description.Cluster.EmulatedReplayMillisecondsPerLedger * ledgers / 3.6e6
 	for _, mirror := range description.Mirrors {
@@ -119,6 +157,14 @@ func (p *Parameters) getReplicas() int {
 		return min(2, p.Stores)
 	}
 	return p.Replicas
+}
+
+// getStoredGB returns the size of one replica. With meta, the transactions files and most others are derived.
+func (p *Parameters) getStoredGB() float64 {
+	if p.Engine == engine.NameNone {
+		return p.ArchiveGB
+	}
+	return p.HeaderGB + p.DatabaseGB + p.StoredArchiveFraction*(p.ArchiveGB-p.HeaderGB-p.TransactionGB)
 }
 
 func (p *Parameters) getMirrorMbit() (total float64) {
@@ -144,6 +190,9 @@ func (p *Parameters) Validate() error {
 		{"host-cores", p.HostCores, 0, 4096}, {"stores", float64(p.Stores), 1, MaxStores}, {"replicas", float64(p.Replicas), 0, float64(p.Stores)},
 		{"store-cores", p.StoreCores, 0.01, 1024}, {"store-mbit-s", p.StoreMbit, 1, 1e7}, {"store-disk-mb-s", p.StoreDiskMB, 1, 1e6},
 		{"mirror-mbit-s (sum)", p.getMirrorMbit(), 1, 1e8}, {"mirror-mbit-s", slices.Min(append([]float64{0}, p.MirrorMbit...)), 0, 0},
+		{"stored-archive-fraction", p.StoredArchiveFraction, 0, 1}, {"meta-source-gb", p.MetaSourceGB, 0, 1e8}, {"source-mbit-s", p.SourceMbit, 1, 1e8},
+		{"meta-from-ledger", float64(p.MetaFromLedger), 0, float64(p.Ledgers)}, {"meta-transaction-us", p.MetaTransactionMicroseconds, 0, 1e7},
+		{"clone-seconds-per-gb", p.CloneSecondsPerGB, 0.001, 1e4},
 		{"mtu-bytes", p.MTUBytes, 576, 65535},
 		{"crash-fraction", p.CrashFraction, 0, 1}, {"restart-seconds", p.RestartSeconds, 0, 1e6},
 		{"segment-ledgers", float64(p.SegmentLedgers), chain.CheckpointLedgers, 4096},
@@ -155,8 +204,8 @@ func (p *Parameters) Validate() error {
 	if p.SegmentLedgers%chain.CheckpointLedgers != 0 {
 		return fmt.Errorf("--segment-ledgers is %d, expected a multiple of %d", p.SegmentLedgers, chain.CheckpointLedgers)
 	}
-	if p.Engine != engine.NameReplay && p.Engine != engine.NameNone {
-		return fmt.Errorf("--engine is %q, expected %s or %s", p.Engine, engine.NameReplay, engine.NameNone)
+	if !slices.Contains([]string{engine.NameReplay, engine.NameMeta, engine.NameNone}, p.Engine) {
+		return fmt.Errorf("--engine is %q, expected %s, %s or %s", p.Engine, engine.NameReplay, engine.NameMeta, engine.NameNone)
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ type Projection struct {
 	FloorSeconds float64  `json:"floor_seconds"`
 	Limit        Resource `json:"limiting_resource"`
 	MirrorBytes  float64  `json:"mirror_bytes"`
+	SourceBytes  float64  `json:"source_bytes"` // from meta or clone sources
 	StoredBytes  float64  `json:"stored_bytes"` // of all replicas
 	CoreSeconds  float64  `json:"core_seconds"`
 	Leases       int      `json:"leases"`
@@ -52,6 +53,7 @@ type worker struct {
 	name           string
 	leases         []*lease
 	retainedLedger chain.Sequence
+	cachedBuckets  map[bucketID]bool // survives a crash
 	downUntil      time.Time
 	isConnected    bool
 }
@@ -75,11 +77,14 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 	if err := p.Validate(); err != nil {
 		return Projection{}, err
 	}
+	if p.IsClone {
+		return projectClone(&p), nil
+	}
 	s, err := newSimulation(&p)
 	if err != nil {
 		return Projection{}, err
 	}
-	projection := s.computeFloor()
+	projection := p.computeFloor(s.getReplayUsage(0, chain.Sequence(p.Ledgers)))
 	stepSeconds := projection.FloorSeconds / stepsPerFloor
 	crashCount, crashed := int(p.CrashFraction*float64(p.Workers)+0.5), 0
 	for step := 0; s.missingCount > 0; step++ {
@@ -96,6 +101,7 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 		projection.Seconds = p.StartupSeconds + float64(step)*stepSeconds
 	}
 	projection.MirrorBytes, projection.CoreSeconds = s.used[mirrorBytes], s.used[workerCPU]+s.used[storeCPU]
+	projection.SourceBytes = s.used[sourceBytes]
 	projection.Leases = s.scheduler.GetCounters().Leases
 	return projection, nil
 }
@@ -114,18 +120,31 @@ func newSimulation(p *Parameters) (*simulation, error) {
 	s.scheduler = scheduler.New(scheduler.Config{SegmentSize: s.size, ExpectedWorkers: p.Workers, WholeCheckpoints: p.Engine == engine.NameNone, Anchors: anchors})
 	s.scheduler.SetEstimate(s.newEstimate(headerSampleCount))
 	for i := range p.Workers {
-		w := &worker{name: fmt.Sprintf("%04d", i)}
+		w := &worker{name: fmt.Sprintf("%04d", i), cachedBuckets: map[bucketID]bool{}}
 		s.workers[w.name], s.ordered = w, append(s.ordered, w)
 	}
 	return s, nil
 }
 
-func (s *simulation) computeFloor() Projection {
-	p := s.parameters
-	total := s.getReplayUsage(0, chain.Sequence(p.Ledgers))
+// projectClone returns the floor of a clone and the start-up time. Stores take segments independently, so no
+// schedule is simulated. One store takes and proves each segment, and the other replicas are copies of it.
+func projectClone(p *Parameters) Projection {
+	storedGB, replicas := p.getStoredGB(), float64(p.getReplicas())
+	cpuSeconds := storedGB * (p.CloneSecondsPerGB + (replicas-1)*p.StoreSecondsPerGB)
+	projection := p.computeFloor(usage{
+		sourceBytes: storedGB * 1e9, storeNetwork: storedGB * replicas * 1e9, storeEgress: storedGB * (replicas - 1) * 1e9,
+		storeDisk: storedGB * replicas * 1e9, storeCPU: cpuSeconds, hostCPU: cpuSeconds,
+	})
+	projection.Seconds, projection.SourceBytes, projection.CoreSeconds = p.StartupSeconds+projection.FloorSeconds, storedGB*1e9, cpuSeconds
+	return projection
+}
+
+// computeFloor returns a projection with the floor of total.
+func (p *Parameters) computeFloor(total usage) Projection {
+	capacity := p.getCapacity()
 	projection := Projection{StoredBytes: total[storeDisk], Workers: p.Workers, Stores: p.Stores}
 	for resource, amount := range total {
-		seconds := amount / s.capacity[resource]
+		seconds := amount / capacity[resource]
 		if resource < firstShared {
 			seconds /= float64(p.Workers)
 		}
@@ -137,6 +156,9 @@ func (s *simulation) computeFloor() Projection {
 }
 
 func (s *simulation) crashWorker(w *worker) {
+	if slices.ContainsFunc(w.leases, func(l *lease) bool { return l.Loading }) {
+		clear(w.cachedBuckets)
+	}
 	w.leases, w.retainedLedger, w.isConnected = nil, 0, false
 	w.downUntil = s.now.Add(time.Duration(s.parameters.RestartSeconds * float64(time.Second)))
 	s.scheduler.DisconnectWorker(s.now, w.name)
@@ -245,9 +267,16 @@ func (s *simulation) advanceLease(l *lease, seconds float64) {
 	count := sort.Search(int(l.Range.Last)-int(l.Replayed), func(extra int) bool {
 		return s.getSeconds(s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(extra)+1)) > l.credit
 	})
+	// The step's shares of the resources were those of executed ledgers.
+	endsExecution := l.Replayed < s.lastExecuted && l.Replayed+chain.Sequence(count) >= s.lastExecuted
+	if endsExecution {
+		count = int(s.lastExecuted - l.Replayed)
+	}
 	amount := s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(count))
 	s.used.add(amount, 1)
-	l.credit -= s.getSeconds(amount)
+	if l.credit -= s.getSeconds(amount); endsExecution {
+		l.credit = 0
+	}
 	for l.Replayed += chain.Sequence(count); l.Uploaded < l.Range.Last; {
 		index := s.size.Index(l.Uploaded + 1)
 		aligned := s.size.Range(index)
@@ -266,18 +295,21 @@ func (s *simulation) advanceLease(l *lease, seconds float64) {
 
 func (s *simulation) applyAction(w *worker, action scheduler.Action) {
 	message := action.Lease
-	position := slices.IndexFunc(w.leases, func(l *lease) bool { return l.ID == message.ID })
+	leaseIndex := slices.IndexFunc(w.leases, func(l *lease) bool { return l.ID == message.ID })
 	switch {
 	case !w.isConnected:
 	case action.Cancel:
-		w.leases = slices.Delete(w.leases, position, position+1)
-	case position >= 0:
-		w.leases[position].Range.Last = message.Range.Last
+		if w.leases[leaseIndex].Loading {
+			clear(w.cachedBuckets)
+		}
+		w.leases = slices.Delete(w.leases, leaseIndex, leaseIndex+1)
+	case leaseIndex >= 0:
+		w.leases[leaseIndex].Range.Last = message.Range.Last
 	default:
 		before := message.Range.First - 1
 		l := &lease{LeaseProgress: protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}}
 		if before != w.retainedLedger {
-			l.snapshot, l.downloads = s.takeSnapshotUsage(before)
+			l.snapshot, l.downloads = s.takeSnapshotUsage(before, w.cachedBuckets)
 			l.loadLeft, l.Loading = 1, true
 		}
 		w.leases, w.retainedLedger = append(w.leases, l), 0
