@@ -18,6 +18,9 @@ Most failures there are path payments that found no good price, and the offers t
 the sequence number and the signatures of a failed transaction, but little about its operations, so the report counts such matches separately.
 A difference is a skip only if the execution read something that the record lacks. No successful classic transaction in the samples is skipped for missing state.
 
+To look for false mismatches at old protocols, `sim replay` ran on 1,013 data lake objects of the generated public chain, each without earlier state and
+including every upgrade: 391,793 transactions matched, 403 were skipped, and none differed. This tests the defaults, not the engine, which also made that chain.
+
 Nine ledgers of the private chains come from development builds. Four run ManageData at protocol 3. The wrong guess was that these were the only ones:
 five ledgers at protocol 4 apply their transactions in another order. They are closed in the recorded order and listed in the report.
 
