@@ -55,3 +55,26 @@ six lakes were blamed. That ledger now blames no source.
 Lakes differ in batch size and RPC has no paths, so the pool cannot name one file for all mirrors. A second downloader would have repeated
 its limits, hedging and backoff. Instead a request asks for "the batch with ledger N", and each attempt locates that on its mirror. A checkpoint is split by the largest
 batch size, and where a source with smaller batches answers, the rest of the part is fetched in parallel.
+
+"The first stitched copy stays" was not enough by itself. A short segment is later replaced by the full one, and a full segment from another source would
+be refused for ever. A worker therefore asks a store for the meta of ledgers that are stitched already, which costs one request for each lease.
+
+## Speed
+
+The goal is 25 core-µs a transaction on `public.json`, whose meta has 3,120 bytes a transaction (406 compressed). `BenchmarkProveChain` counts all
+threads: reading the lake, zstd, the checks, and the bucket list with its merges. All figures are measured on a shared machine with a load of 40 to 300.
+
+| Version | `public.json`, one run each | 200,000 transactions, alternated |
+|---|---|---|
+| The source canonicalizes, and the prover parses that again | 27.7 | 22.4, 19.6, 20.2 |
+| The source only validates, in the pass that splits the batch; the prover parses once; sized frames are decoded in place | 24.3 | 19.3, 18.0, 19.8 |
+
+By the first profile the second parse was 2.1 µs, the splitting pass 1.0 and the copy after zstd 0.9; they were not timed separately. What remains is lookups
+(4.5 µs, mostly cache misses), merges and their hashes (5), and zstd (2.6). Skipping the lookup for a CREATED entry was rejected: a false CREATED and REMOVED of a live key
+would leave the hash unchanged and corrupt past balances.
+
+A wrong guess: zstd's capacity limit looked like a way to grow the buffer and retry, but a frame without a stated size, which Galexie writes, fails with
+an unrelated error. Such frames are decoded as a stream.
+
+`sim run --scenario scenarios/public.json --engine meta`, from six faulty lakes with two worker kills, synced in 39.8 s with 906 core-seconds. With execution failing at
+191 ledgers it gave the same content digest at ledger 399,999, as did a run without faults.

@@ -8,6 +8,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
@@ -117,6 +118,9 @@ func (s *session) takeTrustedMeta(ctx context.Context, anchored *chain.Ledger) (
 // reloadState ends the trusted ledgers of a checkpoint with the archive's snapshot.
 func (s *session) reloadState(ctx context.Context, checkpoint *chain.Ledger) error {
 	loaded, err := loadState(ctx, s.prover.directory, s.options.Source, checkpoint)
+	if errors.Is(err, bucketlist.ErrMergeNotRestartable) {
+		return &engine.DivergenceError{Ledger: checkpoint.Sequence, Detail: "no meta gives its state, and trusted meta cannot be used while merges of protocol 11 or older are pending"}
+	}
 	if err != nil {
 		return fmt.Errorf("load the snapshot of ledger %d, whose meta is trusted: %w", checkpoint.Sequence, err)
 	}

@@ -19,6 +19,7 @@ import (
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
@@ -240,6 +241,9 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 			served = members[name]
 			decoded, err := sep54.ReadBatch(content, int(served.getBatchSize()))
 			if err != nil {
+				if unknown := archive.ExplainMetaError(&r.ledgers[len(r.ledgers)-1], err); unknown != nil {
+					return mirror.NewLocalError(unknown)
+				}
 				return err
 			}
 			if last := decoded.Ledgers.Last; last < needed.First && sep54.AlignRange(needed.First, served.getBatchSize()).Contains(last) {

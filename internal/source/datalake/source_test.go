@@ -23,6 +23,7 @@ import (
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/testutil"
@@ -179,6 +180,19 @@ func TestCopyThatTheStateRefutesIsBlamedAndReplaced(t *testing.T) {
 	}
 	if err := source.FindMeta(t.Context(), engine.MetaRequest{Ledger: ledger, Accept: func(*chain.Ledger) error { return os.ErrClosed }}); !errors.Is(err, os.ErrClosed) {
 		t.Errorf("expected the local error, actual %v", err)
+	}
+}
+
+func TestMetaOfANewerProtocolAsksForAnUpgradeWithoutBlame(t *testing.T) {
+	t.Parallel()
+	source := openSource(t, nil, writeLake(t, 1, func(records [][]byte) { records[9] = append([]byte{0, 0, 0, 3}, records[9][4:]...) }))
+	header, err := archive.ParseHeader(getLedgers()[8].Header)
+	requireNoError(t, err)
+	newer, err := archive.NewLedger(archive.EncodeHeaderRecord(append([]byte{0, 0, 0, 99}, header.XDR[4:]...)))
+	requireNoError(t, err)
+	err = source.GetMeta(t.Context(), []chain.Ledger{newer})
+	if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); !isUnknown || source.GetStats()[0].RejectedCount > 0 {
+		t.Errorf("expected an unknown protocol and no blame, actual %v and %+v", err, source.GetStats())
 	}
 }
 

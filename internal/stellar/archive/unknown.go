@@ -3,7 +3,10 @@ package archive
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -23,6 +26,21 @@ type UnknownProtocolError struct {
 
 func (e *UnknownProtocolError) Error() string {
 	return fmt.Sprintf("the ledger uses protocol %d, whose format this version does not know; upgrade ledgersync (%v)", e.Version, e.cause)
+}
+
+// newestKnownProtocol is the newest protocol of the XDR definitions of this build.
+const newestKnownProtocol = 30
+
+// ExplainMetaError returns an *UnknownProtocolError if cause, an error in decoding the meta of
+// an anchored ledger, is an unknown type in a protocol newer than this build. Otherwise it returns nil.
+func ExplainMetaError(ledger *chain.Ledger, cause error) error {
+	failure, isViewError := errors.AsType[*xdr.ViewError](cause)
+	if header := getHashedHeader(ledger.Header); isViewError && failure.Kind == xdr.ViewErrUnknownDiscriminant && header != nil {
+		if version := binary.BigEndian.Uint32(header); version > newestKnownProtocol {
+			return &UnknownProtocolError{Version: version, cause: cause}
+		}
+	}
+	return nil
 }
 
 // getHashedHeader returns the encoded LedgerHeader of a record that has its stored hash, or nil. It decodes nothing.
