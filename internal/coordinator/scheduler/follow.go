@@ -28,8 +28,11 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 	index := s.chooseFollowStart()
 	if len(current) == 0 {
 		s.followStart = index
-	} else if len(current) == followerCount || current[0].Loading || s.firstNeeded < s.size.Index(s.tip) || now.Before(s.followRetryTime) {
+	} else if len(current) == followerCount || current[0].Loading || s.firstNeeded < s.size.Index(s.tip) {
 		return // a second follower never delays a sync
+	}
+	if len(current)+overdueCount > 0 && now.Before(s.followRetryTime) {
+		return
 	}
 	for blocked, block := range s.blocks {
 		if blocked >= index && now.Before(block.retryTime) {

@@ -194,3 +194,18 @@ func TestEngineWithoutStateKeepsUpAndAHaltSettles(t *testing.T) {
 		t.Fatalf("ledgers replayed: expected about %d, actual %d", expected, h.replayCount)
 	}
 }
+
+func TestCopyOfASlowFollowerWithoutASnapshotIsRetriedSlowly(t *testing.T) {
+	h, _ := newFollowingHarness(t, 3)
+	h.isBadStart = func(chain.Sequence) bool { return true }
+	for _, w := range h.workers {
+		w.ledgersPerStep = 1
+	}
+	leaseCount := h.GetCounters().Leases
+	h.target += 600
+	h.SetTip(h.target)
+	h.runFor(2*trust.RetryInterval, 0)
+	if actual := h.GetCounters().Leases - leaseCount; actual > 4 {
+		t.Fatalf("new leases: expected at most 4, actual %d", actual)
+	}
+}

@@ -96,7 +96,7 @@ type Scheduler struct {
 	isNetworkDown      bool
 	isCloning          bool
 	verifiedCheckpoint chain.Sequence
-	followRetryTime    time.Time // before which no second follower starts
+	followRetryTime    time.Time // before which no further follower starts
 
 	startTime  time.Time // of the first Schedule
 	workRate   float64   // operations a second of one worker, smoothed
