@@ -25,14 +25,17 @@ const (
 	maxRowCount     = 10_000
 )
 
-// costOfRows is that of maxParallelReads ledgers and maxRowCount rows or accounts.
-var costOfRows = memoryCost{ledgerCount: maxParallelReads + 2, sizeBytes: 16 << 20}
+var (
+	// costOfRows is that of maxParallelReads ledgers and maxRowCount rows or accounts.
+	costOfRows      = memoryCost{ledgerCount: maxParallelReads + 2, sizeBytes: 16 << 20}
+	costOfBulkReads = memoryCost{ledgerCount: maxBulkReads + 2, sizeBytes: costOfRows.sizeBytes}
+)
 
 func (h *Handler) addAuditRoutes() {
 	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime)
 	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions)
-	h.handleJSON("POST /v1/balances", costOfRows, h.getBalances)
-	h.handleJSON("GET /v1/assets/{asset}/holders", costOfRows, h.getHolders)
+	h.handleJSON("POST /v1/balances", costOfBulkReads, h.getBalances)
+	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders)
 	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance)
 	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement)
 }
@@ -204,9 +207,10 @@ func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candi
 		return nil, err
 	}
 	suffix := []byte(asset)
-	versions, err := h.readVersions(ctx, newest, func(candidate []byte, _ chain.Sequence) bool {
+	matches := func(candidate []byte) bool {
 		return bytes.HasSuffix(candidate, suffix) && ledgerview.IsBalanceKey(candidate) && ledgerview.GetBalanceAsset(candidate) == asset
-	})
+	}
+	versions, err := h.readVersions(ctx, newest, maxBulkReads, func(chain.Sequence) func([]byte) bool { return matches })
 	lines := map[index.Holder][]holderReply{}
 	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.entry == nil }) {
 		owner, _ := ledgerview.GetOwner(version.key)

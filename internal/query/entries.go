@@ -20,6 +20,8 @@ import (
 const (
 	// searchBatchSize is the number of key sets in one call to the stores.
 	searchBatchSize = 256
+	// maxBulkReads replaces maxParallelReads in a request for many accounts, which has costOfBulkReads.
+	maxBulkReads = 2 * maxParallelReads
 	// maxEntriesPerRequest bounds the entries, removed ones included, that one request holds.
 	maxEntriesPerRequest = 200_000
 )
@@ -103,7 +105,7 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 	var mutex sync.Mutex
 	newest := make(map[index.Key]chain.Sequence, len(keySets))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelReads)
+	group.SetLimit(maxBulkReads)
 	for batch := range slices.Chunk(keySets, searchBatchSize) {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -122,17 +124,19 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 }
 
 // readVersions returns, in key order, the entries that changed in the ledgers that
-// newest gives for their index keys. It reads each ledger once. matches confirms a
+// newest gives for their index keys. It reads each ledger once. A ledger's matcher confirms a
 // LedgerKey, and should reject most others, which saves hashing them.
-func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, matches func(ledgerKey []byte, sequence chain.Sequence) bool) ([]entryVersion, error) {
+func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, parallelCount int,
+	getMatcher func(chain.Sequence) func(ledgerKey []byte) bool) ([]entryVersion, error) {
 	var mutex sync.Mutex
 	versions := make([]entryVersion, 0, len(newest))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelReads)
+	group.SetLimit(parallelCount)
 	for _, sequence := range slices.Compact(slices.Sorted(maps.Values(newest))) {
 		group.Go(func() error {
+			matches := getMatcher(sequence)
 			entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool {
-				return matches(candidate, sequence) && newest[index.NewEntryKey(candidate)] == sequence
+				return matches(candidate) && newest[index.NewEntryKey(candidate)] == sequence
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -167,18 +171,20 @@ func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, a
 		return nil, err
 	}
 	// A busy account changes in most ledgers, but only one of them has its newest change.
-	ownersByLedger := map[chain.Sequence]map[[32]byte]bool{}
+	ownersByLedger := map[chain.Sequence][][32]byte{}
 	for key, sequence := range newest {
-		if ownersByLedger[sequence] == nil {
-			ownersByLedger[sequence] = map[[32]byte]bool{}
-		}
-		for _, owner := range owners[key.Prefix] {
-			ownersByLedger[sequence][owner] = true
-		}
+		ownersByLedger[sequence] = append(ownersByLedger[sequence], owners[key.Prefix]...)
 	}
-	versions, err := h.readVersions(ctx, newest, func(candidate []byte, sequence chain.Sequence) bool {
-		owner, _ := ledgerview.GetOwner(candidate)
-		return ledgerview.IsBalanceKey(candidate) && ownersByLedger[sequence][owner]
+	parallelCount := maxParallelReads
+	if len(accounts) > 1 {
+		parallelCount = maxBulkReads
+	}
+	versions, err := h.readVersions(ctx, newest, parallelCount, func(sequence chain.Sequence) func([]byte) bool {
+		changedOwners := ownersByLedger[sequence]
+		return func(candidate []byte) bool {
+			owner, _ := ledgerview.GetOwner(candidate)
+			return ledgerview.IsBalanceKey(candidate) && slices.Contains(changedOwners, owner)
+		}
 	})
 	if err != nil {
 		return nil, err

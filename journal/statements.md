@@ -1,0 +1,55 @@
+# Statements that add up
+
+**Problem.** A year-end statement needed a hand-written meta decoder. It must list every movement and equal the past balances, or fail.
+
+## Where rows come from
+
+| Option | Result |
+|---|---|
+| Differences of balances in the meta | Always adds up, but has no counterparty, and one row for twenty trades |
+| The SDK's token transfer processor | 49.6 µs a transaction on real protocol 19 ledgers, and it links cloud clients. It has no pool shares, and before protocol 8 it charges the whole difference to the operation's source |
+| **Movements from envelope and result, reconciled with the meta after each operation** | 17.1 µs on the same ledgers and loaded core (`BenchmarkMovements`). What is left over is an `adjustment` of the account that it happened to |
+
+The processor is the oracle in tests. Derived events also equal, byte for byte, 21,360 that stellar-core recorded. The two oracles list the
+sides of a trade in opposite orders; we follow stellar-core. In all recorded ledgers there are four adjustments, all before protocol 8.
+
+Wrong guesses:
+
+- An operation's result has the operation's type. stellar-core gives a passive offer the result of a sell offer.
+- Meta is in the order of effect. From protocol 23 the parallel phase bumps every sequence number before any operation runs, so a later
+  transaction's first change holds an older balance. Past balances now rank changes by stage, and statements skip those that keep the balance.
+- CAP-67's events make a readable statement. They pass every hop of a path payment through the sender, in assets that it cannot hold.
+  A statement has one debit instead.
+
+A filtered statement takes each balance from the meta of its own ledger, so a memo's first page reads only the ledgers that it lists.
+The byte order mark, which Excel needs for UTF-8, precedes an extra `account` column, so that naive readers find the others by name.
+
+## Balances in bulk
+
+One request for each account costs one search on every store and one ledger for each entry. Now 256 key sets share a call, and each ledger
+is read once. The first version hashed every change of a requested account in every ledger that it read, which was 20% of the CPU time
+because busy accounts change in all of them. It now tests the account and the ledger first.
+
+## Measured
+
+One store of `sync` on a 32-core machine that others kept at a load of 27 to 180, so wall times are upper bounds. The large chain has the
+shape of `large-state.json` at a quarter of its size. Every answer is compared with the archive's buckets, or with the whole statement.
+
+```sh
+LEDGERSYNC_BENCHMARK_NODE=$NODE LEDGERSYNC_BENCHMARK_ARCHIVE=chain/archive go test ./internal/query -run '^$' -bench Audit/balances -benchtime 5x
+```
+
+| Goal | `public.json` | 6 million accounts |
+|---|---|---|
+| 100,000 movements a second | 250,000 and 222,000, of 5.2 million | 595,000, 406,000 and 491,000, of 7.2 million |
+| Bounded memory: the store's resident size, with its 512 MiB cache | Level at 1.5 to 1.8 GB | Level at 1.4 to 1.6 GB |
+| A memo's first page in 50 ms: median and p99 of 200 | 2.4 and 17 ms on that account; 6.4 and 46 ms on a deposit account | 4.4 and 8.3 ms |
+| 10,000 past balances in 1 s: mean | 0.75, 1.02 and 0.73 s | 0.58 s, at worst 0.96 s, with 16 reads at once |
+
+With 16 ledgers read at once, bulk balances on `public.json` took 1.27, 1.02 and 1.10 s, alternating with the runs above, which read 32.
+Both use about 12 core-seconds a request, so the goal needs more than 12 free cores. On a shorter part of that chain, 42% of the time was
+reading and decompressing whole ledgers, 25% index searches and 17% walking meta. Storing balances in the index would remove most of it, for
+8 more bytes in each entry of a few bytes; it was not built.
+
+The statement rates are those of the busiest account, which has many movements in each ledger. An account with one transaction in a ledger pays
+for that whole ledger, so its rate is several times lower (not measured).
