@@ -50,9 +50,9 @@ func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transac
 		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
 	}
 	transactions, err := l.GetTransactions(networkID)
-	for position := range transactions {
-		if transactions[position].HasHash(hash) {
-			return transactions[position], true, nil
+	for i := range transactions {
+		if transactions[i].HasHash(hash) {
+			return transactions[i], true, nil
 		}
 	}
 	return ledgerview.Transaction{}, false, err
