@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/store/reader"
 )
 
 // costOfArchiveFile is that of a file that is compressed on request: 32 MiB in a buffer that doubles.
@@ -29,8 +30,12 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
+	access := reader.AccessRandom
+	if request.Method == http.MethodGet && request.Header.Get("Range")+request.Header.Get("If-Match")+request.Header.Get("If-None-Match") == "" {
+		access = reader.AccessSequential
+	}
 	// A download may outlast the request timeout. Each read and each write is bounded.
-	content, err := h.backend.OpenArchiveFile(request.Context(), file)
+	content, err := h.backend.OpenArchiveFile(request.Context(), file, access)
 	if err != nil {
 		return err
 	}
@@ -41,7 +46,6 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if file.Category == archive.CategoryHistory {
 		header.Set("Content-Type", "application/json")
 	}
-	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, path.Base(file.Path()), content.SizeBytes))
 	if requestedPath != archive.RootStatePath {
 		scope := "public"
 		if h.options.BearerToken != "" {
@@ -49,6 +53,13 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 		}
 		header.Set("Cache-Control", scope+", max-age=31536000, immutable")
 	}
+	if content.WriteStream != nil {
+		if writer.WriteHeader(http.StatusOK); content.WriteStream(writer) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
+	header.Set("ETag", fmt.Sprintf(`"%s-%d"`, path.Base(file.Path()), content.SizeBytes))
 	if strings.Contains(request.Header.Get("Range"), ",") {
 		// Each range may cost a call to another store. A server may answer with the whole file.
 		request = request.Clone(request.Context())

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -20,7 +21,7 @@ type largeFileBackend struct {
 	onRead func()
 }
 
-func (b *largeFileBackend) OpenArchiveFile(context.Context, archive.File) (*reader.File, error) {
+func (b *largeFileBackend) OpenArchiveFile(context.Context, archive.File, reader.Access) (*reader.File, error) {
 	return &reader.File{ReadSeeker: observedFile{strings.NewReader("file"), b.onRead}, SizeBytes: 4, MemoryBytes: 300 << 20}, nil
 }
 
@@ -49,5 +50,44 @@ func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 	}
 	if first, later := downloadFile(), downloadFile(); first != http.StatusOK || concurrentStatus != http.StatusServiceUnavailable || later != http.StatusOK {
 		t.Fatalf("expected 200, 503 meanwhile and 200 afterwards, actual %d, %d and %d", first, concurrentStatus, later)
+	}
+}
+
+// streamBackend has a bucket that it can only stream, and whose stream fails if err is set.
+type streamBackend struct {
+	query.Backend
+	err error
+}
+
+func (b streamBackend) OpenArchiveFile(_ context.Context, _ archive.File, access reader.Access) (*reader.File, error) {
+	if access == reader.AccessRandom {
+		return &reader.File{ReadSeeker: strings.NewReader("content"), SizeBytes: 7}, nil
+	}
+	return &reader.File{WriteStream: func(output io.Writer) error {
+		_, err := io.WriteString(output, "content")
+		return errors.Join(err, b.err)
+	}}, nil
+}
+
+func TestOnlyAPlainGetIsStreamedAndAFailedStreamIsAborted(t *testing.T) {
+	download := func(streamError error, byteRange string) (string, error) {
+		server := httptest.NewServer(query.NewHandler(streamBackend{err: streamError}, query.Options{}))
+		defer server.Close()
+		request := httptest.NewRequest(http.MethodGet, server.URL+"/archive/"+archive.GetBucketPath([32]byte{1}), nil)
+		if request.RequestURI = ""; byteRange != "" {
+			request.Header.Set("Range", byteRange)
+		}
+		response, err := server.Client().Do(request)
+		if err != nil {
+			return "", err
+		}
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		return string(content), err
+	}
+	whole, wholeError := download(nil, "")
+	part, partError := download(io.ErrClosedPipe, "bytes=3-")
+	if _, err := download(io.ErrClosedPipe, ""); whole != "content" || part != "tent" || errors.Join(wholeError, partError) != nil || err == nil {
+		t.Fatalf("expected the file, its end and an error, actual %q (%v), %q (%v) and %v", whole, wholeError, part, partError, err)
 	}
 }

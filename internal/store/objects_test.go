@@ -30,7 +30,7 @@ func (s *countingSource) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, error) {
-	file, err := s.reader.OpenArchiveFile(t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash})
+	file, err := s.reader.OpenArchiveFile(t.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, reader.AccessRandom)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	}
 	for path, expected := range source.WriteArchive(t) {
 		if file, isImmutable := archive.ParsePath(path); isImmutable {
-			opened, err := s.reader.OpenArchiveFile(ctx, file)
+			opened, err := s.reader.OpenArchiveFile(ctx, file, reader.AccessRandom)
 			requireNoError(t, err)
 			if actual, err := io.ReadAll(opened); err != nil || !bytes.Equal(actual, expected) {
 				t.Fatalf("%s: read %d of %d bytes, error %v", path, len(actual), len(expected), err)
@@ -112,7 +112,7 @@ func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	requireNoError(t, err)
 	_, err = s.reader.FindTransaction(ctx, absentHash)
 	requireError(t, err, reader.ErrNotFound)
-	_, err = s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash})
+	_, err = s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash}, reader.AccessRandom)
 	requireError(t, err, reader.ErrNotFound)
 }
 
@@ -172,7 +172,7 @@ func TestMissingRangeIsUnavailableAndNeverNotFound(t *testing.T) {
 		_, err = r.FindTransaction(ctx, hash)
 		requireError(t, err, reader.ErrUnavailable)
 	}
-	_, err = r.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash})
+	_, err = r.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryBucket, Bucket: absentHash}, reader.AccessRandom)
 	requireError(t, err, reader.ErrUnavailable)
 	account, history := findAccountHistory(t, source)
 	_, err = r.SearchNewest(ctx, []index.KeySet{index.NewTrustLineSet(account)}, 200)
@@ -207,9 +207,9 @@ func TestUnstitchedDataIsRefusedUntilTheLeaderReportsIt(t *testing.T) {
 	requireError(t, err, reader.ErrNotSynced)
 	_, err = s.reader.ReadLedger(ctx, 0)
 	requireError(t, err, reader.ErrNotFound)
-	_, err = s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryLedger, Checkpoint: 127})
+	_, err = s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryLedger, Checkpoint: 127}, reader.AccessRandom)
 	requireError(t, err, reader.ErrNotSynced)
-	_, err = s.reader.OpenArchiveFile(ctx, bucket)
+	_, err = s.reader.OpenArchiveFile(ctx, bucket, reader.AccessRandom)
 	requireError(t, err, reader.ErrNotFound)
 	_, err = s.reader.FindTransaction(ctx, hash)
 	requireError(t, err, reader.ErrNotFound)
@@ -320,7 +320,7 @@ func TestArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
 		_, stores := startReplicatedCluster(t, source)
 		path, expected := findLargestFile(source.WriteArchive(t))
 		file, _ := archive.ParsePath(path)
-		opened, err := stores[2].reader.OpenArchiveFile(t.Context(), file)
+		opened, err := stores[2].reader.OpenArchiveFile(t.Context(), file, reader.AccessRandom)
 		requireNoError(t, err)
 		const offset = 300_000
 		_, err = opened.Seek(offset, io.SeekStart)

@@ -115,6 +115,12 @@ func (e Encoding) writeFile(output io.Writer, content io.Reader, sizeBytes int64
 	return errors.Join(segment.CopyBlocks(compressor, content), compressor.Close())
 }
 
+// IsSlowToCompress reports whether bucket is derived, and one core needs over half a second for its
+// EncodingArchive. A client gets its first byte sooner if the EncodingFast is converted while it is sent.
+func IsSlowToCompress(bucket segment.BucketInfo) bool {
+	return bucket.IsDerived() && bucket.SizeBytes > 2*maxMemoryBucketBytes && bucket.SizeBytes <= archive.MaxSerialBucketBytes
+}
+
 // File is the file of a proven bucket.
 type File struct {
 	*io.SectionReader

@@ -91,6 +91,14 @@ func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, en
 	return &File{ReadSeeker: file, SizeBytes: file.Size(), MemoryBytes: file.MemoryBytes}, nil
 }
 
+func (r *Reader) streamBucket(ctx context.Context, bucket segment.BucketInfo) (*File, error) {
+	proven, err := r.deriveBucket(ctx, bucket, derivation.EncodingFast)
+	if err != nil {
+		return nil, err
+	}
+	return &File{MemoryBytes: proven.MemoryBytes, WriteStream: func(output io.Writer) error { return segment.ConvertFile(output, proven) }}, nil
+}
+
 // derivationSource implements derivation.Source.
 type derivationSource struct{ reader *Reader }
 

@@ -58,12 +58,24 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	return &reply, err
 }
 
+// Access is how the caller will read a File.
+type Access uint8
+
+// The kinds of access.
+const (
+	AccessRandom Access = iota
+	// AccessSequential allows a File with WriteStream, which starts sooner.
+	AccessSequential
+)
+
 // File is an archive file, for http.ServeContent. It is read in chunks, each
 // from any replica and verified before it is returned, so it survives the loss
 // of a store and holds nothing that needs closing. It is not safe for concurrent use.
 type File struct {
 	io.ReadSeeker
 	SizeBytes int64
+	// WriteStream, if not nil, replaces ReadSeeker and SizeBytes. It compresses a proven bucket while it writes.
+	WriteStream func(io.Writer) error
 	// MemoryBytes is the part of the file that is held in memory at first.
 	MemoryBytes int64
 	// isArchiveFile is false for a file that needs segment.ConvertFile.
@@ -139,7 +151,7 @@ func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpo
 
 // OpenArchiveFile opens a file of a stitched checkpoint, or a bucket that one
 // references. It may derive or compress the file first. Reads of the file use ctx.
-func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File, error) {
+func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access Access) (*File, error) {
 	if file.Category != archive.CategoryBucket {
 		if !file.Checkpoint.IsCheckpoint() {
 			return nil, fmt.Errorf("checkpoint %d is %w", file.Checkpoint, ErrNotFound)
@@ -153,6 +165,8 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File) (*File,
 	switch {
 	case err != nil:
 		return nil, err
+	case access == AccessSequential && derivation.IsSlowToCompress(bucket):
+		return r.streamBucket(ctx, bucket)
 	case bucket.IsDerived():
 		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive)
 	}
