@@ -31,7 +31,8 @@ On a shared 32-core AMD EPYC virtual machine with a load average above 150, so w
 | Public mix, one thread, cold caches, with signatures | 46 µs a transaction, of which 21 apply it; most of that loads entries |
 
 The payments chain has the same tip and state hashes as before. A chunk with both a trade and an inflation pays for both scans, up to 2.3 s here.
-Three more runs at a load average of 36 to 66 took 0.69 to 0.84 s and 0.99 to 1.10 s, so at most 1.94 s together.
+Three more runs at a load average of 36 to 66 took 0.69 to 0.84 s and 0.99 to 1.10 s, so at most 1.94 s together. A run of eight iterations took 0.78 and 0.97 s.
+Its profile has no dominant function. Running both scans at once was not tried: it would charge every trading chunk for a tally that few need.
 Inflation ran once a week and ended with protocol 11.
 
 ## Kept from stellar-core, although surprising

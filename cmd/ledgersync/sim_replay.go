@@ -28,7 +28,8 @@ func newSimReplayCommand() *cobra.Command {
 		Short: "Close recorded ledgers again and compare them with the record",
 		Long: `Replay closes ledgers that stellar-core has recorded, and exits 1 if any differs from its record.
 A PATH is an archive directory, a file of LedgerCloseMeta records, a data lake object or a file
-of ledger objects, plain or compressed with zstd. Each PATH is independent.
+of ledger objects, plain or compressed with zstd. In any other directory, such as a data lake, every
+.xdr and .zst file is replayed. Each PATH and each file is independent.
 
 With complete state, from genesis or from an archive's snapshot, it compares header hashes. Otherwise
 it executes each transaction on the recorded STATE entries, with defaults for entries that were

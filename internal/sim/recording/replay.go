@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/rerun"
@@ -23,7 +27,40 @@ type ReplayOptions struct {
 }
 
 // Replay closes the ledgers at path again and adds the outcome to report. An error means that path could not be used.
+// In a directory other than an archive, such as a data lake, each file of ledgers is replayed independently.
 func Replay(ctx context.Context, path string, options ReplayOptions, report *rerun.Report) error {
+	paths, err := listRecordings(path)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := replayRecording(ctx, path, options, report); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listRecordings returns the files of ledgers below root, or root itself if it is a file, is an archive or has none.
+func listRecordings(root string) (paths []string, err error) {
+	// The error is ErrNotExist only for a directory that is not an archive, or for a missing root, which Read reports.
+	if _, err := os.Stat(filepath.Join(root, string(archive.CategoryLedger))); !errors.Is(err, fs.ErrNotExist) {
+		return []string{root}, nil
+	}
+	// The separator makes WalkDir follow a root that is a symbolic link.
+	err = filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && slices.Contains([]string{".xdr", ".zst", ".zstd"}, filepath.Ext(path)) {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if len(paths) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		return []string{root}, nil
+	}
+	return paths, err
+}
+
+func replayRecording(ctx context.Context, path string, options ReplayOptions, report *rerun.Report) error {
 	chains, err := Read(path)
 	if invalid, isInvalid := errors.AsType[*InvalidLedgerError](err); isInvalid {
 		report.Mismatches = append(report.Mismatches, rerun.Mismatch{Path: path, Ledger: invalid.Ledger, Detail: invalid.Error()})

@@ -41,7 +41,7 @@ func TestReplayMatchesRecordedLedgers(t *testing.T) {
 		pattern, passphrase string
 		expected            counts
 	}{
-		{"horizon-chains/*/*", network.TestNetworkPassphrase, counts{1156, 2241, 0, 9}},
+		{"horizon-chains", network.TestNetworkPassphrase, counts{1156, 2241, 0, 9}},
 		{"archives/pubnet-*", network.PublicNetworkPassphrase, counts{127 + 1024, 82, 2, 0}},
 		{"archives/testnet-protocol-22-trading", network.TestNetworkPassphrase, counts{0, 1307, 323, 0}},
 		{"ledger-close-meta/pubnet-protocol-0*", network.PublicNetworkPassphrase, counts{0, 8, 0, 0}},
