@@ -48,7 +48,7 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 	}
 	startTime := time.Now()
 	if err := r.openSession(opener, start); err != nil {
-		return nil, snapshotError{fmt.Errorf("load the snapshot of ledger %d: %w", r.ledger, err)}
+		return nil, snapshotError{err}
 	}
 	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
 	return r, nil

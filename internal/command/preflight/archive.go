@@ -3,6 +3,7 @@ package preflight
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -88,7 +89,9 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 				protocolErrors[index] = o.checkProtocols(ledgers, target)
 				err = pool.GetTransactions(ctx, ledgers)
 			}
-			if published > 0 || index == 0 || index < len(checkpoints)-1 { // Otherwise the last one may not be due yet.
+			if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); isUnknown {
+				protocolErrors[index] = err
+			} else if published > 0 || index == 0 || index < len(checkpoints)-1 { // Otherwise the last one may not be due yet.
 				fileErrors[index] = err
 			}
 		})
