@@ -97,3 +97,21 @@ defragmentation and a disarm on every member, for a limit that protects nothing 
 The first scenario with a full coordinator disk found that etcd's exit keeps the directory, as intended, but that the
 supervisor of `sync` gave up after five failed starts if the disk filled in the first 5 s. It now always restarts a
 process that names a full disk. If the log is on that disk too, the message is lost and the old rule applies.
+
+## Back to etcd's public API
+
+The fast election needed a self-sent `MsgTimeoutNow`, reflection to guard it, and two uses of our own parsing of the log. Each could
+break with any release of etcd. All are gone (commit "Run the catalog on etcd's public API only").
+
+| Was | Now |
+|---|---|
+| A ranked campaign | raft's own timeout, lowered from 0.8 to 0.7 s. A lone member ticks every 20 ms and elects itself after two ticks |
+| The log told whether a directory was a learner's | A marker file, from the join to the promotion |
+| The log's last index let an old member discard its directory at once | Nothing. The deadlock timeout, now 5.6 s, re-forms the catalog. After a cold start its content no longer decides a watermark |
+
+Measured in one process (`go test -bench .`, 8 runs) with a timeout of 0.5 s, at a load average of 30 to 200 from other work: a lone member
+starts in 0.06 s, three in 0.4 to 1.1 s (was 0.2 s), and a failover takes 0.75 s (was 0.15 s). The timeout then went to 0.7 s, because at a load
+of 200 tests that assume a stable leader failed. That was only partly the cause: under `-race` on 2 cores the earlier code fails the same tests.
+
+One hole closed with it. A member that had seen a leader counted as warm even if a rolled-back peer's vote elected it without its latest entries. A term is now cold
+if any running voter has resumed its directory.

@@ -29,5 +29,8 @@ The first 2,000 histories passed. Seed 5760 of 40,000 did not: a replacement was
 subtracted as drained, so a third was not awaited. The two now count once where a record names the members. Where none does, the leader
 cannot check the name that an operator drains, and the model assumes that the statement is true.
 
-It also assumes that a catalog is not restored from between a drain and its replacement, and, where drained stores return, that one member
+Seed 70304 found the same double count where no record names the members, so a drain by an unknown name now holds only until the next new store is heard.
+Seed 107405 let a new node of two stores start with one member; the first membership now needs a majority of `stores`.
+
+The model also assumes that no newer backup is restored on a store after the leader has heard it, that a catalog is not restored from between a drain and its replacement, and, where drained stores return, that one member
 has heard of every drain. Drained stores that form a majority and reach the tip alone cannot be told from a node with one store down.

@@ -26,7 +26,7 @@ import (
 const (
 	heartbeatInterval = 50 * time.Millisecond
 	// electionTimeout is the lower bound of raft's randomized timeout; the upper bound is twice as long.
-	electionTimeout = 500 * time.Millisecond
+	electionTimeout = 700 * time.Millisecond
 	// loneTickInterval is half the election timeout of a member without peers, which only delays its start.
 	loneTickInterval = 20 * time.Millisecond
 	// noQuota leaves the disk as the only limit. An exceeded quota would raise a

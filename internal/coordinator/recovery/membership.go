@@ -127,7 +127,7 @@ func (m *Machine) updateMembers() {
 		record.MembershipVersion++
 	}
 	joining, _ := m.listCandidates()
-	if len(joining) == 0 || len(record.Members) > 0 && !m.isMajorityConnected(record.Members) {
+	if len(joining) == 0 || !m.HasConnectedMajority() {
 		return
 	}
 	for _, store := range joining {

@@ -175,7 +175,11 @@ func (w *world) injectFault(store *modelStore) {
 		w.restartLeader(true)
 	case 2, 3:
 		if w.disconnect(store); w.losesStoreDisks {
-			store.disk, store.unwritten = store.history[w.random.IntN(len(store.history))*w.random.IntN(2)], nil
+			// A leader cannot know of a newer backup that is restored after it has heard the store.
+			old := store.history[w.random.IntN(len(store.history))*w.random.IntN(2)]
+			if heard, wasHeard := w.machine.records[store.name]; !wasHeard || old.Watermark.Ledger <= heard.Watermark.Ledger {
+				store.disk, store.unwritten = old, nil
+			}
 			w.logf("%s is rolled back to %s", store.name, describeRecord(store.disk))
 		}
 	case 4:
@@ -294,7 +298,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
-			seeds := []int{5760, 30572, 70304} // each found a defect of the machine or of the model
+			seeds := []int{5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
 			for seed := range *seedCount {
 				seeds = append(seeds, seed)
 			}
