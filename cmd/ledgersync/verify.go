@@ -40,7 +40,7 @@ copies and that they form the chain that the node reports. Stores repair the
 damaged copies that they find.
 
 A backup is checked in place and not modified. To repair it, delete the damaged
-files and the segment of their range, and run backup again.
+files and run backup again.
 
 Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 		Example: `  ledgersync verify --node http://127.0.0.1:8000

@@ -171,7 +171,10 @@ func (s *storeSet) takeCloneReports() (reports []cloneReport) {
 
 // applyCloneFields records what a report of the named store has for the clone.
 func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) {
-	s.prefix.clones.AddFound(store, report.Found)
+	if count := s.prefix.clones.AddFound(store, report.Found); count > 0 {
+		s.problems.add(time.Now(), protocol.Problem{Party: protocol.PartyCloneSource, Source: store, Message: fmt.Sprintf(
+			"%d segments found in the directory of %s are not used: they are longer than this node's --segment-ledgers, %d", count, store, s.prefix.size)}, isAlwaysResolved)
+	}
 	for _, result := range report.Cloned {
 		s.cloneReports = append(s.cloneReports, cloneReport{store, result})
 		s.wakeStep.Notify()

@@ -139,7 +139,7 @@ func (s *surveyor) fetchSamples(ctx context.Context, checkpoints []chain.Sequenc
 func (s *surveyor) applySamples(samples []*headerSample) {
 	slices.SortFunc(samples, func(a, b *headerSample) int { return int(a.Sequence) - int(b.Sequence) })
 	for _, sample := range samples {
-		if engine.ComputesState(s.options.Engine) && len(s.options.MetaSources) == 0 && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
+		if engine.ComputesState(s.options.Engine) && len(s.options.MetaSources)+len(s.options.CloneSources) == 0 && s.unsupported == nil && !replay.IsProtocolSupported(sample.Version) {
 			// The upgrade may be in any ledger since the previous sample.
 			s.unsupported = fmt.Errorf("the sync will stop at or before ledger %d: %w", sample.Sequence-1,
 				&engine.UnsupportedError{Ledger: sample.Sequence, Feature: fmt.Sprintf("protocol %d", sample.Version)})

@@ -18,7 +18,8 @@ type foundSegments struct {
 }
 
 // AddFound records segments that the named store has found. Those of one aligned range arrive in ascending order.
-func (p *Planner) AddFound(store string, receipts []chain.Receipt) {
+// It returns the number of those that do not fit the segment size.
+func (p *Planner) AddFound(store string, receipts []chain.Receipt) (misfitCount int) {
 	f := &p.found
 	if f.holders == nil {
 		f.holders, f.digests = map[int]map[string]chain.Sequence{}, map[chain.Sequence]chain.Hash{}
@@ -26,7 +27,11 @@ func (p *Planner) AddFound(store string, receipts []chain.Receipt) {
 	for _, receipt := range receipts {
 		ledgers, index := receipt.Range, p.size.Index(receipt.Range.First)
 		aligned := p.size.Range(index)
-		if ledgers.Last > trust.MaxLedger || !aligned.Covers(ledgers) || ledgers.First != cmp.Or(f.holders[index][store], aligned.First-1)+1 {
+		if !aligned.Covers(ledgers) {
+			misfitCount++
+			continue
+		}
+		if ledgers.Last > trust.MaxLedger || ledgers.First != cmp.Or(f.holders[index][store], aligned.First-1)+1 {
 			continue
 		}
 		if f.holders[index] == nil {
@@ -37,6 +42,7 @@ func (p *Planner) AddFound(store string, receipts []chain.Receipt) {
 			f.digests[min(ledgers.First.Checkpoint()+chain.Sequence(offset*chain.CheckpointLedgers), ledgers.Last)] = digest
 		}
 	}
+	return misfitCount
 }
 
 // HasFound reports whether some store has found segments.

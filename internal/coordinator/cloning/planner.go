@@ -3,6 +3,7 @@
 package cloning
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	maxRetryDelay    = 30 * time.Second
 	// reportGrace is how long a store may take to report the segments of a finished request.
 	reportGrace = 2 * time.Second
+	// deepSpillLedgers is the interval at which the bucket list creates a bucket of level 7.
+	deepSpillLedgers = 8192
 	// FoundSourceName is the provenance of segments that a store found in its new directory.
 	FoundSourceName = "data directory"
 )
@@ -155,7 +158,11 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 	if !p.failingSince.IsZero() {
 		limit /= 4
 	}
-	for index, skippedCount := p.firstNeeded, 0; index <= p.size.Index(end) && skippedCount < maxStoreRequests*len(stores); index++ {
+	var skippedCount int
+	for index := range p.iterateRanges(end) {
+		if skippedCount >= maxStoreRequests*len(stores) {
+			break
+		}
 		request, holder, isAnchored := p.chooseRange(index, end, stores)
 		if p.rejected[index] || request.Range.Last <= max(p.getCovered(index), heldThrough, request.Range.First-1) {
 			continue
@@ -184,6 +191,21 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 		assignments = append(assignments, Assignment{store, request})
 	}
 	return assignments, isActive
+}
+
+// iterateRanges yields the indexes of the aligned ranges up to end that may be needed, some twice. Those
+// that can hold the largest buckets come first, since the check of one bucket cannot be divided among cores.
+func (p *Planner) iterateRanges(end chain.Sequence) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ledger := end - end%deepSpillLedgers; ledger > 0 && p.size.Index(ledger) >= p.firstNeeded; ledger -= deepSpillLedgers {
+			if !yield(p.size.Index(ledger)) {
+				return
+			}
+		}
+		for index := p.firstNeeded; index <= p.size.Index(end) && yield(index); {
+			index++
+		}
+	}
 }
 
 // chooseRange returns the request for the longest provable prefix of an aligned

@@ -120,3 +120,9 @@ func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 		t.Errorf("expected both directories and then the source, actual %v and %+v", attempts, p.last)
 	}
 }
+
+func TestRangesWithDeepSpillsAreRequestedFirst(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127, 8191, 8319, 16511)
+	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 16511)
+	p.requirePlan(true, "16384..16511", "8192..8319", "1..127", "8064..8191")
+}

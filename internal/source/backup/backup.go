@@ -24,7 +24,9 @@ import (
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -59,18 +61,21 @@ type Summary struct {
 
 type writer struct {
 	Options
-	client    *nodeclient.Client
-	node      *clonesource.Node
-	size      chain.SegmentSize
-	present   map[string]bool // keys of the segments at the start
-	previous  []chain.Range   // the short segments of the manifest at the start
-	manifest  clonesource.Manifest
-	isRelayed atomic.Bool
+	client   *nodeclient.Client
+	node     *clonesource.Node
+	size     chain.SegmentSize
+	present  map[string]bool // the keys at the start
+	previous []chain.Range   // the short segments of the manifest at the start
+	// lacksObject holds the aligned ranges of which an object of that manifest is absent.
+	lacksObject map[int]bool
+	manifest    clonesource.Manifest
+	isRelayed   atomic.Bool
 
 	mutex   sync.Mutex
 	summary Summary
 	isDone  []bool        // by aligned range
 	short   []chain.Range // short segments of the finished ranges
+	objects []string      // IDs, also from the manifest at the start
 }
 
 // Run extends the backup in options.Output to the node's watermark. After an
@@ -115,13 +120,20 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 
 // readExisting reads the manifest and lists the segments. It refuses a backup that is not a prefix of the node.
 func (w *writer) readExisting(ctx context.Context) error {
-	w.present = map[string]bool{}
-	if err := w.Output.List(ctx, clonesource.SegmentDirectory, func(key string, _ int64) { w.present[key] = true }); err != nil {
-		return err
+	w.present, w.lacksObject = map[string]bool{}, map[int]bool{}
+	var segmentCount int
+	for _, directory := range []string{clonesource.SegmentDirectory, clonesource.ObjectDirectory, string(archive.CategoryLedger), string(archive.CategoryHistory)} {
+		if err := w.Output.List(ctx, directory, func(key string, sizeBytes int64) {
+			if w.present[key] = sizeBytes > 0; directory == clonesource.SegmentDirectory {
+				segmentCount++
+			}
+		}); err != nil {
+			return err
+		}
 	}
 	existing, err := clonesource.NewBackup(w.Output).GetManifest(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
-		if len(w.present) > 0 {
+		if segmentCount > 0 {
 			return fmt.Errorf("it has %s/ but no %s; give a new location", clonesource.SegmentDirectory, clonesource.ManifestKey)
 		}
 		return nil
@@ -139,7 +151,12 @@ func (w *writer) readExisting(ctx context.Context) error {
 	} else if actual != existing.Target {
 		return fmt.Errorf("it is the backup of other content: at ledger %d it has the content digest %s, and the node has %s", actual.Ledger, existing.Target.ContentDigest, actual.ContentDigest)
 	}
-	w.manifest, w.previous = *existing, existing.ShortSegments
+	w.manifest, w.previous, w.objects = *existing, existing.ShortSegments, existing.Objects
+	for _, text := range existing.Objects {
+		if id, err := segment.ParseObjectID(text); err == nil && !w.present[clonesource.GetObjectKey(id)] {
+			w.lacksObject[w.size.Index(id.Checkpoint)] = true
+		}
+	}
 	return nil
 }
 
@@ -214,7 +231,7 @@ func (w *writer) writeRanges(parent context.Context) error {
 // publish makes the manifest name the finished prefix.
 func (w *writer) publish(ctx context.Context) (err error) {
 	w.mutex.Lock()
-	last, short := w.summary.End.Ledger, slices.Clone(w.short)
+	last, short, objects := w.summary.End.Ledger, slices.Clone(w.short), slices.Compact(slices.Sorted(slices.Values(w.objects)))
 	if index := slices.Index(w.isDone, false); index >= 0 {
 		last = w.size.Range(index).First - 1
 	}
@@ -228,6 +245,7 @@ func (w *writer) publish(ctx context.Context) (err error) {
 	}
 	slices.SortFunc(short, func(a, b chain.Range) int { return cmp.Compare(a.First, b.First) })
 	w.manifest.End, w.manifest.ShortSegments = end, slices.DeleteFunc(short, func(ledgers chain.Range) bool { return ledgers.First > last })
+	w.manifest.Objects = objects
 	return w.writeManifest(ctx)
 }
 
@@ -256,10 +274,13 @@ func (w *writer) writeRange(ctx context.Context, index int) error {
 	aligned := w.size.Range(index)
 	last := min(aligned.Last, w.summary.End.Ledger)
 	var short []chain.Range
+	var objects []string
 	var added Summary
 	for remaining := (chain.Range{First: aligned.First, Last: last}); remaining.Count() > 0; {
 		stored, isKept := w.findKept(remaining, aligned)
-		if added.SegmentsKept++; !isKept {
+		if isKept {
+			added.SegmentsKept++
+		} else {
 			var upload Upload
 			if err := w.retry(ctx, func() (err error) {
 				upload, err = w.writeSegment(ctx, remaining)
@@ -268,7 +289,8 @@ func (w *writer) writeRange(ctx context.Context, index int) error {
 				return fmt.Errorf("back up ledgers %s: %w", remaining, err)
 			}
 			stored, added.BytesWritten = upload.Range, added.BytesWritten+upload.BytesWritten
-			added.SegmentsKept, added.SegmentsWritten = added.SegmentsKept-1, added.SegmentsWritten+1
+			objects = append(objects, upload.Objects...)
+			added.SegmentsWritten++
 		}
 		if remaining.First = stored.Last + 1; stored != aligned {
 			short = append(short, stored)
@@ -276,7 +298,7 @@ func (w *writer) writeRange(ctx context.Context, index int) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isDone[index], w.short = true, append(w.short, short...)
+	w.isDone[index], w.short, w.objects = true, append(w.short, short...), append(w.objects, objects...)
 	w.summary.LedgersDone += uint64(last - aligned.First + 1)
 	w.summary.SegmentsKept += added.SegmentsKept
 	w.summary.SegmentsWritten += added.SegmentsWritten
@@ -289,14 +311,20 @@ func (w *writer) writeRange(ctx context.Context, index int) error {
 // findKept returns a segment of the backup that starts remaining. Short ones count only if they end the backup:
 // the node may have replaced those that would follow them.
 func (w *writer) findKept(remaining, aligned chain.Range) (chain.Range, bool) {
-	if remaining.First == aligned.First && w.present[clonesource.GetSegmentKey(aligned)] {
+	if remaining.First == aligned.First && w.isComplete(aligned) {
 		return aligned, true
 	}
 	index := slices.IndexFunc(w.previous, func(short chain.Range) bool { return short.First == remaining.First })
 	if index < 0 || remaining.Last == aligned.Last || w.previous[len(w.previous)-1].Last < remaining.Last {
 		return chain.Range{}, false
 	}
-	return w.previous[index], w.present[clonesource.GetSegmentKey(w.previous[index])]
+	return w.previous[index], w.isComplete(w.previous[index])
+}
+
+// isComplete reports whether the segment of ledgers and the files beside it were present at the start.
+func (w *writer) isComplete(ledgers chain.Range) bool {
+	return w.present[clonesource.GetSegmentKey(ledgers)] && !w.lacksObject[w.size.Index(ledgers.First)] &&
+		!slices.ContainsFunc(ListArchiveFiles(ledgers), func(file archive.File) bool { return !w.present[file.Path()] })
 }
 
 // writeSegment has a store upload the segment that starts ledgers, or relays it if the stores refuse the location.

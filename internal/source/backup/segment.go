@@ -19,6 +19,7 @@ import (
 // Upload is the result of WriteSegment, and the reply of clonesource.BackupPath.
 type Upload struct {
 	Range        chain.Range `json:"range"`
+	Objects      []string    `json:"objects,omitempty"` // the IDs of its bucket objects
 	BytesWritten int64       `json:"bytes_written"`
 	// Error is set only in a reply, whose status is sent before the upload starts.
 	Error string `json:"error,omitempty"`
@@ -53,6 +54,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		return upload, err
 	}
 	for _, id := range objects {
+		upload.Objects = append(upload.Objects, id.String())
 		key := clonesource.GetObjectKey(id)
 		if err = checkPresent(ctx, output, key); errors.Is(err, fs.ErrNotExist) {
 			err = put(key, func(file io.Writer) error { return copyObject(ctx, files, id, file) })
@@ -87,7 +89,7 @@ func copyObject(ctx context.Context, files clonesource.Files, id segment.ObjectI
 		return err
 	}
 	defer body.Close()
-	return segment.CheckObject(id, io.TeeReader(body, output))
+	return segment.CopyObjectPages(output, body, id, 0)
 }
 
 // ListArchiveFiles returns the files that a backup has beside the segment of ledgers. With them, it

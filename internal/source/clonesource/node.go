@@ -37,7 +37,7 @@ const (
 	// stallTimeout fails a request to a node that sends less than minBlockBytes.
 	stallTimeout  = 10 * time.Second
 	minBlockBytes = 4 << 10
-	maxJSONBytes  = 8 << 20
+	maxJSONBytes  = 64 << 20
 )
 
 // Node is one query endpoint of another node.

@@ -84,6 +84,8 @@ type Manifest struct {
 	Target Point `json:"target,omitzero"`
 	// ShortSegments lists the segments of a backup that do not fill their aligned range.
 	ShortSegments []chain.Range `json:"short_segments,omitempty"`
+	// Objects lists the IDs of the bucket objects that a backup is known to need, so that a later run notices a deleted one.
+	Objects []string `json:"objects,omitempty"`
 }
 
 func (m *Manifest) validate() error {

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ledgersync/internal/source/backup"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+// The chain is synthetic, because a generated one needs minutes to grow a bucket that becomes an object.
+func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
+	t.Parallel()
+	ledgers := chain.Range{First: 1, Last: 63}
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, ledgers)
+	if len(objects) == 0 {
+		t.Fatal("expected a segment with an object")
+	}
+	directory, mirror := t.TempDir(), &objectstore.Directory{Path: t.TempDir()}
+	found := &objectstore.Directory{Path: filepath.Join(directory, "store-0")}
+	requireNoError(t, objectstore.WriteAll(t.Context(), found, "segments/first.segment", file))
+	var objectKey string
+	for id, content := range objects {
+		objectKey = clonesource.GetObjectKey(id)
+		requireNoError(t, objectstore.WriteAll(t.Context(), found, objectKey, content))
+	}
+	files, err := clonesource.OpenDirectory(t.Context(), found.Path)
+	requireNoError(t, err)
+	_, err = backup.WriteSegment(t.Context(), files, ledgers, mirror, t.TempDir()) // for its header file
+	requireNoError(t, err)
+
+	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase}
+	output := t.TempDir()
+	first := startCommand(t, listSyncArguments(directory, append(trust, "--mirror", mirror.Path, "--stores", "2", "--replicas", "1", "--backup-location", output))...)
+	url := first.waitForOutput(t, endpointMarker)
+	first.waitForOutput(t, "Synced to ledger 63")
+	testutil.WaitUntil(t, "the deletion of the found files", func() bool {
+		_, err := os.Stat(filepath.Join(found.Path, "found", objectKey))
+		return os.IsNotExist(err)
+	})
+	clone := startNode(t, "", append(trust, "--clone-from", url, "--stores", "2")...)
+	status := clone.waitForLedger(t, 63)
+	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess, "2 segment copies")
+
+	startCommand(t, "backup", "--node", url, "--output", output).requireExit(t, exitSuccess)
+	flipMiddleByte(t, filepath.Join(output, objectKey))
+	startCommand(t, "verify", "--backup", output).requireExit(t, exitFailure, objectKey)
+	for _, key := range []string{objectKey, archive.GetCheckpointPath(archive.CategoryLedger, 63)} {
+		requireNoError(t, os.Remove(filepath.Join(output, key)))
+		startCommand(t, "backup", "--node", clone.url, "--output", output).requireExit(t, exitSuccess, "1 segments written")
+	}
+	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
+	syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 63, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}, append(trust, "--clone-from", output)...)
+}

@@ -1,0 +1,43 @@
+package clonesource
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestMonitorFindsTheOtherStoresOfANode(t *testing.T) {
+	identity := protocol.Identity{Engine: engine.NameReplay, Passphrase: "test", SegmentSize: 256}
+	manifest := Manifest{Identity: identity, End: Point{Ledger: 1000}, NodeID: "node"}
+	var servers []*httptest.Server
+	for range 3 {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Header.Get("Authorization") != "Bearer key" || request.Host == manifest.Stores[2] {
+				writer.WriteHeader(http.StatusUnauthorized)
+				return
+			}
+			_ = json.NewEncoder(writer).Encode(&manifest)
+		}))
+		t.Cleanup(server.Close)
+		servers, manifest.Stores = append(servers, server), append(manifest.Stores, server.Listener.Addr().String())
+	}
+	var background sync.WaitGroup
+	monitor, err := StartMonitor(t.Context(), &background, MonitorOptions{URLs: []string{"http://user:key@" + manifest.Stores[0]}, Identity: identity, Notify: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	testutil.WaitUntil(t, "two sources", func() bool { return len(monitor.GetView().Sources) == 2 })
+	monitor.Stop()
+	background.Wait()
+	view := monitor.GetView()
+	if found := view.Sources[1]; !strings.HasSuffix(found.URL, manifest.Stores[1]) || found.Name != servers[0].URL || view.End != 1000 || view.IsUndecided || len(view.Failures) > 0 {
+		t.Errorf("expected the second store under the name of the first, and no failure of the third; actual %+v", view)
+	}
+}
