@@ -191,16 +191,22 @@ func TestRecordedChainsSyncAcrossProtocol20(t *testing.T) {
 	}
 }
 
-func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
-	t.Parallel()
-	n := buildRecordedNetwork(t, "standalone-protocol-23")
+// copyRecords returns the recorded meta, and the first ledger from protocol 20 with transactions. A change to its parsed form changes the records.
+func (n *recordedNetwork) copyRecords(t *testing.T) ([][]byte, chain.Sequence, *ledgermeta.Ledger) {
 	records := slices.Clone(n.RecordedMeta)
 	index := slices.IndexFunc(n.Ledgers, func(ledger chain.Ledger) bool { return ledger.Results != nil && ledger.Header[35] >= 20 })
 	records[index] = bytes.Clone(records[index])
 	var parsed ledgermeta.Ledger
 	requireNoError(t, parsed.Parse(records[index]))
+	return records, n.Ledgers[index].Sequence, &parsed
+}
+
+func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "standalone-protocol-23")
+	records, ledger, parsed := n.copyRecords(t)
 	parsed.Transactions[0].Fee[1].Entry[51] ^= 1 // in the balance
-	wrong, ledger := laketest.WriteLake(t, n.Passphrase, 64, records), n.Ledgers[index].Sequence
+	wrong := laketest.WriteLake(t, n.Passphrase, 64, records)
 
 	n.startSync(t, "--exit-when-synced", "--engine", "meta", "--meta-source", wrong).requireExit(t, exitNoGoodCopy, fmt.Sprintf("meta of ledger %d is not proven", ledger), wrong, "#trusted=true")
 
@@ -240,15 +246,11 @@ func TestCheckProbesMetaSources(t *testing.T) {
 func TestFirstStitchedCopyStaysWhenSourcesDiffer(t *testing.T) {
 	t.Parallel()
 	n := buildRecordedNetwork(t, "standalone-protocol-23")
-	records := slices.Clone(n.RecordedMeta)
-	index := slices.IndexFunc(n.Ledgers, func(ledger chain.Ledger) bool { return ledger.Results != nil && ledger.Header[35] >= 20 })
-	records[index] = bytes.Clone(records[index])
-	var parsed ledgermeta.Ledger
-	requireNoError(t, parsed.Parse(records[index]))
+	records, ledger, parsed := n.copyRecords(t)
 	// No hash covers the balance between the fee and the sequence number.
 	parsed.Transactions[0].Fee[1].Entry[51] ^= 1
 	parsed.Transactions[0].Before[0].Entry[51] ^= 1
-	ledger, directory := n.Ledgers[index].Sequence, t.TempDir()
+	directory := t.TempDir()
 	start := func(last chain.Sequence, lakeDirectory string, arguments ...string) *commandProcess {
 		return startCommand(t, append([]string{"sync", "--data", directory, "--mirror", n.archiveDirectory, "--listen", "127.0.0.1:0", "--workers", "1",
 			"--trusted-hash", formatAnchor(last, n.Ledgers[last-2].Hash), "--engine", "meta", "--meta-source", lakeDirectory}, arguments...)...)

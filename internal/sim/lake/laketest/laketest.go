@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/recording"
+	"ledgersync/internal/sim/recording/recordingtest"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
@@ -38,20 +39,6 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func getPassphrase(path string) string {
-	switch name := filepath.Base(path); {
-	case strings.Contains(name, "-load."):
-		return "load test network"
-	case strings.HasPrefix(name, "standalone"):
-		return "Standalone Network ; February 2017"
-	case strings.HasPrefix(name, "unit"):
-		return "(V) (;,,;) (V)"
-	case strings.HasPrefix(name, "pubnet"):
-		return "Public Global Stellar Network ; September 2015"
-	}
-	return "Test SDF Network ; September 2015"
-}
-
 // ReadChains returns the chains in the files of the reference data that match pattern.
 func ReadChains(t testing.TB, pattern string) (all []*Chain) {
 	t.Helper()
@@ -64,7 +51,7 @@ func ReadChains(t testing.TB, pattern string) (all []*Chain) {
 		chains, err := recording.Read(path)
 		requireNoError(t, err)
 		for _, recorded := range chains {
-			c := &Chain{Chain: recorded, Path: strings.TrimPrefix(path, directory), Passphrase: getPassphrase(path)}
+			c := &Chain{Chain: recorded, Path: strings.TrimPrefix(path, directory), Passphrase: recordingtest.GetPassphrase(filepath.Base(path))}
 			c.Genesis, err = recorded.FindGenesis(c.Passphrase, filepath.Join(directory, "meta-chains/genesis"))
 			requireNoError(t, err)
 			all = append(all, c)

@@ -21,7 +21,8 @@ type File struct {
 	Chains     []recording.Chain
 }
 
-func getPassphrase(name string) string {
+// GetPassphrase returns the network passphrase of the reference file with the given base name.
+func GetPassphrase(name string) string {
 	switch {
 	case strings.HasPrefix(name, "pubnet-"):
 		return network.PublicNetworkPassphrase
@@ -43,7 +44,7 @@ func Read(t testing.TB, relativePath string) *File {
 	if err != nil {
 		t.Fatal(err)
 	}
-	passphrase := getPassphrase(filepath.Base(relativePath))
+	passphrase := GetPassphrase(filepath.Base(relativePath))
 	return &File{passphrase, archive.ComputeNetworkID(passphrase), chains}
 }
 
