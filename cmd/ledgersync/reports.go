@@ -144,7 +144,7 @@ exist at that ledger has one row without an asset.`,
 	}
 	flags.register(command)
 	flags.addStateParameters(command)
-	command.Flags().StringVar(&accountsPath, "accounts", "", "`file` with one account on each line or in its first column; - is standard input")
+	command.Flags().StringVar(&accountsPath, "accounts", "", "`file` with one account on each line, or a CSV file with a column of accounts; - is standard input")
 	config.RefuseRepetition(command.Flags().Lookup("accounts"))
 	return command
 }
