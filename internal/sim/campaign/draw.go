@@ -179,6 +179,9 @@ func (d *drawer) drawPermanentFault() {
 	for _, role := range []string{scenario.RoleWorker, scenario.RoleCoordinator, scenario.RoleStore} {
 		if faults := d.listFaults(role); d.drawChance(0.4) && len(faults) == 1 && faults[0].Role == role && d.Cluster.CountProcesses(role) >= 3 {
 			faults[0].Count, faults[0].DurationMilliseconds = 1, nil
+			if role == scenario.RoleStore && d.withholdsStatusWithoutAStore() {
+				faults[0].DurationMilliseconds = new(20_000)
+			}
 		}
 	}
 }
@@ -195,4 +198,11 @@ func (d *drawer) drawFileFault() {
 	if d.drawChance(0.2) && fault.Role == scenario.RoleWorker && d.Cluster.Engine == engine.NameReplay || fault.Role == scenario.RoleStore && d.drawChance(0.6) {
 		d.ProcessFaults = append(d.ProcessFaults, fault)
 	}
+}
+
+// withholdsStatusWithoutAStore reports whether the node may have a cold start, and cannot reach the tip.
+func (d *drawer) withholdsStatusWithoutAStore() bool {
+	return d.NoGoodCopy != nil && slices.ContainsFunc(d.listFaults(scenario.RoleCoordinator), func(fault *scenario.ProcessFault) bool {
+		return fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition
+	})
 }
