@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
@@ -82,10 +83,18 @@ func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 func (s *server) addCloneRoutes(mux *http.ServeMux) {
 	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
 	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {
-		if host, _, err := net.SplitHostPort(s.options.Address); err == nil && s.options.QueryPort > 0 {
-			_ = writeCloneReply(writer, net.JoinHostPort(host, strconv.Itoa(s.options.QueryPort)))
-		}
+		_ = writeCloneReply(writer, getQueryAddress(s.options.Address, s.options.QueryPort))
 	})
+}
+
+// getQueryAddress returns where other machines reach the query port of a store, or "". At a
+// loopback address, a clone would send the token to some service of its own machine.
+func getQueryAddress(internalAddress string, queryPort int) string {
+	host, _, err := net.SplitHostPort(internalAddress)
+	if err != nil || queryPort == 0 || endpoint.IsLoopback(host) {
+		return ""
+	}
+	return net.JoinHostPort(host, strconv.Itoa(queryPort))
 }
 
 func writeCloneError(writer http.ResponseWriter, err error) {

@@ -98,7 +98,7 @@ func newMeasuredParameters(mix *mixCosts) Parameters {
 	return Parameters{
 		Engine: engine.NameReplay, TransactionMicroseconds: mix.transactionMicroseconds, StoredArchiveFraction: mix.storedArchiveFraction,
 		OperationsPerTransaction: mix.operationCount, MetaTransactionMicroseconds: 49, LedgerMicroseconds: 20,
-		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 17, StartupSeconds: 0.4,
+		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 22, StartupSeconds: 0.4,
 		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500, SourceMbit: 80_000,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
