@@ -179,3 +179,9 @@ The archive's transactions file remains the slowest reply. Two thirds of its 45 
 
 The located transactions of cached ledgers hold a million pointers. With offsets (18ab00c, removed in b02326a) a mark phase took about 11 ms of CPU time instead
 of 16, on 12 shared cores, but still lasted about 6 ms. The `getTransaction` p99 was 8.6; 6.9; 8.0 against 8.2; 7.6; 7.8.
+
+## Events in `getTransactions`
+
+Deriving fee and classic events for each listed transaction made a page of 200 cost 14,981 allocations and 2.1 MB (`BenchmarkRPCPage`, measured). The
+encoded events now stay with the cached ledger, and the XDR is written without a copy again: 1,807 allocations and 0.23 MB for a cached page. The price is
+that a ledger counts half of its meta's size more in the cache. A page of uncached ledgers still pays the derivation.

@@ -61,6 +61,16 @@ func TestEventsAgreeWithTransactionsAndFilters(t *testing.T) {
 			requireEqual(t, byTransaction[reply.TransactionHash], append([]string{encodeBase64(t, fee.Event)}, slices.Concat(reply.Events.ContractEventsXDR...)...))
 		}
 
+		for range 2 { // the second page comes from the ledger's cached events
+			page, err := node.newRPCClient().GetTransactions(t.Context(), rpc.GetTransactionsRequest{StartLedger: testWatermark})
+			requireNoError(t, err)
+			for _, listed := range page.Transactions {
+				found, err := node.newRPCClient().GetTransaction(t.Context(), rpc.GetTransactionRequest{Hash: listed.TransactionHash})
+				requireNoError(t, err)
+				requireEqual(t, found.TransactionDetails, listed.TransactionDetails)
+			}
+		}
+
 		issued := all[slices.IndexFunc(all, func(info rpc.EventInfo) bool { return info.ContractID != all[0].ContractID })]
 		last := all[len(all)-1]
 		for _, text := range []string{

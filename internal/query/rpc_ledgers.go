@@ -119,12 +119,12 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 			break
 		}
 		item := &rpc.LedgerInfo{Hash: ledger.Hash.String(), Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime}
-		var fields []xdrField
+		var fields []itemField
 		if formatter.isJSON {
 			_, item.LedgerHeaderJSON = formatter.formatValue(xdrjson.LedgerHeaderHistoryEntry, ledger.Header)
 			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, ledger.Meta)
 		} else {
-			fields = []xdrField{{"headerXdr", ledger.Header}, {"metadataXdr", ledger.Meta}}
+			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: ledger.Meta}}
 			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)))
 		}
 		if err = formatter.err; err != nil || !page.addItem(ctx, &rpcLedger{LedgerInfo: item}, fields...) {

@@ -35,10 +35,12 @@ type rpcPage struct {
 	object    bytes.Buffer
 }
 
-// xdrField is a field of an item that is written as base64.
-type xdrField struct {
+// itemField is a field of an item that the page writes without a copy.
+type itemField struct {
 	name  string
 	value []byte
+	// isJSON is true if value is JSON already. Otherwise it is written as base64.
+	isJSON bool
 }
 
 // Write sends what buffered flushes.
@@ -58,7 +60,7 @@ func (p *rpcPage) start() {
 
 // addItem writes object, which encodes as a JSON object with at least one field,
 // extended by fields. It reports whether the page takes further items.
-func (p *rpcPage) addItem(ctx context.Context, object any, fields ...xdrField) bool {
+func (p *rpcPage) addItem(ctx context.Context, object any, fields ...itemField) bool {
 	if p.object.Reset(); p.itemCount == 0 {
 		p.start()
 	} else {
@@ -69,9 +71,14 @@ func (p *rpcPage) addItem(ctx context.Context, object any, fields ...xdrField) b
 	p.itemCount++
 	p.limit.addItem(p.object.Bytes())
 	for _, field := range fields {
-		_, _ = p.buffered.Write(append(append(append(p.buffered.AvailableBuffer(), `,"`...), field.name...), `":"`...))
-		writeBase64(p.buffered, field.value)
-		_ = p.buffered.WriteByte('"')
+		_, _ = p.buffered.Write(append(append(append(p.buffered.AvailableBuffer(), `,"`...), field.name...), `":`...))
+		if field.isJSON {
+			_, _ = p.buffered.Write(field.value)
+		} else {
+			_ = p.buffered.WriteByte('"')
+			writeBase64(p.buffered, field.value)
+			_ = p.buffered.WriteByte('"')
+		}
 		p.limit.sizeBytes -= len(field.value)
 	}
 	return p.buffered.WriteByte('}') == nil && !p.limit.isReached() && ctx.Err() == nil

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -18,8 +19,9 @@ import (
 // maxScannedLedgers ends a page of getTransactions early in nearly empty history.
 const maxScannedLedgers = 10_000
 
-func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (*rpc.TransactionDetails, error) {
-	details := &rpc.TransactionDetails{
+// summarizeRPCTransaction returns the details of a transaction without its XDR and its events.
+func summarizeRPCTransaction(transaction *reader.Transaction) rpc.TransactionDetails {
+	details := rpc.TransactionDetails{
 		Status: rpc.TransactionStatusFailed, TransactionHash: transaction.Hash.String(),
 		ApplicationOrder: int32(transaction.Index + 1), Ledger: uint32(transaction.Ledger),
 		FeeBump: xdr.TransactionEnvelopeView(transaction.Envelope).MustType() == xdr.EnvelopeTypeEnvelopeTypeTxFeeBump,
@@ -27,11 +29,14 @@ func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Has
 	if transaction.IsSuccessful() {
 		details.Status = rpc.TransactionStatusSuccess
 	}
+	return details
+}
+
+func formatRPCEvents(transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (events rpc.Events, err error) {
 	derived, err := listEvents(&transaction.Transaction, transaction.ProtocolVersion, networkID)
 	if err != nil {
-		return nil, err
+		return events, err
 	}
-	events := &details.Events
 	events.TransactionEventsXDR, events.TransactionEventsJSON = formatter.formatValues(xdrjson.TransactionEvent, encodeAll(formatter, derived.Transaction))
 	for _, list := range derived.Operations {
 		if texts, objects := formatter.formatValues(xdrjson.ContractEvent, encodeAll(formatter, list)); formatter.isJSON {
@@ -40,10 +45,43 @@ func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Has
 			events.ContractEventsXDR = append(events.ContractEventsXDR, texts)
 		}
 	}
+	return events, formatter.err
+}
+
+func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (details rpc.TransactionDetails, err error) {
+	details = summarizeRPCTransaction(transaction)
 	details.EnvelopeXDR, details.EnvelopeJSON = formatter.formatValue(xdrjson.TransactionEnvelope, transaction.Envelope)
 	details.ResultXDR, details.ResultJSON = formatter.formatValue(xdrjson.TransactionResult, transaction.Result)
 	details.ResultMetaXDR, details.ResultMetaJSON = formatter.formatValue(xdrjson.TransactionMeta, transaction.Meta)
-	return details, formatter.err
+	details.Events, err = formatRPCEvents(transaction, networkID, formatter)
+	return details, err
+}
+
+// rpcTransactionItem omits the events, which the page writes.
+type rpcTransactionItem struct {
+	rpc.TransactionInfo
+	Events *struct{} `json:"events,omitempty"`
+}
+
+// makeTransactionItem returns the arguments of rpcPage.addItem. In base64 the events are
+// kept with the ledger, since deriving them costs ten times as much as writing the item.
+func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (any, []itemField, error) {
+	if formatter.isJSON {
+		details, err := describeRPCTransaction(transaction, networkID, formatter)
+		return &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, nil, err
+	}
+	events, err := ledger.GetEncodedEvents(transaction.Index, func() ([]byte, error) {
+		events, err := formatRPCEvents(transaction, networkID, formatter)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(&events)
+	})
+	return &rpcTransactionItem{TransactionInfo: rpc.TransactionInfo{TransactionDetails: summarizeRPCTransaction(transaction), LedgerCloseTime: ledger.CloseTime}},
+		[]itemField{
+			{name: "envelopeXdr", value: transaction.Envelope}, {name: "resultXdr", value: transaction.Result},
+			{name: "resultMetaXdr", value: transaction.Meta}, {name: "events", value: events, isJSON: true},
+		}, err
 }
 
 func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransactionRequest) (any, error) {
@@ -81,7 +119,7 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 		if err != nil {
 			return nil, err
 		}
-		response.TransactionDetails, response.LedgerCloseTime = *details, transaction.CloseTime
+		response.TransactionDetails, response.LedgerCloseTime = details, transaction.CloseTime
 	case errors.Is(err, reader.ErrNotFound):
 		response.Status = rpc.TransactionStatusNotFound
 	default:
@@ -138,12 +176,12 @@ func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, form
 		}
 		for index := skipCount; index < len(transactions); index++ {
 			transaction := &reader.Transaction{Transaction: transactions[index], Ledger: ledger.Sequence, ProtocolVersion: header.Version}
-			details, err := describeRPCTransaction(transaction, networkID, formatter)
+			item, fields, err := makeTransactionItem(ledger, transaction, networkID, formatter)
 			if err != nil {
 				return cursor, err
 			}
 			cursor = formatCursor(ledger.Sequence, index+1)
-			if !page.addItem(ctx, &rpc.TransactionInfo{TransactionDetails: *details, LedgerCloseTime: ledger.CloseTime}) {
+			if !page.addItem(ctx, item, fields...) {
 				return cursor, nil
 			}
 		}

@@ -80,7 +80,8 @@ func (l *Ledger) getSizeBytes() int {
 }
 
 func (l *Ledger) getMemoryBytes() int64 {
-	memoryBytes := int64(l.getSizeBytes()) + int64(archive.CountResults(l.Results))*transactionOverheadBytes
+	// Encoded events take up to half of the size of the meta.
+	memoryBytes := int64(l.getSizeBytes()+len(l.Meta)/2) + int64(archive.CountResults(l.Results))*transactionOverheadBytes
 	if l.getSizeBytes() < sharedBlockBytes {
 		return memoryBytes + ledgerOverheadBytes
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/segment"
@@ -28,6 +29,8 @@ type Ledger struct {
 
 	transactions atomic.Pointer[[]ledgerview.Transaction] // set on first use
 	wasSearched  atomic.Bool
+	// events has an element for each transaction; it and each element are set on first use.
+	events atomic.Pointer[[]atomic.Pointer[[]byte]]
 }
 
 // GetTransactions returns the transactions in apply order. They are located
@@ -41,6 +44,22 @@ func (l *Ledger) GetTransactions(networkID chain.Hash) ([]ledgerview.Transaction
 		l.transactions.Store(&transactions)
 	}
 	return transactions, err
+}
+
+// GetEncodedEvents returns the result of encode for the transaction with index, and keeps it as long as the ledger is cached.
+func (l *Ledger) GetEncodedEvents(index int, encode func() ([]byte, error)) ([]byte, error) {
+	if l.events.Load() == nil {
+		l.events.CompareAndSwap(nil, new(make([]atomic.Pointer[[]byte], archive.CountResults(l.Results))))
+	}
+	slot := &(*l.events.Load())[index]
+	if cached := slot.Load(); cached != nil {
+		return *cached, nil
+	}
+	encoded, err := encode()
+	if err == nil {
+		slot.Store(&encoded)
+	}
+	return encoded, err
 }
 
 // findTransaction is ledgerview.FindTransaction. Locating all transactions takes
