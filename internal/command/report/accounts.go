@@ -46,9 +46,11 @@ func ParseAccounts(content []byte) (accounts []string, err error) {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			break
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
-		} else if strings.Trim(strings.Join(fields, ""), delimiters+" ") == "" {
+		}
+		if strings.Trim(strings.Join(fields, ""), delimiters+" ") == "" {
 			continue
 		}
 		if len(accounts) == 0 {
