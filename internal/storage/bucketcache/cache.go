@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -156,9 +157,11 @@ func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
 func (c *Cache) fillEntry(added *entry) {
 	defer close(added.done)
 	c.removeLeftovers()
+	startTime := time.Now()
 	if added.content, added.err = c.fetch(added); added.err != nil {
 		c.removeFile(added.path)
 	}
+	slog.Debug("bucket fetched", "hash", added.hash, "bytes", added.sizeBytes, "duration", time.Since(startTime), "error", added.err)
 	c.mutex.Lock()
 	if added.err != nil {
 		delete(c.entries, added.hash)
