@@ -20,8 +20,6 @@ import (
 const (
 	// identityTimeout is how long an upload waits for a new store to hear from the leader.
 	identityTimeout = 2 * time.Second
-	// checkpointParameter names the segment of a bucket in a redirect between stores.
-	checkpointParameter = "checkpoint"
 )
 
 func (s *server) newHandler() http.Handler {
@@ -42,6 +40,7 @@ func (s *server) newHandler() http.Handler {
 		"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter:            s.handleObjectOffset,
 		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
 		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
+		"GET " + storeclient.PiecesPath + "/{hash}":                                          s.handlePiece,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
@@ -156,34 +155,25 @@ func (s *server) handleState(response http.ResponseWriter, request *http.Request
 }
 
 // handleBucket supplies a bucket from the cache, a local segment, a peer's
-// segment by redirect, or the mirrors, in this order. A worker that
-// passes buckets on may be redirected to another.
+// segment by redirect, or the mirrors, in this order.
 func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
 	hash, err := chain.ParseHash(request.PathValue("hash"))
 	if err != nil {
 		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
 	}
-	if text := request.URL.Query().Get(checkpointParameter); text != "" {
+	if text := request.URL.Query().Get(storeclient.CheckpointParameter); text != "" {
 		checkpoint, err := parseSequence(text)
 		if err != nil {
 			return err
 		}
 		return s.serveSegmentBucket(response, request, hash, checkpoint)
 	}
-	if address := request.URL.Query().Get(storeclient.PeerParameter); address != "" {
-		if source := s.peers.chooseSource(time.Now(), hash, address); source != "" {
-			http.Redirect(response, request, "https://"+source+request.URL.Path, http.StatusTemporaryRedirect)
-			return nil
-		}
-	}
-	// Before the first watermark, asking every peer for every bucket of every worker finds nothing.
-	isStarting := s.mirrors.isEnabled() && s.reader.GetReportedLedger() == 0
-	if !isStarting && !s.bucketCache.Contains(hash) {
+	if s.shouldSearchSegments() && !s.bucketCache.Contains(hash) {
 		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
 		case isFound && location.Address == "":
 			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
 		case isFound:
-			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, checkpointParameter, location.Checkpoint)
+			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, storeclient.CheckpointParameter, location.Checkpoint)
 			http.Redirect(response, request, target, http.StatusTemporaryRedirect)
 			return nil
 		case !s.mirrors.isEnabled():

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // mirrorSource fetches buckets for the read-through cache.
@@ -55,16 +57,33 @@ func (m *mirrorSource) close() {
 func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
 	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}
 	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
-		return segment.EncodeFile(restart(), archive.NewBucketReader(content, hash))
+		return segment.EncodeFile(restart(), archive.NewBucketReader(yieldingReader{content}, hash))
 	})
 	return err
 }
 
-// fetchBucket implements bucketcache.Options.Fetch.
+// shouldSearchSegments is false before the first watermark, when asking every store for every bucket of every worker finds nothing.
+func (s *server) shouldSearchSegments() bool {
+	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
+}
+
+// fetchBucket implements bucketcache.Options.Fetch. It prefers any store's segment to the mirrors.
 func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
+	defer s.credits.takePriorityCredit()() // many workers may wait for it
+	if s.shouldSearchSegments() {
+		if location, isFound := s.reader.LocateBucket(ctx, hash); isFound {
+			err := s.client.FetchSegmentBucket(ctx, cmp.Or(location.Address, s.options.Address), hash, location.Checkpoint, func(compressed io.Reader) error {
+				_, err := transport.CopyBulk(restart(), compressed)
+				return err
+			})
+			if err == nil {
+				return nil
+			}
+			s.logger.Debug("a segment did not supply a bucket", "hash", hash, "error", err)
+		}
+	}
 	if !s.mirrors.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}
-	defer s.credits.takePriorityCredit()() // many workers may wait for it
 	return s.mirrors.fetchBucket(ctx, hash, restart)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // admitUpload returns a handler that calls receive with the body of a PUT, once that has credit.
 func (s *server) admitUpload(receive func(request *http.Request, body io.Reader) error) func(http.ResponseWriter, *http.Request) error {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		body := &uploadBody{body: request.Body, credits: &s.credits, deadline: transport.TransferDeadline{Set: http.NewResponseController(response).SetReadDeadline}}
+		body := &uploadBody{body: yieldingReader{request.Body}, credits: &s.credits, deadline: transport.TransferDeadline{Set: http.NewResponseController(response).SetReadDeadline}}
 		keepAlive := transport.StartKeepAlive(response, body.isAdvancing)
 		defer keepAlive.Stop()
 		if request.Header.Get("Expect") != "" {
@@ -70,4 +71,13 @@ func (b *uploadBody) Read(buffer []byte) (byteCount int, _ error) {
 	}
 	byteCount, b.err = b.body.Read(buffer)
 	return byteCount, b.err
+}
+
+// yieldingReader lets other goroutines run before each read of bulk data. The runtime preempts only after
+// 10 ms, so a query behind a hundred transfers that use the CPU would wait for hundreds of milliseconds.
+type yieldingReader struct{ source io.Reader }
+
+func (r yieldingReader) Read(buffer []byte) (int, error) {
+	runtime.Gosched()
+	return r.source.Read(buffer)
 }

@@ -19,13 +19,20 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
+var errNotHeld = errors.New("the bucket is not held")
+
 // bucketSharer receives compressed snapshot buckets into files, from which both this worker and
 // those that a store redirects to it read while they arrive. Each reader verifies the hash.
 type bucketSharer struct {
 	worker *worker
 	cache  *bucketcache.Cache
-	// observers holds, by hash, the activity observer of the lease that waits for a bucket.
-	observers sync.Map
+	// readers holds, by hash, the bucketReader that waits for a bucket.
+	readers sync.Map
+}
+
+type bucketReader struct {
+	noteProgress func()
+	attempt      int
 }
 
 func newBucketSharer(w *worker, fs vfs.FS, capacityBytes int64) *bucketSharer {
@@ -41,7 +48,12 @@ func newBucketSharer(w *worker, fs vfs.FS, capacityBytes int64) *bucketSharer {
 func (s *bucketSharer) serve(ctx context.Context) {
 	defer s.cache.Close()
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+storeclient.BucketsPath+"/{hash}", s.handleBucket)
+	mux.HandleFunc("GET "+storeclient.PiecesPath+"/{hash}", func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Connection", "close") // idle connections to hundreds of workers would cost too much memory
+		if err := s.servePiece(response, request); err != nil {
+			storeclient.WriteError(response, fmt.Errorf("worker %s: %s", s.worker.options.Name, err.Error())) // never storeclient.ErrNotFound
+		}
+	})
 	go func() {
 		for s.cache.EvictIdle(0); wait.Sleep(ctx, storeclient.PeerRetention/4); {
 			s.cache.EvictIdle(storeclient.PeerRetention)
@@ -54,54 +66,45 @@ func (s *bucketSharer) serve(ctx context.Context) {
 
 // fetchBucket implements bucketcache.Options.Fetch, without the verification.
 func (s *bucketSharer) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
-	noteCacheProgress := activity.GetObserver(ctx)
+	value, isAwaited := s.readers.Load(hash)
+	if !isAwaited {
+		return errNotHeld
+	}
+	reader, noteCacheProgress := value.(*bucketReader), activity.GetObserver(ctx)
 	ctx = activity.WithObserver(ctx, func() {
 		noteCacheProgress()
-		if observe, isAwaited := s.observers.Load(hash); isAwaited {
-			observe.(func())()
-		}
+		reader.noteProgress()
 	})
 	stores, _, _ := s.worker.getStores()
-	return s.worker.storeClient.FetchSharedBucket(ctx, stores, hash, s.worker.options.Address, func(compressed io.Reader) error {
-		_, err := transport.CopyBulk(restart(), compressed)
-		return err
-	})
+	return s.worker.storeClient.FetchPieces(ctx, stores, hash, storeclient.Piece{PeerAddress: s.worker.options.Address, Attempt: reader.attempt}, restart())
 }
 
-// readBucket calls consume once, with a bucket for segment.DecodeFile. consume must verify the hash.
+// readBucket calls consume with a bucket for segment.DecodeFile. consume must verify the hash. It is
+// called once more after a failure, since a store passes on a mirror's copy before it has verified it.
 func (s *bucketSharer) readBucket(ctx context.Context, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	s.observers.Store(hash, activity.GetObserver(ctx))
-	defer s.observers.Delete(hash)
-	content, err := s.cache.OpenReader(ctx, hash)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	if err = consume(content); err != nil && ctx.Err() == nil {
-		s.cache.Remove(hash)
-	}
-	return err
-}
-
-func (s *bucketSharer) handleBucket(response http.ResponseWriter, request *http.Request) {
-	content, err := s.waitForBucket(response, request)
-	if err != nil {
-		// Never storeclient.ErrNotFound, which would send the client to the mirrors.
-		storeclient.WriteError(response, fmt.Errorf("worker %s: %s", s.worker.options.Name, err.Error()))
-		return
-	}
-	defer content.Close()
-	if _, err := transport.CopyBulk(transport.NewDownloadResponse(response, request), content); err != nil {
-		panic(http.ErrAbortHandler)
+	for attempt := 0; ; attempt++ {
+		reader := &bucketReader{noteProgress: activity.GetObserver(ctx), attempt: attempt}
+		s.readers.Store(hash, reader)
+		content, err := s.cache.OpenReader(ctx, hash, 0)
+		s.readers.CompareAndDelete(hash, reader)
+		if err != nil {
+			return err
+		}
+		err = consume(content)
+		_ = content.Close() // read-only
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if s.cache.Remove(hash); attempt > 0 {
+			return err
+		}
 	}
 }
 
-// waitForBucket sends keep-alives until the requested bucket starts to arrive.
-func (s *bucketSharer) waitForBucket(response http.ResponseWriter, request *http.Request) (io.ReadCloser, error) {
-	hash, err := chain.ParseHash(request.PathValue("hash"))
+func (s *bucketSharer) servePiece(response http.ResponseWriter, request *http.Request) error {
+	hash, piece, err := storeclient.ParsePieceRequest(request)
 	if err != nil || !s.cache.Contains(hash) {
-		return nil, errors.New("the bucket is not held")
+		return errNotHeld
 	}
-	defer transport.StartKeepAlive(response, func() bool { return true }).Stop() // the cache abandons a fetch that stalls
-	return s.cache.OpenReader(request.Context(), hash)
+	return storeclient.ServePiece(response, request, piece, func() (io.ReadCloser, error) { return s.cache.OpenReader(request.Context(), hash, piece.Offset) })
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -31,17 +32,20 @@ func (f *fixture) startPeer(stores []protocol.StoreInfo) *source {
 
 func TestWorkersPassBucketsOnAndFallBackToTheStore(t *testing.T) {
 	f := newFixture(t, 63)
-	expected := bytes.Repeat([]byte("bucket"), 200_000)
+	expected := bytes.Repeat([]byte("bucket"), storeclient.PieceBytes/4)
 	var redirectAddress atomic.Value
 	var sentCount atomic.Int32
 	redirectAddress.Store("")
 	stores := []protocol.StoreInfo{{Connected: true, Member: protocol.Member{Address: f.serve(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if address := redirectAddress.Load().(string); address != "" && request.URL.Query().Has(storeclient.PeerParameter) {
-			http.Redirect(response, request, "https://"+address+request.URL.Path, http.StatusTemporaryRedirect)
-			return
+		offset, _ := strconv.Atoi(request.URL.Query().Get("offset"))
+		switch address := redirectAddress.Load().(string); {
+		case offset == storeclient.CompleteOffset:
+		case address != "" && request.URL.Query().Get("failed") == "false":
+			http.Redirect(response, request, "https://"+address+request.URL.RequestURI(), http.StatusTemporaryRedirect)
+		default:
+			sentCount.Add(1)
+			_, _ = response.Write(expected[offset:min(offset+storeclient.PieceBytes, len(expected))])
 		}
-		sentCount.Add(1)
-		_, _ = response.Write(expected)
 	}))}}}
 	fetchBucket := func(situation string, peer *source, expectedSentCount int32) {
 		t.Helper()
@@ -51,13 +55,13 @@ func TestWorkersPassBucketsOnAndFallBackToTheStore(t *testing.T) {
 			return err
 		}))
 		requireEqual(t, "content "+situation, true, bytes.Equal(expected, actual))
-		requireEqual(t, "copies from the store "+situation, expectedSentCount, sentCount.Load())
+		requireEqual(t, "pieces from the store "+situation, expectedSentCount, sentCount.Load())
 		redirectAddress.Store(peer.worker.options.Address)
 	}
-	fetchBucket("for the first worker", f.startPeer(stores), 1)
-	fetchBucket("for the second", f.startPeer(stores), 1)
+	fetchBucket("for the first worker", f.startPeer(stores), 2)
+	fetchBucket("for the second", f.startPeer(stores), 2)
 	third := f.startPeer(stores)
-	fetchBucket("for the third", third, 1)
+	fetchBucket("for the third", third, 2)
 	third.worker.sharer.cache.Purge()
-	fetchBucket("after the third has dropped it", f.startPeer(stores), 2)
+	fetchBucket("after the third has dropped it", f.startPeer(stores), 4)
 }

@@ -49,9 +49,10 @@ type Options struct {
 
 // entry is a bucket that is cached or being fetched.
 type entry struct {
-	hash chain.Hash
-	path string
-	done chan struct{} // closed when content or err is set
+	hash   chain.Hash
+	path   string
+	cancel context.CancelFunc // ends the fetch
+	done   chan struct{}      // closed when content or err is set
 	content
 	err      error
 	progress atomic.Pointer[progress]
@@ -148,17 +149,20 @@ func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
 		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d", hash, c.fileCount))}
 		cached.progress.Store(&progress{changed: make(chan struct{})})
 		c.entries[hash] = cached
-		c.fetches.Go(func() { c.fillEntry(cached) })
+		ctx, cancel := context.WithCancel(c.ctx)
+		cached.cancel = cancel
+		c.fetches.Go(func() { c.fillEntry(ctx, cached) })
 	}
 	cached.usedAt = time.Now()
 	return cached, nil
 }
 
-func (c *Cache) fillEntry(added *entry) {
+func (c *Cache) fillEntry(ctx context.Context, added *entry) {
+	defer added.cancel()
 	defer close(added.done)
 	c.removeLeftovers()
 	startTime := time.Now()
-	if added.content, added.err = c.fetch(added); added.err != nil {
+	if added.content, added.err = c.fetch(ctx, added); added.err != nil {
 		c.removeFile(added.path)
 	}
 	slog.Debug("bucket fetched", "hash", added.hash, "bytes", added.sizeBytes, "duration", time.Since(startTime), "error", added.err)
@@ -204,9 +208,16 @@ func (c *Cache) EvictIdle(idleTimeout time.Duration) {
 	c.evict(func(cached *entry) bool { return time.Since(cached.usedAt) > idleTimeout })
 }
 
-// Remove deletes a bucket, unless it is still being fetched.
+// Remove ends the fetch of a bucket, and deletes its file.
 func (c *Cache) Remove(hash chain.Hash) {
-	c.evict(func(cached *entry) bool { return cached.hash == hash })
+	c.mutex.Lock()
+	removed := c.entries[hash]
+	c.mutex.Unlock()
+	if removed != nil {
+		removed.cancel()
+		<-removed.done
+		c.evict(func(cached *entry) bool { return cached == removed })
+	}
 }
 
 // Purge deletes every cached bucket, to make room for segments.

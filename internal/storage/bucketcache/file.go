@@ -84,11 +84,11 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (c *Cache) fetch(added *entry) (content, error) {
+func (c *Cache) fetch(ctx context.Context, added *entry) (content, error) {
 	if err := c.options.FS.MkdirAll(c.options.Directory); err != nil {
 		return content{}, err
 	}
-	ctx, abort := context.WithCancelCause(c.ctx)
+	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go c.watchFetches(ctx, abort)
 	output := &fileWriter{cache: c, entry: added, abort: abort}

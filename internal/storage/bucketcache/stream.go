@@ -50,20 +50,25 @@ type Stream struct {
 	cache   *Cache
 	entry   *entry
 	attempt int
+	offset  int64 // from which Copy writes
 }
 
 // OpenStream fetches a bucket if need be, and returns once some of it has
 // arrived. It returns nil and no error if the bucket is complete; use Open then.
 func (c *Cache) OpenStream(ctx context.Context, hash chain.Hash) (*Stream, error) {
+	return c.openStream(ctx, hash, 0)
+}
+
+func (c *Cache) openStream(ctx context.Context, hash chain.Hash, offset int64) (*Stream, error) {
 	cached, err := c.findOrFetch(hash)
 	if err != nil {
 		return nil, err
 	}
-	current, isComplete, err := cached.waitForBytes(ctx, 0)
+	current, isComplete, err := cached.waitForBytes(ctx, offset)
 	if err != nil || isComplete {
 		return nil, err
 	}
-	return &Stream{cache: c, entry: cached, attempt: current.attempt}, nil
+	return &Stream{cache: c, entry: cached, attempt: current.attempt, offset: offset}, nil
 }
 
 // Copy writes the file to output as it arrives. It returns nil only if the
@@ -75,7 +80,7 @@ func (s *Stream) Copy(ctx context.Context, output io.Writer) error {
 	}
 	defer file.Close()
 	buffer := make([]byte, blockBytes)
-	for offset := int64(0); ; offset += blockBytes {
+	for offset := s.offset - s.offset%blockBytes; ; offset += blockBytes {
 		current, _, err := s.entry.waitForBytes(ctx, offset)
 		switch {
 		case err != nil:
@@ -87,7 +92,7 @@ func (s *Stream) Copy(ctx context.Context, output io.Writer) error {
 		}
 		block, err := current.readBlock(file, offset/blockBytes, buffer)
 		if err == nil {
-			_, err = output.Write(block)
+			_, err = output.Write(block[min(max(s.offset-offset, 0), int64(len(block))):])
 		}
 		if err != nil {
 			return err
@@ -95,14 +100,19 @@ func (s *Stream) Copy(ctx context.Context, output io.Writer) error {
 	}
 }
 
-// OpenReader returns the file of a bucket, complete or as it arrives. ctx bounds the reads too.
-func (c *Cache) OpenReader(ctx context.Context, hash chain.Hash) (io.ReadCloser, error) {
-	stream, err := c.OpenStream(ctx, hash)
+// OpenReader returns the file of a bucket from offset on, complete or as it arrives. ctx bounds the reads too.
+func (c *Cache) OpenReader(ctx context.Context, hash chain.Hash, offset int64) (io.ReadCloser, error) {
+	stream, err := c.openStream(ctx, hash, offset)
 	if err != nil {
 		return nil, err
 	}
 	if stream == nil {
-		return c.Open(ctx, hash)
+		file, err := c.Open(ctx, hash)
+		if err != nil {
+			return nil, err
+		}
+		_, _ = file.Seek(offset, io.SeekStart) // fails only for a negative offset
+		return file, nil
 	}
 	reader, writer := io.Pipe()
 	go func() { writer.CloseWithError(stream.Copy(ctx, writer)) }()

@@ -30,9 +30,8 @@ const (
 	SegmentsPath = "/store/segments"
 	// BucketsPath takes a GET of BucketsPath+"/HASH".
 	BucketsPath = "/store/buckets"
-	// PeerParameter, in such a GET, is the address at which the asking worker serves BucketsPath for
-	// PeerRetention afterwards. The store may redirect it to another worker that has asked.
-	PeerParameter = "peer"
+	// CheckpointParameter, in such a GET, names the checkpoint of a segment of that store which has the bucket.
+	CheckpointParameter = "checkpoint"
 	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
 	CompleteParameter = "complete"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
@@ -42,8 +41,6 @@ const (
 const (
 	// KeepAliveInterval is how often a busy store sends "102 Processing".
 	KeepAliveInterval = transport.KeepAliveInterval
-	// PeerRetention is how long a store redirects requests for a bucket to the workers that have asked for it.
-	PeerRetention = time.Minute
 	// DefaultStallTimeout is the default of Client.StallTimeout.
 	DefaultStallTimeout = 3 * time.Second
 

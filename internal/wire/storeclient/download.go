@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 
 	"ledgersync/internal/platform/activity"
@@ -32,19 +31,10 @@ func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, h
 // GetBucketKey returns the key of a bucket for protocol.RankStores.
 func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-// FetchSharedBucket is FetchBucket in one attempt, for a worker that passes the bucket on at peerAddress.
-// The content may come from another worker. After an error other than ErrNotFound the caller uses FetchBucket.
-func (c *Client) FetchSharedBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, peerAddress string, consume func(compressed io.Reader) error) error {
-	ranked := rankReadableStores(stores, GetBucketKey(hash))
-	if len(ranked) == 0 {
-		return fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
-	}
-	transfer := &download{ctx: ctx, client: c, url: fmt.Sprintf("https://%s%s/%s?%s", ranked[0].Address, BucketsPath, hash, url.Values{PeerParameter: {peerAddress}}.Encode())}
-	defer transfer.close()
-	if err := transfer.open(); err != nil {
-		return fmt.Errorf("fetch bucket %s through store %s: %w", hash, ranked[0].Name, err)
-	}
-	return consume(transfer)
+// FetchSegmentBucket is FetchBucket from the segment of checkpoint on the store at address.
+func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash chain.Hash, checkpoint chain.Sequence, consume func(compressed io.Reader) error) error {
+	path := fmt.Sprintf("%s/%s?%s=%d", BucketsPath, hash, CheckpointParameter, checkpoint)
+	return c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
 }
 
 // FetchState returns the state file of checkpoint from a segment of any store,
@@ -96,7 +86,7 @@ func (c *Client) fetch(ctx context.Context, address, path string, consume func(*
 	}
 	// A response without a length passes on a mirror's copy before it is verified.
 	// If it fails, the same store soon has a better one.
-	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && ctx.Err() == nil {
+	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && !strings.Contains(path, "?") && ctx.Err() == nil {
 		transfer.close()
 		*transfer = download{ctx: ctx, client: c, url: transfer.url + "?" + CompleteParameter}
 		if err = transfer.open(); err == nil {
