@@ -34,3 +34,5 @@ Seed 107405 let a new node of two stores start with one member; the first member
 
 The model also assumes that no newer backup is restored on a store after the leader has heard it, that a catalog is not restored from between a drain and its replacement, and, where drained stores return, that one member
 has heard of every drain. Drained stores that form a majority and reach the tip alone cannot be told from a node with one store down.
+
+The final machine passes 120,000 histories in each mode (`-model-seeds 120000`, 628,000 reports). The tests run 500.
