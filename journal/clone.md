@@ -60,7 +60,11 @@ A profile of a quarter of that chain, on a loaded machine, had 39.6 CPU-seconds:
 |---|---|
 | Skip the derivation where the content digest proves the meta; without one it stays, since it checks the entries in the meta | 222 to 178 CPU-seconds |
 | Index in the pass that checks | 7% by the profile; not timed alone |
-| Request the ranges with deep spills first, and check only checksums of objects in a backup | Made after the table |
+| Request the ranges with deep spills first, and check only checksums of objects in a backup | Made after the table, and not timed on a quiet machine |
+
+On `public.json` (10.8 GB stored, in memory), with a load average above 200 that makes the seconds indicative only: replay 1,202
+CPU-seconds in 95 s; clone 282 to 297 in 37 to 41 s, and 15 to 16 at the source; floor 44 in 4.1 to 5.7 s; clone without a digest 410;
+backup 2.9 s. The mirror served 3.3 kB.
 
 The wrong guess was that the clone would be bound by CPU. It kept 13 of 32 cores busy. The likely cause is the largest
 bucket, a single gzip stream that ascending order started last: a backup, which then hashed only the objects, took 9.7 s too.
