@@ -76,14 +76,14 @@ func (c *comparison) runQueueRound(ctx context.Context) error {
 // cutEqualChunks divides the checkpoints, of which each has one of anchors, equally.
 func (c *comparison) cutEqualChunks(anchors []chain.Anchor, chunkCount int, directory string) []queueChunk {
 	chunks := make([]queueChunk, chunkCount)
-	for position := range chunks {
-		first, end := position*len(anchors)/chunkCount, (position+1)*len(anchors)/chunkCount
-		chunks[position] = queueChunk{
-			Anchors: anchors[first:end], Directory: filepath.Join(directory, fmt.Sprint("chunk-", position)),
+	for index := range chunks {
+		first, end := index*len(anchors)/chunkCount, (index+1)*len(anchors)/chunkCount
+		chunks[index] = queueChunk{
+			Anchors: anchors[first:end], Directory: filepath.Join(directory, fmt.Sprint("chunk-", index)),
 			MirrorURLs: c.mirrorURLs, Passphrase: c.manifest.Passphrase,
 		}
 		if first > 0 {
-			chunks[position].Start = anchors[first-1]
+			chunks[index].Start = anchors[first-1]
 		}
 	}
 	return chunks
@@ -181,8 +181,8 @@ func mergeChunks(chunks []queueChunk, directory string) (_ chain.Watermark, err 
 	var removals errgroup.Group // in the background, so that the disk holds little more than one copy
 	for _, chunk := range chunks {
 		entries, err := os.ReadDir(chunk.Directory)
-		for position := 0; err == nil && position < len(entries); position++ {
-			err = m.appendSegment(filepath.Join(chunk.Directory, entries[position].Name()))
+		for index := 0; err == nil && index < len(entries); index++ {
+			err = m.appendSegment(filepath.Join(chunk.Directory, entries[index].Name()))
 		}
 		if err != nil {
 			return m.watermark, err

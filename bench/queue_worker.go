@@ -125,8 +125,8 @@ func (c *queueChunk) closeLedgers(ctx context.Context, session engine.GroupAdvan
 		if !isFetched {
 			break // the fetch reports its error
 		}
-		for position := range ledgers {
-			groupBytes += len(ledgers[position].Transactions)
+		for index := range ledgers {
+			groupBytes += len(ledgers[index].Transactions)
 		}
 		group = append(group, ledgers)
 		if last := ledgers[len(ledgers)-1].Sequence; groupBytes < queueGroupBytes && last < c.getSegmentEnd(last) {

@@ -59,7 +59,7 @@ func newStoreDrainCommand() *cobra.Command {
 	command := newAdminCommand(&cobra.Command{
 		Use:   "drain NAME",
 		Short: "Move a store's segments to the other stores and remove it from the cluster",
-		Long: `A store that is not connected is removed at once: draining it states that it is gone for good.
+		Long: `A store that is not connected is removed at once: draining it states that it is permanently gone.
 A drain is refused if the remaining connected stores could not advance the watermark.`,
 		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
 	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {

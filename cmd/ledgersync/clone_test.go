@@ -51,7 +51,7 @@ func TestClone(t *testing.T) {
 		"from a backup with forged meta":   f.testForgedMeta,
 		"from a backup of another chain":   f.testOtherChain,
 		"while the link is cut":            f.testCutLink,
-		"when the source ends for good":    f.testLostSource,
+		"when the source ends permanently": f.testLostSource,
 		"when the clone is killed":         f.testKilledClone,
 		"from segments in a new directory": f.testFoundSegments,
 		"after an interrupted backup":      f.testInterruptedBackup,

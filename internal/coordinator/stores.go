@@ -92,7 +92,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 	}
 }
 
-// updateMembers gives up on stores that stay away, and removes a drained one.
+// updateMembers marks a store that stays away as lost, and removes a drained one.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
 	for name, store := range s.members {
 		if s.sessions[name] == nil && store.Condition != inventory.Lost {

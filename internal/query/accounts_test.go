@@ -132,8 +132,8 @@ func TestPastAccountsMatchBuckets(t *testing.T) {
 		state, err := archive.ParseState(node.Snapshots[127].State)
 		requireNoError(t, err)
 		var levels [bucketlist.LevelCount]bucketlist.Level
-		for position, level := range state.Levels {
-			levels[position] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
+		for index, level := range state.Levels {
+			levels[index] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
 		}
 		list, err := bucketlist.Restore(t.Context(), nil, 127, levels, func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 			content := archive.NewDecompressor(bytes.NewReader(files[archive.GetBucketPath(hash)]))

@@ -111,8 +111,8 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 		node.testChain = new(*node.testChain)
 		identity.Engine, node.Engine = engine.NameNone, engine.NameNone
 		node.Ledgers = slices.Clone(node.Ledgers)
-		for position := range node.Ledgers {
-			node.Ledgers[position].Meta = nil
+		for index := range node.Ledgers {
+			node.Ledgers[index].Meta = nil
 		}
 	}
 	reply := &protocol.WatermarkReply{State: protocol.StateStarting}
@@ -152,8 +152,8 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	uploader := storeclient.New(credentials)
 	uploader.StallTimeout = time.Minute
 	defer uploader.Close()
-	for position := range segmentSize.Index(node.GetRange().Last) + 1 {
-		content := node.WriteSegment(t, segmentSize.Range(position))
+	for index := range segmentSize.Index(node.GetRange().Last) + 1 {
+		content := node.WriteSegment(t, segmentSize.Range(index))
 		requireNoError(t, uploader.UploadSegment(t.Context(), storeListener.Addr().String(), bytes.NewReader(content), int64(len(content)), nil))
 	}
 

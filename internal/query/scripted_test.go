@@ -101,10 +101,10 @@ func TestTrustLinesAreMergedAcrossStores(t *testing.T) {
 	}
 	// Each segment adds a trust line, pays on the oldest, and may remove one that an earlier segment added.
 	var held []int
-	removeLine := func(position int, balance int) {
-		asset := getAsset(held[position])
+	removeLine := func(index int, balance int) {
+		asset := getAsset(held[index])
 		c.applyOperations(holder, &txnbuild.Payment{Destination: issuer.Address(), Asset: asset, Amount: fmt.Sprint(balance)}, new(txnbuild.RemoveTrustlineOp(asset.MustToChangeTrustAsset())))
-		held = slices.Delete(held, position, position+1)
+		held = slices.Delete(held, index, index+1)
 	}
 	balances := map[int]int{}
 	for segment := range scriptedSegmentCount {
@@ -180,11 +180,11 @@ func TestInnerHashNamesItsFirstUseOnEveryStore(t *testing.T) {
 			requireNoError(t, err)
 			requireEqual(t, expected.Envelope, reply.EnvelopeXDR)
 		}
-		for position, inner := range applied {
+		for index, inner := range applied {
 			hash, err := inner.HashHex(c.passphrase)
 			requireNoError(t, err)
 			for range 8 { // each request may reach another store
-				requireTransaction(hash, firstLedgers[position])
+				requireTransaction(hash, firstLedgers[index])
 			}
 		}
 		for _, transaction := range node.listTransactions(t, 1, node.GetRange().Last) {

@@ -56,7 +56,7 @@ func (s *server) openFound(isNewDirectory bool) error {
 	return nil
 }
 
-// sendFound reports the found segments. It precedes the inventory, so that no replay starts in their place.
+// sendFound reports the found segments. It precedes the inventory, so that no replay of their ledgers starts.
 func (s *session) sendFound(send func(*protocol.StoreReport) error) error {
 	for batch := range slices.Chunk(s.found.Load().Receipts, protocol.MaxBatchItems/4) {
 		report := &protocol.StoreReport{Found: slices.DeleteFunc(slices.Clone(batch), func(receipt chain.Receipt) bool { return receipt.Range.Last <= s.reader.GetReportedLedger() })}

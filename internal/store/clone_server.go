@@ -30,7 +30,7 @@ import (
 const (
 	// queryAddressPath, on the internal port only, answers with the store's element of clonesource.Manifest.Stores.
 	queryAddressPath = "/store/query-address"
-	// peerStallTimeout fails a relayed request early enough to try another replica before the client gives up.
+	// peerStallTimeout fails a relayed request early enough to try another replica before the client times out.
 	peerStallTimeout = 4 * time.Second
 	// maxBackupUploads bounds the memory and the disk reads of uploads to a backup.
 	maxBackupUploads = 8

@@ -14,7 +14,7 @@ const (
 	// recheckInterval separates the reads of a segment that could not be read.
 	recheckInterval = time.Second
 	// diskTimeout is how long a write may block before the store refuses uploads. It is
-	// below the time after which a worker gives up on a paused store.
+	// below the time after which a worker times out on a paused store.
 	diskTimeout = 2500 * time.Millisecond
 )
 

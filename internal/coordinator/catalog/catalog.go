@@ -137,7 +137,7 @@ var (
 
 var errLeadReturned = errors.New("the leader's function returned")
 
-// runServers starts etcd servers, one after another, until ctx ends or one fails for good.
+// runServers starts etcd servers, one after another, until ctx ends or one fails permanently.
 func (m *member) runServers(ctx context.Context) error {
 	mode := modeResume
 	if m.options.Reform {

@@ -68,7 +68,7 @@ func (m *member) startServer(ctx context.Context, mode startMode) (*server, erro
 		if time.Since(warningTime) > warningInterval {
 			warningTime = time.Now()
 			slog.Warn("the catalog member waits for a leader, or for every peer to start; "+
-				"if a majority of the coordinators is lost for good, restart one with --reform",
+				"if a majority of the coordinators is lost permanently, restart one with --reform",
 				"peers", m.options.Peers, "answering_peers", view.countPeers(func(peer observation) bool { return peer.reachability == answered }),
 				"join_error", joinError)
 		}

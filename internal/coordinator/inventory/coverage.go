@@ -82,8 +82,8 @@ func (t *Table) FindStitchableChain(index int, watermark chain.Sequence) []*Segm
 func (t *Table) findChain(index int, isEligible func(*Segment) bool) []*Segment {
 	segments := t.getSegments(index)
 	aligned := t.size.Range(index)
-	if position, found := t.findSegment(aligned); found && isEligible(segments[position]) {
-		return segments[position : position+1 : position+1]
+	if segmentIndex, found := t.findSegment(aligned); found && isEligible(segments[segmentIndex]) {
+		return segments[segmentIndex : segmentIndex+1 : segmentIndex+1]
 	}
 	endingAt := map[chain.Sequence]*Segment{}
 	last := aligned.First - 1

@@ -177,8 +177,8 @@ func (w *simulatedWorker) applyCommand(_ context.Context, command *protocol.Work
 		w.storeList = command.Stores
 	}
 	for _, lease := range command.Leases {
-		if position := slices.IndexFunc(w.leases, func(running protocol.LeaseProgress) bool { return running.ID == lease.ID }); position >= 0 {
-			w.leases[position].Range.Last = lease.Range.Last
+		if index := slices.IndexFunc(w.leases, func(running protocol.LeaseProgress) bool { return running.ID == lease.ID }); index >= 0 {
+			w.leases[index].Range.Last = lease.Range.Last
 		} else if before := lease.Range.First - 1; len(lease.Anchors) > 0 {
 			w.leases = append(w.leases, protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: before, Uploaded: before})
 		}

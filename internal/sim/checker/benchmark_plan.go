@@ -138,18 +138,18 @@ func getCheckpoint(index int) chain.Sequence {
 	return chain.Sequence((index+1)*chain.CheckpointLedgers - 1)
 }
 
-// findSample returns the transaction at position among those of records.
-func findSample(records []xdr.TransactionHistoryEntry, position uint64, passphrase string) (transactionSample, error) {
+// findSample returns the transaction at index among those of records.
+func findSample(records []xdr.TransactionHistoryEntry, index uint64, passphrase string) (transactionSample, error) {
 	for _, record := range records {
-		if count := uint64(len(record.TxSet.Txs)); position >= count {
-			position -= count
+		if count := uint64(len(record.TxSet.Txs)); index >= count {
+			index -= count
 			continue
 		}
-		envelope := record.TxSet.Txs[position]
+		envelope := record.TxSet.Txs[index]
 		hash, err := network.HashTransactionInEnvelope(envelope, passphrase)
 		return transactionSample{hash, chain.Sequence(record.LedgerSeq), envelope.SourceAccount().ToAccountId().Address()}, err
 	}
-	return transactionSample{}, fmt.Errorf("its transactions file lacks at least %d transactions of the manifest", position+1)
+	return transactionSample{}, fmt.Errorf("its transactions file lacks at least %d transactions of the manifest", index+1)
 }
 
 func (r *benchmarkRequest) format() {

@@ -186,9 +186,9 @@ func (c client) getLedger(ctx context.Context, sequence chain.Sequence) (*Operat
 
 func (o *Operation) checkSequence(expected, actual chain.Sequence) {
 	if actual < expected {
-		o.setDefect(ViolationDuplicate, "ledger %d is repeated in the position of ledger %d", actual, expected)
+		o.setDefect(ViolationDuplicate, "ledger %d is repeated instead of ledger %d", actual, expected)
 	} else if actual > expected {
-		o.setDefect(ViolationGap, "ledger %d is in the position of ledger %d", actual, expected)
+		o.setDefect(ViolationGap, "ledger %d is returned instead of ledger %d", actual, expected)
 	}
 }
 

@@ -69,7 +69,7 @@ const (
 	subjectResults      Subject = "results record"
 	subjectEnvelope     Subject = "envelope"     // Key is the transaction hash
 	subjectResult       Subject = "result"       // Key is the transaction hash
-	subjectTransaction  Subject = "transaction"  // Key is the position in apply order, from 1; Digest is the hash
+	subjectTransaction  Subject = "transaction"  // Key is the index in apply order, from 1; Digest is the hash
 	subjectFile         Subject = "archive file" // Key is the path
 )
 

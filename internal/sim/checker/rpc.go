@@ -175,16 +175,16 @@ func (c client) callGetTransactions(ctx context.Context, start chain.Sequence, l
 		} else if uint(len(reply.Transactions)) < limit {
 			operation.checkShortPage(chain.Sequence(toid.Parse(cursor).LedgerSequence), min(chain.Sequence(reply.LatestLedger), start+maxScannedLedgers-1))
 		}
-		ledger, position := start, 0
+		ledger, order := start, 0
 		for _, transaction := range reply.Transactions {
-			if next := chain.Sequence(transaction.Ledger); position > 0 && next > ledger {
+			if next := chain.Sequence(transaction.Ledger); order > 0 && next > ledger {
 				// The zero hash claims that the previous ledger has no further transaction.
-				operation.Claims = append(operation.Claims, Claim{Fact: Fact{subjectTransaction, ledger, strconv.Itoa(position + 1)}})
-				ledger, position = next, 0
+				operation.Claims = append(operation.Claims, Claim{Fact: Fact{subjectTransaction, ledger, strconv.Itoa(order + 1)}})
+				ledger, order = next, 0
 			}
-			position++
+			order++
 			operation.checkSequence(ledger, chain.Sequence(transaction.Ledger))
-			operation.Claims = append(operation.Claims, Claim{Fact{subjectTransaction, ledger, strconv.Itoa(position)}, operation.parseHash(transaction.TransactionHash)})
+			operation.Claims = append(operation.Claims, Claim{Fact{subjectTransaction, ledger, strconv.Itoa(order)}, operation.parseHash(transaction.TransactionHash)})
 			operation.addTransactionDetails(transaction.TransactionHash, &transaction.TransactionDetails)
 		}
 	}

@@ -38,7 +38,7 @@ const maxMemoryBucketBytes = 256 << 20
 // ledgerWork is the cost of closing an empty ledger, in transactions.
 const ledgerWork = 1.5
 
-// Progress is the position of a running generation.
+// Progress is the state of a running generation.
 type Progress struct {
 	Ledger, LedgerCount chain.Sequence
 	// Fraction is the finished share of the estimated work.

@@ -25,12 +25,12 @@ func (p *planner) planRecreation() bool {
 	if len(p.merged) == 0 {
 		return false
 	}
-	position := p.random.IntN(len(p.merged))
-	index := p.merged[position]
+	mergedIndex := p.random.IntN(len(p.merged))
+	index := p.merged[mergedIndex]
 	if p.accounts[index].lockedIn == p.ledger {
 		return false
 	}
-	p.merged[position] = p.merged[len(p.merged)-1]
+	p.merged[mergedIndex] = p.merged[len(p.merged)-1]
 	p.merged = p.merged[:len(p.merged)-1]
 	p.addCreations(index, 1)
 	return true

@@ -107,7 +107,7 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 	return paths[len(paths)/2:][:1]
 }
 
-// damageFile deletes the file at path or flips a bit at a position that seed determines.
+// damageFile deletes the file at path or flips a bit at an offset that seed determines.
 func damageFile(action, path string, seed uint64) error {
 	if action == scenario.ActionDeleteFile {
 		return os.Remove(path)

@@ -55,8 +55,8 @@ func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Cou
 	r.checkEngineFailures(status)
 	for index, description := range r.Scenario.Mirrors {
 		url := r.environment.mirrors.urls[index]
-		position := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
-		if position < 0 {
+		statusIndex := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })
+		if statusIndex < 0 {
 			r.report.addViolation(checker.ViolationWrongBlame, "status does not list mirror-%d at %s", index, url)
 			continue
 		}
@@ -69,7 +69,7 @@ func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Cou
 				wrongCount += len(paths)
 			}
 		}
-		rejected := append(listLakeRejections(status, url), status.Mirrors[position].RejectedFiles...)
+		rejected := append(listLakeRejections(status, url), status.Mirrors[statusIndex].RejectedFiles...)
 		// A failover and a killed worker both lose counters.
 		if wrongCount >= minExpectedFaults && len(r.Scenario.ProcessFaults) == 0 && len(rejected) == 0 {
 			r.report.addViolation(checker.ViolationWrongBlame, "mirror-%d served %d wrong files, but status names none", index, wrongCount)

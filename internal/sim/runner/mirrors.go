@@ -56,8 +56,8 @@ func (m *mirrorProcesses) start(description scenario.Scenario, workDirectory, ar
 		group.Go(func() (err error) {
 			var line string
 			line, m.stops[indexes[0]], err = cluster.StartServer(arguments...)
-			for position, url := range strings.Fields(line) {
-				m.urls[indexes[position]] = url
+			for urlIndex, url := range strings.Fields(line) {
+				m.urls[indexes[urlIndex]] = url
 			}
 			return err
 		})

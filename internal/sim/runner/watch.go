@@ -177,7 +177,7 @@ func describeActivity(status *protocol.Status) string {
 }
 
 // areProcessesRestored reports whether every store and worker that is expected
-// to run is connected and, unless a store is gone for good, every segment has its replicas.
+// to run is connected and, unless a store is gone permanently, every segment has its replicas.
 func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 	connected := map[string]bool{}
 	for _, store := range status.Stores {

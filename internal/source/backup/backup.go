@@ -364,7 +364,7 @@ func (w *writer) requestUpload(ctx context.Context, ledgers chain.Range) (upload
 		return upload, fmt.Errorf("the store wrote ledgers %s", upload.Range)
 	}
 	if err := checkPresent(ctx, w.Output, clonesource.GetSegmentKey(upload.Range)); err != nil {
-		return upload, fmt.Errorf("the store's upload is not visible here; %s must be the same place on every machine: %w", w.Output, err)
+		return upload, fmt.Errorf("the store's upload is not visible here; %s must be the same location on every machine: %w", w.Output, err)
 	}
 	return upload, nil
 }

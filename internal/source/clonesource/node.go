@@ -92,7 +92,7 @@ func (n *Node) open(ctx context.Context, path string) (io.ReadCloser, int64, err
 	return stall.OwnBody(blockReader{body}), sizeBytes, nil
 }
 
-// blockReader reads at least minBlockBytes at a time, so that a source which sends a byte now and then counts as stalled.
+// blockReader reads at least minBlockBytes at a time, so that a source which sends an occasional byte counts as stalled.
 type blockReader struct{ io.ReadCloser }
 
 func (r blockReader) Read(buffer []byte) (count int, err error) {

@@ -49,8 +49,8 @@ func (a *Anchors) Add(anchors ...chain.Anchor) error {
 		}
 		a.highest = max(a.highest, anchor.Ledger)
 		if !anchor.Ledger.IsCheckpoint() {
-			position, _ := a.findOther(anchor.Ledger)
-			a.others = slices.Insert(a.others, position, anchor)
+			otherIndex, _ := a.findOther(anchor.Ledger)
+			a.others = slices.Insert(a.others, otherIndex, anchor)
 			continue
 		}
 		index := anchor.Ledger.CheckpointIndex()
@@ -77,8 +77,8 @@ func (a *Anchors) GetHash(ledger chain.Sequence) (chain.Hash, bool) {
 		if index := ledger.CheckpointIndex(); index < len(a.checkpoints) {
 			return a.checkpoints[index], !a.checkpoints[index].IsZero()
 		}
-	} else if position, found := a.findOther(ledger); found {
-		return a.others[position].Hash, true
+	} else if otherIndex, found := a.findOther(ledger); found {
+		return a.others[otherIndex].Hash, true
 	}
 	return chain.Hash{}, false
 }
@@ -97,8 +97,8 @@ func (a *Anchors) GetHighestInCheckpoint(ledger chain.Sequence) (chain.Anchor, b
 	if hash, known := a.GetHash(checkpoint.Last); known {
 		return chain.Anchor{Ledger: checkpoint.Last, Hash: hash}, true
 	}
-	if position, _ := a.findOther(checkpoint.Last); position > 0 && checkpoint.Contains(a.others[position-1].Ledger) {
-		return a.others[position-1], true
+	if otherIndex, _ := a.findOther(checkpoint.Last); otherIndex > 0 && checkpoint.Contains(a.others[otherIndex-1].Ledger) {
+		return a.others[otherIndex-1], true
 	}
 	return chain.Anchor{}, false
 }

@@ -90,6 +90,6 @@ func (b *bucket) getSizeBytes() int {
 	return len(b.data)
 }
 
-func (b *bucket) getRecord(position int) record {
-	return b.data[b.slots[position].getOffset():b.slots[position+1].getOffset()]
+func (b *bucket) getRecord(recordIndex int) record {
+	return b.data[b.slots[recordIndex].getOffset():b.slots[recordIndex+1].getOffset()]
 }

@@ -75,7 +75,7 @@ func newFileBuilder(directory *Directory, version uint32, sizeBytes, recordCount
 	return output, nil
 }
 
-// appendRun appends the records of source from position start up to end.
+// appendRun appends the records of source from index start up to end.
 func (b *builder) appendRun(source *bucket, start, end int) {
 	first, last := source.slots[start], source.slots[end]
 	shift := uint64((b.flushedBytes+len(b.data)-first.getOffset())/4) << checksumBits
@@ -202,9 +202,9 @@ func buildFreshBucket(version uint32, changes []Change) (*bucket, error) {
 
 	output := newMemoryBuilder(version, sizeBytes, len(changes))
 	defer output.close()
-	for position, current := range order {
-		if position > 0 && order[position-1].tag == current.tag && compareChanges(order[position-1], current) == 0 {
-			return nil, fmt.Errorf("changes %d and %d have the same key", order[position-1].index, current.index)
+	for orderIndex, current := range order {
+		if orderIndex > 0 && order[orderIndex-1].tag == current.tag && compareChanges(order[orderIndex-1], current) == 0 {
+			return nil, fmt.Errorf("changes %d and %d have the same key", order[orderIndex-1].index, current.index)
 		}
 		change := changes[current.index]
 		if change.Kind == Init && version < versionWithMetadata {

@@ -47,7 +47,7 @@ type index struct {
 	// slots has one element per record, and a last one with the end offset.
 	slots  []slot
 	filter filter
-	// typeStarts holds the position of the first record of each entry type. It
+	// typeStarts holds the index of the first record of each entry type. It
 	// is set only from minInterpolatedRecordCount records.
 	typeStarts [entryTypeCount + 1]uint32
 }
@@ -62,7 +62,7 @@ func (x *index) computeTypeStarts() {
 	}
 }
 
-// bisect returns the first position in [low, high) whose prefix is at least prefix, or high.
+// bisect returns the first index in [low, high) whose prefix is at least prefix, or high.
 func (x *index) bisect(low, high int, prefix uint64) int {
 	for low < high {
 		if middle := (low + high) / 2; x.slots[middle].tag.getPrefix() < prefix {
@@ -74,7 +74,7 @@ func (x *index) bisect(low, high int, prefix uint64) int {
 	return low
 }
 
-// findPrefix returns the first position whose prefix is at least prefix.
+// findPrefix returns the first index whose prefix is at least prefix.
 // Within an entry type most prefixes are uniform, so it interpolates and then
 // widens the range exponentially, which bounds the cost for any distribution.
 func (x *index) findPrefix(prefix uint64) int {
@@ -88,12 +88,12 @@ func (x *index) findPrefix(prefix uint64) int {
 		return start
 	}
 	density := float64(end-start) / (1 << tagFieldBits)
-	position, positionPrefix := start, entryType<<tagFieldBits
+	recordIndex, slotPrefix := start, entryType<<tagFieldBits
 	for range 3 {
-		position = min(max(position+int(float64(int64(prefix-positionPrefix))*density), start), end-1)
-		positionPrefix = x.slots[position].tag.getPrefix()
+		recordIndex = min(max(recordIndex+int(float64(int64(prefix-slotPrefix))*density), start), end-1)
+		slotPrefix = x.slots[recordIndex].tag.getPrefix()
 	}
-	low, high := position, position
+	low, high := recordIndex, recordIndex
 	for step := 2; low > start && x.slots[low].tag.getPrefix() >= prefix; step *= 2 {
 		low, high = max(low-step, start), low
 	}
@@ -130,15 +130,15 @@ func (b *bucket) findRecord(target *probe) record {
 	}
 	// Entries of one account share a prefix. Short runs are scanned by tag.
 	const maxScannedSlotCount = 32
-	for position := start; position < start+maxScannedSlotCount; position++ {
-		if b.isTagDamaged(position) {
+	for recordIndex := start; recordIndex < start+maxScannedSlotCount; recordIndex++ {
+		if b.isTagDamaged(recordIndex) {
 			return b.searchRecords(0, count, target.key)
 		}
-		if position == count || b.slots[position].tag.getPrefix() != prefix {
+		if recordIndex == count || b.slots[recordIndex].tag.getPrefix() != prefix {
 			return nil
 		}
-		if b.slots[position].tag == target.tag {
-			if found := b.getCheckedRecord(position); found.getKey().compare(target.key) == 0 {
+		if b.slots[recordIndex].tag == target.tag {
+			if found := b.getCheckedRecord(recordIndex); found.getKey().compare(target.key) == 0 {
 				return found
 			}
 		}
@@ -150,8 +150,8 @@ func (b *bucket) findRecord(target *probe) record {
 	return b.searchRecords(start+maxScannedSlotCount, end, target.key)
 }
 
-func (x *index) isTagDamaged(position int) bool {
-	return computeParity(uint64(x.slots[position].tag)) != 0
+func (x *index) isTagDamaged(recordIndex int) bool {
+	return computeParity(uint64(x.slots[recordIndex].tag)) != 0
 }
 
 // searchRecords returns the record of target among those in [start, end), or nil. It uses no tag.
@@ -164,10 +164,10 @@ func (b *bucket) searchRecords(start, end int, target key) record {
 }
 
 // getCheckedRecord returns a record, and panics if its file no longer matches the slot's checksum.
-func (b *bucket) getCheckedRecord(position int) record {
-	found := b.getRecord(position)
-	if b.file != nil && computeChecksum(found.getPayload()) != b.slots[position].location&checksumMask {
-		panic(fmt.Errorf("record %d of bucket %s does not match its checksum", position, b.hash))
+func (b *bucket) getCheckedRecord(recordIndex int) record {
+	found := b.getRecord(recordIndex)
+	if b.file != nil && computeChecksum(found.getPayload()) != b.slots[recordIndex].location&checksumMask {
+		panic(fmt.Errorf("record %d of bucket %s does not match its checksum", recordIndex, b.hash))
 	}
 	return found
 }
@@ -217,15 +217,15 @@ func (f filter) addSlots(slots []slot) {
 	}
 	for _, current := range slots {
 		hash := computeFilterHash(current.tag)
-		position, _ := bits.Mul64(hash.word, uint64(len(f)))
-		word := f[position] | hash.mask
-		f[position] = word ^ computeParity(word)
+		wordIndex, _ := bits.Mul64(hash.word, uint64(len(f)))
+		word := f[wordIndex] | hash.mask
+		f[wordIndex] = word ^ computeParity(word)
 	}
 }
 
 func (f filter) mayContain(hash filterHash) bool {
-	position, _ := bits.Mul64(hash.word, uint64(len(f)))
-	return len(f) == 0 || f[position]&hash.mask == hash.mask || computeParity(f[position]) != 0
+	wordIndex, _ := bits.Mul64(hash.word, uint64(len(f)))
+	return len(f) == 0 || f[wordIndex]&hash.mask == hash.mask || computeParity(f[wordIndex]) != 0
 }
 
 // castSlice reinterprets a slice of a pointer-free type that is aligned for To.

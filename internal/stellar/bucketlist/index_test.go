@@ -33,9 +33,9 @@ func TestFlippedIndexBitOfAnOpenFileNeverHidesAnEntry(t *testing.T) {
 		original := mapped.mapping[offset]
 		_, err := file.WriteAt([]byte{original ^ 1<<(offset/16%8)}, offset)
 		requireNoError(t, err)
-		for position, key := range keys {
-			if entry, _, err := list.Get(nil, key); !isDamageError(err) && !bytes.Equal(entry, changes[position].Data) {
-				t.Fatalf("flipped bit at index offset %d: entry %d: expected %x, actual %x, error %v", offset-mapped.footer.IndexOffset, position, changes[position].Data, entry, err)
+		for keyIndex, key := range keys {
+			if entry, _, err := list.Get(nil, key); !isDamageError(err) && !bytes.Equal(entry, changes[keyIndex].Data) {
+				t.Fatalf("flipped bit at index offset %d: entry %d: expected %x, actual %x, error %v", offset-mapped.footer.IndexOffset, keyIndex, changes[keyIndex].Data, entry, err)
 			}
 		}
 		_, err = file.WriteAt([]byte{original}, offset)

@@ -212,8 +212,8 @@ func FuzzScanRecords(f *testing.F) {
 		if scanRecords(data, func(current slot) { scanned.slots = append(scanned.slots, current) }) != nil {
 			return
 		}
-		for position := 1; position < scanned.getRecordCount(); position++ {
-			first, second := scanned.getRecord(position-1).getKey(), scanned.getRecord(position).getKey()
+		for recordIndex := 1; recordIndex < scanned.getRecordCount(); recordIndex++ {
+			first, second := scanned.getRecord(recordIndex-1).getKey(), scanned.getRecord(recordIndex).getKey()
 			if first.compare(second) != -second.compare(first) {
 				t.Fatalf("order of %x and %x is not antisymmetric", first.fields, second.fields)
 			}

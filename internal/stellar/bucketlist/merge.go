@@ -74,32 +74,32 @@ func (m *merge) run(directory *Directory, canceled *atomic.Bool) (result *bucket
 func (m *merge) mergeRecords(output *builder, directory *Directory, canceled *atomic.Bool) error {
 	older, newer := m.older, m.newer
 	olderCount, newerCount := older.getRecordCount(), newer.getRecordCount()
-	for olderPosition, newerPosition := 0, 0; olderPosition < olderCount || newerPosition < newerCount; {
+	for olderIndex, newerIndex := 0, 0; olderIndex < olderCount || newerIndex < newerCount; {
 		olderPrefix, newerPrefix := ^uint64(0), ^uint64(0)
-		if olderPosition < olderCount {
-			olderPrefix = older.slots[olderPosition].tag.getPrefix()
+		if olderIndex < olderCount {
+			olderPrefix = older.slots[olderIndex].tag.getPrefix()
 		}
-		if newerPosition < newerCount {
-			newerPrefix = newer.slots[newerPosition].tag.getPrefix()
+		if newerIndex < newerCount {
+			newerPrefix = newer.slots[newerIndex].tag.getPrefix()
 		}
 		switch {
 		case olderPrefix < newerPrefix:
-			olderPosition = m.copyRun(output, older, olderPosition, newerPrefix)
+			olderIndex = m.copyRun(output, older, olderIndex, newerPrefix)
 		case newerPrefix < olderPrefix:
-			newerPosition = m.copyRun(output, newer, newerPosition, olderPrefix)
+			newerIndex = m.copyRun(output, newer, newerIndex, olderPrefix)
 		default:
-			olderRecord, newerRecord := older.getRecord(olderPosition), newer.getRecord(newerPosition)
+			olderRecord, newerRecord := older.getRecord(olderIndex), newer.getRecord(newerIndex)
 			switch order := olderRecord.getKey().compare(newerRecord.getKey()); {
 			case order < 0:
-				olderPosition = m.copyRun(output, older, olderPosition, 0)
+				olderIndex = m.copyRun(output, older, olderIndex, 0)
 			case order > 0:
-				newerPosition = m.copyRun(output, newer, newerPosition, 0)
+				newerIndex = m.copyRun(output, newer, newerIndex, 0)
 			default:
-				if err := m.mergeEqualKeys(output, olderRecord.getKind(), newerRecord, newer.slots[newerPosition]); err != nil {
+				if err := m.mergeEqualKeys(output, olderRecord.getKind(), newerRecord, newer.slots[newerIndex]); err != nil {
 					return err
 				}
-				olderPosition++
-				newerPosition++
+				olderIndex++
+				newerIndex++
 			}
 		}
 		if output.isBlockFull() {
@@ -116,7 +116,7 @@ func (m *merge) mergeRecords(output *builder, directory *Directory, canceled *at
 }
 
 // copyRun copies the record of source at start and following records whose
-// prefix is below limit. It returns the next position.
+// prefix is below limit. It returns the next index.
 func (m *merge) copyRun(output *builder, source *bucket, start int, limit uint64) int {
 	if m.isFiltered() {
 		current := source.getRecord(start)

@@ -103,8 +103,8 @@ func TestKeysMatchReferenceBuckets(t *testing.T) {
 // checkReferenceBucket checks key extraction against the SDK, key order against stellar-core, and lookups.
 func checkReferenceBucket(t *testing.T, list *List, source *bucket, visited map[string]bool) {
 	var previousKey []byte
-	for position := range source.getRecordCount() {
-		current := source.getRecord(position)
+	for recordIndex := range source.getRecordCount() {
+		current := source.getRecord(recordIndex)
 		ledgerKey, expected := current.getPayload(), []byte(nil)
 		if current.getKind() != Dead {
 			var entry xdr.LedgerEntry
@@ -116,7 +116,7 @@ func checkReferenceBucket(t *testing.T, list *List, source *bucket, visited map[
 				t.Fatalf("key: expected %x, actual %x", ledgerKey, actual)
 			}
 		}
-		if position > 0 && (CompareKeys(previousKey, ledgerKey) >= 0 || source.slots[position-1].tag.getPrefix() > source.slots[position].tag.getPrefix()) {
+		if recordIndex > 0 && (CompareKeys(previousKey, ledgerKey) >= 0 || source.slots[recordIndex-1].tag.getPrefix() > source.slots[recordIndex].tag.getPrefix()) {
 			t.Fatalf("key %x does not sort before %x", previousKey, ledgerKey)
 		}
 		previousKey = ledgerKey

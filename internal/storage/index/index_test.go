@@ -307,9 +307,9 @@ func TestSegmentWithOtherContentIsReloaded(t *testing.T) {
 }
 
 func TestDamagedFileIsRebuilt(t *testing.T) {
-	flipBit := func(position float64) func([]byte) []byte {
+	flipBit := func(fraction float64) func([]byte) []byte {
 		return func(content []byte) []byte {
-			content[int(position*float64(len(content)-1))] ^= 4
+			content[int(fraction*float64(len(content)-1))] ^= 4
 			return content
 		}
 	}

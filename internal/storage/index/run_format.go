@@ -129,26 +129,26 @@ func (p filterProbe) getLine(lineCount int) int {
 	return int(uint64(uint32(p)) * uint64(lineCount) >> 32)
 }
 
-// getNextBit returns a bit position and the state for the following one.
-func getNextBit(state uint64) (position, next uint64) { return bits.Mul64(state, filterLineBits) }
+// getNextBit returns a bit index and the state for the following one.
+func getNextBit(state uint64) (bitIndex, next uint64) { return bits.Mul64(state, filterLineBits) }
 
 func (p filterProbe) getState() uint64 { return uint64(p) * 0x9e3779b97f4a7c15 }
 
 func (p filterProbe) setBits(line []byte) {
-	var position uint64
+	var bitIndex uint64
 	state := p.getState()
 	for range filterProbeCount {
-		position, state = getNextBit(state)
-		line[position/8] |= 1 << (position % 8)
+		bitIndex, state = getNextBit(state)
+		line[bitIndex/8] |= 1 << (bitIndex % 8)
 	}
 }
 
 func (p filterProbe) hasBits(line []byte) bool {
-	var position uint64
+	var bitIndex uint64
 	state := p.getState()
 	for range filterProbeCount {
-		position, state = getNextBit(state)
-		if line[position/8]&(1<<(position%8)) == 0 {
+		bitIndex, state = getNextBit(state)
+		if line[bitIndex/8]&(1<<(bitIndex%8)) == 0 {
 			return false
 		}
 	}

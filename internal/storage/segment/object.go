@@ -38,7 +38,7 @@ func ParseObjectID(text string) (ObjectID, error) {
 	return id, nil
 }
 
-// getPageSeed takes the place of a segment's first ledger in the page checksums.
+// getPageSeed replaces a segment's first ledger in the page checksums.
 func (id ObjectID) getPageSeed() chain.Sequence { return chain.Sequence(byteOrder.Uint32(id.Hash[:])) }
 
 // getTrailer returns the end of the content of an object whose file has fileBytes.

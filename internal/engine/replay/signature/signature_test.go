@@ -44,7 +44,7 @@ func verifyDeferred(pool *Pool, messages []signedMessage) bool {
 }
 
 func TestCraftedSignatures(t *testing.T) {
-	honest := signMessages(200, 50)
+	valid := signMessages(200, 50)
 	for _, crafted := range signaturetest.ListCases() {
 		t.Run(crafted.Name, func(t *testing.T) {
 			pool := NewPool(2, 1<<20)
@@ -54,9 +54,9 @@ func TestCraftedSignatures(t *testing.T) {
 				if actual := (Exact{}).Verify(&signed.key, message, &signed.signature); actual != crafted.IsValid {
 					t.Errorf("exact rule: expected %t, actual %t", crafted.IsValid, actual)
 				}
-				for _, honestCount := range []int{0, len(honest)} {
-					if actual := verifyDeferred(pool, append(honest[:honestCount:honestCount], signed)); actual != crafted.PassesBatch {
-						t.Errorf("batch with %d others: expected %t, actual %t", honestCount, crafted.PassesBatch, actual)
+				for _, validCount := range []int{0, len(valid)} {
+					if actual := verifyDeferred(pool, append(valid[:validCount:validCount], signed)); actual != crafted.PassesBatch {
+						t.Errorf("batch with %d others: expected %t, actual %t", validCount, crafted.PassesBatch, actual)
 					}
 				}
 			}

@@ -20,21 +20,21 @@ type Case struct {
 	PassesBatch bool
 }
 
-// ListCases returns an honest signature and each kind of crafted one.
+// ListCases returns a valid signature and each kind of crafted one.
 func ListCases() []Case {
 	secret, zero := hashToScalar([]byte("secret")), scalar.New()
 	identity, order8, order2 := curve.EIGHT_TORSION[0], curve.EIGHT_TORSION[1], curve.EIGHT_TORSION[4]
-	honest := signer{secret: secret, key: encodePoint(secret, identity), keyTorsion: identity, nonceTorsion: identity}
+	valid := signer{secret: secret, key: encodePoint(secret, identity), keyTorsion: identity, nonceTorsion: identity}
 	// y = p + 1 is a second encoding of the identity.
 	nonCanonicalIdentity := [32]byte(slices.Concat([]byte{0xee}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
 
 	newCase := func(name string, isValid, passesBatch bool, modify func(*signer)) Case {
-		s := honest
+		s := valid
 		modify(&s)
 		return Case{Name: name, Key: s.key, Sign: s.sign, IsValid: isValid, PassesBatch: passesBatch}
 	}
 	return []Case{
-		newCase("honest", true, true, func(*signer) {}),
+		newCase("valid", true, true, func(*signer) {}),
 		newCase("wrong secret", false, false, func(s *signer) { s.secret = scalar.One() }),
 		newCase("non-canonical S", false, false, func(s *signer) { s.addsOrderToS = true }),
 		newCase("identity key", false, false, func(s *signer) { s.secret, s.key = zero, encodePoint(zero, identity) }),
