@@ -191,12 +191,8 @@ func (d *Directory) createMergeFile() (*fileWriter, error) {
 	for {
 		// Eviction may remove the new file before it is locked.
 		writer, err := d.lockTemporaryFile("merge-" + rand.Text())
-		if err != nil {
-			return nil, err
-		}
-		if writer != nil {
-			writer.isMergeOutput = true
-			return writer, nil
+		if writer != nil || err != nil {
+			return writer, err
 		}
 	}
 }

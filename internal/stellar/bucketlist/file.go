@@ -54,10 +54,9 @@ type bucketFile struct {
 	handle    vfs.CacheFile
 	footer    fileFooter
 	mapping   []byte
-	// A merge output is removed once it is superseded and unreferenced, which
+	// A large file is removed once it is superseded and unreferenced, which
 	// usually happens before the kernel has written it to the disk.
-	isMergeOutput bool
-	superseded    atomic.Bool
+	superseded atomic.Bool
 }
 
 func (f *bucketFile) getPath() string { return f.directory.getBucketPath(f.footer.Hash) }
@@ -157,7 +156,7 @@ func (f *bucketFile) mapBucket() (result *bucket, err error) {
 
 func (f *bucketFile) close() {
 	f.handle.Unmap(f.mapping)
-	if f.isMergeOutput && f.superseded.Load() && f.handle.TryLock(true) == nil {
+	if f.superseded.Load() && f.footer.ContentSize > int64(f.directory.options.MaxMemoryBucketBytes) && f.handle.TryLock(true) == nil {
 		f.directory.removeIfSameFile(f.getPath(), f.handle)
 		f.handle.Close()
 		return

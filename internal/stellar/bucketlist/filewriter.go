@@ -20,12 +20,11 @@ import (
 // fileWriter writes a bucket file under a temporary name, on which it holds an
 // exclusive lock. It never syncs: readers detect a torn file by its checksums.
 type fileWriter struct {
-	directory     *Directory
-	handle        vfs.CacheFile // nil once published
-	isMergeOutput bool
-	footer        fileFooter
-	filter        filter
-	err           error // the first write error; later writes are skipped
+	directory *Directory
+	handle    vfs.CacheFile // nil once published
+	footer    fileFooter
+	filter    filter
+	err       error // the first write error; later writes are skipped
 }
 
 func (w *fileWriter) writeAt(data []byte, offset int64) {
@@ -141,7 +140,7 @@ func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
-	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer, isMergeOutput: w.isMergeOutput}
+	file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer}
 	// If the temporary file was deleted, the open handle still serves this process.
 	if w.handle.IsAt(w.handle.Name()) {
 		// A merge often gives a bucket that another process has fetched. Replacing that
