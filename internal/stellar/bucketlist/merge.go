@@ -35,6 +35,10 @@ func (m *merge) isFiltered() bool { return m.dropDead || len(m.shadows) > 0 }
 
 func (m *merge) getInputSizeBytes() int { return m.older.getSizeBytes() + m.newer.getSizeBytes() }
 
+func (m *merge) verifyFiles() error {
+	return verifyBuckets(append([]*bucket{m.older, m.newer}, m.shadows...))
+}
+
 // findIdenticalInput returns the input that equals the output, if one does.
 func (m *merge) findIdenticalInput() (input *bucket, found bool) {
 	version := m.getOutputVersion()
@@ -54,9 +58,7 @@ func (m *merge) run(directory *Directory, canceled *atomic.Bool) (result *bucket
 	if input, found := m.findIdenticalInput(); found {
 		return input.retain(), nil
 	}
-	defer recoverFault(debug.SetPanicOnFault(true), &err, func() error {
-		return verifyBuckets(append([]*bucket{m.older, m.newer}, m.shadows...))
-	})
+	defer recoverFault(debug.SetPanicOnFault(true), &err, m.verifyFiles)
 	sizeBytes, recordCount := m.getInputSizeBytes(), m.older.getRecordCount()+m.newer.getRecordCount()
 	var output builder
 	if directory == nil || sizeBytes <= directory.options.MaxMemoryBucketBytes {
@@ -176,6 +178,9 @@ type pendingMerge struct {
 	once   sync.Once
 	output *bucket
 	err    error
+
+	verifyOnce  sync.Once
+	verifyError error
 }
 
 // newPendingMerge retains the inputs of description.
@@ -192,6 +197,17 @@ func newPendingMerge(description merge) *pendingMerge {
 func (p *pendingMerge) getOutput(directory *Directory) (*bucket, error) {
 	p.once.Do(func() { p.output, p.err = p.run(directory, &p.canceled) })
 	return p.output, p.err
+}
+
+// getVerifiedOutput is getOutput for a caller that publishes the output before a header proves it.
+// A merge reads its files through their mappings, so only their checksums reveal damage.
+func (p *pendingMerge) getVerifiedOutput(directory *Directory) (*bucket, error) {
+	output, err := p.getOutput(directory)
+	if err != nil {
+		return nil, err
+	}
+	p.verifyOnce.Do(func() { p.verifyError = p.verifyFiles() })
+	return output, p.verifyError
 }
 
 // minBackgroundMergeBytes is the input size from which a merge costs much more than a goroutine.

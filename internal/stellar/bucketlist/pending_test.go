@@ -47,3 +47,37 @@ func TestRestoreRestartsAMergeFromItsInputs(t *testing.T) {
 		t.Fatalf("hash: expected %s, actual %s", expected.Hash(), actual.Hash())
 	}
 }
+
+// A state file names the output of a merge with shadows before any header proves it.
+func TestDamagedFileNeverChangesAPublishedPendingMerge(t *testing.T) {
+	const start, index = 191, 4
+	var server bucketServer
+	source := New(nil)
+	defer source.Close()
+	var before, expected [LevelCount]Level
+	for ledger := chain.Sequence(1); ledger <= start; ledger++ {
+		requireNoError(t, source.AddBatch(ledger, 10, []Change{{Kind: Live, Data: newAccountEntry(int(ledger%100), ledger)}}))
+		if expected, _ = server.publishSnapshot(t, source); ledger == start-chain.CheckpointLedgers {
+			before = expected
+		}
+	}
+	state := archive.State{CurrentLedger: start, Levels: ConvertLevels(&expected)}
+	next := archive.Next{State: archive.NextInputs}
+	for level := range index - 1 {
+		next.Shadows[2*level], next.Shadows[2*level+1] = before[level].Curr, before[level].Snap
+	}
+	state.Levels[index].Next = next
+	for name, damaged := range map[string]chain.Hash{"input": expected[index-1].Snap, "shadow": before[index-2].Snap} {
+		directory := openTestDirectory(t, DirectoryOptions{})
+		list, err := RestoreState(t.Context(), directory, &state, &server)
+		requireNoError(t, err)
+		defer list.Close()
+		// The last byte of the account ID of each record.
+		for offset := 51; offset < len(server.contents[damaged]); offset += recordHeaderSizeBytes + len(newAccountEntry(0, 1)) {
+			requireNoError(t, flipBit(directory.getBucketPath(damaged), offset))
+		}
+		if actual, _, err := list.GetSnapshot(); !isDamageError(err) {
+			t.Errorf("damaged %s: expected a damage error, actual %v and output %s instead of %s", name, err, actual[index].Next, expected[index].Next)
+		}
+	}
+}

@@ -192,7 +192,7 @@ func (l *List) getReferencedBuckets() (levels [LevelCount]Level, referenced []*b
 		levels[index] = Level{Curr: current.curr.Hash(), Snap: current.snap.Hash()}
 		referenced = append(referenced, current.curr, current.snap)
 		if current.next != nil && l.levels[index-1].snap.getVersion() < versionWithoutShadows {
-			output, err := current.next.getOutput(l.directory)
+			output, err := current.next.getVerifiedOutput(l.directory)
 			if err != nil {
 				return levels, nil, fmt.Errorf("merge into level %d: %w", index, err)
 			}
