@@ -139,7 +139,12 @@ func (l *leader) step(now time.Time) error {
 func (l *leader) updateNodeSettings() (err error) {
 	record := l.machine.GetState().Record
 	l.nodeSettings = mergeSettings(record.Settings, l.options, len(record.Members))
-	if l.machine.IsRecovered() && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
+	// A node of format 1 has no stored settings. Its inventories give the replicas, since a lower configured count would delete copies.
+	isUpgrade := record.Settings.Revision == 0 && record.Watermark.Ledger > 0 && !l.options.ReplacesSettings
+	if isUpgrade {
+		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(record.Watermark.Ledger))
+	}
+	if l.machine.IsRecovered() && (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
 		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)

@@ -87,3 +87,24 @@ func TestMetadataOfFormat1KeepsItsDrainsAndMirrors(t *testing.T) {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)
 	}
 }
+
+// The records of format 1 have no settings.
+func TestUpgradeKeepsTheReplicasOfTheStoredSegments(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 3}}))
+	upload(listReceipts(0, 3), stores...)
+	n.waitForWatermark(255)
+	requireNoError(t, n.stop())
+	for _, store := range stores {
+		store.update(func() { store.record.Settings = protocol.NodeSettings{} })
+	}
+	n.options.Replicas = 1
+	n.wipeCatalog()
+	n.waitForProblem(protocol.PartyCluster, "but the node keeps 3")
+	n.requireWatermark(255)
+	for _, store := range stores {
+		if count := store.countSegments(); count != 4 {
+			t.Errorf("segments of %s: expected 4, actual %d", store.hello.Name, count)
+		}
+	}
+}
