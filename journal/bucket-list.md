@@ -30,7 +30,7 @@ noticed only if the older version causes a divergence.
 
 ## Measurements
 
-Measured with `go test -run xx -bench . -cpu 1 ./internal/bucketlist` on a shared AMD EPYC virtual machine, one run each.
+Measured with `go test -run xx -bench . -cpu 1 ./internal/stellar/bucketlist` on a shared AMD EPYC virtual machine, one run each.
 
 | Case | Result |
 |---|---|

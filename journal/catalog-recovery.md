@@ -16,7 +16,7 @@ seconds in all, and no operator may be needed for one lost disk.
 | Always re-form from the member with the highest index | Not built. `ForceNewCluster` drops entries whose commit the member has not heard of, so an ordinary restart could lose a confirmed write |
 | **Distrust the directory whenever another member leads** | Chosen. Empty, old and current directories take one path, so every restart exercises it |
 
-The chosen rules, in `internal/catalog/start.go` and `supervise.go`:
+The chosen rules, in `internal/coordinator/catalog/start.go` and `supervise.go`:
 
 1. If a member leads, it removes the starting member's ID and adds a learner with a new one. The learner starts empty and
    promotes itself after a linearizable read.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design has a worker upload a segment and then commit a receipt, with its replicas, to etcd. Working through
+The first plan had a worker upload a segment and then commit a receipt, with its replicas, to etcd. Working through
 the disk faults on paper showed two races that this leaves open:
 
 - A worker uploads to a store, the store restarts with an empty disk and reports its inventory, and then the worker's

@@ -4,7 +4,7 @@
 
 The five promises must hold under overlapping faults, and a handful of written scenarios passed from the first day.
 Three things were added: 41 named scenarios (`scenarios/faults/`), random ones (`sim campaign --seeds`), and a reading of
-the coordinator against the invariants, with tests that drive a real coordinator from fake stores and workers.
+the coordinator against the [invariants](../docs/architecture.md#invariants), with tests that drive a real coordinator from fake stores and workers.
 
 ## Design of the campaign
 

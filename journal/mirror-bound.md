@@ -44,7 +44,7 @@ doubles that fetch's tolerance. Hedges are now cheap, so silence is always hedge
 to the accepted count and grows by one in eight times `Retry-After`, twice as fast after each step. Without the header,
 exponential backoff gave the next free slot to whichever process had waited least; the delay is now a sixteenth of the wait.
 
-`go test -run xx -bench Pools -benchtime 1x ./internal/mirror`, single runs, before change 3 and after change 4:
+`go test -run xx -bench Pools -benchtime 1x ./internal/source/mirror`, single runs, before change 3 and after change 4:
 
 | Case | Before | After |
 |---|---|---|

@@ -14,7 +14,7 @@ saturated mirror and a stalled request look alike.
 
 ## Measurements
 
-`go test -run xx -bench Pools -benchtime 1x ./internal/mirror`: headers and transactions of 100,000 ledgers from emulated
+`go test -run xx -bench Pools -benchtime 1x ./internal/source/mirror`: headers and transactions of 100,000 ledgers from emulated
 mirrors on loopback. The floor of `mirror-bound` is 10.4 s. Single runs on a loaded 32-core machine. Each version bundles
 several changes, whose separate gains were not measured.
 

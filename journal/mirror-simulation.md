@@ -56,5 +56,5 @@ One write needed a wrapper around each connection and gained nothing measurable,
 tenth under a scan and nothing at low rates. Four threads were kept because a busy thread gets only a share of a core
 beside 30 workers. Each mirror still has its own port, latency, bandwidth, faults and counters.
 
-The client was left alone. Apart from verifying content, `internal/mirror` took 1.3 of the workers' 127 core-seconds, in many
+The client was left alone. Apart from verifying content, `internal/source/mirror` took 1.3 of the workers' 127 core-seconds, in many
 small parts, and `net/http` with its socket calls about 1.8 more.

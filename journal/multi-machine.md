@@ -1,7 +1,7 @@
 # Syncing on 200 machines
 
 The system had only run on one machine. This entry records what separate machines showed, in the order found. All
-figures are measured unless labelled emulated. The current tables are in `docs/performance.md`. The raw reports are
+figures are measured unless labelled emulated. The tables are in `docs/performance.md` of commit b07d963. The raw reports are
 `multi-machine/runs.jsonl` (one line a run, failed ones included), `soak.json`, `soak-standby.json` and `rates.json`.
 
 ## Set-up
@@ -66,7 +66,7 @@ With 4 uncapped stores the time fell from 54.1 to 43.0 s between series 1 and 7,
 
 ## Faults
 
-No fault needed a fix; `docs/performance.md` has the table. From the coordinators' logs, a new leader was ready 0.7 s
+No fault needed a fix; `docs/performance.md` of commit b07d963 has the table. From the coordinators' logs, a new leader was ready 0.7 s
 after a kill, 1.7 s after a pause and at most 2.7 s after a partition. After the power loss on all stores and
 coordinators, the first status showed ledger 228,095 against 226,047 in the last one before.
 
@@ -125,7 +125,7 @@ request was worthwhile. The test with a truncating mirror found it.
 
 ## Final measurements
 
-Series 10 has the runs behind `docs/performance.md`, on a third set of machines, and `soak-standby.json` the soak. The plain
+Series 10 has the runs behind `docs/performance.md` of commit b07d963, on a third set of machines, and `soak-standby.json` the soak. The plain
 TCP rates were not measured again. `bench --floor-only` gave 250 to 265 core-seconds with MinLZ, and 346 to 365 with deflate.
 
 - The first three runs at 175 workers took 16.9 to 20.8 s, while the host took 0.6 to 1.7 cores from two stores. Both machines
@@ -151,7 +151,7 @@ Mistakes:
 
 ## Third round: capped links and one-core workers
 
-Series 11 has the experiments, and series 12 the runs behind `docs/performance.md`, on a fourth set of machines. The stores wrote to the root disk,
+Series 11 has the experiments, and series 12 the runs behind `docs/performance.md` of commit b07d963, on a fourth set of machines. The stores wrote to the root disk,
 which is faster than the disk of the earlier series, so compare only within this round. Each run began after all machines had deleted the previous
 one, and ended when it was synced. All gave the same digest, read at the last generated ledger. It equals the earlier series' one ledger before.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only `sync` had been timed, and only on the standard chain. docs/performance.md has the present times on other chains.
+Only `sync` had been timed, and only on the standard chain. docs/performance.md of commit b07d963 has the times on other chains.
 On `bench/scenarios/waves.json`, `export` was 6.9 times its floor, `generate` 6.2 and `verify` 3.4.
 
 ## Garbage collection in export and scan

@@ -126,7 +126,7 @@ reading pages 28 to 36 when cold. The real miss was elsewhere: a cold store had 
 `getTransaction` and 19 to 36 for past balances. Segments use MinLZ by now; the earlier sections predate it.
 
 Unless stated, these comparisons are on the idle machine and the dense chain, in three rounds of 4 or 5 s that ran the variants in a
-fixed order. The client skipped its comparison with the archive to save time; the runs in docs/performance.md did not.
+fixed order. The client skipped its comparison with the archive to save time; the runs in docs/performance.md of commit b07d963 did not.
 
 ### The leader call
 
@@ -143,7 +143,7 @@ wake-up of an idle virtual core is slow. Medians of an empty call between two pr
 With three coordinators, warm, the median of `getTransaction` went from 3.1; 3.1; 3.0 to 2.9; 2.7; 2.7, and its p99 from 8.2; 8.7; 8.0 to
 8.2; 7.6; 7.8. The protocol and the quorum read are unchanged. Not built:
 
-- A leader lease needs bounded clock drift, which the design does not assume.
+- A leader lease needs bounded clock drift, which [no guarantee assumes](../docs/guarantees.md).
 - Reading the watermark from a majority of stores needs no call with one store, but a cut-off store cannot know that the membership grew.
 - Asking the followers for their raft term directly would save at most the 0.6 ms of the quorum read, for a second implementation of a safety rule.
 

@@ -1,6 +1,6 @@
 # Release review
 
-The code was read against the source of what it relies on, and its defaults and structure against the design. Each fix
+The code was read against the source of what it relies on, and its defaults and structure against the [invariants](../docs/architecture.md#invariants). Each fix
 has a regression test, unless the table says otherwise.
 
 ## The one wrong answer: pending merges before protocol 12
@@ -78,8 +78,8 @@ the protocol 8 sample), and stellar-core cannot start at such a checkpoint. Serv
 ## Structure
 
 - `TestImportsPointOneWay` states the import rules. The code met them already.
-- Seven cancellable sleeps and four wake-up channels became `internal/wait`. Three HTTP client setups and two stall timers
-  became `internal/httpclient`. The store client keeps its timer, which also follows uploads and 102 replies.
+- Seven cancellable sleeps and four wake-up channels became `internal/platform/wait`. Three HTTP client setups and two stall timers
+  became `internal/platform/httpclient`. The store client keeps its timer, which also follows uploads and 102 replies.
 - `deadcode` found one function outside test support, which is removed, as are two options that nothing set. The first 40 pairs of the duplicate search were
   nearly all import lists and struct declarations.
 - `export` keeps its own rename, because it syncs the file system once instead of each file.

@@ -35,3 +35,16 @@ distinct hashes; an inflation section with 2,200 accounts is left out for its si
 for its file and protocol. The order of the hashes is not compared.
 
 stellar-core's tests apply sponsorship operations without recording meta, and run a successful ManageBuyOffer only from protocol 18.
+
+## Totals
+
+None of these has a mismatch.
+
+| Data | Matched | Skipped |
+|---|---|---|
+| 131 private chains from genesis, protocols 0 to 12 | 1,156 header hashes, 9 of them from development builds | None |
+| Public network archives, protocols 0, 1 and 8 | 1,151 header hashes | 2 transactions before a snapshot |
+| Public and test network meta, protocols 1 to 19 | 12,217 transactions, 7,020 with defaults | 131 failed transactions |
+| Single transactions of several networks | 76 | An inflation; a sample with another's result |
+| Classic transactions at protocols 22 and 26, complete state | 2,995 | 57 with frozen keys; 126 before a snapshot |
+| Meta hashes that stellar-core publishes for its 26 test files | 9,157 of 16,771 distinct ones | The rest are not restated |

@@ -32,7 +32,7 @@ Times are the best of five rounds, but differences under 20% are noise. Figures 
 - Wrong guess: that storing header and transactions twice would cost much space. The compressor finds the copy. Omitting
   them still saves 15% of its input, and 47% for empty ledgers.
 
-The design called for zstd. Three alternating rounds with 64 KiB blocks:
+The first plan was zstd. Three alternating rounds with 64 KiB blocks:
 
 | Codec | Bytes at 13; at 300 a ledger | Encode at 13 | Decode at 13 |
 |---|---|---|---|

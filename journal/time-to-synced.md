@@ -52,7 +52,7 @@ would stall the engine exactly when the mirrors are the limit. A failed batch re
 ## What is left
 
 Half of a signature's cost is the square root that decompresses `R`, which no batch shares, and the library accepts points only
-in compressed form. The floor leaves out applying transactions, indexes, copies, TLS and the kernel; `docs/performance.md` lists their shares.
+in compressed form. The floor leaves out applying transactions, indexes, copies, TLS and the kernel; `docs/performance.md` of commit b07d963 lists their shares.
 
 ## End to end
 

@@ -1,7 +1,7 @@
 // Package store runs the store role. A store holds segments, reports them to
 // the leading coordinator, persists the watermark as the backstop of the
 // catalog, supplies snapshots to workers, and answers queries for the whole
-// cluster through package reader. docs/store.md describes its directory.
+// cluster through package reader. docs/format.md describes its directory.
 package store
 
 import (

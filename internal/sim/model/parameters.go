@@ -1,7 +1,7 @@
 // Package model projects a sync from stated hardware. It steps the real
 // scheduler through simulated time, against workers whose rates follow from unit
 // costs and from the capacity of the CPUs, mirrors, network and store disks that
-// they share. docs/sizing.md describes its assumptions and its validation.
+// they share. docs/sizing.md describes its assumptions, and journal/model.md its validation.
 package model
 
 import (
@@ -79,7 +79,7 @@ type Parameters struct {
 	SegmentLedgers                uint32
 }
 
-// mixCosts holds what was measured on the generated chains of one mix; see docs/sizing.md.
+// mixCosts holds what was measured on the generated chains of one mix; see journal/model.md.
 type mixCosts struct {
 	transactionMicroseconds, operationCount, storedArchiveFraction float64
 	// The bytes of one transaction.
@@ -93,7 +93,7 @@ var (
 	publicCosts   = mixCosts{63, 2.2, 0.26, 191, 747, 560, 406, 13, 55}
 )
 
-// newMeasuredParameters returns the unit costs that docs/sizing.md reports, and default hardware.
+// newMeasuredParameters returns the measured unit costs, and default hardware.
 func newMeasuredParameters(mix *mixCosts) Parameters {
 	return Parameters{
 		Engine: engine.NameReplay, TransactionMicroseconds: mix.transactionMicroseconds, StoredArchiveFraction: mix.storedArchiveFraction,

@@ -1,6 +1,6 @@
 // Package clonesource reads stored history from another node, from a backup or
 // from a directory of segment files, and proves it. Nothing that a source
-// states is trusted. docs/backup.md describes the layouts and the checks.
+// states is trusted. docs/backup.md describes the checks, and docs/format.md the layouts.
 package clonesource
 
 import (

@@ -1,5 +1,5 @@
 // Package statefile persists the small state of a store: its identity, the
-// coordinator's record and the checkpoint digests. docs/store.md specifies the files.
+// coordinator's record and the checkpoint digests. docs/format.md specifies the files.
 package statefile
 
 import (
