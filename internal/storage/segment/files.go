@@ -84,7 +84,7 @@ func (r *Reader) OpenFile(file archive.File) (File, error) {
 	case row.isDerived():
 		content, err = r.deriveFile(file)
 	case row.kind == kindLedgerBucket:
-		content, err = r.deriveBucket(row)
+		content, err = r.deriveLedgerBucket(row)
 	case row.kind > kindBucket:
 		return File{External: new(row.getBucketInfo())}, nil
 	default:

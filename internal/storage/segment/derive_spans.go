@@ -1,0 +1,54 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// deriveLedgerBucket returns the proven bucket of a row of kindLedgerBucket, as a MinLZ stream.
+func (r *Reader) deriveLedgerBucket(row *fileRow) ([]byte, error) {
+	arena := arenaPool.Get().(*blockArena)
+	defer arena.release()
+	content, err := deriveFromSpans(arena.readLedgers(r, row.getLedgers(), false))
+	if err != nil {
+		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
+	}
+	stored := bytes.NewBuffer(make([]byte, 0, len(content)/2))
+	err = cmp.Or(checkLedgerBucket(row, content), writeStream(stored, bytes.NewReader(content)))
+	return stored.Bytes(), err
+}
+
+// deriveFromSpans returns the bucket of ledgers that form whole spans, as spanTracker computes it for the writer.
+// Each span is netted alone: before protocol 11, an entry that one span creates and another removes leaves a tombstone.
+func deriveFromSpans(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
+	var parts []span
+	var open []chain.Ledger
+	for ledger, err := range ledgers {
+		if err != nil {
+			return nil, err
+		}
+		if open = append(open, ledger); !slices.Contains(spanEnds[:], ledger.Sequence%chain.CheckpointLedgers) {
+			continue
+		}
+		content, err := deriveFromLedgers(func(yield func(chain.Ledger, error) bool) {
+			for index := 0; index < len(open) && yield(open[index], nil); index++ {
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		parts, open = append(parts, span{getContent: func() ([]byte, error) { return content, nil }}), open[:0]
+	}
+	switch {
+	case len(open) > 0 || len(parts) == 0:
+		return nil, newCorruptionError("the ledgers of a derived bucket do not end with a span")
+	case len(parts) == 1:
+		return parts[0].getContent()
+	}
+	return mergeSpans(parts).getContent()
+}
