@@ -69,6 +69,9 @@ Not built: a fast path for the size of an account entry. It is 16% of a derivati
 
 ## Wrong guesses and failures
 
+- The writer proved a `snap` of level 2 by merging five spans, but the reader netted its 32 ledgers at once. I took the two for equal. Below protocol 11 they are
+  not: an entry that one span creates and another removes leaves a tombstone. Stores then called intact segments damaged, and replay repeated them forever.
+  The fault campaign found it on sparse chains; in the denser test chain, shadows made such buckets stored. Both sides now work span by span.
 - A sender that restarted at offset 0 truncated the part that an earlier transfer had left, so the next attempt lost it too. The part is now never truncated.
 - A retry directly after a broken connection found the old handler still holding the part, and started again. The store now waits up to 1 s for it.
 - The first conversion skipped a segment that did not fit beside the others, so a nearly full disk converted one batch per pass. It now waits for them.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -155,5 +156,28 @@ func TestMissingOrWrongInputGivesNoFile(t *testing.T) {
 		if _, err := readBucket(d, bucket); !errors.Is(lostError, errLost) || !errors.Is(wrongError, archive.ErrHashMismatch) || err != nil {
 			t.Errorf("limit %d: expected a lost input, a hash mismatch and success, actual %v, %v and %v", limitBytes, lostError, wrongError, err)
 		}
+	}
+}
+
+// Few accounts and transactions make entries that are created and removed without a shadow, and merges that cancel.
+func TestEveryBucketOfSparseChainsIsDerived(t *testing.T) {
+	t.Parallel()
+	const last = 2559
+	for seed := range int64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			parameters := generatortest.NewPublicParameters(last, 0.15*float64(1+seed%4))
+			parameters.Seed, parameters.Accounts = seed, 200
+			source := newTestSource(t, segmenttest.ReplayChain(t, generatortest.GenerateFrom(t, parameters), last))
+			d, _ := newTestDeriver(t, source, maxMemoryBucketBytes>>(12*(seed%2)), 0)
+			for _, bucket := range source.buckets {
+				if !bucket.IsDerived() {
+					continue
+				}
+				if _, err := readBucket(d, bucket); err != nil { // A result is proven by its hash.
+					t.Errorf("%+v: %v", bucket, err)
+				}
+			}
+		})
 	}
 }
