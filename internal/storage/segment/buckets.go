@@ -1,11 +1,8 @@
 package segment
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -198,17 +195,4 @@ func checkLedgerBucket(row *fileRow, content []byte) error {
 		return newCorruptionError("bucket of ledgers %s: expected %s of %d bytes, actual %s of %d", row.getLedgers(), row.hash, row.sizeBytes, actual, len(content))
 	}
 	return nil
-}
-
-// deriveBucket returns the proven bucket of a row of kindLedgerBucket, as a MinLZ stream.
-func (r *Reader) deriveBucket(row *fileRow) ([]byte, error) {
-	arena := arenaPool.Get().(*blockArena)
-	defer arena.release()
-	content, err := deriveFromLedgers(arena.readLedgers(r, row.getLedgers(), false))
-	if err != nil {
-		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
-	}
-	stored := bytes.NewBuffer(make([]byte, 0, len(content)/2))
-	err = cmp.Or(checkLedgerBucket(row, content), writeStream(stored, bytes.NewReader(content)))
-	return stored.Bytes(), err
 }
