@@ -49,7 +49,7 @@ of one machine. The floor copies every stored file with `fsync` and hashes it.
 | Clone without one (one run) | 14.3 | 222 |
 | Backup, verify, restore (one run each) | 9.7, 10.3, 17.9 | not counted, 133, 177 |
 
-The mirror served 3.1 kB. **The goal of 1.5 times the floor is missed: it is 6.3 times.** The floor hashes compressed bytes. The
+The mirror served 3.1 kB. **The goal of 1.5 times the floor is missed: it is 6.3 times, and 5.2 after the changes below.** The floor hashes compressed bytes. The
 network's hashes and the content digest cover the uncompressed ones, and the index is built again from the meta. Even spread over
 all 32 cores, the clone's CPU time is 5.6 s.
 
@@ -60,7 +60,8 @@ A profile of a quarter of that chain, on a loaded machine, had 39.6 CPU-seconds:
 |---|---|
 | Skip the derivation where the content digest proves the meta; without one it stays, since it checks the entries in the meta | 222 to 178 CPU-seconds |
 | Index in the pass that checks | 7% by the profile; not timed alone |
-| Request the ranges with deep spills first, and check only checksums of objects in a backup | Made after the table, and not timed on a quiet machine |
+| Request the ranges with deep spills first (after the table, on another machine of that kind) | Clone 10.7, 11.0, 11.0 s, which is 5.2 times the floor of 3.7, 1.9, 2.1 s; restore 10.8 s |
+| Check only the checksums of objects in a backup (likewise) | Backup 3.0 s |
 
 On `public.json` (10.8 GB stored, in memory), with a load average above 200 that makes the seconds indicative only: replay 1,202
 CPU-seconds in 95 s; clone 282 to 297 in 37 to 41 s, and 15 to 16 at the source; floor 44 in 4.1 to 5.7 s; clone without a digest 410;
