@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -62,7 +63,7 @@ func startAccessCluster(t *testing.T) *accessCluster {
 	requireNoError(t, err)
 	t.Cleanup(c.Stop)
 	c.Start()
-	waitUntil(t, "the state synced", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool {
 		if t.Failed() {
 			t.FailNow()
 		}

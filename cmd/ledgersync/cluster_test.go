@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
@@ -87,7 +88,7 @@ func (c *testCluster) administer(arguments ...string) {
 
 func (c *testCluster) waitForStatus(description string, condition func(*protocol.Status) bool) (status *protocol.Status) {
 	c.t.Helper()
-	waitUntil(c.t, description, func() bool {
+	testutil.WaitUntilWithin(c.t, testTimeout, description, func() bool {
 		var err error
 		status, err = c.client.GetStatus(c.t.Context())
 		requireNoError(c.t, err)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
@@ -59,7 +60,7 @@ func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
 	}
 	client.RetryTimeout = 0
 	var expected *protocol.Status
-	waitUntil(t, "the state synced", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool {
 		expected, err = client.GetStatus(t.Context())
 		return err == nil && expected.State == protocol.StateSynced
 	})
@@ -71,7 +72,7 @@ func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
 	killProcesses(coordinators[2])
 	startCoordinator(2, "third", "--reform")
 	var actual *protocol.Status
-	waitUntil(t, "a status", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "a status", func() bool {
 		actual, err = client.GetStatus(t.Context())
 		return err == nil
 	})

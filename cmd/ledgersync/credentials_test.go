@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 )
 
 // TestCredentialsInURLsStayPrivate runs a node whose mirrors and network fail in ways that produce errors.
@@ -51,7 +52,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 	nodeURL := running.waitForOutput(t, endpointMarker)
 	running.waitForOutput(t, "halted at ledger 383")
 	isNetworkDown.Store(true)
-	waitUntil(t, "an error of the network", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "an error of the network", func() bool {
 		status, _ := getNodeStatus(t.Context(), nodeURL)
 		return status != nil && strings.Contains(fmt.Sprint(status.Errors), network.URL)
 	})
@@ -62,7 +63,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 		"mirror add": startCommand(t, "mirror", "add", "--data", directory, addCredentials(good[1])).requireExit(t, exitSuccess),
 		"bad remove": startCommand(t, "mirror", "remove", "--data", directory, addCredentials(good[3])).requireExit(t, exitFailure, "not a mirror"),
 	}
-	waitUntil(t, "the watermark 1023", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the watermark 1023", func() bool {
 		status, _ := getNodeStatus(t.Context(), nodeURL)
 		return status != nil && status.Watermark == 1023
 	})

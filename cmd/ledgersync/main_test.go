@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"ledgersync/internal/testutil"
 )
 
 // childVariable makes the test binary run as ledgersync. It lacks the prefix of the configuration variables, so children inherit it.
@@ -97,7 +99,7 @@ func (p *commandProcess) requireExit(t *testing.T, expectedCode int, expectedTex
 // waitForOutput returns the rest of the first line that contains marker.
 func (p *commandProcess) waitForOutput(t *testing.T, marker string) (rest string) {
 	t.Helper()
-	waitUntil(t, "output "+marker, func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "output "+marker, func() bool {
 		select {
 		case <-p.exited:
 			t.Fatalf("%v ended before it printed %q:\n%s", p.Args[1:], marker, p.output.String())
@@ -109,15 +111,6 @@ func (p *commandProcess) waitForOutput(t *testing.T, marker string) (rest string
 		return isComplete
 	})
 	return rest
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(start) > testTimeout {
-			t.Fatalf("timeout waiting for %s", description)
-		}
-	}
 }
 
 func writeTestFile(t *testing.T, name, content string) string {

@@ -101,7 +101,7 @@ func startPrometheus(t *testing.T, urls map[string]string) string {
 	t.Cleanup(func() { _ = command.Wait() })
 	var match []string
 	pattern := regexp.MustCompile(`"Listening on".* address=(\S+)\s`)
-	waitUntil(t, "the address of Prometheus", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the address of Prometheus", func() bool {
 		match = pattern.FindStringSubmatch(output.String())
 		return match != nil
 	})
@@ -125,7 +125,7 @@ func requireDashboardResults(t *testing.T, prometheusURL string) {
 					Result []struct{ Metric map[string]string }
 				}
 			}
-			waitUntil(t, "a result of "+target.Expr, func() bool {
+			testutil.WaitUntilWithin(t, testTimeout, "a result of "+target.Expr, func() bool {
 				statusCode, body := fetchURL(t, prometheusURL+"/api/v1/query?query="+url.QueryEscape(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")))
 				if statusCode == http.StatusBadRequest {
 					t.Fatalf("%s: %s", target.Expr, body)

@@ -21,6 +21,7 @@ import (
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -66,7 +67,7 @@ func syncNode(t *testing.T, arguments ...string) (status *protocol.Status) {
 	running := startCommand(t, append([]string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "3"}, arguments...)...)
 	nodeURL := running.waitForOutput(t, endpointMarker)
 	running.waitForOutput(t, "Synced to ledger")
-	waitUntil(t, "the status of the synced node", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the status of the synced node", func() bool {
 		status, _ = getNodeStatus(t.Context(), nodeURL)
 		return status != nil
 	})
@@ -160,7 +161,7 @@ func TestUnpublishedCheckpointsAreNeitherAHaltNorHeldAgainstAMirror(t *testing.T
 		nodes = append(nodes, startCommand(t, append([]string{"sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "2", "--mirror", server.URL},
 			listTrustArguments(t, source, trust)...)...))
 	}
-	waitUntil(t, "each node has asked for an unpublished file repeatedly", func() bool { return len(retried) == len(trustModes) })
+	testutil.WaitUntilWithin(t, testTimeout, "each node has asked for an unpublished file repeatedly", func() bool { return len(retried) == len(trustModes) })
 	for index, node := range nodes {
 		status, err := getNodeStatus(t.Context(), node.waitForOutput(t, endpointMarker))
 		if err != nil || status.Halt != nil || len(status.Errors) > 0 || status.Mirrors[0].RejectedCount > 0 || strings.Contains(node.output.String(), "halted") {
@@ -182,7 +183,7 @@ func TestWrongTrustedHashIsListedBeforeTheFileIsDue(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(lagging, archive.GetCheckpointPath(archive.CategoryLedger, 255))))
 	nodeURL := startCommand(t, "sync", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "1", "--mirror", source.ArchiveDirectory, "--mirror", lagging,
 		"--trusted-hash", "255:"+strings.Repeat("ab", 32), "--publish-grace", "1h").waitForOutput(t, endpointMarker)
-	waitUntil(t, "an error about the trusted hash", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "an error about the trusted hash", func() bool {
 		status, _ := getNodeStatus(t.Context(), nodeURL)
 		return status != nil && strings.Contains(fmt.Sprint(status.Errors), "the trusted hash is wrong")
 	})

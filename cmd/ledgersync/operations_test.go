@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -32,7 +33,7 @@ func hasUploaded(status *protocol.Status, name string) bool {
 func requireSurplusWorkersExit(t *testing.T, cluster *testCluster, workers []*commandProcess) {
 	t.Helper()
 	var exited []*commandProcess
-	waitUntil(t, "the exit of the surplus workers", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the exit of the surplus workers", func() bool {
 		exited = slices.DeleteFunc(slices.Clone(workers), func(worker *commandProcess) bool { return !worker.hasExited() })
 		return len(exited) >= len(workers)-2
 	})

@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -110,7 +111,7 @@ func TestStatusNamesTheStoresThatANewNodeWaitsFor(t *testing.T) {
 	source := generatortest.Generate(t, 1023, 1)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--stores", "2")
 	cluster.startStore("store-a")
-	waitUntil(t, "status names the cause", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "status names the cause", func() bool {
 		statusCode, body := fetchURL(t, cluster.url+"/v1/status")
 		if statusCode != http.StatusServiceUnavailable {
 			t.Fatalf("expected 503, actual %d %s", statusCode, body)
@@ -125,7 +126,7 @@ func TestStatusNamesTheStoresThatANewNodeWaitsFor(t *testing.T) {
 	}
 
 	duplicateURL := cluster.startStore("store-a").waitForOutput(t, queryMarker)
-	waitUntil(t, "status names the duplicate", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "status names the duplicate", func() bool {
 		_, body := fetchURL(t, cluster.url+"/v1/status")
 		return strings.Contains(body, "store name store-a is in use")
 	})

@@ -16,6 +16,7 @@ import (
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 )
 
 const endpointMarker = "Query endpoint: "
@@ -132,7 +133,7 @@ func TestSyncSupervisesItsChildren(t *testing.T) {
 		directory := t.TempDir()
 		running := startSync(t, directory, source, "--workers", "4")
 		running.waitForOutput(t, "Synced to ledger 255")
-		waitUntil(t, "the release of two of four workers", func() bool { return len(findChildren(directory)) == 4 })
+		testutil.WaitUntilWithin(t, testTimeout, "the release of two of four workers", func() bool { return len(findChildren(directory)) == 4 })
 		killed := findChildren(directory)["store-0"]
 		if killed == 0 {
 			t.Fatalf("expected store-0 among the children %v", findChildren(directory))
@@ -145,7 +146,7 @@ func TestSyncSupervisesItsChildren(t *testing.T) {
 		if err := running.Process.Signal(signal); err != nil {
 			t.Fatal(err)
 		}
-		waitUntil(t, "the end of every child after "+signal.String(), func() bool { return len(findChildren(directory)) == 0 })
+		testutil.WaitUntilWithin(t, testTimeout, "the end of every child after "+signal.String(), func() bool { return len(findChildren(directory)) == 0 })
 	}
 }
 
@@ -179,10 +180,10 @@ func TestRolesRunFromTheFilesThatInitWrites(t *testing.T) {
 		<-status.exited
 		return status.output.String()
 	}
-	waitUntil(t, "the state synced", func() bool { return strings.Contains(readStatus(), `"state": "synced"`) })
+	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool { return strings.Contains(readStatus(), `"state": "synced"`) })
 	startCommand(t, "status", "--node", url).requireExit(t, exitFailure)
 	startCommand(t, "store", "drain", shared[0], shared[1], "drained").requireExit(t, exitSuccess)
-	waitUntil(t, "the end of the drain", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the end of the drain", func() bool {
 		status := readStatus()
 		return strings.Contains(status, `"kept"`) && !strings.Contains(status, `"drained"`)
 	})

@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
+	"ledgersync/internal/testutil"
 )
 
 // BenchmarkUpload uploads a set of segments over TLS to an empty store on the real disk.
@@ -87,7 +88,7 @@ func BenchmarkRestart(b *testing.B) {
 		start := time.Now()
 		s = c.launchStore(s.options)
 		openDuration += time.Since(start)
-		waitUntil(b, "the inventory is complete", func() bool {
+		testutil.WaitUntilWithin(b, testTimeout, "the inventory is complete", func() bool {
 			return s.checkView(func(view *sessionView) bool { return view.isComplete && len(view.receipts) == segmentCount })
 		})
 		s.stop()

@@ -24,6 +24,7 @@ import (
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -53,14 +54,7 @@ func requireError(t testing.TB, actual, expected error) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+const testTimeout = 30 * time.Second
 
 // sessionView is what the fake coordinator has learned in one session.
 type sessionView struct {
@@ -318,7 +312,7 @@ func (s *testStore) checkView(condition func(*sessionView) bool) bool {
 
 func (s *testStore) waitForView(description string, condition func(*sessionView) bool) (result sessionView) {
 	s.cluster.t.Helper()
-	waitUntil(s.cluster.t, s.Name+": "+description, func() bool {
+	testutil.WaitUntilWithin(s.cluster.t, testTimeout, s.Name+": "+description, func() bool {
 		return s.checkView(func(view *sessionView) bool {
 			result = *view
 			result.receipts = maps.Clone(view.receipts)
@@ -413,7 +407,7 @@ func startReplicatedCluster(t testing.TB, source *segmenttest.Chain) (*testClust
 	c.watermark.Store(uint32(last))
 	for _, s := range stores {
 		s.send(&protocol.StoreCommand{Digests: computeDigests(source), Reported: last})
-		waitUntil(t, "the watermark is reported", func() bool { return s.reader.GetReportedLedger() == last })
+		testutil.WaitUntilWithin(t, testTimeout, "the watermark is reported", func() bool { return s.reader.GetReportedLedger() == last })
 	}
 	return c, stores
 }

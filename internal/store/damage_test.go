@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -101,7 +102,7 @@ func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 	s.send(&protocol.StoreCommand{Digests: computeDigests(source)})
 	s.cluster.watermark.Store(uint32(source.GetRange().Last))
 	// A merge may replace the damaged file before the check reaches it.
-	waitUntil(t, "the check finds a damaged index file", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the check finds a damaged index file", func() bool {
 		if path := findIndexFile(); path != "" {
 			_ = s.options.FS.Remove(path)
 		}
@@ -109,7 +110,7 @@ func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 		return len(problems) == 1 && problems[0].Party == protocol.PartyLocalDisk
 	})
 	s.waitForDiskProblem("index file is damaged")
-	waitUntil(t, "the index is rebuilt", func() bool {
+	testutil.WaitUntilWithin(t, testTimeout, "the index is rebuilt", func() bool {
 		_, err := s.reader.SearchNewest(t.Context(), []index.KeySet{index.NewTrustLineSet([32]byte{})}, source.GetRange().Last)
 		return err == nil
 	})

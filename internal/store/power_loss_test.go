@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -26,7 +27,7 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 	s := c.launchStore(options)
 	defer s.stop()
 	waitFor := func(condition func(*sessionView) bool) (isMet bool) {
-		waitUntil(t, "the step ends", func() bool {
+		testutil.WaitUntilWithin(t, testTimeout, "the step ends", func() bool {
 			isMet = s.checkView(condition)
 			return isMet || fileSystem.HasLostPower()
 		})

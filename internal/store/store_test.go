@@ -24,6 +24,7 @@ import (
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -194,7 +195,7 @@ func TestFailedWriteLeavesNothingPartial(t *testing.T) {
 		t.Fatalf("expected no file, actual %q", files)
 	}
 	fileSystem.SetCapacity(1 << 30)
-	waitUntil(t, "an upload succeeds", func() bool { return s.upload(content) == nil })
+	testutil.WaitUntilWithin(t, testTimeout, "an upload succeeds", func() bool { return s.upload(content) == nil })
 }
 
 func readTree(t *testing.T, directory string) map[string]string {

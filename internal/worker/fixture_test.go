@@ -25,6 +25,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -46,15 +47,6 @@ func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 	t.Helper()
 	if !reflect.DeepEqual(expected, actual) {
 		t.Fatalf("%s: expected %+v, actual %+v", name, expected, actual)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
 	}
 }
 
@@ -283,7 +275,7 @@ func (f *fixture) assignReplay(first, last chain.Sequence) protocol.LeaseID {
 // waitForReport returns the first report that matches.
 func (f *fixture) waitForReport(description string, matches func(*protocol.WorkerReport) bool) (report *protocol.WorkerReport) {
 	f.t.Helper()
-	waitUntil(f.t, description, func() bool {
+	testutil.WaitUntil(f.t, description, func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if index := slices.IndexFunc(f.reports, matches); index >= 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -34,7 +35,7 @@ func TestSlowUploadDoesNotStopTheLaterOnes(t *testing.T) {
 	}))
 	f.startWorker()
 	id := f.assignReplay(1, segmentCount*chain.CheckpointLedgers-1)
-	waitUntil(t, "the other segments are stored", func() bool { return len(f.stores[0].listRanges()) >= segmentCount-1 })
+	testutil.WaitUntil(t, "the other segments are stored", func() bool { return len(f.stores[0].listRanges()) >= segmentCount-1 })
 	close(released)
 	f.waitForResult(id, protocol.OutcomeDone)
 }

@@ -171,7 +171,7 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 
 	client := transport.NewLeaderClient(credentials, template.Addresses)
 	var last protocol.Status
-	waitUntil := func(condition func(*protocol.Status) bool) float64 {
+	measureSecondsUntil := func(condition func(*protocol.Status) bool) float64 {
 		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, client, protocol.GetStatusProcedure, &protocol.Empty{})
 			if err != nil || status.Watermark < last.Watermark || (status.Watermark == last.Watermark && status.ContentDigest != last.ContentDigest) {
@@ -185,7 +185,7 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	failOver := func(phase string, condition func(*protocol.Status) bool) {
 		leader := children[last.Leader]
 		cores, megabytes := leader.kill()
-		b.ReportMetric(waitUntil(condition), phase+"-failover-s")
+		b.ReportMetric(measureSecondsUntil(condition), phase+"-failover-s")
 		b.ReportMetric(cores, phase+"-leader-cores")
 		b.ReportMetric(megabytes, phase+"-leader-MB")
 		leader.start(b)
@@ -193,9 +193,9 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	isSynced := func(status *protocol.Status) bool {
 		return status.State == protocol.StateSynced && status.Watermark == targetLedger && status.Progress.LedgersCommitted == uint64(targetLedger)
 	}
-	waitUntil(func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })
+	measureSecondsUntil(func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })
 	failOver("midway", func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })
-	waitUntil(isSynced)
+	measureSecondsUntil(isSynced)
 	failOver("synced", isSynced)
 
 	for _, c := range children {
@@ -207,5 +207,5 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	for _, c := range children {
 		c.start(b)
 	}
-	b.ReportMetric(waitUntil(isSynced), "rebuild-s")
+	b.ReportMetric(measureSecondsUntil(isSynced), "rebuild-s")
 }

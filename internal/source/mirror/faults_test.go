@@ -86,7 +86,7 @@ func TestMirrorFaults(t *testing.T) {
 			pool := newPool(t, newConfig(faultyURL, goodURL))
 			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
 			if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
-				waitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
+				testutil.WaitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
 			} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
 				t.Errorf("expected only transient errors, actual %+v", stats)
 			}
@@ -117,7 +117,7 @@ func TestMirrorFaults(t *testing.T) {
 			result := make(chan error, 1)
 			go func() { result <- fetchCheckpoints(t.Context(), pool, anchors) }()
 			isTransient := kind == scenario.FaultHTML403 || kind == scenario.FaultHTML500
-			waitUntil(t, "the fault is recorded", func() bool {
+			testutil.WaitUntil(t, "the fault is recorded", func() bool {
 				stats := pool.GetStats()[0]
 				return len(stats.RejectedFiles) > 0 || isTransient && stats.TransientErrors > 0
 			})

@@ -49,15 +49,6 @@ func newPool(t testing.TB, config mirror.Config) *mirror.Pool {
 	return pool
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func requireNoGoodCopy(t *testing.T, err error, expected ...protocol.AnswerKind) protocol.FileFailure {
 	t.Helper()
 	failure, ok := errors.AsType[*mirror.NoGoodCopyError](err)

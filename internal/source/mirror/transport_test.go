@@ -16,6 +16,7 @@ import (
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -184,7 +185,7 @@ func TestAddedMirrorServesWaitingFetch(t *testing.T) {
 	failing := startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
 	pool, result := newPool(t, newConfig(failing)), make(chan error)
 	go func() { result <- bucket.fetch(t, pool) }()
-	waitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
+	testutil.WaitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
 	requireNoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
 	requireNoError(t, <-result)
 	if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 {
