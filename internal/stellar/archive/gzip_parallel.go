@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
@@ -17,6 +18,8 @@ const (
 	MaxSerialBucketBytes = 256 << 20
 	parallelBlockBytes   = 1 << 20
 	maxParallelBlocks    = 64
+	// limitBytesPerBlock keeps the blocks, of over 2 MiB each, to a small part of the memory limit of the process.
+	limitBytesPerBlock = 48 << 20
 
 	gzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x04\xff"
 	// finalDeflateBlock is an empty stored block that ends the stream.
@@ -46,17 +49,19 @@ func (b *deflateBlock) compress() {
 // parallelCompressor writes one gzip member whose blocks are compressed on all
 // cores. Its output depends only on the content.
 type parallelCompressor struct {
-	output    io.Writer
-	open      *deflateBlock
-	running   []*deflateBlock // in order
-	checksum  uint32
-	sizeBytes int64
-	err       error
+	output          io.Writer
+	open            *deflateBlock
+	running         []*deflateBlock // in order
+	maxRunningCount int
+	checksum        uint32
+	sizeBytes       int64
+	err             error
 }
 
 func newParallelCompressor(output io.Writer) *parallelCompressor {
 	_, err := io.WriteString(output, gzipHeader)
-	return &parallelCompressor{output: output, err: err}
+	maxCount := min(int64(runtime.GOMAXPROCS(0)), debug.SetMemoryLimit(-1)/limitBytesPerBlock, maxParallelBlocks)
+	return &parallelCompressor{output: output, maxRunningCount: int(maxCount), err: err}
 }
 
 func (c *parallelCompressor) Write(content []byte) (int, error) {
@@ -70,7 +75,7 @@ func (c *parallelCompressor) Write(content []byte) (int, error) {
 		c.open.content, remaining = append(c.open.content, remaining[:count]...), remaining[count:]
 		if len(c.open.content) == parallelBlockBytes {
 			c.startBlock()
-			c.writeBlocks(min(runtime.GOMAXPROCS(0), maxParallelBlocks))
+			c.writeBlocks(c.maxRunningCount)
 		}
 	}
 	return len(content), c.err
