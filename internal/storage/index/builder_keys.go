@@ -33,7 +33,10 @@ type assetState struct {
 }
 
 // AddLedger adds the keys of ledger.
-func (b *Builder) AddLedger(ledger *chain.Ledger) error {
+func (b *Builder) AddLedger(ledger *chain.Ledger) error { return b.AddAndVisitLedger(ledger, nil) }
+
+// AddAndVisitLedger is AddLedger, and also passes each change of the meta to visitChange, which may be nil.
+func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledgerview.Change)) error {
 	b.sequence = ledger.Sequence
 	entryCount := len(b.entries)
 	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { b.addKey(NewTransactionKey(hash)) })
@@ -45,7 +48,11 @@ func (b *Builder) AddLedger(ledger *chain.Ledger) error {
 	}
 	clear(b.envelopes)
 	if err == nil && ledger.Meta != nil {
-		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitChange: b.addChange, VisitEvent: b.addEvent})
+		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitEvent: b.addEvent, VisitChange: func(change *ledgerview.Change) {
+			if b.addChange(change); visitChange != nil {
+				visitChange(change)
+			}
+		}})
 	}
 	if len(b.entries) > entryCount {
 		clear(b.recentKeys[:])

@@ -3,13 +3,11 @@ package segment
 import (
 	"crypto/sha256"
 	"errors"
-	"iter"
 	"slices"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/stellar/ledgerview"
 )
 
 // The levels whose buckets may be merges of the previous checkpoint's. Level 10 drops
@@ -104,53 +102,6 @@ func hasNoShadows(bucket chain.Bucket) bool {
 	var start prefixWriter
 	_, _ = bucket.WriteTo(&start)
 	return bucketlist.HasNoShadows(start.prefix)
-}
-
-// deriveFromLedgers returns the bucket of the net changes in the meta of consecutive ledgers.
-// Stored segments depend on its result, so it must never change for meta up to protocol 19.
-func deriveFromLedgers(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
-	type keyedChange struct {
-		key []byte
-		bucketlist.Change
-	}
-	set := bucketlist.NewChangeSet()
-	defer set.Release()
-	var afterFees []keyedChange
-	var lastHeader []byte
-	visitor := ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
-		current := bucketlist.Change{Kind: bucketlist.Live, Data: change.After}
-		if change.IsCreation {
-			current.Kind = bucketlist.Init
-		} else if change.After == nil {
-			current = bucketlist.Change{Kind: bucketlist.Dead, Data: change.Key}
-		}
-		if change.Stage == ledgerview.StageFee {
-			set.Add(change.Key, current)
-		} else {
-			afterFees = append(afterFees, keyedChange{change.Key, current})
-		}
-	}}
-	for ledger, err := range ledgers {
-		if err != nil {
-			return nil, err
-		}
-		if err := ledgerview.VisitLedgerMeta(ledger.Meta, visitor); err != nil {
-			return nil, newCorruptionError("ledger %d: %w", ledger.Sequence, err)
-		}
-		for _, change := range afterFees {
-			set.Add(change.key, change.Change)
-		}
-		afterFees, lastHeader = afterFees[:0], ledger.Header
-	}
-	header, err := archive.ParseHeader(lastHeader)
-	var content []byte
-	if err == nil {
-		content, err = set.EncodeBucket(header.Version)
-	}
-	if err != nil {
-		return nil, newCorruptionError("net the changes of ledgers: %w", err)
-	}
-	return content, nil
 }
 
 func (r *fileRow) getBucketInfo() BucketInfo {

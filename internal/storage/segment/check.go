@@ -115,13 +115,8 @@ func (c *contentChecker) checkLedger(ledger *chain.Ledger, stored Summary) error
 	if ledger.Meta == nil && c.reader.info.Capabilities.Has(chain.CapabilityMeta) {
 		return errors.New("meta is absent although the segment states that it has meta")
 	}
-	if !c.skipsDerivations {
-		c.spans.addLedger(ledger, ledger.Meta != nil)
-	}
-	if c.indexer != nil {
-		if err := c.indexer.AddLedger(ledger); err != nil {
-			return err
-		}
+	if err := c.spans.addLedger(ledger, ledger.Meta != nil && !c.skipsDerivations, c.indexer); err != nil {
+		return err
 	}
 	c.version = header.Version
 	c.runningDigest = chain.ComputeRunningDigest(c.runningDigest, ledger)

@@ -3,11 +3,12 @@ package segment
 import (
 	"bytes"
 	"io"
-	"sync"
+	"slices"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/index"
 )
 
 // At a checkpoint, each bucket of levels 0 to 2 holds the net changes of a fixed
@@ -21,65 +22,68 @@ const maxDerivableProtocol = 19
 // span is the bucket of the net changes of consecutive ledgers. The zero value is a span that is not known.
 type span struct {
 	ledgers chain.Range
-	// getContent computes the bucket on its first call, and then frees the ledgers. It is safe for concurrent use.
+	// getContent is safe for concurrent use.
 	getContent func() ([]byte, error)
 }
 
 // spanTracker derives the small buckets of checkpoints from the consecutive ledgers of one segment.
 type spanTracker struct {
-	open              []chain.Ledger // of the unfinished span
+	open              *changeNetter // of the unfinished span, or nil before its first derivable ledger
 	current, previous [len(spanEnds)]span
 }
 
-// addLedger adds the next ledger. One that is not derivable leaves its span unknown.
-func (t *spanTracker) addLedger(ledger *chain.Ledger, isDerivable bool) {
+// addLedger adds the next ledger to t and, unless that is nil, to indexer; both share one pass
+// over the meta. A ledger that is not derivable leaves its span unknown. Only indexer causes an error.
+func (t *spanTracker) addLedger(ledger *chain.Ledger, isDerivable bool, indexer *index.Builder) (err error) {
 	offset := ledger.Sequence % chain.CheckpointLedgers
 	if offset == 0 {
 		t.previous, t.current = t.current, [len(spanEnds)]span{}
 	}
-	if isDerivable {
-		t.open = append(t.open, *ledger)
+	if isDerivable && t.open == nil {
+		t.open = newChangeNetter()
 	}
-	first := chain.Sequence(0)
-	for index, end := range spanEnds {
-		if ledgers := t.open; end == offset {
-			if t.open = nil; len(ledgers) == int(end-first+1) {
-				t.current[index] = span{
-					ledgers:    chain.Range{First: ledgers[0].Sequence, Last: ledger.Sequence},
-					getContent: sync.OnceValues(func() ([]byte, error) { return deriveFromLedgers(yieldLedgers(ledgers)) }),
-				}
-			}
-		}
-		first = end + 1
+	switch {
+	case isDerivable && indexer != nil:
+		err = indexer.AddAndVisitLedger(ledger, t.open.addChange)
+		t.open.finishLedger(ledger)
+	case isDerivable:
+		t.open.addLedger(ledger)
+	case indexer != nil:
+		err = indexer.AddLedger(ledger)
 	}
+	if spanIndex := slices.Index(spanEnds[:], offset); spanIndex >= 0 && t.open != nil {
+		t.finishSpan(spanIndex, ledger.Sequence)
+	}
+	return err
 }
 
-func yieldLedgers(ledgers []chain.Ledger) func(func(chain.Ledger, error) bool) {
-	return func(yield func(chain.Ledger, error) bool) {
-		for i := 0; i < len(ledgers) && yield(ledgers[i], nil); i++ {
+// finishSpan computes the span that ends with ledger last, so that it no longer holds meta.
+func (t *spanTracker) finishSpan(spanIndex int, last chain.Sequence) {
+	ledgerCount := spanEnds[spanIndex] + 1
+	if spanIndex > 0 {
+		ledgerCount -= spanEnds[spanIndex-1] + 1
+	}
+	if t.open.ledgerCount == int(ledgerCount) {
+		content, err := t.open.encodeBucket() // The error is kept for the caller that needs the content.
+		t.current[spanIndex] = span{
+			ledgers:    chain.Range{First: last - ledgerCount + 1, Last: last},
+			getContent: func() ([]byte, error) { return content, err },
 		}
 	}
-}
-
-// releaseLedgers computes the finished spans, so that they no longer hold meta.
-func (t *spanTracker) releaseLedgers() {
-	for _, finished := range t.current {
-		if finished.getContent != nil {
-			_, _ = finished.getContent() // The error is kept for the caller that needs the content.
-		}
-	}
+	t.open.release()
+	t.open = nil
 }
 
 // findSpan returns the span that gives the bucket hash of state, the state after the last ledger, or the zero span.
 func (t *spanTracker) findSpan(state *archive.State, hash chain.Hash) span {
 	for level := range 3 {
-		index := len(spanEnds) - 1 - 2*level
+		spanIndex := len(spanEnds) - 1 - 2*level
 		switch {
 		case state.Levels[level].Curr == hash:
-			return t.current[index]
+			return t.current[spanIndex]
 		case state.Levels[level].Snap != hash:
-		case index > 1:
-			return t.current[index-1]
+		case spanIndex > 1:
+			return t.current[spanIndex-1]
 		default:
 			return mergeSpans(append(t.previous[2:len(spanEnds):len(spanEnds)], t.current[0]))
 		}

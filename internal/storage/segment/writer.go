@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -67,6 +68,8 @@ type Writer struct {
 	provenance    []chain.Provenance
 	lastUnproven  chain.Sequence // the newest ledger whose state does not follow from its meta
 	spans         spanTracker
+	// scanning counts the task that fills indexer and spans. Tasks that read spans wait for it.
+	scanning sync.WaitGroup
 }
 
 // NewWriter returns a Writer that writes to output in pieces of 256 KiB.
@@ -135,8 +138,12 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 	// Tasks hold slices of both, so neither may be reallocated below.
 	w.ledgerRows, w.checkpoint = slices.Grow(w.ledgerRows, len(ledgers)), slices.Grow(w.checkpoint, len(ledgers))
 	rows := w.ledgerRows[len(w.ledgerRows):][:len(ledgers)]
+	isDerivable := make([]bool, len(ledgers))
 	tasks := []task{
-		{write: func(io.Writer) error { return w.indexBatch(batch) }},
+		{write: func(io.Writer) error {
+			defer w.scanning.Done()
+			return w.scanBatch(batch, isDerivable)
+		}},
 		{write: func(io.Writer) error {
 			for i := range ledgers {
 				w.runningDigest = chain.ComputeRunningDigest(w.runningDigest, &ledgers[i])
@@ -146,7 +153,8 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 		}},
 	}
 	for i := range ledgers {
-		if err := w.addLedger(&ledgers[i]); err != nil {
+		var err error
+		if isDerivable[i], err = w.addLedger(&ledgers[i]); err != nil {
 			return err
 		}
 		if w.blockBytes >= targetBlockBytes || ledgers[i].Sequence.IsCheckpoint() {
@@ -159,10 +167,7 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 			return err
 		}
 	}
-	tasks = append(tasks, task{write: func(io.Writer) error {
-		w.spans.releaseLedgers()
-		return nil
-	}})
+	w.scanning.Add(1) // The first task always runs.
 	err := runTasks(w.pages, tasks, w.options.Concurrency)
 	for i := range len(w.checkpoint) - w.blockLedgerCount {
 		w.checkpoint[i].Meta = nil // The checkpoint's files do not need it, and it is most of a ledger.
@@ -174,14 +179,15 @@ func (w *Writer) appendBatch(batch chain.Batch) error {
 	return err
 }
 
-func (w *Writer) addLedger(ledger *chain.Ledger) error {
+// addLedger also reports whether buckets may be derived from the meta of ledger.
+func (w *Writer) addLedger(ledger *chain.Ledger) (isDerivable bool, err error) {
 	if ledger.Sequence != w.footer.Last+1 || ledger.PreviousHash != w.footer.End.HeaderHash {
-		return fmt.Errorf("ledger %d with previous hash %s does not follow ledger %d with hash %s",
+		return false, fmt.Errorf("ledger %d with previous hash %s does not follow ledger %d with hash %s",
 			ledger.Sequence, ledger.PreviousHash, w.footer.Last, w.footer.End.HeaderHash)
 	}
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
-		return fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
+		return false, fmt.Errorf("ledger %d: %w", ledger.Sequence, err)
 	}
 	method := cmp.Or(ledger.Method, getDefaultMethod(ledger.Meta != nil))
 	w.provenance = chain.AppendProvenance(w.provenance, chain.Provenance{Range: chain.Range{First: ledger.Sequence, Last: ledger.Sequence}, Method: method})
@@ -191,7 +197,6 @@ func (w *Writer) addLedger(ledger *chain.Ledger) error {
 	if ledger.Meta == nil || !method.IsStateProven() {
 		w.lastUnproven = ledger.Sequence
 	}
-	w.spans.addLedger(ledger, !w.options.IsTemporary && w.lastUnproven != ledger.Sequence && header.Version <= maxDerivableProtocol)
 	w.footer.Last, w.footer.CloseTime = ledger.Sequence, header.CloseTime
 	w.footer.End = chain.Boundary{HeaderHash: ledger.Hash, StateHash: ledger.StateHash}
 	w.footer.TransactionCount += uint64(archive.CountResults(ledger.Results))
@@ -199,19 +204,17 @@ func (w *Writer) addLedger(ledger *chain.Ledger) error {
 	w.checkpoint = append(w.checkpoint, *ledger)
 	w.blockLedgerCount++
 	w.blockBytes += len(ledger.Results) + max(len(ledger.Meta), len(ledger.Header)+len(ledger.Transactions))
-	return nil
+	return !w.options.IsTemporary && w.lastUnproven != ledger.Sequence && header.Version <= maxDerivableProtocol, nil
 }
 
-func (w *Writer) indexBatch(batch chain.Batch) error {
-	if w.indexer == nil {
-		return nil
-	}
+// scanBatch adds batch to the spans and the index. isDerivable has one element for each ledger.
+func (w *Writer) scanBatch(batch chain.Batch, isDerivable []bool) error {
 	for i := range batch.Ledgers {
-		if err := w.indexer.AddLedger(&batch.Ledgers[i]); err != nil {
+		if err := w.spans.addLedger(&batch.Ledgers[i], isDerivable[i], w.indexer); err != nil {
 			return err
 		}
 	}
-	if batch.Snapshot != nil {
+	if w.indexer != nil && batch.Snapshot != nil {
 		for _, bucket := range batch.Snapshot.NewBuckets {
 			w.indexer.AddBucket(bucket.Hash(), batch.Ledgers[len(batch.Ledgers)-1].Sequence)
 		}

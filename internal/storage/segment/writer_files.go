@@ -49,7 +49,7 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 			row.extent = earlierRows[index].extent
 			continue
 		}
-		var source span
+		var provenState *archive.State
 		if w.isStateProven() && bucket.SizeBytes() > maxTrivialBucketBytes {
 			if state == nil {
 				var err error
@@ -61,9 +61,9 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 				row.kind, row.extent = kindMergedBucket, extent{offset: int64(level), sizeBytes: bucket.SizeBytes()}
 				continue
 			}
-			source = w.spans.findSpan(state, row.hash)
+			provenState = state
 		}
-		write, err := w.prepareBucket(row, bucket, source)
+		write, err := w.prepareBucket(row, bucket, provenState)
 		if err != nil {
 			return nil, fmt.Errorf("bucket %s: %w", row.hash, err)
 		}
@@ -91,8 +91,8 @@ func (w *Writer) findMergedLevel(state *archive.State, bucket chain.Bucket) int 
 }
 
 // prepareBucket returns the write function of the task that completes row. The bucket is
-// left to its ledgers only if they give its hash, so no defect of the meta can lose it.
-func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, source span) (func(io.Writer) error, error) {
+// left to its ledgers only if they give its hash, so no defect of the meta can lose it. With a nil state it is stored.
+func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive.State) (func(io.Writer) error, error) {
 	if bucket.SizeBytes() > maxDeferredBytes && w.options.CreateObject != nil {
 		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
 		row.kind, row.sizeBytes = kindObject, bucket.SizeBytes()
@@ -102,7 +102,12 @@ func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, source span) (
 		}, err
 	}
 	return func(output io.Writer) error {
-		if source.getContent != nil && bucket.SizeBytes() <= maxDeferredBytes {
+		var source span
+		if state != nil && bucket.SizeBytes() <= maxDeferredBytes {
+			w.scanning.Wait()
+			source = w.spans.findSpan(state, row.hash)
+		}
+		if source.getContent != nil {
 			derived := fileRow{kind: kindLedgerBucket, checkpoint: row.checkpoint, hash: row.hash}
 			derived.offset, derived.sizeBytes = int64(source.ledgers.First)<<32|int64(source.ledgers.Last), bucket.SizeBytes()
 			if content, err := source.getContent(); err == nil && checkLedgerBucket(&derived, content) == nil {
