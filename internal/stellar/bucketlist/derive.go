@@ -112,6 +112,13 @@ type streamCursor struct {
 	key     key
 }
 
+var streamReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, blockSizeBytes/4) }}
+
+func (c *streamCursor) release() {
+	c.input.Reset(nil)
+	streamReaderPool.Put(c.input)
+}
+
 // readRecord sets current, which is valid until the next call, or nil at the end.
 func (c *streamCursor) readRecord() error {
 	c.current = nil
@@ -167,7 +174,9 @@ func MergeStreams(output io.Writer, inputs []io.Reader) error {
 	var queue cursorQueue
 	var version uint32
 	for age, input := range inputs {
-		cursor := &streamCursor{input: bufio.NewReaderSize(input, blockSizeBytes/4), age: age}
+		cursor := &streamCursor{input: streamReaderPool.Get().(*bufio.Reader), age: age}
+		cursor.input.Reset(input)
+		defer cursor.release()
 		prefix, err := cursor.input.Peek(maxMetadataSizeBytes)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
@@ -179,7 +188,9 @@ func MergeStreams(output io.Writer, inputs []io.Reader) error {
 			return err
 		}
 	}
-	block := appendMetadata(make([]byte, 0, blockSizeBytes+4096), version)
+	buffer := buffers.get(blockSizeBytes + 4096)
+	defer buffers.put(buffer)
+	block := appendMetadata(buffer[:0], version)
 	for equal := make([]*streamCursor, 0, len(inputs)); len(queue) > 0; equal = equal[:0] {
 		var net netChange
 		for _, cursor := range queue {
