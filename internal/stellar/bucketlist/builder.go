@@ -2,9 +2,7 @@ package bucketlist
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"hash"
-	"slices"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -162,55 +160,4 @@ func (b *builder) close() {
 	if b.writer != nil {
 		b.writer.close()
 	}
-}
-
-// sortedChange refers to a Change by its index.
-type sortedChange struct {
-	tag   tag
-	index int
-}
-
-// buildFreshBucket returns the unsealed bucket of one ledger's changes.
-func buildFreshBucket(version uint32, changes []Change) (*bucket, error) {
-	if version < versionWithMetadata {
-		version = 0
-	}
-	scratch := buffers.get(slotSizeBytes * len(changes))
-	defer buffers.put(scratch)
-	order := castSlice[sortedChange](scratch)[:len(changes)]
-	sizeBytes := 0
-	for index, change := range changes {
-		parsed, err := parsePayloadKey(change.Kind, change.Data)
-		if err != nil {
-			return nil, fmt.Errorf("change %d: %w", index, err)
-		}
-		if len(change.Data)%4 != 0 {
-			return nil, fmt.Errorf("change %d has %d bytes, expected a multiple of 4", index, len(change.Data))
-		}
-		order[index] = sortedChange{parsed.computeTag(), index}
-		sizeBytes += recordHeaderSizeBytes + len(change.Data)
-	}
-	compareChanges := func(a, b sortedChange) int {
-		if difference := int64(a.tag.getPrefix() - b.tag.getPrefix()); difference != 0 {
-			return int(difference>>63) | 1
-		}
-		first, _ := parsePayloadKey(changes[a.index].Kind, changes[a.index].Data) // parsed above
-		second, _ := parsePayloadKey(changes[b.index].Kind, changes[b.index].Data)
-		return first.compare(second)
-	}
-	slices.SortFunc(order, compareChanges)
-
-	output := newMemoryBuilder(version, sizeBytes, len(changes))
-	defer output.close()
-	for orderIndex, current := range order {
-		if orderIndex > 0 && order[orderIndex-1].tag == current.tag && compareChanges(order[orderIndex-1], current) == 0 {
-			return nil, fmt.Errorf("changes %d and %d have the same key", order[orderIndex-1].index, current.index)
-		}
-		change := changes[current.index]
-		if change.Kind == Init && version < versionWithMetadata {
-			change.Kind = Live
-		}
-		output.appendRecord(change.Kind, change.Data, newSlot(current.tag, change.Data))
-	}
-	return output.finishRecords(), nil
 }
