@@ -24,7 +24,7 @@ var builderPool = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns an empty Builder for the ledgers of one network.
 func NewBuilder(networkID chain.Hash) *Builder {
 	b := builderPool.Get().(*Builder)
-	b.networkID, b.ledgerKeys = networkID, ledgerKeys{envelopes: b.envelopes, assets: map[string]*assetState{}}
+	b.networkID, b.ledgerKeys = networkID, ledgerKeys{envelopes: b.envelopes, usedKeySlots: b.usedKeySlots, assets: map[string]*assetState{}}
 	return b
 }
 

@@ -1,8 +1,10 @@
 package index
 
 import (
+	"encoding/binary"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/archive"
@@ -12,19 +14,26 @@ import (
 
 // This file holds the key rules. A change to the keys that it adds needs a new KeyRulesVersion.
 
+// recentSlotCount is the size of the direct-mapped tables of ledgerKeys.
+const recentSlotCount = 1024
+
 // ledgerKeys is the state of a Builder that avoids hashing a key twice for one
 // ledger. An account changes at least twice for each transaction.
 type ledgerKeys struct {
 	sequence       chain.Sequence
 	envelopes      [][]byte
-	recentKeys     [256][]byte
-	recentAccounts [256]recentAccount
+	memo           string                  // of the envelope that is being visited
+	recentKeys     [recentSlotCount][]byte // of the present ledger
+	usedKeySlots   []uint16
+	recentAccounts [recentSlotCount]recentAccount
 	assets         map[string]*assetState
 }
 
+// recentAccount keeps the key of an account across ledgers.
 type recentAccount struct {
 	account [32]byte
-	ledger  chain.Sequence
+	prefix  uint64         // of its NewAccountKey; 0 in an empty slot
+	ledger  chain.Sequence // the last for which that key was added
 }
 
 type assetState struct {
@@ -38,13 +47,12 @@ func (b *Builder) AddLedger(ledger *chain.Ledger) error { return b.AddAndVisitLe
 // AddAndVisitLedger is AddLedger, and also passes each change of the meta to visitChange, which may be nil.
 func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledgerview.Change)) error {
 	b.sequence = ledger.Sequence
-	entryCount := len(b.entries)
 	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { b.addKey(NewTransactionKey(hash)) })
 	if err == nil {
 		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)
 	}
-	for i := 0; err == nil && i < len(b.envelopes); i++ {
-		err = b.addEnvelope(b.envelopes[i], ledger.Meta != nil)
+	if err == nil && len(b.envelopes) > 0 {
+		err = b.addEnvelopes(ledger.Meta != nil)
 	}
 	clear(b.envelopes)
 	if err == nil && ledger.Meta != nil {
@@ -54,9 +62,10 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 			}
 		}})
 	}
-	if len(b.entries) > entryCount {
-		clear(b.recentKeys[:])
+	for _, slot := range b.usedKeySlots {
+		b.recentKeys[slot] = nil
 	}
+	b.usedKeySlots = b.usedKeySlots[:0]
 	if err != nil {
 		return fmt.Errorf("index ledger %d: %w", ledger.Sequence, err)
 	}
@@ -65,28 +74,32 @@ func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledg
 
 func (b *Builder) addKey(key Key) { b.entries = append(b.entries, Entry{Key: key, Ledger: b.sequence}) }
 
-// addEnvelope adds the keys of statements and events only if hasMeta, since both need meta.
-func (b *Builder) addEnvelope(envelope []byte, hasMeta bool) error {
-	if !hasMeta {
-		return ledgerview.VisitParticipants(envelope, b.addAccount)
+// addEnvelopes adds the keys of statements and events only if hasMeta, since both need meta.
+func (b *Builder) addEnvelopes(hasMeta bool) (err error) {
+	visitor := ledgerview.EnvelopeVisitor{VisitAccount: func(account ledgerview.Account) {
+		b.addAccount(account.Key)
+		if hasMeta && b.memo != "" {
+			b.addKey(NewMemoKey(account.Key, b.memo))
+		}
+		if hasMeta && account.IsMuxed {
+			b.addKey(NewMuxedKey(account.Key, account.MuxedID))
+		}
+	}}
+	if hasMeta {
+		visitor.VisitOperation = b.addOperation
+		b.addAsset([]byte(ledgerview.NativeAsset)) // of the fees
 	}
-	memo, err := ledgerview.GetMemo(envelope)
-	if err != nil {
-		return err
+	for _, envelope := range b.envelopes {
+		if hasMeta {
+			if b.memo, err = ledgerview.GetMemo(envelope); err != nil {
+				return err
+			}
+		}
+		if err := ledgerview.VisitEnvelope(envelope, visitor); err != nil {
+			return err
+		}
 	}
-	b.addAsset([]byte(ledgerview.NativeAsset)) // of the fee
-	return ledgerview.VisitEnvelope(envelope, ledgerview.EnvelopeVisitor{
-		VisitOperation: b.addOperation,
-		VisitAccount: func(account ledgerview.Account) {
-			b.addAccount(account.Key)
-			if memo != "" {
-				b.addKey(NewMemoKey(account.Key, memo))
-			}
-			if account.IsMuxed {
-				b.addKey(NewMuxedKey(account.Key, account.MuxedID))
-			}
-		},
-	})
+	return nil
 }
 
 // addOperation adds the keys of the classic events that no change of an entry
@@ -115,13 +128,15 @@ func (b *Builder) addChange(change *ledgerview.Change) {
 	if change.IsCreation && entryType == xdr.LedgerEntryTypeTrustline {
 		b.addKey(newHolderKey(change.Key))
 	}
-	if entryType != xdr.LedgerEntryTypeAccount {
+	slot := xxhash.Sum64(change.Key) % recentSlotCount
+	isRepeated := string(b.recentKeys[slot]) == string(change.Key)
+	// The asset of a trust line is part of its key; those of an offer can change within a ledger.
+	if entryType != xdr.LedgerEntryTypeAccount && (!isRepeated || entryType != xdr.LedgerEntryTypeTrustline) {
 		change.VisitAssets(b.addAsset)
 	}
-	slot := &b.recentKeys[change.Key[min(8, len(change.Key)-1)]^change.Key[3]]
-	if string(*slot) != string(change.Key) {
-		*slot = change.Key
-		b.addKey(NewEntryKey(change.Key))
+	if !isRepeated {
+		b.recentKeys[slot], b.usedKeySlots = change.Key, append(b.usedKeySlots, uint16(slot))
+		b.addKey(newEntryKey(change.Key, func(account [32]byte) uint64 { return b.findAccount(account).prefix }))
 	}
 }
 
@@ -140,11 +155,19 @@ func (b *Builder) addEvent(_ int, event xdr.ContractEventView) {
 	}
 }
 
+// findAccount returns the slot of account, which replaces any other account there.
+func (b *Builder) findAccount(account [32]byte) *recentAccount {
+	slot := &b.recentAccounts[binary.BigEndian.Uint16(account[:])%recentSlotCount]
+	if slot.account != account || slot.prefix == 0 {
+		*slot = recentAccount{account: account, prefix: computeAccountPrefix(account)}
+	}
+	return slot
+}
+
 func (b *Builder) addAccount(account [32]byte) {
-	current := recentAccount{account, b.sequence}
-	if slot := &b.recentAccounts[account[0]]; *slot != current {
-		*slot = current
-		b.addKey(NewAccountKey(account))
+	if slot := b.findAccount(account); slot.ledger != b.sequence {
+		slot.ledger = b.sequence
+		b.addKey(Key{Prefix: slot.prefix})
 	}
 }
 

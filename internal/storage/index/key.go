@@ -65,20 +65,30 @@ func NewAccountKey(account [32]byte) Key { return newKey(kindAccount, sha256.Sum
 
 // NewEntryKey returns the key of the ledgers that create, modify or remove the
 // entry with ledgerKey, the XDR of a LedgerKey.
-func NewEntryKey(ledgerKey []byte) Key {
+func NewEntryKey(ledgerKey []byte) Key { return newEntryKey(ledgerKey, computeAccountPrefix) }
+
+func computeAccountPrefix(account [32]byte) uint64 { return NewAccountKey(account).Prefix }
+
+// newEntryKey is NewEntryKey with a getAccountPrefix that may cache computeAccountPrefix.
+func newEntryKey(ledgerKey []byte, getAccountPrefix func([32]byte) uint64) Key {
 	digest := sha256.Sum256(ledgerKey)
 	if !ledgerview.IsBalanceKey(ledgerKey) || xdr.LedgerEntryType(binary.BigEndian.Uint32(ledgerKey)) != xdr.LedgerEntryTypeTrustline {
 		return newKey(kindEntry, digest)
 	}
 	account, _ := ledgerview.GetOwner(ledgerKey)
 	return Key{
-		Prefix: getTrustLinePrefix(account),
+		Prefix: convertToTrustLinePrefix(getAccountPrefix(account)),
 		Suffix: [2]uint64{binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:])},
 	}
 }
 
 func getTrustLinePrefix(account [32]byte) uint64 {
-	return newKey(kindTrustLine, sha256.Sum256(account[:])).Prefix
+	return convertToTrustLinePrefix(computeAccountPrefix(account))
+}
+
+// convertToTrustLinePrefix replaces the kind in the prefix of a NewAccountKey.
+func convertToTrustLinePrefix(accountPrefix uint64) uint64 {
+	return uint64(kindTrustLine)<<kindShift | accountPrefix&(1<<kindShift-1)
 }
 
 func getHolderPrefix(asset ledgerview.Asset) uint64 {
