@@ -27,25 +27,24 @@ func (r *Reader) deriveLedgerBucket(row *fileRow) ([]byte, error) {
 // Each span is netted alone: before protocol 11, an entry that one span creates and another removes leaves a tombstone.
 func deriveFromSpans(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
 	var parts []span
-	var open []chain.Ledger
+	open := newChangeNetter()
+	defer func() { open.release() }()
 	for ledger, err := range ledgers {
 		if err != nil {
 			return nil, err
 		}
-		if open = append(open, ledger); !slices.Contains(spanEnds[:], ledger.Sequence%chain.CheckpointLedgers) {
+		if open.addLedger(&ledger); !slices.Contains(spanEnds[:], ledger.Sequence%chain.CheckpointLedgers) {
 			continue
 		}
-		content, err := deriveFromLedgers(func(yield func(chain.Ledger, error) bool) {
-			for index := 0; index < len(open) && yield(open[index], nil); index++ {
-			}
-		})
+		content, err := open.encodeBucket()
 		if err != nil {
 			return nil, err
 		}
-		parts, open = append(parts, span{getContent: func() ([]byte, error) { return content, nil }}), open[:0]
+		open.release()
+		parts, open = append(parts, span{getContent: func() ([]byte, error) { return content, nil }}), newChangeNetter()
 	}
 	switch {
-	case len(open) > 0 || len(parts) == 0:
+	case open.ledgerCount > 0 || len(parts) == 0:
 		return nil, newCorruptionError("the ledgers of a derived bucket do not end with a span")
 	case len(parts) == 1:
 		return parts[0].getContent()

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"iter"
 	"sync"
 
 	"ledgersync/internal/stellar/archive"
@@ -88,17 +87,4 @@ func (n *changeNetter) encodeBucket() ([]byte, error) {
 		return nil, newCorruptionError("net the changes of ledgers: %w", err)
 	}
 	return content, nil
-}
-
-// deriveFromLedgers returns the bucket of the net changes in the meta of consecutive ledgers.
-func deriveFromLedgers(ledgers iter.Seq2[chain.Ledger, error]) ([]byte, error) {
-	netter := newChangeNetter()
-	defer netter.release()
-	for ledger, err := range ledgers {
-		if err != nil {
-			return nil, err
-		}
-		netter.addLedger(&ledger)
-	}
-	return netter.encodeBucket()
 }
