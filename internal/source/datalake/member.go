@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"sync/atomic"
+	"unicode"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -19,8 +19,10 @@ import (
 // pageLedgers is the page size for Stellar RPC. A ledger of the public network takes a few MiB.
 const pageLedgers = 16
 
-// keyPattern matches a path element that may be the API key of an RPC provider.
-var keyPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{24,}$`)
+// mayBeKey reports whether a path element may be the API key of an RPC provider. The directories of a lake are short or lower-case words.
+func mayBeKey(element string) bool {
+	return len(element) >= 8 && strings.ContainsFunc(element, unicode.IsUpper) || len(element) >= 16 && strings.ContainsFunc(element, unicode.IsDigit)
+}
 
 // GetName returns the name of a meta source in status and errors, which has no credentials. It is empty for an invalid URL.
 func GetName(url string) string {
@@ -30,7 +32,7 @@ func GetName(url string) string {
 	}
 	elements := strings.Split(name, "/")
 	for index := 3; index < len(elements); index++ { // after the scheme and the host
-		if keyPattern.MatchString(elements[index]) && strings.ContainsAny(elements[index], "0123456789") {
+		if mayBeKey(elements[index]) {
 			elements[index] = "***"
 		}
 	}

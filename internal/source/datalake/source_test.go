@@ -233,3 +233,18 @@ func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 		t.Errorf("the lagging lake is blamed: %+v", source.GetStats())
 	}
 }
+
+func TestNameHidesAKeyInThePath(t *testing.T) {
+	for path, expected := range map[string]string{
+		"/v2/Xq3-kT9_bW2mZr7LpC4aV":             "/v2/***",
+		"/v2/XqvkTnbWemZrsLpCdaVhGyuJoiPxRwEf":  "/v2/***",
+		"/0123456789abcdef/rpc":                 "/***/rpc",
+		"/v1/aGVsbG8.d29ybGQ=":                  "/v1/***",
+		"/aws-public-blockchain/v1.1/ledgers/":  "/aws-public-blockchain/v1.1/ledgers",
+		"/123e4567-e89b-42d3-a456-426614174000": "/***",
+	} {
+		if actual := datalake.GetName("https://user:password@host" + path + "?key=1"); actual != "https://host"+expected {
+			t.Errorf("name of %s: expected the path %s, actual %s", path, expected, actual)
+		}
+	}
+}
