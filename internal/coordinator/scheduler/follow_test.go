@@ -80,11 +80,41 @@ func TestFailureOfOneFollowerCostsNoTime(t *testing.T) {
 	}
 }
 
+func TestRemainingFollowerNeedsNoSnapshot(t *testing.T) {
+	for killedIndex := range followerCount {
+		h, followers := newFollowingHarness(t, 3)
+		h.failOver()
+		h.step()
+		h.isBadStart = func(chain.Sequence) bool { return true }
+		remaining := h.workers[followers[1-killedIndex]]
+		lease := remaining.leases[0]
+		h.killWorker(followers[killedIndex])
+		h.target += 3
+		h.SetTip(h.target)
+		requireSynced(t, h, 3*stepTime)
+		if h.runFor(time.Minute, 5*time.Second); !h.isSynced() || !slices.Contains(remaining.leases, lease) {
+			t.Fatalf("expected lease %d at ledger %d, actual %+v", lease.ID, h.target, h.ListWorkers())
+		}
+	}
+}
+
 func TestTwoStalledFollowersAreReplacedByAThirdWorker(t *testing.T) {
-	h, followers := newFollowingHarness(t, 3)
-	h.workers[followers[0]].isHung, h.workers[followers[1]].lacksNetwork = true, true
-	h.runFor(stallTimeout+2*time.Second, time.Second)
-	requireSynced(t, h, 0)
+	faults := map[string]func(*fakeWorker){
+		"hung in replay":  func(w *fakeWorker) { w.isHung = true },
+		"hung in uploads": func(w *fakeWorker) { w.hasHungUploads = true },
+		"without network": func(w *fakeWorker) { w.lacksNetwork = true },
+	}
+	for firstName, failFirst := range faults {
+		for secondName, failSecond := range faults {
+			t.Run(firstName+"/"+secondName, func(t *testing.T) {
+				h, followers := newFollowingHarness(t, 3)
+				failFirst(h.workers[followers[0]])
+				failSecond(h.workers[followers[1]])
+				h.runFor(stallTimeout+2*time.Second, time.Second)
+				requireSynced(t, h, 0)
+			})
+		}
+	}
 }
 
 func TestFollowerThatHangsInItsLoadIsCopied(t *testing.T) {
@@ -116,7 +146,7 @@ func TestFollowersKeepTheirLeasesThroughFaultsOfOthers(t *testing.T) {
 				}
 				h.runFor(5*time.Minute, 5*time.Second)
 			}
-			h.runFor(time.Minute, 0)
+			h.runFor(10*time.Minute, 0)
 			counters := h.GetCounters()
 			if actual := h.requireFollowers(t, 0); !slices.Equal(actual, followers) || counters.LeasesLost > 0 || counters.Leases > leaseCount+test.maxCopyCount {
 				t.Fatalf("expected followers %v and at most %d leases, actual %v and %+v", followers, leaseCount+test.maxCopyCount, actual, counters)
