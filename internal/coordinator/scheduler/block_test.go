@@ -58,3 +58,14 @@ func TestInconclusiveFailureIsRetriedWhileEveryWorkerIsBusy(t *testing.T) {
 		t.Fatalf("expected a block with verified checkpoint 1000063, actual %+v and %+v", h.ListBlocks(), h.ListWorkers())
 	}
 }
+
+func TestHaltDoesNotSettleWhileUploadsAreUnreported(t *testing.T) {
+	h := newHarness(4095, 4)
+	h.badInput[127], h.losesUploads = true, true
+	if h.runUntil(time.Minute, func() bool { return len(h.ListBlocks()) > 0 }) < 0 {
+		t.Fatalf("expected a block, actual %+v", h.ListWorkers())
+	}
+	if elapsed := h.runUntil(time.Minute, func() bool { return !h.HasWork(h.now) }); elapsed >= 0 {
+		t.Fatalf("expected work while the stores lack the segments above the block, actual none after %v", elapsed)
+	}
+}

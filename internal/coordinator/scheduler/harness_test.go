@@ -61,6 +61,7 @@ type harness struct {
 	isBadStart       func(first chain.Sequence) bool
 	loadTime         time.Duration
 	wholeCheckpoints bool
+	losesUploads     bool // the stores acknowledge uploads and never report them
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
 	transientFile archive.File
 }
@@ -209,8 +210,11 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		if w.hasHungUploads {
 			return
 		}
+		if l.Uploaded = l.Replayed; h.losesUploads {
+			return
+		}
 		index := testSize.Index(l.Replayed)
-		l.Uploaded, h.covered[index] = l.Replayed, max(h.covered[index], l.Replayed)
+		h.covered[index] = max(h.covered[index], l.Replayed)
 		aligned := testSize.Range(index)
 		h.SetCoverage(index, h.covered[index], h.covered[index] == aligned.Last && l.Range.First <= aligned.First)
 	}

@@ -52,6 +52,11 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 			return true
 		}
 	}
+	for _, h := range s.holds { // If the stores have lost these uploads, they are replayed again.
+		if !s.isReported(h) && s.size.Range(h.first).First <= last {
+			return true
+		}
+	}
 	return s.isCloning || slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool {
 		return waiting.retryCheckpoint == 0 && s.size.Range(waiting.first).First <= last
 	})
