@@ -23,8 +23,8 @@ type balancer struct {
 	cursor uint64
 }
 
-// PlanMoves returns copies that give a store far below the mean number of segments, such as an added one, its
-// share of the full segments up to watermark. Plan then deletes each from the holder with the most segments.
+// PlanMoves returns copies that give a store far below the mean number of full segments, such as an added one, its
+// share of those up to watermark. Plan then deletes each from the holder with the most segments.
 func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Action) {
 	b := &t.balancer
 	totalCount := 0
@@ -33,13 +33,13 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 			b.moves = nil
 			return nil // a repair or a drain comes first
 		}
-		totalCount += store.SegmentCount
+		totalCount += store.fullCount
 	}
 	share := totalCount / max(1, len(t.stores))
-	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.SegmentCount >= share {
+	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.fullCount >= share {
 		// Uploads spread unevenly too, and a small difference is not worth its traffic.
 		index := slices.IndexFunc(t.stores, func(store *Store) bool {
-			return store.hasSpace() && store.SegmentCount < max(share/4, share-share/4-maxMovesInFlight)
+			return store.hasSpace() && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
 		})
 		if b.receiver, b.moves = nil, nil; index < 0 {
 			return nil
@@ -50,7 +50,7 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 		return t.HasCopy(b.receiver, ledgers) || t.findMovable(ledgers, 0) == nil
 	})
 	for range min(len(t.ranges), maxPlannedRanges) {
-		if len(b.moves) >= min(maxMovesInFlight, share-b.receiver.SegmentCount) {
+		if len(b.moves) >= min(maxMovesInFlight, share-b.receiver.fullCount) {
 			break
 		}
 		b.cursor++
@@ -68,14 +68,14 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 	return actions
 }
 
-// findMovable returns the segment of ledgers if a store with more than segmentCount segments holds it, or nil.
+// findMovable returns the segment of ledgers if a store with more than segmentCount full segments holds it, or nil.
 func (t *Table) findMovable(ledgers chain.Range, segmentCount int) *Segment {
 	offset, found := t.findSegment(ledgers)
 	if !found {
 		return nil
 	}
 	segment := t.ranges[t.size.Index(ledgers.First)][offset]
-	if !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.SegmentCount > segmentCount }) {
+	if !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.fullCount > segmentCount }) {
 		return nil
 	}
 	return segment

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -63,4 +64,16 @@ func TestSlowMovesAreRepeatedAndNotMultiplied(t *testing.T) {
 	if second := table.PlanMoves(now, 1e6); len(first) != maxMovesInFlight || fmt.Sprint(first) != fmt.Sprint(second) {
 		t.Fatalf("expected the same %d moves, actual %v and %v", maxMovesInFlight, first, second)
 	}
+}
+
+func TestShortSegmentsAtTheTipCauseNoMoves(t *testing.T) {
+	table, stores := newTestTable(4)
+	for index := range 32 {
+		addCopies(table, table.size.Range(index), stores[index%4], stores[(index+1)%4])
+	}
+	tip := table.size.Range(32)
+	for ledger := tip.First; ledger < tip.Last; ledger++ {
+		addCopies(table, chain.Range{First: ledger, Last: ledger}, stores[0], stores[1])
+	}
+	requireActions(t, table.PlanMoves(laterTime, tip.Last-1))
 }

@@ -95,10 +95,10 @@ func (p *planner) planRange(index int) bool {
 	return settled
 }
 
-// deleteSurplus deletes the excess copies from the stores with the most segments.
+// deleteSurplus deletes the excess copies from the stores with the most full segments.
 func (p *planner) deleteSurplus(segment *Segment) {
 	holders := slices.DeleteFunc(slices.Clone(segment.holders), func(store *Store) bool { return store.Condition != Connected || store.Draining })
-	slices.SortStableFunc(holders, func(a, b *Store) int { return cmp.Compare(a.SegmentCount, b.SegmentCount) })
+	slices.SortStableFunc(holders, func(a, b *Store) int { return cmp.Compare(a.fullCount, b.fullCount) })
 	for _, store := range holders[p.replicas:] {
 		p.DeleteCopy(store, segment.Range)
 	}

@@ -40,6 +40,8 @@ type Store struct {
 	StoredBytes, FreeBytes uint64
 
 	copiesInFlight map[chain.Range]time.Time // by start time
+	// fullCount is SegmentCount without the short segments, which are small and soon replaced.
+	fullCount int
 }
 
 // Segment is one range that at least one store holds.
@@ -193,6 +195,9 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	if !slices.Contains(segment.holders, store) {
 		segment.holders = append(segment.holders, store)
 		store.SegmentCount++
+		if t.size.IsFull(ledgers) {
+			store.fullCount++
+		}
 		t.markChanged(index)
 	}
 	return true
@@ -212,6 +217,9 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 	}
 	segment.holders = slices.Delete(segment.holders, holder, holder+1)
 	store.SegmentCount--
+	if t.size.IsFull(ledgers) {
+		store.fullCount--
+	}
 	if len(segment.holders) == 0 {
 		t.ranges[index] = slices.Delete(t.ranges[index], offset, offset+1)
 	}
