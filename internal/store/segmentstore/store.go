@@ -262,7 +262,13 @@ func (s *Store) Holds(ledgers chain.Range) bool { return s.findExact(ledgers) !=
 // reappears after a power loss is in the next inventory.
 func (s *Store) Delete(ledgers chain.Range) {
 	if held := s.findExact(ledgers); held != nil {
-		s.remove(held, s.options.FS.Remove)
+		s.remove(held, func(path string) error {
+			err := s.options.FS.Remove(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%s was already missing from the local disk", path)
+			}
+			return err
+		})
 	}
 }
 
