@@ -39,8 +39,8 @@ type slot struct {
 // in chunks and recycled, so that a miss allocates nothing in the steady state.
 type cache struct {
 	seed        maphash.Seed
-	table       []slot    // the length is a power of two, and at most half are in use
-	chunks      [][]entry // not pointers to arrays, whose nil check reads the first entry of a chunk
+	table       []slot // the length is a power of two, and at most half are in use
+	chunks      []*[entriesPerChunk]entry
 	freeNumbers []uint32
 	entryCount  int
 	heapBytes   int64
@@ -90,7 +90,7 @@ func (c *cache) insertSlot(added slot) {
 }
 
 func (c *cache) addChunk() {
-	c.chunks = append(c.chunks, make([]entry, entriesPerChunk))
+	c.chunks = append(c.chunks, new([entriesPerChunk]entry))
 	capacity := len(c.chunks) * entriesPerChunk
 	for index := range entriesPerChunk {
 		c.freeNumbers = append(c.freeNumbers, uint32(capacity-index))
