@@ -154,3 +154,44 @@ With faulty mirrors, one live ledger was durable only after 1,159 ms and one aft
 On a noisy host, commit fbdf6be had taken 18.2 to 21.3 s against 28.0 to 43.9 for `baseline`.
 
 Two runs of 300 live ledgers on a loaded machine were queryable after 55 ms (00b97a3) and 74 ms (4d8ccfd) at p99, and 94 and 201 ms at most.
+
+## With format 2
+
+Format 2 stores fewer buckets but checks each derivation, and the index has more keys, so the standard chain still took as long as
+before it. `public.json` took 1.52 times its floor. Shares of all CPU time in one profile of each, on a loaded machine:
+
+| Chain | Signatures | Engine | Index and derivation check | Digest and blocks | Inflate |
+|---|---|---|---|---|---|
+| Standard over 400,000 ledgers ("mid") | 27% | 19% | 12% | 8% | 4% |
+| `public.json` | 13% | 36% | 14% | 9% | 4% |
+
+"Small public" is `public.json` with a tenth of its ledgers and accounts. The load average was 120 to 400 on 32 cores, and totals of
+one binary varied by 7%. So versions ran side by side, and a gain is measured in profile samples, scaled by the samples of square roots and
+inflating, which no change touches. It is given in percent of the whole sync, from one run each; below 0.3 it is noise.
+
+| Change | Gain |
+|---|---|
+| One pass over the meta for the index and the derivation check | Small public 1.6; mid 0.3, 1.8 and 2.6 in totals of three runs |
+| Pooled buffers in `MergeStreams`, which allocated 576 KiB for each checkpoint | Mid 0.3 in the merge itself; public 0.1 |
+| Index: a duplicate filter by the hash of the whole key, account digests kept across ledgers, no closures for each envelope | Public 1.1; small public 1.2 |
+| Fresh buckets sorted as integers | Public 0.5; small public 0.4; mid none |
+| Index entries sorted through a permutation | None in the sort; 4 bytes an entry instead of a second copy of 32 |
+
+Segment files and index runs of the small public chain are byte-identical before and after. Measured core-seconds of whole syncs, side by side:
+
+| Version | Mid | Small public |
+|---|---|---|
+| Before | 101.8, 106.6, 100.1 | 111.0, 111.2, 111.2 |
+| All of the above | 99.5, 101.9, 98.3 | 104.6, 109.2, 108.1 |
+| Also batches of 16,384 signatures, across segments (not kept) | 95.6, 102.0, 94.2 | 102.7, 106.4, 106.4 |
+
+That is 3% on both. Wall times under this load say nothing. The goal of 0.8 times the earlier time on the standard chain is out of reach of such steps.
+
+| Not kept | Result | Why |
+|---|---|---|
+| Batches of 16,384 signatures, across segments | 2 to 3% less CPU time | A call to the engine then has one batch, so a worker no longer verifies while it applies, and it can pass the new end of a split lease. Neither cost was measured |
+| A timer slack of 1 ms for all processes | 0.8, 4.7 and -0.1 core-seconds on mid; the runtime's monitor thread 2.4% to 1.2% | The load probably inflates the gain, and the runtime's short sleeps would delay the tip |
+| Huge pages for the heap, again | 95.9 and 97.3 against 95.5 and 102.5; with `GOGC=200` 94.4 and 94.0 | Two runs do not separate it from the noise |
+| Slices instead of array pointers for the entry cache's chunks | 5.2% to 5.1% of the profile | Wrong guess that the nil check cost a cache miss of its own |
+
+The next step would be one key term for all batches of a call, with the `R` terms still verified concurrently; it is projected to keep most of the first row's gain.
