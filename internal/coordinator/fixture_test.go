@@ -146,8 +146,15 @@ func (n *testNode) restart(directory string) {
 // copyCatalog returns a copy of the directory of the idle catalog.
 func (n *testNode) copyCatalog() string {
 	time.Sleep(quietDuration) // etcd commits its database in batches
-	directory := filepath.Join(n.TempDir(), "copy")
-	requireNoError(n.T, os.CopyFS(directory, os.DirFS(n.options.Catalog.Directory)))
+	copyFiles := func() (directory string, err error) {
+		directory = filepath.Join(n.TempDir(), "copy")
+		return directory, os.CopyFS(directory, os.DirFS(n.options.Catalog.Directory))
+	}
+	directory, err := copyFiles()
+	if errors.Is(err, os.ErrNotExist) { // the catalog removes its count of unfinished starts once, soon after a start
+		directory, err = copyFiles()
+	}
+	requireNoError(n.T, err)
 	return directory
 }
 
