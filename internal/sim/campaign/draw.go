@@ -202,7 +202,11 @@ func (d *drawer) drawFileFault() {
 
 // withholdsStatusWithoutAStore reports whether the node may have a cold start, and cannot reach the tip.
 func (d *drawer) withholdsStatusWithoutAStore() bool {
-	return d.NoGoodCopy != nil && slices.ContainsFunc(d.listFaults(scenario.RoleCoordinator), func(fault *scenario.ProcessFault) bool {
+	faults := d.listFaults(scenario.RoleCoordinator)
+	if d.Cluster.Coordinators == 3 && len(faults) == 1 && faults[0].Role == scenario.RoleCoordinator && faults[0].Count == 1 {
+		return false // the other two have seen the leader
+	}
+	return d.NoGoodCopy != nil && slices.ContainsFunc(faults, func(fault *scenario.ProcessFault) bool {
 		return fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition
 	})
 }
