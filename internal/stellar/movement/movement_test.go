@@ -23,6 +23,7 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil"
 )
 
 var requireNoError = segmenttest.RequireNoError
@@ -132,6 +133,7 @@ func compareWithProcessor(t *testing.T, file *recordingtest.File) {
 }
 
 func TestEventsEqualThoseOfStellarCore(t *testing.T) {
+	testutil.GetReferenceDirectory(t) // skips the whole test, not only its subtest
 	var comparedCount atomic.Int64
 	t.Run("files", func(t *testing.T) {
 		recordingtest.RunOnEveryFile(t, func(t *testing.T, file *recordingtest.File) {
