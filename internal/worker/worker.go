@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,10 @@ func Run(ctx context.Context, options Options) error {
 	budgetBytes, err := resolveMemoryBudget(options.MemoryBytes)
 	if err != nil {
 		return err
+	}
+	// A page fault in a bucket file blocks its thread without the runtime starting another.
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
 	}
 	memory := newMemoryPlan(budgetBytes)
 	configureCollector(memory.heapBytes)

@@ -18,6 +18,7 @@ type bucket struct {
 	referenceCount atomic.Int32
 	buffer         []byte      // pooled backing of data and index, or nil
 	arena          *arena      // the owner of buffer, or nil for the pool
+	lookupView     *bucket     // the same file through bucketFile.lookupMapping, or nil
 	file           *bucketFile // mapped backing of data and index, or nil
 }
 

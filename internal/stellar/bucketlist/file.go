@@ -53,7 +53,9 @@ type bucketFile struct {
 	directory *Directory
 	handle    vfs.CacheFile
 	footer    fileFooter
-	mapping   []byte
+	// mapping is for merges and scans. lookupMapping has no read-ahead: where the state exceeds
+	// memory, each lookup would otherwise read hundreds of pages and evict as many.
+	mapping, lookupMapping []byte
 	// A large file is removed once it is superseded and unreferenced, which
 	// usually happens before the kernel has written it to the disk.
 	superseded atomic.Bool
@@ -142,20 +144,35 @@ func (f *bucketFile) mapBucket() (result *bucket, err error) {
 	}
 	defer func() {
 		if err != nil {
-			f.handle.Unmap(f.mapping)
+			f.unmap()
 		}
 	}()
+	if f.lookupMapping, err = mapFile(f.handle, f.footer.getFooterOffset()); err != nil {
+		return nil, err
+	}
+	f.handle.DisableReadAhead(f.lookupMapping)
 	defer recoverFault(debug.SetPanicOnFault(true), &err, f.verify)
-	mapped := &bucket{hash: f.footer.Hash, data: f.mapping[:f.footer.ContentSize], file: f}
-	mapped.version, _ = parseMetadata(mapped.data)
-	mapped.slots = castSlice[slot](f.mapping[f.footer.IndexOffset:f.footer.getFilterOffset()])
-	mapped.filter = castSlice[uint64](f.mapping[f.footer.getFilterOffset():])
-	mapped.computeTypeStarts()
+	mapped := f.newView(f.mapping)
+	mapped.lookupView = f.newView(f.lookupMapping)
 	return mapped.retain(), nil
 }
 
-func (f *bucketFile) close() {
+func (f *bucketFile) newView(mapping []byte) *bucket {
+	view := &bucket{hash: f.footer.Hash, data: mapping[:f.footer.ContentSize], file: f}
+	view.version, _ = parseMetadata(view.data)
+	view.slots = castSlice[slot](mapping[f.footer.IndexOffset:f.footer.getFilterOffset()])
+	view.filter = castSlice[uint64](mapping[f.footer.getFilterOffset():])
+	view.computeTypeStarts()
+	return view
+}
+
+func (f *bucketFile) unmap() {
 	f.handle.Unmap(f.mapping)
+	f.handle.Unmap(f.lookupMapping)
+}
+
+func (f *bucketFile) close() {
+	f.unmap()
 	if f.superseded.Load() && f.footer.ContentSize > int64(f.directory.options.MaxMemoryBucketBytes) && f.handle.TryLock(true) == nil {
 		f.directory.removeIfSameFile(f.getPath(), f.handle)
 		f.handle.Close()

@@ -120,6 +120,9 @@ func newProbe(target key, targetTag tag) probe {
 // the meta, and no header hash covers that. So a miss counts only if the tags on
 // both sides of it are intact; otherwise the records decide.
 func (b *bucket) findRecord(target *probe) record {
+	if b != nil && b.lookupView != nil {
+		b = b.lookupView
+	}
 	if b.getRecordCount() == 0 || !b.filter.mayContain(target.filterHash) {
 		return nil
 	}

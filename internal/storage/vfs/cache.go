@@ -41,6 +41,8 @@ type CacheFile interface {
 	// Map returns the first sizeBytes for reading, until Unmap. A read of a page that is lost causes a memory fault.
 	Map(sizeBytes int64) ([]byte, error)
 	Unmap(mapping []byte)
+	// DisableReadAhead makes a page fault in mapping read only that page.
+	DisableReadAhead(mapping []byte)
 }
 
 type osCacheFile struct{ *os.File }
@@ -93,4 +95,8 @@ func (f osCacheFile) Map(sizeBytes int64) ([]byte, error) {
 
 func (osCacheFile) Unmap(mapping []byte) {
 	_ = unix.Munmap(mapping) // fails only for an invalid mapping
+}
+
+func (osCacheFile) DisableReadAhead(mapping []byte) {
+	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // only advice
 }

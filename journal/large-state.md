@@ -1,0 +1,65 @@
+# Large state: merge outputs and snapshots
+
+Figures are measured unless labelled otherwise. The machines are virtual, their traffic runs through tunnels on their own cores, and a
+page that the guest has not used recently costs far more than on real hardware. Equal runs differ by up to a quarter.
+
+## Merge outputs in memory
+
+Every merge output above 4 MiB was a file. Most are superseded within seconds, but with 30 workers the dirty pages passed the kernel's threshold.
+
+| Option | Verdict |
+|---|---|
+| `memfd` or a directory in `/dev/shm` | Not built. It is outside the stated budget, and a directory survives a crash |
+| The Go heap | Not built. The collector would double it |
+| **One mapped arena inside the budget, with files beyond it** | Built: three quarters of the budget above 512 MiB |
+
+A quarter of `large-state.json` (17,500 ledgers, 6 million accounts), 8 workers on a quiet 8-core machine, in rotation:
+
+| Version | Seconds | MiB written |
+|---|---|---|
+| b07d963 | 33.3, 26.2, 23.4 | 9,734, 8,981, 9,593 |
+| Format 2, no arena (budget 512 MiB) | 26.8, 21.4, 24.6 | 7,196, 6,827, 6,854 |
+| Arena of 291 MiB | 26.9, 21.9, 25.0 | 4,609, 4,566, 4,772 |
+| Arena of 1,152 MiB | 28.0, 24.8, 26.8 | 2,864, 2,869, 3,478 |
+
+Wrong guess: that the arena would also save time. Its first touches are 7.5% of all CPU time, while the page cache recycles the pages of deleted
+files among all workers. Where the disk keeps up, as here, the large arena costs 9% for 56% fewer writes. It stays, because at full size the disk is the limit.
+
+Also changed, and not timed alone: a superseded download is removed like a merge output, a download is written while its next block is inflated,
+and only the index of a file that another process holds is verified again. The entry cache is 1/32 of the heap's budget, and the bucket cache a quarter of the free disk.
+
+## Moving snapshots to 175 workers
+
+`dense.json`, 175 one-core workers, 16 four-core stores, 4 mirrors. All finished runs gave the digest `4ed200e6`.
+
+| Distribution | Seconds to synced | Half of the workers loaded after |
+|---|---|---|
+| b07d963: relays between stores | 40.9; with 500 queries a second 35.1, 33.6, 33.1 | 18 to 19 s |
+| A binary tree of workers for each bucket (bdeed97) | Over 43 | 26 s |
+| The same, decoding only complete files, one at a time | Over 35, at 95% | 22 s |
+| Eight chains of workers, with that decoding | Over 35, at 99% | 18 s |
+| **Pieces of 8 MiB from whichever source is free** | 34.2; with queries 40.6, 41.2, 36.8 | 18 to 19 s |
+
+- A tree runs at the rate of its slowest ancestor: leaves were 60% idle and received 5 MB/s, although the stores had every bucket after 8 s.
+- The first assignment of pieces was first come, first served, from a random holder. In the unit test's emulation it took 22 s for 5 s of transfer.
+  Serving the newest piece first, from the holder with the fewest, took 10 s.
+- **Passing buckets is no faster than the relays on this chain, and the runs with queries were slower.** A worker with a late snapshot spends 10 to 14 s of its core in the
+  kernel, against 8 to 10 s before, because it now also sends, and keeps a compressed copy. The long runs ended with one worker that compressed and sent a stored bucket of 200 MB twice.
+- It was kept for what it takes off the stores: their sending no longer grows with the number of workers, which is what allows every worker a first chunk. With fewer stores or a larger state the relays
+  are the limit. That advantage is projected; no run compared the two there.
+- The goal of 15 s is missed. On these machines a late worker needs about 20 s of CPU time for its snapshot and one segment.
+- Query p99 was 491, 956 and 548 ms against 1,009, 856 and 817, and the median 12 to 17 ms against 27 to 29. The client shared a machine with a mirror. Yielding in bulk reads came
+  after the first of these runs and shows no gain.
+
+### Fetching only the named entries: not built
+
+The figures here are projected from the rates above. A chunk of `public-cluster.json` names some 700,000 entries, about 120 MB against a snapshot of up to 2.7 GB. But:
+
+| Obstacle | Size |
+|---|---|
+| A store must fetch, verify and index a bucket before it answers | The largest took its store 70 s |
+| Most lookups end in the one deepest bucket | 120 million lookups and 10 GB of replies from one store, so it would need replicas as well |
+| A chunk that commits a merge needs both inputs whole | Level 7 in half of the chunks, level 8 in an eighth |
+| Owners of crossed offers and sponsors are not named by a transaction | One round trip each |
+
+For the same reason replay does not start while deep buckets arrive: the first CreateAccount must find its key absent from every bucket. Only transactions are fetched meanwhile.
