@@ -59,3 +59,15 @@ func TestSnapshotSizesAreInterpolatedAndNeverShrink(t *testing.T) {
 		}
 	}
 }
+
+func TestChunkWithADeepSpillIsShorter(t *testing.T) {
+	const target, spill = 1_999_999, 15 * 16 * deepSpillLedgers
+	h := newHarness(target, 175)
+	h.SetEstimate(NewEstimate([]LoadSample{{Ledger: target, Operations: 500e6}}).WithSnapshots([]SnapshotSample{{Ledger: target, SizeBytes: 3e9}}).WithSpills())
+	h.step()
+	chunks := h.listChunks()
+	index := slices.IndexFunc(chunks, func(chunk chain.Range) bool { return chunk.Contains(spill) })
+	if actual, previous := chunks[index].Count(), chunks[index-1].Count(); actual > previous/2 {
+		t.Fatalf("ledgers of the chunk with the spill: expected at most half of the %d before it, actual %d", previous, actual)
+	}
+}

@@ -24,6 +24,8 @@ type Estimate struct {
 	ledgers    []chain.Sequence
 	cumulative []float64 // operations through each element of ledgers
 	snapshots  []snapshotSize
+	// spillWork[i] is the work of the deep spills through ledger i*deepSpillLedgers.
+	spillWork []float64
 }
 
 // NewEstimate interpolates between samples. An interval in which the fee pool
@@ -48,9 +50,17 @@ func NewEstimate(samples []LoadSample) Estimate {
 	return estimate
 }
 
-// GetWorkThrough returns the work of ledgers 1 to ledger. The last interval's
-// density continues beyond the samples.
+// GetWorkThrough returns the work of ledgers 1 to ledger.
 func (e Estimate) GetWorkThrough(ledger chain.Sequence) float64 {
+	work := e.getReplayWorkThrough(ledger)
+	if len(e.spillWork) > 0 {
+		work += e.spillWork[min(int(ledger/deepSpillLedgers), len(e.spillWork)-1)]
+	}
+	return work
+}
+
+// getReplayWorkThrough leaves out the spills. The last interval's density continues beyond the samples.
+func (e Estimate) getReplayWorkThrough(ledger chain.Sequence) float64 {
 	work := ledgerWork * float64(ledger)
 	if len(e.ledgers) < 2 {
 		return work
