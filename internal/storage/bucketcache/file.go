@@ -154,13 +154,13 @@ type blockReader struct {
 
 func (r *blockReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
 	for byteCount < len(buffer) {
-		position := offset + int64(byteCount)
-		if position/blockBytes != r.blockIndex {
-			if err := r.loadBlock(position / blockBytes); err != nil {
+		readOffset := offset + int64(byteCount)
+		if readOffset/blockBytes != r.blockIndex {
+			if err := r.loadBlock(readOffset / blockBytes); err != nil {
 				return byteCount, r.cache.discard(r.entry, err)
 			}
 		}
-		byteCount += copy(buffer[byteCount:], r.block[position%blockBytes:])
+		byteCount += copy(buffer[byteCount:], r.block[readOffset%blockBytes:])
 	}
 	return byteCount, nil
 }
