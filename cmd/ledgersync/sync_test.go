@@ -63,7 +63,8 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 		t.Fatalf("a refused sync modified the directory: expected\n%s\nactual\n%s", before, after)
 	}
 
-	resumed := startSync(t, directory, source, "--coordinators", "3")
+	mirror, requestCount := startHistoryMirror(t, source)
+	resumed := startCommand(t, listSyncArguments(directory, []string{"--mirror", mirror, "--trusted-hashes", source.TrustedHashesPath, "--coordinators", "3"})...)
 	resumed.waitForOutput(t, "Synced to ledger 1023")
 	startSync(t, directory, source).requireExit(t, exitFailure, "in use")
 	startCommand(t, "status", "--node", resumed.waitForOutput(t, endpointMarker)).requireExit(t, exitSuccess, "synced", "store-1", source.Manifest.TipHash.String())
@@ -74,6 +75,9 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	granted := regexp.MustCompile(` \d granted`)
 	if expected, actual := granted.FindString(first), granted.FindString(resumed.requireExit(t, exitSuccess, " granted")); actual != expected && actual != " 0 granted" {
 		t.Errorf("expected no lease after the%s of the first run, actual%s", expected, actual)
+	}
+	if actual := requestCount.Load(); actual > 0 {
+		t.Errorf("requests for history after the restart: expected 0, actual %d", actual)
 	}
 
 	if err := os.WriteFile(filepath.Join(directory, "layout.json"), []byte(`{"format_version": 99}`), 0o644); err != nil {
