@@ -1,5 +1,84 @@
 # The independent check
 
+## The fourth check
+
+Made by a model that wrote none of the code under test, on the changes since the release `b07d963`, and repeated at `919f0ef`. No reply had wrong
+bytes. The watermark moved backward once, in a run that was built to reach a documented limit. Nobody else has read the check's one fix or its
+changes to tests. All figures are measured, without emulation, at load averages of 120 to 330 on 32 shared cores.
+
+### Method
+
+A new client and checker, in Go and outside the repository, use only the Stellar SDK's XDR types. They record 17 kinds of request to every store, each with
+the bounds on the watermark that its reply implies.
+
+| Reply | Reference |
+|---|---|
+| Status, ledgers, transactions, archive files, derived buckets | The generated archive |
+| Accounts, bulk balances, holders | The state that the checker merges from the archive's buckets, at 16 checkpoints of protocols 1 to 19 (2 on the large chain) |
+| Statements | Opening and closing balances equal that state, and each row adds up |
+| `getEvents` | An account's events sum to the change of its balances in that state; fee events equal the results |
+| Account history | Has every transaction that the account sent, and only the archive's |
+| Meta, digests and the rest of each reply | A node of the same code without faults |
+
+The chains had the public mix (9,000 and 20,000 ledgers) or payments (20,000, and 5,000 with 1.1M accounts and one bucket object). Most kept growing. On one
+machine each process had its own network namespace, so partitions dropped packets. Most runs ended with `verify`, `export` and `diff -r`. A record that
+was checked against another chain gave 2,361 violations, and the run that reached the limit gave 273. No finer defect was planted.
+
+| Runs | Commit | Faults | Requests |
+|---|---|---|---|
+| 15 records on one machine | `edf4b0c` to `d323362` | 88 random kills, pauses, partitions and empty disks; 40 rounds of kills after an upgrade; flipped and deleted files; 8 kinds of failing system call; lost and old catalogs and stores; 67 backups with a kill at a random time | 66,164 |
+| 1 on one machine | `edf4b0c` | Lost catalogs and disks, the last with `stores` absent from the configuration | 31,658 |
+| 10 machines | `c8dae04` | 6 partitions (2 one-way), 17 power losses (9 at once), a pause and an empty disk, most of them during the sync | 55,889 |
+| The same machines | `a396efb` | A node of `b07d963` loses power and is upgraded; 14 more power losses, 9 of them before that store had finished converting | 18,394 |
+| 10 records on one machine | `919f0ef` | The same kinds, without the failing system calls | 42,506 |
+
+Up to 63% of a record's requests got no answer, because their store was down or not started. The machines took about 5 core-hours.
+
+### Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2, 3. The archive's bytes and state hash; faults do not change the result | Every reply and export, with engines `replay` and `meta`, and segments of 64 to 4,096 ledgers | Held. "Only work in flight is lost" was not checked |
+| 4. The watermark is linearizable | Every record; drained stores that return first, a grown node, two empty stores, old stores, an old leader | Held within the documented limits |
+| 5. Corrupt data is never stitched | Four faulty mirrors and lakes of five; a lake without a good copy; damaged clone sources and backups | Held. The halt named the ledger, and ended with a second lake |
+| A statement adds up or is an error | Every record; 796 paged and filtered statements against the whole one | Held |
+| Filters and cursors lose nothing | 1,031 event filters against the unfiltered events; three RPC cursors followed the tip through 12 faults | Held |
+| Format 1 opens whole and converts safely | Synced and in mid-sync; kills and power losses | Held |
+| A backup is valid at every instant, and a clone proves what it takes | `verify --backup` after each kill; backups of another or an older node, and concurrent ones to a directory; only the damaged ranges were replayed | Held |
+| A failed read deletes nothing | EIO, EMFILE, ESTALE and empty reads on the only store | Held |
+| Settings survive a coordinator without them and a lost catalog; tokens are never ignored; commands report no false success; readiness needs the tip | The reported cases and variants, about 100 commands | Held, except as below |
+
+Not checked: protocol 20 and later; S3; `#trusted=true`; meta against an independent source; buckets above 51 MB; full disks; request limits; the status page.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| A key in the path of an RPC meta source was in status, metrics, the audit report and the output, unless it had 24 characters and a digit | Fixed: 8 characters with a capital, or 16 with a digit, are hidden. It is still a guess from the text |
+| Without `stores` in the configuration, a lost catalog and an empty store that connects first give watermark 0. The other stores then cannot join until `stores` is raised | **Open**, and documented. Status warns as soon as the key is missing. Nothing distinguishes this from a new node |
+| Drained stores that return can report a watermark that the others lack | **Open**, and documented. With the catalog lost they did so 2 s after their start, at the tip. The watermark then stayed monotonic; lowering it needs a second loss of the catalog |
+| A catalog from between a drain and its replacement can lower the watermark | **Open**, and documented. The stores that recorded the replacement must be rolled back too, and that state equals a finished drain, after which status is required. Without this exclusion the model passed 20,000 histories in each mode |
+| A wrong `--content-digest` at a ledger that is neither a checkpoint nor the target lists an error, replays everything and exits 0 | **Open**, and documented. Nothing is recorded as proven by it |
+| With two of three workers on links of 64 kbit/s, a sync took 108 s, and the second follower was still loading 20 s later | **Open.** Any arriving byte is progress. It costs time only |
+| A first backup that is killed within a second holds no ledger | As designed: `backup.json` names only complete ledgers |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| Five fast mirrors on another chain | As strict. Each fork must now be rejected, and the earlier assertions follow. Only the first request no longer races the good mirror |
+| Standby and hang tests, replaced by two followers | Stricter in time: one failure costs none, and a hang 6 s, not 60. **Weaker** in three cases, now restored: no usable snapshot, each pair of follower faults, ten idle minutes |
+| Ten minutes of stalled stores: at most 6 leases lost | Now five minutes, none lost, and at most 7 copies. Ten minutes gave 8 copies |
+| A hung chunk that reports activity | Removed with the rule: the scheduler believes a lease's counter. One worker test requires that refused uploads do not advance it |
+| Seeds that lose a store for good beside a halt and a cold start | Right for six of the eight below 3,000. **Too wide** for 285 and 2518, whose one coordinator fault is no cold start; restored. All eight pass |
+| A failover with a store down became a cold start | Right: its only coordinator restarts. With three, status returned within 1.4 s in each of 10 restarts of the leader |
+| `TestSyncResumesAndRefusesAnotherNode` accepts the first run's lease count | **Weaker**: a full second sync could pass. It now also requires that no history is fetched |
+| Unpublished checkpoints: 45 s became 7 s and a test in virtual time | Wider for the rule, shorter for real processes. Left; with 45 s it passed once |
+| A campaign during the catalog's replay | Removed with the self-sent campaign. Its replacement restarts 15 times, not 30, and forces nothing |
+| `waitForStatus` retries a withheld status; `requireUnavailable` needs the cause; tests raise `stores` | The first is weaker by necessity, the second stricter, the third follows the new rule |
+| Tests of forwarding, upload windows, stragglers, relays, congestion and the synchronous client | Removed with those mechanisms; not compared case by case |
+| `scenarios/faults/` | No existing file changed |
+
 ## The third check
 
 Made by a model that wrote none of the code under test, on the changes since the release `00b97a3`, and repeated after its last fix at
