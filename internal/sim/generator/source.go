@@ -11,9 +11,13 @@ import (
 	"path/filepath"
 	"strings"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
+
+// archiveClient reuses the connections of concurrent readers. http.DefaultClient keeps only two for each host.
+var archiveClient = &http.Client{Transport: httpclient.NewTransport()}
 
 // DirectorySource is an engine.Source over archive directories that the
 // generator wrote, or http URLs that serve one. The first that has a file supplies it.
@@ -28,7 +32,7 @@ func OpenFile(ctx context.Context, root, path string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := archiveClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
