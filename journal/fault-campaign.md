@@ -166,3 +166,50 @@ The median reassignment after a kill was 1.25 s in that campaign, against 0.5 s 
 version: 0.50 s before the changes and 0.45 s after, with a maximum of 1.35 s in both. So the median varies between campaigns, probably with whether a worker is idle.
 
 On 2 cores, `go test ./...` passed five times in 4.8 to 5.5 minutes with a warm build cache, once with the reference data, and `demo` three times in 28 s.
+
+## Format 2 and the public mix
+
+Odd seeds now use the public mix at protocols 1 to 19. All runs had emulated replay time and their data on a disk, on 32 cores that other
+work kept at load averages of 100 to 590.
+
+| Commit | Scenarios | At once | Result |
+|---|---|---|---|
+| `63d68b2` | Seeds 1 to 100, 49 named, `small.json`, `public-small.json` | 9 | 148 of 151; seeds 31, 79 and 95 failed |
+| `32233dd`, before their fixes | Seeds 101 to 300 | 9 | 200 passed |
+| `72046b4` | Seeds 301 to 480 | 10 | 178 of 180; seeds 373 and 384 failed |
+| `1bbdca2`, with every fix | Seeds 1 to 300, 373 and 384, 50 named, both small scenarios | 16 | 354 passed; 1,372 process faults (100 late) |
+| **`919f0ef`** | **Seeds 1 to 300, 50 named, both small scenarios** | 18 | **352 passed**; 1,361 process faults (99 late), 282 segments redone |
+
+| Seeds | Symptom | Cause | Fix and test |
+|---|---|---|---|
+| 31, 79 | **Both replicas of an intact segment were discarded**, and it was replayed without end | The writer proved the snap of level 2 as a merge of five spans, and the reader netted its 32 ledgers at once. Before protocol 11 a creation is a live entry, so a removal in a later span leaves a tombstone, which the reader lost. It needs a chain so idle that no shadow hides a key | The reader nets span by span, so segments that were already written are readable. `TestEveryBucketOfASparseChainBeforeProtocol12IsReadable` |
+| 95 | **Wrong state files were served**, and a correct mirror was blamed | Before protocol 12 a state file names the outputs of pending merges, which a header proves only at their commit. A flipped bit in a mapped input changed one, and the lease ended before the commit | The inputs and shadows are checked against their checksums, once for each published merge. `TestDamagedFileNeverChangesAPublishedPendingMerge` |
+| 384 | A halt settled at 55% of the work, so later faults did not fire | The only store returned with an old disk. The finished leases' ranges were held for 2 s for its reports, and held ranges did not count as work | They count. `TestHaltDoesNotSettleWhileUploadsAreUnreported` |
+| 373 | A deleted segment was never blamed | The balancer counted the short segments at the tip, which are all on the same stores, so it moved full ones. The store then deleted the missing file without an error, before the scrub reached it | The balancer counts full segments, and the deletion blames the disk. `TestShortSegmentsAtTheTipCauseNoMoves`, `TestDeletionOfAMissingFileBlamesTheDisk` |
+
+Each test failed without its fix. Seeds 31 and 79 depend only on the chain. The other three depend on timing: their causes were inferred from the logs
+and the code, and reproduced by the tests, so a later pass of the seed proves little.
+
+`verify` would not have found the first defect, because it checks a derivation with the writer's code. Only reading every archive file back did.
+
+Two earlier failures did not recur, and their logs were not kept. Seed 41 blamed a mirror for a bucket's 404 before `e40e5b2`, which fixed that for buckets that a
+false pending merge names. In seed 117 a worker fault missed its `commit` stage at a load of 177; with engine `none` every chunk can end between two statuses.
+
+Three data queries of about 8,400 failed while one store was down, in seeds 79, 250 and 267. In each run a second store was killed within 2.3 s, and the count
+includes a query that is in flight then. That is the likely cause; the histories of passed runs are not kept.
+
+At `919f0ef` the median failover was 1.1 to 2.2 s by action. The worst single-coordinator fault took 15.9 s, in seed 177, as before: a third coordinator fault within 4 s.
+
+Seed 132 is weaker than before. It has a halt, a cold start and a lost store, and the node now withholds its status until that store is heard or drained. Since `95822f4` the store returns after 20 s.
+
+## The upgrade from b07d963
+
+The released binary wrote three-store nodes of 39,999 ledgers, and `919f0ef` opened them. The eight cases cover `sync` and separate processes with the
+configuration of its `init`, the engines `replay` and `none`, and a stop when synced or in mid-sync (by SIGTERM or SIGKILL). Each ended with the released
+binary's digest and passed `verify`. The synced ones had no reachable mirror, and answered about 430 requests as before, at once and after the conversion.
+At `72046b4`, so did a chain with bucket objects, `testnet-protocol-22` and `pubnet-genesis`.
+
+| Defect | Fix |
+|---|---|
+| Format 1 has no stored settings, so a first leader with a lower `replicas` would delete copies | The leader takes the highest number of copies that a quarter of the stitched segments have, if that is higher. Raising every node to 2 was rejected: it doubles the disk use of a node that chose 1 |
+| The Kubernetes network policy admits only named ports, and the workers' new port had none | The manifests name it. They were not run in a cluster |
