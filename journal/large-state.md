@@ -63,3 +63,25 @@ The figures here are projected from the rates above. A chunk of `public-cluster.
 | Owners of crossed offers and sponsors are not named by a transaction | One round trip each |
 
 For the same reason replay does not start while deep buckets arrive: the first CreateAccount must find its key absent from every bucket. Only transactions are fetched meanwhile.
+
+## public-cluster.json
+
+120 million transactions in 16 shards of 6.1 GB, 6 mirrors with faults, a live network, 16 four-core stores, 500 queries a second. One run for each row.
+Every run stored 171.2 GB. The digests cannot be compared, because each run ends at a later ledger of the live network.
+
+| Code | Workers | Seconds to synced | Predicted | GB from mirrors | Query p99, ms |
+|---|---|---|---|---|---|
+| c2b7529 | 175 | 249 | 79.2 | 51.6 | 108 |
+| 919f0ef | 175 | 176.5 | 79.2 | 50.2 | 119 |
+| 919f0ef | 175, of which 9 were killed after 90 s | 181.0 | 93.9 | 50.8 | 147 |
+| 919f0ef | 100 | 208.3 | 111.3 | 46.5 | Not recorded |
+
+Two changes lie between those commits. They were not timed separately.
+
+- **Lookups without read-ahead.** The state exceeds a worker's memory, and each page fault of a lookup read 8 MB. One worker read 45 GB from its disk; afterwards it read 5.8 GB.
+- **Deep spills in the scheduler's estimate.** The last 30 s of the first run were one chunk that merged a deep level.
+
+The largest remaining term is the snapshot: half of the 175 workers were still loading after 62 s, and the last tenth of the chain took 43 s.
+About 5% of the queries were answered with `unavailable`; the cause was not examined.
+
+A quarter of `standard.json` on a quiet 8-core machine, alternating, took 16.6, 14.8 and 15.4 s at b07d963 and 15.3, 16.3 and 15.3 s afterwards, with 0.55 times the writes. The goal of 0.8 times is missed there.

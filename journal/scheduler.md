@@ -131,10 +131,10 @@ whose counter stands still for 6 s is copied.
 
 | Scheduler without tests | b07d963 | After |
 |---|---|---|
-| Lines | 1,976 | 1,812 |
-| Constants | 30 | 23 |
+| Lines | 1,976 | 1,863 |
+| Constants | 30 | 26 |
 
-The goal of half the constants is missed. Thirteen of those left describe the cost of a split; each had been added for a measured loss of time or mirror bytes.
+The goal of half the constants is missed. Three were added afterwards for deep spills (see large-state.md). Thirteen others describe the cost of a split; each had been added for a measured loss of time or mirror bytes.
 
 ### Campaign seed 1170
 
