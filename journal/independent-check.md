@@ -2,7 +2,7 @@
 
 ## The fourth check
 
-Made by a model that wrote none of the code under test, on the changes since the release `b07d963`, and repeated at `919f0ef`. No reply had wrong
+Made by a model that wrote none of the code under test, on the changes since the release `b07d963`, and repeated at `919f0ef` and `b9ce96c`. No reply had wrong
 bytes. The watermark moved backward once, in a run that was built to reach a documented limit. Nobody else has read the check's one fix or its
 changes to tests. All figures are measured, without emulation, at load averages of 120 to 330 on 32 shared cores.
 
@@ -31,14 +31,16 @@ was checked against another chain gave 2,361 violations, and the run that reache
 | 10 machines | `c8dae04` | 6 partitions (2 one-way), 17 power losses (9 at once), a pause and an empty disk, most of them during the sync | 55,889 |
 | The same machines | `a396efb` | A node of `b07d963` loses power and is upgraded; 14 more power losses, 9 of them before that store had finished converting | 18,394 |
 | 10 records on one machine | `919f0ef` | The same kinds, without the failing system calls | 42,506 |
+| 5 records on one machine | `b9ce96c` | 63 random faults, damage, an upgrade, a clone and a restore. One run halted, as described below | 64,862 |
 
-Up to 63% of a record's requests got no answer, because their store was down or not started. The machines took about 5 core-hours.
+Up to 63% of a record's requests got no answer, because their store was down or not started. Replies about ledgers above the last published checkpoint, and
+about all live ledgers of the halted run, were compared only with each other. The machines took about 5 core-hours.
 
 ### Promises
 
 | Promise | Check | Result |
 |---|---|---|
-| 1, 2, 3. The archive's bytes and state hash; faults do not change the result | Every reply and export, with engines `replay` and `meta`, and segments of 64 to 4,096 ledgers | Held. "Only work in flight is lost" was not checked |
+| 1, 2, 3. The archive's bytes and state hash; faults do not change the result | Every reply and export, with engines `replay` and `meta`, and segments of 64 to 4,096 ledgers | Held, except for one avoidable halt. "Only work in flight is lost" was not checked otherwise |
 | 4. The watermark is linearizable | Every record; drained stores that return first, a grown node, two empty stores, old stores, an old leader | Held within the documented limits |
 | 5. Corrupt data is never stitched | Four faulty mirrors and lakes of five; a lake without a good copy; damaged clone sources and backups | Held. The halt named the ledger, and ended with a second lake |
 | A statement adds up or is an error | Every record; 796 paged and filtered statements against the whole one | Held |
@@ -60,6 +62,7 @@ Not checked: protocol 20 and later; S3; `#trusted=true`; meta against an indepen
 | A catalog from between a drain and its replacement can lower the watermark | **Open**, and documented. The stores that recorded the replacement must be rolled back too, and that state equals a finished drain, after which status is required. Without this exclusion the model passed 20,000 histories in each mode |
 | A wrong `--content-digest` at a ledger that is neither a checkpoint nor the target lists an error, replays everything and exits 0 | **Open**, and documented. Nothing is recorded as proven by it |
 | With two of three workers on links of 64 kbit/s, a sync took 108 s, and the second follower was still loading 20 s later | **Open.** Any arriving byte is progress. It costs time only |
+| With `--engine meta`, a static lake and a network that retains 256 ledgers, restarting every process at ledger 20,476 halted the sync. The follower starts at its segment's first ledger, 20,224, and the network's window began at 20,233 | **Open**, now documented. The halt is explicit, but came after 63 s. The stores had that meta; `preferStitchedMeta` reads it only after a source has answered, and should also stand in for one |
 | A first backup that is killed within a second holds no ledger | As designed: `backup.json` names only complete ledgers |
 
 ### Changes to tests
