@@ -73,6 +73,7 @@ Every run stored 171.2 GB. The digests cannot be compared, because each run ends
 |---|---|---|---|---|---|
 | c2b7529 | 175 | 249 | 79.2 | 51.6 | 108 |
 | 919f0ef | 175 | 176.5 | 79.2 | 50.2 | 119 |
+| 919f0ef | 175, repeated | 187.8 | 79.2 | 50.6 | Not recorded |
 | 919f0ef | 175, of which 9 were killed after 90 s | 181.0 | 93.9 | 50.8 | 147 |
 | 919f0ef | 100 | 208.3 | 111.3 | 46.5 | Not recorded |
 
@@ -83,5 +84,8 @@ Two changes lie between those commits. They were not timed separately.
 
 The largest remaining term is the snapshot: half of the 175 workers were still loading after 62 s, and the last tenth of the chain took 43 s.
 About 5% of the queries were answered with `unavailable`; the cause was not examined.
+
+**The checker gave no verdict on the stored data.** `sim check --recorded-only` first exhausted its ephemeral ports at 53% (fixed in 86f6875). It then reached 95%,
+grew to 14.8 GiB on a machine with 16 GiB, and wrote no report. The query histories of the two 919f0ef runs with a p99 had no violations.
 
 A quarter of `standard.json` on a quiet 8-core machine, alternating, took 16.6, 14.8 and 15.4 s at b07d963 and 15.3, 16.3 and 15.3 s afterwards, with 0.55 times the writes. The goal of 0.8 times is missed there.
