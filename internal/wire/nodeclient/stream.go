@@ -30,7 +30,7 @@ func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadClo
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	response, err := c.http.Do(request) //nolint:bodyclose // The caller closes it.
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, 0, errors.Unwrap(err) // without url.Error's copy of the URL
 	}
