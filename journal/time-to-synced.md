@@ -195,3 +195,16 @@ That is 3% on both. Wall times under this load say nothing. The goal of 0.8 time
 | Slices instead of array pointers for the entry cache's chunks | 5.2% to 5.1% of the profile | Wrong guess that the nil check cost a cache miss of its own |
 
 The next step would be one key term for all batches of a call, with the `R` terms still verified concurrently; it is projected to keep most of the first row's gain.
+
+## A later comparison on a contended host
+
+b07d963 against d323362, alternating, through `sim run` with each scenario's faults and HTTP mirrors. The host withheld 110 to 970 CPU-seconds a round, and the
+machine failed before the third round of the new code, so the manual keeps the earlier runs. Digests were equal throughout.
+
+| Chain | b07d963, s | d323362, s | GB written, old and new | GB stored, old and new |
+|---|---|---|---|---|
+| `standard` | 27.7, 31.0, 23.0 | 31.1, 24.2 | 16.5; 9.0 | 12.75; 6.34 |
+| `large-state` | 101.5, 96.5, 92.8 | 49.7, 50.0 | 70; 30.7 and 33.8 | 21.5; 9.07 |
+| `public` (floor on that host 33.7 s) | | 53.9, 42.7 | 16 | 11.4 |
+
+During the two `public` runs a live ledger was durable after 0.5 s at the median, and after 1.8 and 3.1 s at most, against a goal of 1 s.
