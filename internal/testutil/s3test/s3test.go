@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -30,6 +31,18 @@ const (
 // Server is a running server.
 type Server struct{ Endpoint string }
 
+// listenOnUnassignedPort returns a listener below the kernel's ephemeral ports, so that
+// no other socket is given its port between its close and the server's start.
+func listenOnUnassignedPort(t testing.TB) (listener net.Listener) {
+	const firstPort, portCount = 10_000, 20_000
+	testutil.WaitUntil(t, "a port is free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(firstPort+rand.N(portCount)))
+		return err == nil
+	})
+	return listener
+}
+
 // Start starts a server that ends with the test, or skips the test without the program weed.
 func Start(t testing.TB) *Server {
 	t.Helper()
@@ -44,10 +57,7 @@ func Start(t testing.TB) *Server {
 	var listeners []net.Listener
 	var server Server
 	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := listenOnUnassignedPort(t)
 		listeners, server.Endpoint = append(listeners, listener), "http://"+listener.Addr().String()
 		arguments = append(arguments, "-"+name+"="+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
