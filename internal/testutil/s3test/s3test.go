@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -44,7 +45,17 @@ func listenOnUnassignedPort(t testing.TB) (listener net.Listener) {
 }
 
 // Start starts a server that ends with the test, or skips the test without the program weed.
-func Start(t testing.TB) *Server {
+func Start(t testing.TB) (server *Server) {
+	t.Helper()
+	testutil.WaitUntil(t, "the server has its ports", func() bool {
+		server = startOnNewPorts(t)
+		return server != nil
+	})
+	return server
+}
+
+// startOnNewPorts returns nil if another process has bound one of the ports first. SeaweedFS cannot inherit a socket.
+func startOnNewPorts(t testing.TB) *Server {
 	t.Helper()
 	program, directory := testutil.FindTool(t, "weed"), t.TempDir()
 	identities := fmt.Sprintf(`{"identities": [{"name": "anonymous", "actions": ["Read:%[3]s", "List:%[3]s"]},
@@ -84,16 +95,23 @@ func Start(t testing.TB) *Server {
 		BaseEndpoint: &server.Endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(AccessKey, SecretKey, ""),
 	})
+	hasLostPort := false
 	for _, bucket := range []string{PrivateBucket, PublicBucket} {
 		testutil.WaitUntil(t, "the bucket "+bucket, func() bool {
 			select {
 			case <-exited:
-				t.Fatalf("SeaweedFS ended:\n%s", log.String())
+				if hasLostPort = strings.Contains(log.String(), "address already in use"); !hasLostPort {
+					t.Fatalf("SeaweedFS ended:\n%s", log.String())
+				}
+				return true
 			default:
 			}
 			_, err := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: aws.String(bucket)})
 			return err == nil
 		})
+	}
+	if hasLostPort {
+		return nil
 	}
 	return &server
 }
