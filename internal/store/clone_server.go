@@ -17,10 +17,8 @@ import (
 
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/httpclient"
-	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
@@ -222,65 +220,6 @@ func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Req
 	return sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
 }
 
-func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
-	query := request.URL.Query()
-	id, idError := segment.ParseObjectID(query.Get("id"))
-	offset, err := strconv.ParseUint(query.Get("offset"), 10, 62)
-	if idError != nil || err != nil {
-		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
-	}
-	if segments.GetObjectSize(id) == 0 {
-		return c.relayRequest(writer, request, segments, id.Checkpoint)
-	}
-	return sendFile(writer, func(output io.Writer, start func(int64)) error {
-		return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
-	})
-}
-
-// serveBackup uploads one segment to a location that the store's configuration allows.
-// It sends a space each second, so that the client can tell a long upload from a stalled store.
-func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
-	output, err := backup.OpenAllowed(request.URL.Query().Get("location"), c.options.BackupLocations)
-	if err != nil {
-		return &cloneError{http.StatusForbidden, "permission_denied", err.Error()}
-	}
-	ledgers, err := c.parseRange(request)
-	if err != nil {
-		return err
-	}
-	held, isHeld := segments.FindLongest(ledgers)
-	if !isHeld {
-		return c.relayRequest(writer, request, segments, ledgers.First)
-	}
-	ctx, finished := request.Context(), make(chan backup.Upload, 1)
-	go func() {
-		var upload backup.Upload
-		err := context.Canceled
-		select {
-		case c.uploadSlots <- struct{}{}:
-			upload, err = backup.WriteSegment(ctx, localFiles{segments}, held, output, c.options.Directory)
-			<-c.uploadSlots
-		case <-ctx.Done():
-		}
-		if errors.Is(err, segment.ErrCorrupt) { // This read lets the store find the damage and have it repaired.
-			_ = segments.WriteSegment(held, io.Discard, func(int64) {})
-		}
-		if err != nil {
-			upload.Error = fmt.Sprintf("%s: %v", c.options.Name, err)
-		}
-		finished <- upload
-	}()
-	for writer.Header().Set("Content-Type", "application/json"); ; {
-		select {
-		case upload := <-finished:
-			return writeCloneReply(writer, &upload)
-		case <-time.After(time.Second):
-			_, _ = io.WriteString(writer, " ") // a client that is gone ends ctx
-			_ = http.NewResponseController(writer).Flush()
-		}
-	}
-}
-
 func (c *cloneServer) callPeer(ctx context.Context, method string, peer protocol.Member, path string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Address+path, nil)
 	if err != nil {
@@ -338,24 +277,4 @@ type flushingWriter struct{ writer http.ResponseWriter }
 func (w flushingWriter) Write(data []byte) (int, error) {
 	count, err := w.writer.Write(data)
 	return count, errors.Join(err, http.NewResponseController(w.writer).Flush())
-}
-
-// localFiles is the clonesource.Files of one store.
-type localFiles struct{ segments *segmentstore.Store }
-
-func (f localFiles) OpenSegment(_ context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
-	file, err := f.segments.OpenRawFile(ledgers)
-	if err != nil {
-		return nil, 0, err
-	}
-	return file, file.Size(), nil
-}
-
-// OpenObject does not report the size, which a backup does not need.
-func (f localFiles) OpenObject(_ context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
-	reader, writer := io.Pipe()
-	go func() {
-		writer.CloseWithError(f.segments.WriteObject(id, offset, writer, func(int64) {}))
-	}()
-	return reader, -1, nil
 }
