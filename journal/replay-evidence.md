@@ -30,7 +30,7 @@ Restating stellar-core's tests by hand would have covered a small part of them. 
 engine and recorded the transactions that each section submits. It ran 177,610 hashed transactions and 21,639 assertions. Three assertions failed, all in
 constructs that the interpreter handled wrongly. It reached 13,536 of the 16,771 distinct hashes, and found no fault in the engine.
 
-The scripts in `apply/testdata/baselines` are those records, merged across protocols, in a format that is edited by hand from now on. They reach 9,157
+The scripts in `core-meta-baselines/scripts` of the reference data are those records, merged across protocols. They derive from stellar-core's tests, so they are not in the repository. They reach 9,157
 distinct hashes; an inflation section with 2,200 accounts is left out for its size. Each hashed transaction must have a hash that is published
 for its file and protocol. The order of the hashes is not compared.
 

@@ -150,12 +150,12 @@ var firstProtocols = map[xdr.OperationType]uint32{
 	xdr.OperationTypeLiquidityPoolDeposit: 18, xdr.OperationTypeLiquidityPoolWithdraw: 18,
 }
 
-// TestCoreBaselines requires that the meta of every transaction in testdata/baselines has a hash that
+// TestCoreBaselines requires that the meta of every transaction in the scripts of the reference data has a hash that
 // stellar-core published for the same test file and protocol, and that these cover every operation at every protocol.
 // The cases, with their account names, amounts and codes, are those of the tests of stellar-core v19.14.0 (Apache-2.0).
 func TestCoreBaselines(t *testing.T) {
 	directory := filepath.Join(testutil.GetReferenceDirectory(t), "core-meta-baselines")
-	paths := must(filepath.Glob("testdata/baselines/*.txt"))
+	paths := must(filepath.Glob(filepath.Join(directory, "scripts", "*.txt")))
 	if len(paths) != 26 {
 		t.Fatalf("expected 26 scripts, actual %d", len(paths))
 	}
