@@ -216,7 +216,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 		return err
 	}
 	l.machine.Advance(l.prefix.floor)
-	if ledger := l.prefix.floor.Ledger; !l.machine.IsRecovered() && ledger > 0 && ledger >= l.getTarget() && (l.network == nil || l.tip.describeDoubt(now) == "") {
+	if !l.machine.IsRecovered() && l.hasReachedTip(now) {
 		l.machine.ReachTip()
 	}
 	wasRecovered := l.machine.IsRecovered()
@@ -224,6 +224,15 @@ func (l *leader) updateWatermark(now time.Time) error {
 		return l.updateNodeSettings() // so that the first record of the epoch has them
 	}
 	return nil
+}
+
+// hasReachedTip reports whether no earlier leadership can have stitched more than this one has. An endpoint
+// may lag behind the watermark, so only the ledger of one that reports itself healthy counts as the tip.
+func (l *leader) hasReachedTip(now time.Time) bool {
+	if l.network != nil && (l.tip.healthyLedger == 0 || l.tip.describeDoubt(now) != "") {
+		return false
+	}
+	return l.prefix.floor.Ledger >= max(1, l.getTarget(), l.findLastSyncable(l.tip.healthyLedger))
 }
 
 func (l *leader) updateReported() {
@@ -293,11 +302,15 @@ func (l *leader) updateSettings() {
 
 // getTarget returns the ledger that the node is syncing to.
 func (l *leader) getTarget() chain.Sequence {
-	target := max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)
-	if !engine.ComputesState(l.identity.Engine) {
-		target = target.LastCheckpoint()
+	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)), l.reported.Ledger)
+}
+
+// findLastSyncable returns the highest ledger up to limit at which the engine can end a segment.
+func (l *leader) findLastSyncable(limit chain.Sequence) chain.Sequence {
+	if engine.ComputesState(l.identity.Engine) {
+		return limit
 	}
-	return max(target, l.reported.Ledger)
+	return limit.LastCheckpoint()
 }
 
 func isClosed(channel <-chan struct{}) bool {

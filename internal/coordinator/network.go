@@ -37,6 +37,8 @@ type tipView struct {
 	errorTime time.Time
 	// unhealthy is set while the endpoint says that it is behind the network itself.
 	unhealthy error
+	// healthyLedger is the highest ledger that an endpoint had when it reported itself healthy, or 0.
+	healthyLedger chain.Sequence
 	// isRateLimited is true while the endpoints make polls wait.
 	isRateLimited bool
 }
@@ -128,7 +130,8 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 		view.checkpoint = checkpoint
 	}
 	if checksHealth {
-		err := m.client.CheckHealth(ctx)
+		ledger, err := m.client.CheckHealth(ctx)
+		view.healthyLedger = max(view.healthyLedger, ledger)
 		if _, isUnhealthy := errors.AsType[*tip.UnhealthyError](err); isUnhealthy || err == nil {
 			view.unhealthy = err
 		}

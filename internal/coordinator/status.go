@@ -52,6 +52,8 @@ func (l *leader) describeWait() string {
 		cause = "looking for the network passphrase"
 	} else if halt := l.condition.getHalt(0); halt != nil {
 		cause += ". Also, the sync is halted: " + halt.Message
+	} else if !l.machine.IsRecovered() && l.tip.wasPolled && l.tip.healthyLedger == 0 {
+		cause += ". Also, the tip is unknown: no network endpoint has reported itself healthy in getHealth"
 	}
 	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed", cause, protocol.ProgressSeparator, 100*l.progress.Fraction, l.getTarget())
 }

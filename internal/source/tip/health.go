@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 // UnhealthyError reports an endpoint that answers, but states that it is not at the network's tip.
@@ -16,31 +19,42 @@ func (e *UnhealthyError) Error() string {
 	return fmt.Sprintf("network %s reports that it is not healthy: %.*q", e.Endpoint, maxMessageCharacters, e.Message)
 }
 
-// CheckHealth returns nil if an endpoint is healthy or does not support getHealth.
+// CheckHealth returns the newest ledger of the endpoints that report themselves healthy. It returns
+// 0 and no error if the only other answers are from endpoints that do not report their health.
 // Otherwise the error holds an UnhealthyError for each endpoint that answered.
-func (c *Client) CheckHealth(ctx context.Context) error {
-	_, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (struct{}, error) {
+func (c *Client) CheckHealth(ctx context.Context) (chain.Sequence, error) {
+	ledgers, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (chain.Sequence, error) {
 		if err := c.checkNetwork(ctx, e); err != nil {
-			return struct{}{}, err
+			return 0, err
 		}
-		return struct{}{}, e.checkHealth(ctx)
+		return e.checkHealth(ctx)
 	})
-	return err
+	if err != nil {
+		return 0, err
+	}
+	return slices.Max(ledgers), nil
 }
 
-func (c *endpoint) checkHealth(ctx context.Context) error {
+func (c *endpoint) checkHealth(ctx context.Context) (chain.Sequence, error) {
 	var reply struct {
-		Status string `json:"status"`
+		Status string         `json:"status"`
+		Latest chain.Sequence `json:"latestLedger"`
 	}
 	err := c.callMethod(ctx, rpc.GetHealthMethodName, nil, &reply)
 	refusal, isRefused := errors.AsType[*rpcError](err)
 	switch {
 	case isRefused && refusal.Code == int(jrpc2.MethodNotFound):
-		return nil
+		return 0, nil
 	case isRefused:
-		return &UnhealthyError{c.name, refusal.Message}
-	case err == nil && reply.Status != "" && reply.Status != "healthy":
-		return &UnhealthyError{c.name, reply.Status}
+		return 0, &UnhealthyError{c.name, refusal.Message}
+	case err != nil || reply.Status == "":
+		return 0, err
+	case reply.Status != "healthy":
+		return 0, &UnhealthyError{c.name, reply.Status}
+	case reply.Latest > 0:
+		return reply.Latest, nil
 	}
-	return err
+	// A ledger that was read before the reply may be from when the endpoint still lagged.
+	anchor, err := c.getLatestAnchor(ctx)
+	return anchor.Ledger, err
 }

@@ -115,13 +115,20 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 }
 
 func TestHealthIsTheEndpointsOwnStatement(t *testing.T) {
-	for body, isUnhealthy := range map[string]bool{
-		`{"result":{"status":"healthy"}}`:                           false,
-		`{"error":{"code":-32601,"message":"method not found"}}`:    false,
-		`{"error":{"code":-32603,"message":"latency is too high"}}`: true,
+	for body, expected := range map[string]struct {
+		ledger      chain.Sequence
+		isUnhealthy bool
+	}{
+		`{"result":{"status":"healthy","latestLedger":7}}`:                          {ledger: 7},
+		fmt.Sprintf(`{"result":{"status":"healthy","id":"%064x","sequence":9}}`, 1): {ledger: 9},
+		`{"result":{"latestLedger":7}}`:                                             {},
+		`{"result":{"status":"syncing","latestLedger":7}}`:                          {isUnhealthy: true},
+		`{"error":{"code":-32601,"message":"method not found"}}`:                    {},
+		`{"error":{"code":-32603,"message":"latency is too high"}}`:                 {isUnhealthy: true},
 	} {
 		client, _ := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
-		err := client.CheckHealth(t.Context())
-		requireEqual(t, body, []bool{isUnhealthy, isUnhealthy}, []bool{err != nil, errors.As(err, new(*UnhealthyError))})
+		ledger, err := client.CheckHealth(t.Context())
+		requireEqual(t, body, expected.ledger, ledger)
+		requireEqual(t, body, []bool{expected.isUnhealthy, expected.isUnhealthy}, []bool{err != nil, errors.As(err, new(*UnhealthyError))})
 	}
 }

@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
+)
+
+// fakeEndpoint is a Stellar RPC server for the ledgers of listReceipts.
+type fakeEndpoint struct {
+	latest      atomic.Uint32
+	serveHealth atomic.Pointer[http.HandlerFunc]
+}
+
+func (e *fakeEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var call struct{ Method string }
+	_ = json.NewDecoder(request.Body).Decode(&call)
+	if call.Method == "getHealth" {
+		(*e.serveHealth.Load())(writer, request)
+		return
+	}
+	latest := chain.Sequence(e.latest.Load())
+	fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":%d}}`, testIdentity.Passphrase, newBoundary(latest).HeaderHash, latest)
+}
+
+func newHealthHandler(statusCode int, body string) *http.HandlerFunc {
+	return new(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(statusCode)
+		fmt.Fprint(writer, body)
+	}))
+}
+
+func TestColdStartTakesTheTipOnlyFromAHealthyEndpoint(t *testing.T) {
+	for name, serveHealth := range map[string]*http.HandlerFunc{
+		"no getHealth":           newHealthHandler(http.StatusOK, `{"error":{"code":-32601,"message":"method not found"}}`),
+		"HTTP error":             newHealthHandler(http.StatusServiceUnavailable, "lagging"),
+		"no status":              newHealthHandler(http.StatusOK, `{"result":{}}`),
+		"unhealthy":              newHealthHandler(http.StatusOK, `{"error":{"code":-32603,"message":"latency is too high"}}`),
+		"healthy at a later one": newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 3)
+			upload(listReceipts(0, 1), stores...)
+			testutil.WaitUntil(t, "the last store has the watermark", func() bool { return stores[2].getRecord().Watermark.Ledger == 127 })
+			stopStores(stores[2])
+			stores[0].wipeDisk()
+			stores[1].wipeDisk()
+
+			endpoint := new(fakeEndpoint)
+			endpoint.latest.Store(63)
+			endpoint.serveHealth.Store(serveHealth)
+			server := httptest.NewServer(endpoint)
+			t.Cleanup(server.Close)
+			n.options.NetworkURLs, n.options.TrustedHashes = []string{server.URL}, n.options.TrustedHashes[:1]
+			n.wipeCatalog()
+			upload(listReceipts(0, 0), stores[:2]...)
+			startStores(stores[:2]...)
+			n.requireUnavailable(lateDuration, "2 of 3 have connected")
+
+			endpoint.latest.Store(127)
+			endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`))
+			upload(listReceipts(1, 1), stores[:2]...)
+			n.requireWatermark(127)
+		})
+	}
+}
