@@ -39,7 +39,7 @@ type BucketInfo struct {
 	Hash       chain.Hash
 	Checkpoint chain.Sequence
 	Storage    BucketStorage
-	SizeBytes  int64 // uncompressed; 0 for StorageInline
+	SizeBytes  int64 // uncompressed; 0 for StorageInline and StorageMerge
 	Level      int   // of StorageMerge
 }
 
@@ -106,11 +106,10 @@ func hasNoShadows(bucket chain.Bucket) bool {
 
 func (r *fileRow) getBucketInfo() BucketInfo {
 	info := BucketInfo{Hash: r.hash, Checkpoint: r.checkpoint, Storage: BucketStorage(r.kind - kindBucket)}
-	if r.kind != kindBucket {
-		info.SizeBytes = r.sizeBytes
-	}
-	if r.kind == kindMergedBucket {
+	if r.kind == kindMergedBucket { // Nothing can check the size in its row.
 		info.Level = int(r.offset)
+	} else if r.kind != kindBucket {
+		info.SizeBytes = r.sizeBytes
 	}
 	return info
 }

@@ -34,7 +34,7 @@ func (r *Reader) checkFileRow(row *fileRow) error {
 		return newCorruptionError("%s is derived from ledgers outside the segment", row.getFile().Path())
 	case row.kind <= kindBucket:
 		return r.checkExtent(row.extent)
-	case row.sizeBytes < 0 || row.sizeBytes > archive.MaxBucketBytes || !own.Contains(row.checkpoint) ||
+	case row.kind != kindMergedBucket && (row.sizeBytes < 0 || row.sizeBytes > archive.MaxBucketBytes) || !own.Contains(row.checkpoint) ||
 		(row.kind == kindMergedBucket && (row.offset < minMergedLevel || row.offset > maxMergedLevel)):
 		return newCorruptionError("%s has invalid size %d, checkpoint %d or level %d", row.getFile().Path(), row.sizeBytes, row.checkpoint, row.offset)
 	}

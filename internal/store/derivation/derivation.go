@@ -33,6 +33,8 @@ const (
 	maxMemoryBucketBytes = 32 << 20
 	// inputFactor estimates the memory of a derivation from meta, as a multiple of its output.
 	inputFactor = 3
+	// levelZeroBytes estimates a bucket of level 0. Each level is four times as large as the one above.
+	levelZeroBytes = 32 << 10
 	// maxLevelFromMeta is the deepest level whose inputs are derived themselves.
 	maxLevelFromMeta = 5
 	// streamingBytes estimates the buffers of a merge of stored buckets and of its compression.
@@ -115,23 +117,42 @@ func (e Encoding) writeFile(output io.Writer, content io.Reader, sizeBytes int64
 	return errors.Join(segment.CopyBlocks(compressor, content), compressor.Close())
 }
 
-// IsSlowToCompress reports whether bucket is derived, and one core needs over half a second for its
-// EncodingArchive. A client gets its first byte sooner if the EncodingFast is converted while it is sent.
-func IsSlowToCompress(bucket segment.BucketInfo) bool {
-	return bucket.IsDerived() && bucket.SizeBytes > 2*maxMemoryBucketBytes && bucket.SizeBytes <= archive.MaxSerialBucketBytes
-}
-
 // File is the file of a proven bucket.
 type File struct {
 	*io.SectionReader
-	MemoryBytes int64
+	MemoryBytes  int64
+	ContentBytes int64 // uncompressed
+}
+
+// OpenSequential is Open with EncodingArchive, unless one core needs over half a second for that. It then
+// returns the EncodingFast, since a client gets its first byte sooner if that is converted while it is sent.
+func (d *Deriver) OpenSequential(ctx context.Context, bucket segment.BucketInfo) (File, Encoding, error) {
+	file, err := d.openInMemory(ctx, bucket, EncodingArchive)
+	if !errors.Is(err, errTooLarge) {
+		return file, EncodingArchive, err
+	}
+	if file, err = d.openSpool(ctx, bucket, EncodingFast); err != nil || file.ContentBytes > 2*maxMemoryBucketBytes && file.ContentBytes <= archive.MaxSerialBucketBytes {
+		return file, EncodingFast, err
+	}
+	file, err = d.openSpool(ctx, bucket, EncodingArchive)
+	return file, EncodingArchive, err
 }
 
 // Open derives a bucket. The file is readable until ctx ends, which it must.
 func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {
-	if bucket.SizeBytes > d.maxMemoryBucketBytes && bucket.Storage == segment.StorageMerge {
-		content, err := d.openSpool(ctx, bucket, encoding)
-		return File{SectionReader: content}, err
+	file, err := d.openInMemory(ctx, bucket, encoding)
+	if errors.Is(err, errTooLarge) {
+		return d.openSpool(ctx, bucket, encoding)
+	}
+	return file, err
+}
+
+// errTooLarge ends a merge in memory. No segment states the size of a merge, so only its output shows it.
+var errTooLarge = errors.New("the bucket is too large for memory")
+
+func (d *Deriver) openInMemory(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {
+	if d.spools.contains(bucket.Hash) {
+		return File{}, errTooLarge
 	}
 	release, err := d.reserveMemory(ctx, bucket)
 	if err != nil {
@@ -142,15 +163,15 @@ func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding 
 	if err != nil {
 		return File{}, err
 	}
-	file := bytes.NewBuffer(make([]byte, 0, len(content)/2))
-	err = encoding.writeFile(file, bytes.NewReader(content), bucket.SizeBytes)
-	return File{SectionReader: io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len())), MemoryBytes: int64(file.Cap())}, err
+	file, contentBytes := bytes.NewBuffer(make([]byte, 0, len(content)/2)), int64(len(content))
+	err = encoding.writeFile(file, bytes.NewReader(content), contentBytes)
+	return File{SectionReader: io.NewSectionReader(bytes.NewReader(file.Bytes()), 0, int64(file.Len())), MemoryBytes: int64(file.Cap()), ContentBytes: contentBytes}, err
 }
 
 func (d *Deriver) reserveMemory(ctx context.Context, bucket segment.BucketInfo) (release func(), _ error) {
-	sizeBytes := inputFactor * bucket.SizeBytes
+	sizeBytes := inputFactor * max(bucket.SizeBytes, levelZeroBytes<<(2*bucket.Level))
 	if bucket.Level > maxLevelFromMeta {
-		sizeBytes = min(sizeBytes, streamingBytes)
+		sizeBytes = streamingBytes
 	}
 	sizeBytes = min(sizeBytes, d.options.MemoryBytes)
 	return func() { d.memory.Release(sizeBytes) }, d.memory.Acquire(ctx, sizeBytes)
@@ -182,7 +203,11 @@ func (j *job) loadContent(bucket segment.BucketInfo) ([]byte, error) {
 			return content, nil
 		}
 		content := bytes.NewBuffer(make([]byte, 0, min(bucket.SizeBytes, maxMemoryBucketBytes)))
-		if err := j.writeContent(content, bucket); err != nil {
+		var output io.Writer = content
+		if bucket.Storage == segment.StorageMerge {
+			output = &limitedWriter{output: content, remainingBytes: j.maxMemoryBucketBytes}
+		}
+		if err := j.writeContent(output, bucket); err != nil {
 			return nil, err
 		}
 		j.cache.add(bucket.Hash, content.Bytes())
@@ -194,7 +219,7 @@ func (j *job) loadContent(bucket segment.BucketInfo) ([]byte, error) {
 	return content.([]byte), nil
 }
 
-// limitedWriter refuses more than the expected size of a bucket.
+// limitedWriter fails with errTooLarge after remainingBytes.
 type limitedWriter struct {
 	output         io.Writer
 	remainingBytes int64
@@ -202,7 +227,7 @@ type limitedWriter struct {
 
 func (w *limitedWriter) Write(content []byte) (int, error) {
 	if w.remainingBytes -= int64(len(content)); w.remainingBytes < 0 {
-		return 0, fmt.Errorf("%w: the content exceeds its stated size", archive.ErrHashMismatch)
+		return 0, errTooLarge
 	}
 	return w.output.Write(content)
 }
@@ -210,7 +235,7 @@ func (w *limitedWriter) Write(content []byte) (int, error) {
 // writeContent writes a derived bucket. The content is proven only if it returns nil.
 func (j *job) writeContent(output io.Writer, bucket segment.BucketInfo) error {
 	hasher := sha256.New()
-	output = &limitedWriter{output: io.MultiWriter(hasher, output), remainingBytes: bucket.SizeBytes}
+	output = io.MultiWriter(hasher, output)
 	var err error
 	if bucket.Storage == segment.StorageLedgers {
 		err = j.copyFromSegment(output, bucket)
@@ -292,10 +317,13 @@ func (j *job) openInput(hash chain.Hash, checkpoint chain.Sequence, outputLevel 
 		}
 		bucket = *merge // from a replica of a later format version
 	}
-	if bucket.Storage == segment.StorageMerge && (bucket.Level == outputLevel || bucket.SizeBytes > j.maxMemoryBucketBytes) {
+	if bucket.Storage == segment.StorageMerge && (bucket.Level == outputLevel || bucket.Level >= maxLevelFromMeta) {
 		return j.openMergeInputs(bucket)
 	}
 	content, err := j.loadContent(bucket)
+	if errors.Is(err, errTooLarge) {
+		return j.openMergeInputs(bucket)
+	}
 	return []input{{content: content}}, err
 }
 

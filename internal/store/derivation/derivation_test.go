@@ -115,7 +115,7 @@ func TestEveryDerivedBucketEqualsTheArchiveFile(t *testing.T) {
 			t.Errorf("the snap of level %d at checkpoint %d is not stored", bucket.Level, bucket.Checkpoint)
 		}
 		derivers := []*Deriver{inMemory}
-		if bucket.SizeBytes > streaming.maxMemoryBucketBytes {
+		if bucket.Storage == segment.StorageMerge {
 			derivers = append(derivers, streaming, streaming)
 		}
 		for _, d := range derivers {

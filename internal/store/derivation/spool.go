@@ -32,7 +32,7 @@ type spool struct {
 	done chan struct{} // closed once the next three fields are set
 	file vfs.File
 
-	content *io.SectionReader
+	content File
 	err     error
 
 	referenceCount int // guarded by spoolTable.mutex
@@ -47,40 +47,84 @@ type spoolTable struct {
 }
 
 // openSpool returns the file of bucket, which concurrent requests share.
-func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (*io.SectionReader, error) {
+func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {
 	key := spoolKey{bucket.Hash, encoding}
 	current := d.acquireSpool(key, nil)
 	if current == nil {
-		releaseMemory, err := d.reserveMemory(ctx, bucket)
+		write, release, err := d.prepareSpool(ctx, bucket, encoding)
 		if err != nil {
-			return nil, err
+			return File{}, err
 		}
 		var isStarted bool
 		current = d.acquireSpool(key, func(created *spool, path string) {
 			isStarted = true
 			d.background.Go(func() {
-				created.err = d.writeSpool(created, path, bucket)
-				releaseMemory()
+				created.err = d.writeSpool(created, path, bucket, write)
+				release()
 				d.spools.finish(created)
 			})
 		})
 		if !isStarted {
-			releaseMemory()
+			release()
 		}
 		if current == nil {
-			return nil, d.ctx.Err()
+			return File{}, d.ctx.Err()
 		}
 	}
 	context.AfterFunc(ctx, func() { d.spools.release(current) })
 	select {
 	case <-current.done:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return File{}, ctx.Err()
 	}
 	if current.err != nil {
-		return nil, current.err
+		return File{}, current.err
 	}
-	return io.NewSectionReader(current.content, 0, current.content.Size()), nil
+	return File{SectionReader: io.NewSectionReader(current.content, 0, current.content.Size()), ContentBytes: current.content.ContentBytes}, nil
+}
+
+// fileWriter writes the file of a bucket, and returns its uncompressed size.
+type fileWriter func(file io.Writer) (contentBytes int64, err error)
+
+// prepareSpool reserves what write needs, until release. The archive's gzip
+// file depends on the size of the bucket, so it is converted from the spool of EncodingFast.
+func (d *Deriver) prepareSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (write fileWriter, release func(), err error) {
+	if encoding == EncodingFast {
+		release, err = d.reserveMemory(ctx, bucket)
+		return func(file io.Writer) (int64, error) {
+			var merger sync.WaitGroup
+			var counter countingWriter
+			content := startWriter(&merger, func(pipe io.Writer) error {
+				counter.output = pipe
+				return d.newJob().writeContent(&counter, bucket)
+			})
+			err := encoding.writeFile(file, content, 0)
+			content.Close()
+			merger.Wait()
+			return counter.sizeBytes, err
+		}, release, err
+	}
+	sourceContext, releaseSource := context.WithCancel(d.ctx) // The conversion outlives ctx.
+	stop := context.AfterFunc(ctx, releaseSource)
+	source, err := d.openSpool(sourceContext, bucket, EncodingFast)
+	var releaseMemory func()
+	if stop(); err == nil {
+		releaseMemory, err = d.reserveMemory(ctx, bucket)
+	}
+	if err != nil {
+		releaseSource()
+		return nil, nil, err
+	}
+	return func(file io.Writer) (int64, error) {
+		return source.ContentBytes, segment.DecodeFile(source, func(content io.Reader) error { return encoding.writeFile(file, content, source.ContentBytes) })
+	}, func() { releaseMemory(); releaseSource() }, nil
+}
+
+// contains reports whether the bucket with hash has a spool in either encoding.
+func (t *spoolTable) contains(hash chain.Hash) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.files[spoolKey{hash, EncodingFast}] != nil || t.files[spoolKey{hash, EncodingArchive}] != nil
 }
 
 // acquireSpool returns a new reference to the spool of key. If there is none, it
@@ -117,24 +161,21 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (d *Deriver) writeSpool(target *spool, path string, bucket segment.BucketInfo) (err error) {
+func (d *Deriver) writeSpool(target *spool, path string, bucket segment.BucketInfo, write fileWriter) (err error) {
 	if target.file, err = d.options.FS.Create(path); err != nil {
 		return err
 	}
 	if err := d.options.FS.Remove(path); err != nil { // No crash leaves the content behind.
 		return err
 	}
-	var merger sync.WaitGroup
-	defer merger.Wait()
-	content := startWriter(&merger, func(pipe io.Writer) error { return d.newJob().writeContent(pipe, bucket) })
-	defer content.Close()
 	// WriteAt starts no writeback, so a file that is soon closed need not reach the disk.
 	output := &countingWriter{output: io.NewOffsetWriter(target.file, 0)}
-	err = segment.WriteObject(output, bucket.GetObjectID(), func(file io.Writer) error {
-		return target.key.encoding.writeFile(file, content, bucket.SizeBytes)
+	err = segment.WriteObject(output, bucket.GetObjectID(), func(file io.Writer) (err error) {
+		target.content.ContentBytes, err = write(file)
+		return err
 	})
 	if err == nil {
-		target.content, err = segment.OpenObject(bucket.GetObjectID(), target.file, output.sizeBytes)
+		target.content.SectionReader, err = segment.OpenObject(bucket.GetObjectID(), target.file, output.sizeBytes)
 	}
 	return err
 }

@@ -82,9 +82,12 @@ func (r *Reader) findBucket(ctx context.Context, hash chain.Hash, within chain.R
 	return location.BucketInfo, err
 }
 
-// deriveBucket fails only with ErrUnavailable: the bucket exists, whichever input is missing.
 func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, encoding derivation.Encoding) (*File, error) {
-	file, err := r.deriver.Open(ctx, bucket, encoding)
+	return newDerivedFile(r.deriver.Open(ctx, bucket, encoding))
+}
+
+// newDerivedFile fails only with ErrUnavailable: the bucket exists, whichever input is missing.
+func newDerivedFile(file derivation.File, err error) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 	}
@@ -92,9 +95,9 @@ func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, en
 }
 
 func (r *Reader) streamBucket(ctx context.Context, bucket segment.BucketInfo) (*File, error) {
-	proven, err := r.deriveBucket(ctx, bucket, derivation.EncodingFast)
-	if err != nil {
-		return nil, err
+	proven, encoding, err := r.deriver.OpenSequential(ctx, bucket)
+	if err != nil || encoding == derivation.EncodingArchive {
+		return newDerivedFile(proven, err)
 	}
 	return &File{MemoryBytes: proven.MemoryBytes, WriteStream: func(output io.Writer) error { return segment.ConvertFile(output, proven) }}, nil
 }

@@ -165,7 +165,7 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 	switch {
 	case err != nil:
 		return nil, err
-	case access == AccessSequential && derivation.IsSlowToCompress(bucket):
+	case access == AccessSequential && bucket.IsDerived():
 		return r.streamBucket(ctx, bucket)
 	case bucket.IsDerived():
 		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive)
