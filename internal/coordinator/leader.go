@@ -81,7 +81,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.startTime = time.Now()
 	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
-	l.workers = newWorkerSet(l.hub, l.prefix.anchors, s.options.Workers)
+	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers)
 	l.writer = &catalogWriter{term: term, wake: wait.NewSignal(), saved: stored, savedReceiptCount: len(l.prefix.stitcher.GetReceipts())}
 	return l, nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -25,6 +25,7 @@ const (
 // workerSet is the workers' sessions and the scheduler of their leases.
 type workerSet struct {
 	*hub
+	prefix        *prefix
 	scheduler     *scheduler.Scheduler
 	sessions      map[string]*workerSession
 	expectedCount int // 0 if unknown
@@ -45,10 +46,10 @@ type workerSession struct {
 	waits      protocol.WorkerWaits // as last reported
 }
 
-func newWorkerSet(h *hub, anchors *trust.Anchors, expectedCount int) *workerSet {
-	return &workerSet{hub: h, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
+func newWorkerSet(h *hub, stitched *prefix, expectedCount int) *workerSet {
+	return &workerSet{hub: h, prefix: stitched, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
 		SegmentSize: h.identity.SegmentSize, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
-		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: anchors,
+		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: stitched.anchors,
 	})}
 }
 
@@ -111,9 +112,13 @@ func (w *workerSession) logResult(now time.Time, result *protocol.LeaseResult) {
 		// Each failed attempt renews it, and the worker lists an error that persists.
 		s.problems.add(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message}, isAlwaysResolved)
 	case result.Outcome == protocol.OutcomeBadSnapshot && result.File != nil && result.Range.First <= s.verifiedCheckpoint:
+		if result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last) {
+			return // replay cannot pass a header file, so it is listed as a block for as long as it matters
+		}
+		start := result.Range.First
 		s.problems.add(now, protocol.Problem{
 			Party: protocol.PartyMirror, Source: w.name, Message: "a start snapshot is unusable, so an earlier chunk replays through it: " + result.Message,
-		}, nil)
+		}, func() bool { return s.prefix.getStitchedLedger() >= start })
 	}
 }
 

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
+	for _, file := range []protocol.FileFailure{
+		{Path: archive.GetCheckpointPath(archive.CategoryLedger, 127), Range: chain.Range{First: 64, Last: 127}}, {Path: archive.GetBucketPath(chain.Hash{1})},
+	} {
+		workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0), time.Now()
+		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
+		(&workerSession{workers: workers}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
+		now = now.Add(minProblemDuration)
+		if present, _ := workers.problems.list(now); len(present) != 1 && file.Range.Last == 0 {
+			t.Errorf("%s: expected an error before the ledgers are stitched, actual %+v", file.Path, present)
+		}
+		workers.prefix.floor.Ledger = 191
+		if present, _ := workers.problems.list(now); len(present) > 0 {
+			t.Errorf("%s: expected no error, actual %+v", file.Path, present)
+		}
+	}
+}
