@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stellar/go-stellar-sdk/keypair"
+
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil/browser"
@@ -19,7 +21,7 @@ import (
 // markup would add an element, run a script and make a request if it were parsed.
 const markup = `</td><img id="injected" src="/injected" onerror="document.title='injected'"><script>document.title='injected'</script>`
 
-var accountID = "G" + strings.Repeat("A", 55)
+var accountID, otherAccountID = keypair.Root("first").Address(), keypair.Root("second").Address()
 
 // fakeNode serves the page under a path prefix, as a proxy would.
 type fakeNode struct {
@@ -62,6 +64,7 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 		"memo": "memo" + markup, "memo_type": "text", "result_code": "tx_failed", "operations": []map[string]any{
 			{"type": "manage_data", "result_code": "op_success", "name": "name" + markup},
 			{"type": "payment", "result_code": "op_underfunded", "amount": "12.5000000", "asset_type": "credit_alphanum4", "asset_code": "USD", "to": accountID},
+			{"type": "account_merge", "result_code": "op_success", "account": accountID, "into": otherAccountID},
 		},
 	}
 	handleJSON("accounts/{id}", func() any {
@@ -261,6 +264,39 @@ func TestLookupsHaveLinksAndFitANarrowWindow(t *testing.T) {
 	}
 	browser.Evaluate[bool](page, "!history.back()")
 	page.WaitForText("#lookup", "Balances after ledger")
+}
+
+func TestMergeNamesItsRecipientAndAFailedTransactionAppliesNothing(t *testing.T) {
+	t.Parallel()
+	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url+"#q="+accountID)
+	page.WaitForText("#lookup", "to "+otherAccountID[:6])
+	page.Click("#lookup td[data-label=Transaction] a")
+	page.WaitForText("#lookup", "Not applied, because the transaction failed", "Failed: underfunded (op_underfunded)")
+	if text := browser.Evaluate[string](page, "document.body.innerText"); strings.Contains(text, "op_success") {
+		t.Errorf("expected no op_success in a failed transaction, actual:\n%s", text)
+	}
+}
+
+func TestSelectionHoldsOnlyItsOwnTextAndMarksIt(t *testing.T) {
+	t.Parallel()
+	node := startFakeNode(t, newLargeStatus())
+	page := browser.Open(t, node.url)
+	page.WaitForText("#figures", "42.0%")
+	const figure = `document.querySelectorAll("#figures strong")[1]`
+	browser.Evaluate[bool](page, "!getSelection().selectAllChildren("+figure+")")
+	synced := newLargeStatus()
+	synced.State, synced.Watermark = protocol.StateSynced, synced.Target
+	node.status.Store(synced)
+	page.WaitForText("#figures strong", "47,999,999")
+	page.SaveScreenshot("selection")
+	if actual := browser.Evaluate[string](page, "getSelection() + getComputedStyle("+figure+`, "::after").content`); actual != `42.0%"now 100.0%"` {
+		t.Errorf("expected the selected 42.0%% beside the present 100.0%%, actual %s", actual)
+	}
+	browser.Evaluate[bool](page, "!getSelection().removeAllRanges()")
+	page.WaitForText("#figures", "100.0%")
+	if count := page.CountElements("[data-present]"); count != 0 {
+		t.Errorf("expected no mark without a selection, actual %d", count)
+	}
 }
 
 func TestPolicyAllowsOnlyThePageItself(t *testing.T) {

@@ -29,26 +29,39 @@ function createElement(tagName, className, ...children) {
 }
 
 /**
- * Replaces the children of an element unless they are equal.
+ * Makes the children of an element equal to those given. It keeps the nodes that it can, and with them the focus and the selection.
  * @param {string} id
  * @param {Content[]} children
  */
 function setContent(id, ...children) {
-  const element = getElement(id);
-  const nodes = [...createElement("div", "", ...children).childNodes];
-  if (nodes.length !== element.childNodes.length || nodes.some((node, index) => !node.isEqualNode(element.childNodes[index]))) {
-    element.replaceChildren(...nodes);
-  }
+  updateChildren(getElement(id), createElement("div", "", ...children));
 }
 
 /**
- * Is setContent for a section that each poll renders. It waits while the user has selected text that starts in it.
- * @param {string} id
- * @param {Content[]} children
+ * Selected text stays so that it can be copied. If it is out of date, its element is marked and shows the present text beside it.
+ * @param {Element} element
+ * @param {Element} template gives up the nodes that element lacks
  */
-function refreshContent(id, ...children) {
+function updateChildren(element, template) {
   const selection = getSelection();
-  if (!selection || selection.isCollapsed || !getElement(id).contains(selection.anchorNode)) setContent(id, ...children);
+  const [presentText, nodes] = [template.textContent ?? "", [...template.childNodes]];
+  element.removeAttribute("data-present");
+  for (const [index, node] of nodes.entries()) {
+    const previous = element.childNodes[index];
+    if (!previous) element.append(node);
+    else if (previous.nodeName !== node.nodeName) previous.replaceWith(node);
+    else if (previous instanceof Element && node instanceof Element) {
+      for (const name of previous.getAttributeNames().filter((name) => !node.hasAttribute(name))) previous.removeAttribute(name);
+      for (const { name, value } of node.attributes) {
+        if (name === "style") /** @type {HTMLElement} */ (previous).style.cssText = value; // the security policy forbids the attribute
+        else if (previous.getAttribute(name) !== value) previous.setAttribute(name, value);
+      }
+      updateChildren(previous, node);
+    } else if (previous.nodeValue === node.nodeValue) continue;
+    else if (element instanceof HTMLElement && selection && !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(previous)) element.dataset.present = presentText;
+    else previous.nodeValue = node.nodeValue;
+  }
+  while (element.childNodes.length > nodes.length) element.lastChild?.remove();
 }
 
 /**

@@ -47,7 +47,7 @@ function drawMap(node) {
   }
   for (const range of node.ranges.filter(({ state }) => state === "blocked")) addRange(range, "blocked", 5);
   for (const range of node.unavailable_ranges) addRange(range, "unavailable", 5);
-  refreshContent("map", ...shapes);
+  setContent("map", ...shapes);
 }
 
 /**
@@ -92,5 +92,5 @@ function drawChart(id, samples, series) {
     const points = samples.map((sample, index) => `${getX(times[index]).toFixed(1)},${getY(getValue(sample)).toFixed(1)}`);
     shapes.push(createShape("polyline", { class: className, points: points.join(" ") }));
   }
-  refreshContent(id, ...shapes);
+  setContent(id, ...shapes);
 }

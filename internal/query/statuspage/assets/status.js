@@ -11,7 +11,7 @@ const nameCollator = new Intl.Collator("en", { numeric: true });
  * @param {Record<string, number>} counts by class name
  */
 function renderLegend(id, counts) {
-  refreshContent(id, ...Object.entries(counts).map(([name, count]) => createElement("span", name, `${name} ${formatCount(count)}`)));
+  setContent(id, ...Object.entries(counts).map(([name, count]) => createElement("span", name, `${name} ${formatCount(count)}`)));
 }
 
 /** @param {NodeStatus} node */
@@ -37,7 +37,7 @@ function renderFigures(node) {
     ["Leases lost", formatCount(progress.leases_lost),
       `${lastLost ? `last: ${lastLost.worker} at ${formatClockTime(lastLost.time)}; ` : ""}segments redone: ${formatCount(progress.segments_redone)}`],
   ];
-  refreshContent("figures", ...figures.map(([name, value, detail]) =>
+  setContent("figures", ...figures.map(([name, value, detail]) =>
     createElement("div", "card", createElement("p", "muted", name), createElement("strong", "", value), createElement("p", "muted", detail))));
 }
 
@@ -66,11 +66,11 @@ function renderAlerts({ halt, unavailable_ranges: unavailable, errors }) {
   // An error without a process concerns the whole node, such as mirrors or a network that do not answer.
   const alerts = errors.filter(({ party, source, range, message }) => ["mirror", "trust_source"].includes(party) && !source && !range && message !== halt?.message);
   getElement("alerts").hidden = alerts.length === 0;
-  refreshContent("alerts", ...alerts.map(({ time, message }) => createElement("p", "", createElement("strong", "", `Since ${formatClockTime(time)}: `), message)));
+  setContent("alerts", ...alerts.map(({ time, message }) => createElement("p", "", createElement("strong", "", `Since ${formatClockTime(time)}: `), message)));
   getElement("halt").hidden = !halt;
   if (halt) {
     const { file } = halt;
-    refreshContent("halt", createElement("h2", "", `The watermark cannot pass ledger ${formatCount(halt.boundary)}`),
+    setContent("halt", createElement("h2", "", `The watermark cannot pass ledger ${formatCount(halt.boundary)}`),
       ...(file ? [
         createElement("p", "", "No mirror has a good copy of ", createCode(file.path), file.range.first > 0 ? ` (ledgers ${formatRange(file.range)}).` : "."),
         createElement("div", "scroll", createTable(["Mirror", "Answer", "Reason"], (file.mirrors ?? []).map(({ url, kind, reason }) => [url, kind, reason]))),
@@ -79,7 +79,7 @@ function renderAlerts({ halt, unavailable_ranges: unavailable, errors }) {
   }
   getElement("repair").hidden = unavailable.length === 0;
   const listed = unavailable.slice(0, 5).map(formatRange).join("; ") + (unavailable.length > 5 ? ` and ${formatCount(unavailable.length - 5)} more ranges` : "");
-  refreshContent("repair", createElement("h2", "", "Stitched ledgers are unavailable"), createElement("p", "",
+  setContent("repair", createElement("h2", "", "Stitched ledgers are unavailable"), createElement("p", "",
     `No connected store holds ledgers ${listed}. Restart the disconnected stores, or keep workers running so that these ranges are replayed.`));
 }
 
@@ -97,7 +97,7 @@ function formatMirrorCaps({ max_mbit_s: megabits, max_concurrency: concurrency }
 /** @param {NodeStatus} node */
 function renderMirrors({ mirrors }) {
   const highestRate = Math.max(1, ...mirrors.map((mirror) => mirror.bytes_per_second));
-  refreshContent("mirrors", createTable(["URL", "Condition", "Cap", ">Speed", "", ">Fetched", ">Requests", ">Transient errors", ">Rejected files"], mirrors.map((mirror) => [
+  setContent("mirrors", createTable(["URL", "Condition", "Cap", ">Speed", "", ">Fetched", ">Requests", ">Transient errors", ">Rejected files"], mirrors.map((mirror) => [
     createElement("div", "", mirror.url, ...(mirror.failing_since && mirror.last_error ? [createElement("p", "muted", mirror.last_error)] : [])),
     createMirrorCondition(mirror), formatMirrorCaps(mirror),
     `${formatBytes(mirror.bytes_per_second)}/s`, createMeter("committed", mirror.bytes_per_second / highestRate), formatBytes(mirror.bytes_fetched),
@@ -106,7 +106,7 @@ function renderMirrors({ mirrors }) {
   ])));
   const rejected = mirrors.flatMap((mirror) => (mirror.rejected_files ?? []).toReversed().map((file) => [mirror.url, createCode(file.path), file.reason]));
   getElement("rejected-details").hidden = rejected.length === 0;
-  refreshContent("rejected", createTable(["Mirror", "File", "Reason"], rejected));
+  setContent("rejected", createTable(["Mirror", "File", "Reason"], rejected));
 }
 
 /** @param {Lease} lease */
@@ -119,7 +119,7 @@ function renderWorkers({ workers, lost_leases: lost }) {
   workers.sort((a, b) => nameCollator.compare(a.name, b.name));
   const counts = { running: 0, loading: 0, following: 0, idle: 0 };
   getElement("worker-grid").classList.toggle("dense", workers.length > maxNamedWorkers);
-  refreshContent("worker-grid", ...workers.map(({ name, leases }) => {
+  setContent("worker-grid", ...workers.map(({ name, leases }) => {
     const chunk = leases.find((lease) => lease.kind !== "follow");
     const activity = chunk ? (chunk.loading ? "loading" : "running") : leases.length > 0 ? "following" : "idle";
     counts[activity]++;
@@ -130,18 +130,18 @@ function renderWorkers({ workers, lost_leases: lost }) {
   }));
   renderLegend("worker-legend", counts);
   getElement("lost-details").hidden = !lost?.length;
-  refreshContent("lost", createTable(["Time", "Worker", "Lease", "Ledgers"], (lost ?? []).toReversed().map(({ time, worker, kind, range }) =>
+  setContent("lost", createTable(["Time", "Worker", "Lease", "Ledgers"], (lost ?? []).toReversed().map(({ time, worker, kind, range }) =>
     [new Date(time).toLocaleString("en-GB"), worker, kind, formatRange(range)])));
-  refreshContent("leases", createTable(["Worker", "Lease", "Ledgers", ">Last ledger"], workers.flatMap(({ name, leases }) =>
+  setContent("leases", createTable(["Worker", "Lease", "Ledgers", ">Last ledger"], workers.flatMap(({ name, leases }) =>
     (leases.length === 0 ? [[name, "idle", "", ""]] : leases.map((lease) => [name, ...describeLease(lease)])))));
 }
 
 /** @param {NodeStatus} node */
 function renderStores({ stores, replicas, progress }) {
   const count = progress.segments_under_replicated;
-  refreshContent("replicas", `${replicas} ${replicas === 1 ? "replica" : "replicas"} of each segment`,
+  setContent("replicas", `${replicas} ${replicas === 1 ? "replica" : "replicas"} of each segment`,
     createElement("span", count > 0 ? "colored warning" : "colored ok", count > 0 ? `${formatCount(count)} under-replicated` : "all replicated"));
-  refreshContent("stores", createTable(["Name", "Condition", ">Segments", ">Stored", ">Free"], stores.map((store) => {
+  setContent("stores", createTable(["Name", "Condition", ">Segments", ">Stored", ">Free"], stores.map((store) => {
     const [className, condition] = !store.connected ? ["failure", "disconnected"] : store.waiting ? ["warning", "waiting to join"] : store.draining ? ["draining", "draining"]
       : store.disk_blocked ? ["failure", "disk blocked"] : store.disk_full ? ["failure", "disk full"] : ["ok", "ok"];
     return [store.name, createElement("span", `colored ${className}`, condition), formatCount(store.segments), formatBytes(store.stored_bytes), formatBytes(store.free_bytes)];
@@ -179,7 +179,7 @@ function renderState(state) {
  */
 function renderNode(node, samples) {
   renderState(node.state === "synced" && node.lag_ledgers === null ? "unconfirmed" : node.state);
-  refreshContent("identity", `${node.identity.network_passphrase} · engine ${node.identity.engine} · leader ${node.leader}, epoch ${node.epoch}`);
+  setContent("identity", `${node.identity.network_passphrase} · engine ${node.identity.engine} · leader ${node.leader}, epoch ${node.epoch}`);
   renderAlerts(node);
   renderFigures(node);
   renderHistory(node, samples);
@@ -188,12 +188,12 @@ function renderNode(node, samples) {
   renderStores(node);
   const problems = node.errors.filter((problem) => problem.message !== node.halt?.message);
   getElement("errors-card").hidden = problems.length === 0;
-  refreshContent("errors", createTable(["Time", "Party", "Process", "Message"], problems.map((problem) => [
+  setContent("errors", createTable(["Time", "Party", "Process", "Message"], problems.map((problem) => [
     formatClockTime(problem.time), problem.party, problem.source ?? "", problem.message + (problem.range ? ` (ledgers ${formatRange(problem.range)})` : ""),
   ])));
-  refreshContent("hashes", createFieldList([
+  setContent("hashes", createFieldList([
     ["Header hash", createCode(node.header_hash)], ["State hash", createCode(node.state_hash)], ["Content digest", createCode(node.content_digest)],
   ]));
-  refreshContent("provenance", createTable(["Ledgers", "Closed by", "Cloned from"], (node.provenance ?? []).map(({ range, method, cloned_from: origin }) =>
+  setContent("provenance", createTable(["Ledgers", "Closed by", "Cloned from"], (node.provenance ?? []).map(({ range, method, cloned_from: origin }) =>
     [formatRange(range), formatLabel(method), origin ?? ""])));
 }

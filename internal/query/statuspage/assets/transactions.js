@@ -72,12 +72,22 @@ function createResult({ successful, result_code: code, inner_result_code: innerC
   return createElement("span", "colored failure", `Failed: ${formatLabel(cause).toLowerCase()}${index < 0 ? "" : ` in operation ${index + 1}`} (${cause})`);
 }
 
+/**
+ * A failed transaction applies no operation, not even one whose own code is op_success.
+ * @param {string | undefined} code
+ * @param {boolean} isApplied
+ */
+function createOperationResult(code, isApplied) {
+  if (isApplied) return createElement("span", "colored ok", "Applied");
+  return createElement("span", "colored failure", code && code !== "op_success" ? `Failed: ${formatLabel(code).toLowerCase()} (${code})` : "Not applied, because the transaction failed");
+}
+
 /** @param {Operation} operation */
 function summarizeOperation(operation) {
   const amount = operation.amount ?? operation.starting_balance;
   const prefix = operation.type === "manage_buy_offer" ? "buying_asset" : "selling_asset_type" in operation ? "selling_asset" : "asset";
   const asset = typeof operation.asset === "string" ? operation.asset.split(":")[0].replace(/^native$/, "XLM") : getAssetCode(operation, prefix);
-  const recipient = operation.to ?? operation.account ?? operation.into;
+  const recipient = operation.to ?? operation.into ?? operation.account;
   return createElement("div", "", formatLabel(operation.type), amount ? ` ${amount} ${asset}` : "", ...(recipient ? [" to ", createLookupLink(String(recipient), true)] : []));
 }
 
@@ -109,8 +119,10 @@ function describeTransaction(transaction) {
       ["Fee", createElement("span", "", formatLumens(transaction.fee_charged), ...(feeAccount === source ? [] : [", paid by ", createLookupLink(feeAccount)]))],
       ["Memo", memo === null ? "none" : `${memo} (${transaction.memo_type})`],
     ]),
-    ...transaction.operations.flatMap(({ type, ...fields }, index) =>
-      [createElement("h3", "", `Operation ${index + 1}: ${formatLabel(type)}`), createFieldList(listFields(fields))]),
+    ...transaction.operations.flatMap(({ type, result_code: code, ...fields }, index) => [
+      createElement("h3", "", `Operation ${index + 1}: ${formatLabel(type)}`),
+      createFieldList([["Result", createOperationResult(code, transaction.successful)], ...listFields(fields)]),
+    ]),
     createXDRDetails(transaction),
   ];
 }
