@@ -121,17 +121,22 @@ With --memo, or a muxed M... address, it writes only the matching movements.`,
 
 func newBalancesCommand() *cobra.Command {
 	var flags reportFlags
-	var accountsPath string
+	var accountsPath, column string
 	command := &cobra.Command{
 		Use:   "balances [ACCOUNT...] --node URL",
 		Short: "Write the balances of any number of accounts at one ledger as CSV",
 		Long: `Balances writes one row for each asset of each account. An account that did not
-exist at that ledger has one row without an asset.`,
+exist at that ledger has one row without an asset. A repeated account is reported,
+and written once.`,
 		Example: "  ledgersync balances --accounts customers.csv --at 2024-12-31 --node http://127.0.0.1:8000",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			accounts, err := listAccounts(command, arguments, accountsPath)
+			accounts, err := listAccounts(command, arguments, accountsPath, column)
 			if err != nil {
 				return err
+			}
+			accounts, repeated := report.RemoveDuplicates(accounts)
+			for _, account := range repeated {
+				fmt.Fprintf(command.ErrOrStderr(), "Duplicate account %s is written once.\n", account)
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
 				absentCount, err := report.WriteBalances(command.Context(), client, accounts, parameters, output)
@@ -146,10 +151,12 @@ exist at that ledger has one row without an asset.`,
 	flags.addStateParameters(command)
 	command.Flags().StringVar(&accountsPath, "accounts", "", "`file` with one account on each line, or a CSV file with a column of accounts; - is standard input")
 	config.RefuseRepetition(command.Flags().Lookup("accounts"))
+	command.Flags().StringVar(&column, "column", "", "`title` or number, from 1, of the column of --accounts that has the accounts (default: the only such column)")
+	config.RefuseRepetition(command.Flags().Lookup("column"))
 	return command
 }
 
-func listAccounts(command *cobra.Command, arguments []string, path string) (listed []string, err error) {
+func listAccounts(command *cobra.Command, arguments []string, path, column string) (listed []string, err error) {
 	for index, account := range arguments {
 		if err := report.CheckAccount(account); err != nil {
 			return nil, newUsageError("argument %d: %w", index+1, err)
@@ -158,7 +165,9 @@ func listAccounts(command *cobra.Command, arguments []string, path string) (list
 	var content []byte
 	switch path {
 	case "":
-		if len(arguments) == 0 {
+		if column != "" {
+			return nil, newUsageError("--column selects a column of --accounts, which is not given")
+		} else if len(arguments) == 0 {
 			return nil, newUsageError("no account is given; name accounts as arguments, or give --accounts")
 		}
 		return arguments, nil
@@ -168,7 +177,7 @@ func listAccounts(command *cobra.Command, arguments []string, path string) (list
 		content, err = os.ReadFile(path)
 	}
 	if err == nil {
-		listed, err = report.ParseAccounts(content)
+		listed, err = report.ParseAccounts(content, column)
 	}
 	if err != nil {
 		return nil, newUsageError("--accounts %s: %w", path, err)

@@ -55,7 +55,17 @@ func TestAuditorCommands(t *testing.T) {
 		balances := run("balances", "--accounts", writeTestFile(t, "accounts.csv", "\ufeffaccount,name\r\n"+account+",A\r\n")).requireExit(t, exitSuccess, "1215,"+account+",XLM,")
 		lines := strings.Split(strings.TrimSpace(balances), "\r\n")
 		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").requireExit(t, exitSuccess, lines[len(lines)-1])
-		run("ledger", "--at", "1970-01-01").requireExit(t, exitSuccess, "1970-01-01,1,")
+		run("ledger", "--at", "1970-01-01").requireExit(t, exitFailure, "no ledger closed by 1970-01-01")
+		closedAt := strings.Split(strings.Split(expected, "\r\n")[1], ",")[2] // of the opening balance
+		run("ledger", "--at", closedAt).requireExit(t, exitSuccess, closedAt+",59,")
+
+		code, issuer, _ := strings.Cut(strings.Split(lines[len(lines)-1], ",")[2], ":")
+		run("holders", strings.ToLower(code)+":"+issuer).requireExit(t, exitFailure, code+":"+issuer+" differs only in case")
+		ambiguous := writeTestFile(t, "ambiguous.csv", "issuer,account\n"+strings.Repeat(issuer+","+account+"\n", 2))
+		run("balances", "--accounts", ambiguous).requireExit(t, exitUsage, "--column")
+		if output := run("balances", "--accounts", ambiguous, "--column", "account").requireExit(t, exitSuccess, "Duplicate account "+account); strings.Count(output, ",XLM,") != 1 {
+			t.Errorf("expected the balances of %s once, actual %s", account, output)
+		}
 	})
 
 	t.Run("proof", func(t *testing.T) {

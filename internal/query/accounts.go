@@ -72,11 +72,7 @@ func (h *Handler) resolveStateLedger(ctx context.Context, parameters url.Values)
 	if err := h.requireMeta("the state of an account"); err != nil {
 		return 0, err
 	}
-	sequence, err := h.resolveUpperBound(ctx, bound)
-	if err == nil && sequence == 0 {
-		err = newNotFoundError("nothing exists at %s, which is before genesis", parameters.Get("at"))
-	}
-	return sequence, err
+	return h.resolveLedger(ctx, bound)
 }
 
 func getLastModified(entry xdr.LedgerEntryView) chain.Sequence {

@@ -161,7 +161,7 @@ func TestAccountAtTime(t *testing.T) {
 	runOnEveryNode(t, func(t *testing.T, node *testNode) {
 		path, closeTime := "/v1/accounts/"+node.getRootAddress(), node.getCloseTime(t, 128)
 		for parameters, expected := range map[string]chain.Sequence{
-			"": testWatermark, "?at=" + formatTime(closeTime, 0): 128, "?at=" + formatTime(closeTime, -1): 127, "?at=" + formatTime(0, 0): 1,
+			"": testWatermark, "?at=" + formatTime(closeTime, 0): 128, "?at=" + formatTime(closeTime, -1): 127, "?ledger=1": 1,
 			"?at=" + formatTime(node.getCloseTime(t, testWatermark), 0): testWatermark,
 		} {
 			var actual accountReply

@@ -171,6 +171,9 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 		if err != nil {
 			return nil, err
 		}
+		if len(candidates) == 0 && after == (index.Holder{}) {
+			return reply, h.checkAssetCase(ctx, asset, reply.Ledger)
+		}
 		lines, err := h.readHolders(ctx, asset, candidates, reply.Ledger)
 		if err != nil {
 			return nil, err

@@ -62,7 +62,7 @@ func TestErrors(t *testing.T) {
 			{account + "?ledger=5&at=2020-01-01T00:00:00Z", 400, "both set"},
 			{account + "?at=yesterday", 400, "RFC 3339"},
 			{account + "?at=9999-01-01T00:00:00Z", 409, "not_synced"},
-			{account + "?at=1960-01-01T00:00:00Z", 404, "before genesis"},
+			{account + "?at=1960-01-01T00:00:00Z", 404, "no ledger closed by 1960"},
 			{account + "/transactions?to=201", 409, "not_synced"},
 			{account + "/transactions?from=201", 409, "not_synced"},
 			{account + "/transactions?from=9&to=8", 400, "after its end"},

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ func TestTimeForms(t *testing.T) {
 	node := startNode(t, nodeOptions{})
 	path := "/v1/accounts/" + node.getRootAddress()
 	closeTime := time.Unix(node.getCloseTime(t, 128), 0).In(time.FixedZone("", 2*3600)).Format(time.RFC3339)
-	for text, expected := range map[string]int{closeTime: 128, strings.Replace(closeTime, "T", "%20", 1): 128, "1970-01-01": 1} {
+	for text, expected := range map[string]int{closeTime: 128, strings.Replace(closeTime, "T", "%20", 1): 128} {
 		var actual accountReply
 		if node.getJSON(path+"?at="+text, &actual); int(actual.Ledger) != expected {
 			t.Errorf("at=%s: expected ledger %d, actual %d", text, expected, actual.Ledger)
@@ -44,4 +45,17 @@ func TestTimeForms(t *testing.T) {
 	if node.getJSON(path+"/transactions?from_time="+closeTime, &page); page.MayBeIncomplete {
 		t.Error("a node with meta calls its history incomplete")
 	}
+}
+
+func TestTimeBeforeTheFirstCloseHasNoLedger(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{})
+	root, firstClose := node.getRootAddress(), node.getCloseTime(t, 2)
+	for _, path := range []string{"/v1/ledgers?at=", "/v1/accounts/" + root + "?at=", "/v1/accounts/" + root + "/statement?to_time=", "/v1/assets/USD:" + root + "/holders?at="} {
+		for _, at := range []string{"1970-01-01", formatTime(firstClose, -1)} {
+			node.requireError(path+at, http.StatusNotFound, "the first after genesis closed at "+time.Unix(firstClose, 0).UTC().Format(time.RFC3339))
+		}
+		node.getJSON(path+formatTime(firstClose, 0), new(map[string]any))
+	}
+	node.getJSON("/v1/accounts/"+root+"/statement?from_time=1970-01-01", new(map[string]any))
 }

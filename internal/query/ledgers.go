@@ -43,12 +43,9 @@ func (h *Handler) getLedgerAtTime(ctx context.Context, request *http.Request) (a
 	if err != nil {
 		return nil, err
 	}
-	sequence, err := h.resolveUpperBound(ctx, ledgerBound{time: &at})
+	sequence, err := h.resolveLedger(ctx, ledgerBound{time: &at})
 	if err != nil {
 		return nil, err
-	}
-	if sequence == 0 {
-		return nil, newNotFoundError("no ledger closed by %s, which is before genesis", parameters.Get("at"))
 	}
 	return h.describeLedger(ctx, sequence)
 }

@@ -66,7 +66,7 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 		case path == "/v1/meta": // It is not JSON.
 		case strings.HasPrefix(path, "/v1/clone/"): // The store serves these, and the tests of the clone request them.
 		case path == "/v1/ledgers":
-			node.getJSON(path+"?at=1970-01-01", new(map[string]any))
+			node.getJSON(path+"?at="+formatTime(node.getCloseTime(t, 100), 0), new(map[string]any))
 		case strings.HasPrefix(path, "/v1/contracts/"): // The chain has no contract.
 			node.requireError(strings.NewReplacer("{id}", strkey.MustEncode(strkey.VersionByteContract, make([]byte, 32)), "{asset}", "XLM").Replace(path), http.StatusNotFound, "has no balance")
 		case item.Post != nil:

@@ -126,7 +126,7 @@ func parseTime(name, text string) (time.Time, error) {
 }
 
 // resolveUpperBound returns the last ledger at or before bound, which is 0
-// before genesis. An absent bound is the watermark.
+// before the first close. An absent bound is the watermark.
 func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (chain.Sequence, error) {
 	if bound.ledger != 0 {
 		return bound.ledger, h.backend.CheckSynced(ctx, bound.ledger)
@@ -140,7 +140,27 @@ func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (cha
 		return 0, newNotSyncedError("time %s is after the close time %s of the watermark ledger %d",
 			bound.time.Format(time.RFC3339), formatTime(watermark.CloseTime), watermark.Ledger)
 	}
-	return h.backend.FindLedgerByTime(ctx, bound.time.Unix(), watermark.Ledger)
+	sequence, err := h.backend.FindLedgerByTime(ctx, bound.time.Unix(), watermark.Ledger)
+	if sequence < firstClosedLedger {
+		return 0, err
+	}
+	return sequence, err
+}
+
+// firstClosedLedger is the first ledger with a close time. That of genesis is 0, whenever the network began.
+const firstClosedLedger = 2
+
+// resolveLedger is resolveUpperBound for a query that needs a ledger.
+func (h *Handler) resolveLedger(ctx context.Context, bound ledgerBound) (chain.Sequence, error) {
+	sequence, err := h.resolveUpperBound(ctx, bound)
+	if err != nil || sequence > 0 {
+		return sequence, err
+	}
+	first, err := h.backend.ReadLedger(ctx, firstClosedLedger)
+	if err != nil {
+		return 0, err
+	}
+	return 0, newNotFoundError("no ledger closed by %s; the first after genesis closed at %s", formatTime(bound.time.Unix()), formatTime(first.CloseTime))
 }
 
 // resolveLowerBound returns the first ledger at or after bound. An absent bound is genesis.

@@ -122,7 +122,9 @@ func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Reque
 	}
 	if cursor == "" {
 		parsed.start = parsed.ledgers.First - 1
-	} else if cursorLast != parsed.ledgers.Last || parsed.start < parsed.ledgers.First-1 || parsed.start > cursorLast+1 || parsed.skipCount < 0 {
+		return parsed, h.checkAccountAssetCase(ctx, parsed.account.Key, parsed.asset, parsed.ledgers.Last)
+	}
+	if cursorLast != parsed.ledgers.Last || parsed.start < parsed.ledgers.First-1 || parsed.start > cursorLast+1 || parsed.skipCount < 0 {
 		return nil, newCursorError(cursor)
 	}
 	return parsed, nil
@@ -131,13 +133,9 @@ func (h *Handler) parseStatementRequest(ctx context.Context, request *http.Reque
 // resolveStatementRange may return an empty range, for a period in which no ledger closed.
 func (h *Handler) resolveStatementRange(ctx context.Context, from, to ledgerBound) (ledgers chain.Range, err error) {
 	if ledgers.First, err = h.resolveLowerBound(ctx, from); err == nil {
-		ledgers.Last, err = h.resolveUpperBound(ctx, to)
+		ledgers.Last, err = h.resolveLedger(ctx, to)
 	}
-	switch ledgers.First = max(ledgers.First, 2); {
-	case err != nil:
-	case ledgers.Last == 0:
-		err = newNotFoundError("the range ends before genesis")
-	case ledgers.First > ledgers.Last+1:
+	if ledgers.First = max(ledgers.First, 2); err == nil && ledgers.First > ledgers.Last+1 {
 		err = newArgumentError("the range starts at ledger %d, after its end %d", ledgers.First, ledgers.Last)
 	}
 	return ledgers, err

@@ -1,122 +1,231 @@
 package report
 
 import (
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/stellar/go-stellar-sdk/strkey"
 
 	"ledgersync/internal/platform/textfile"
+	"ledgersync/internal/stellar/ledgerview"
 )
 
 // CheckAccount returns an error unless text is a G... address.
 func CheckAccount(text string) error {
-	if strkey.IsValidEd25519SecretSeed(text) {
-		return errors.New("it is a secret key, expected an account ID that starts with G")
+	if secretPattern.MatchString(text) {
+		return errors.New("it has a secret key, expected an account ID that starts with G")
 	} else if !strkey.IsValidEd25519PublicKey(text) {
 		return fmt.Errorf("%.80q is not an account ID, expected 56 characters that start with G and end with a valid checksum", text)
 	}
 	return nil
 }
 
+// RemoveDuplicates keeps the first occurrence of each account. It also returns, once each, those that occur again.
+func RemoveDuplicates(accounts []string) (unique, repeated []string) {
+	counts := make(map[string]int, len(accounts))
+	for _, account := range accounts {
+		switch counts[account]++; counts[account] {
+		case 1:
+			unique = append(unique, account)
+		case 2:
+			repeated = append(repeated, account)
+		}
+	}
+	return unique, repeated
+}
+
 // delimiters is in the order of precedence, because commas are common in the fields of the other formats.
 const delimiters = "\t;,"
 
 var (
-	quotedText = regexp.MustCompile(`"[^"]*"`)
-	// accountPattern matches an address or a key, also a mistyped or truncated one, but no column title.
-	accountPattern = regexp.MustCompile(`[[:alnum:]]{33}|^G[A-D][A-Z2-7]{14}`)
+	quotedText    = regexp.MustCompile(`"[^"]*"`)
+	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
+	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
+	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
 )
 
-// ParseAccounts reads one account from each row of a list or a CSV file. The column is the
-// first, or else the only one with an account in the first row that has any. It skips empty
-// rows, comments, a "sep=" line and a header.
-func ParseAccounts(content []byte) (accounts []string, err error) {
-	if content, err = textfile.Decode(content); err != nil {
+// row is a record of the file that has some text.
+type row struct {
+	line   int
+	fields []string
+	// addressIndexes holds the index of a field once for each address in it.
+	addressIndexes []int
+}
+
+// ParseAccounts reads one account from each row of a list or a CSV file. column is a title or a number
+// from 1. If it is empty, only one column may have addresses. Empty rows, and titles, a header and
+// comments that have no address, are skipped.
+func ParseAccounts(content []byte, column string) (accounts []string, err error) {
+	rows, err := readRows(content)
+	if err != nil {
 		return nil, err
 	}
-	reader, columnIndex, hasHeader := newRowReader(string(content)), 0, false
-	for {
-		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		if strings.Trim(strings.Join(fields, ""), delimiters+" ") == "" {
+	start := slices.IndexFunc(rows, func(current row) bool { return len(current.addressIndexes) > 0 })
+	if start < 0 {
+		return nil, errors.New("it lists no account, expected one account ID on each line")
+	}
+	header, err := findHeader(rows[:start])
+	if err != nil {
+		return nil, err
+	}
+	var index int
+	if rows = rows[start:]; column == "" {
+		index, err = findOnlyColumn(rows, header)
+	} else {
+		index, err = findNamedColumn(column, header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, current := range rows {
+		if current.isComment() {
 			continue
 		}
-		if len(accounts) == 0 {
-			columnIndex = findAccountColumn(fields)
+		account, err := current.getAccount(index)
+		if err != nil {
+			return nil, fmt.Errorf("line %d, column %d: %w", current.line, index+1, err)
 		}
-		account := getField(fields, columnIndex)
-		if err := CheckAccount(account); err == nil {
-			accounts = append(accounts, account)
-		} else if line, _ := reader.FieldPos(0); len(accounts) > 0 || slices.ContainsFunc(fields, accountPattern.MatchString) {
-			return nil, fmt.Errorf("line %d, column %d: %w", line, columnIndex+1, err)
-		} else if hasHeader {
-			return nil, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", line)
-		} else {
-			hasHeader = true
-		}
-	}
-	if len(accounts) == 0 {
-		return nil, errors.New("it lists no account, expected one account ID on each line")
+		accounts = append(accounts, account)
 	}
 	return accounts, nil
 }
 
-// newRowReader takes the delimiter from the first line that has one.
-func newRowReader(text string) *csv.Reader {
-	lines, delimiter := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n"), rune(0)
-	for index, line := range lines {
-		if lines[index] = strings.Trim(line, " "); strings.HasPrefix(lines[index], "#") {
-			continue
+func readRows(content []byte) (rows []row, err error) {
+	if content, err = textfile.Decode(content); err != nil {
+		return nil, err
+	}
+	for reader := newRowReader(string(content)); ; {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
 		}
-		for _, candidate := range delimiters {
-			if delimiter == 0 && strings.ContainsRune(quotedText.ReplaceAllString(line, ""), candidate) {
-				delimiter = candidate
+		current := row{fields: fields}
+		current.line, _ = reader.FieldPos(0)
+		for index := range fields {
+			fields[index] = strings.TrimSpace(fields[index])
+			if _, err := ledgerview.ParseAsset(fields[index]); err == nil {
+				continue // the issuer in CODE:ISSUER is part of a name
+			}
+			for range addressPattern.FindAllStringIndex(fields[index], -1) {
+				current.addressIndexes = append(current.addressIndexes, index)
 			}
 		}
-		if index == 0 && strings.HasPrefix(line, "sep=") {
-			lines[index] = ""
+		if strings.Trim(strings.Join(fields, ""), delimiters) != "" {
+			rows = append(rows, current)
 		}
 	}
+}
+
+// newRowReader takes the delimiter that the most lines have.
+func newRowReader(text string) *csv.Reader {
+	lines, lineCounts := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n"), map[rune]int{}
+	for index, line := range lines {
+		lines[index] = strings.Trim(line, " ")
+		switch {
+		case index == 0 && strings.HasPrefix(line, "sep="):
+			lines[index] = ""
+		case strings.HasPrefix(lines[index], "#") && !addressPattern.MatchString(line):
+			lines[index] = strings.ReplaceAll(lines[index], `"`, "") // a comment need not pair its quotes
+		default:
+			unquoted := quotedText.ReplaceAllString(line, "")
+			for _, candidate := range delimiters {
+				if strings.ContainsRune(unquoted, candidate) {
+					lineCounts[candidate]++
+				}
+			}
+		}
+	}
+	delimiter := slices.MaxFunc([]rune(delimiters), func(a, b rune) int { return lineCounts[a] - lineCounts[b] })
 	reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = cmp.Or(delimiter, ','), '#', -1
+	reader.Comma, reader.FieldsPerRecord = delimiter, -1
 	reader.TrimLeadingSpace = delimiter != '\t'
 	return reader
 }
 
-// getField returns "" for a column that the row lacks. A row with another delimiter is cut at it.
-func getField(fields []string, index int) string {
-	if index >= len(fields) {
-		return ""
-	}
-	field := strings.TrimSpace(fields[index])
-	if end := strings.IndexAny(field, delimiters); end >= 0 {
-		field = field[:end]
-	}
-	return strings.TrimSpace(field)
+func (r row) isComment() bool {
+	return strings.HasPrefix(r.fields[0], "#") && len(r.addressIndexes) == 0
 }
 
-// findAccountColumn returns 0 unless exactly one field is an account, valid or mistyped.
-func findAccountColumn(fields []string) int {
-	var indexes []int
-	for index := range fields {
-		if accountPattern.MatchString(getField(fields, index)) {
-			indexes = append(indexes, index)
+// isTitle reports whether only the first field has text.
+func (r row) isTitle() bool { return strings.Join(r.fields[1:], "") == "" }
+
+// getAccount returns the account in a column. A field of a row with another delimiter is cut at it.
+func (r row) getAccount(index int) (string, error) {
+	if index >= len(r.fields) {
+		return "", fmt.Errorf("the row has only %d columns", len(r.fields))
+	}
+	field := r.fields[index]
+	if count := len(addressPattern.FindAllStringIndex(field, -1)); count > 1 {
+		return "", fmt.Errorf("it has %d accounts, expected one on each line", count)
+	} else if strings.HasPrefix(field, "#") && count > 0 {
+		return "", errors.New("a comment has an account; remove the # to include the account, or the line to omit it")
+	}
+	if end := strings.IndexAny(field, delimiters); end >= 0 {
+		field = strings.TrimSpace(field[:end])
+	}
+	return field, CheckAccount(field)
+}
+
+// findHeader returns the column titles among the rows before the first account. Only titles
+// and comments may be beside them, since any other row may be meant to name an account.
+func findHeader(rows []row) (header []string, err error) {
+	candidates := slices.DeleteFunc(slices.Clone(rows), row.isComment)
+	if len(candidates) == 0 { // the first column's title may be #
+		candidates = rows[max(0, len(rows)-1):]
+	}
+	if slices.ContainsFunc(candidates, func(current row) bool { return !current.isTitle() }) {
+		candidates = slices.DeleteFunc(candidates, row.isTitle)
+	}
+	switch len(candidates) {
+	case 0:
+		return nil, nil
+	case 1:
+		return candidates[0].fields, nil
+	}
+	return nil, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", candidates[1].line)
+}
+
+func findOnlyColumn(rows []row, header []string) (int, error) {
+	describeColumn := func(index int) string {
+		if index < len(header) {
+			return fmt.Sprintf("%d (%.40q)", index+1, header[index])
+		}
+		return fmt.Sprint(index + 1)
+	}
+	first := rows[0].addressIndexes[0]
+	for _, current := range rows {
+		for _, index := range current.addressIndexes {
+			if index != first {
+				return 0, fmt.Errorf("line %d: both column %s and column %s have accounts; select one with --column NAME or --column NUMBER, or put each account on its own line",
+					current.line, describeColumn(first), describeColumn(index))
+			}
 		}
 	}
-	if len(indexes) != 1 {
-		return 0
+	return first, nil
+}
+
+// findNamedColumn takes column as a number if it is one, and else as a title in any case.
+func findNamedColumn(column string, header []string) (int, error) {
+	if number, err := strconv.Atoi(column); err == nil && number > 0 {
+		return number - 1, nil
 	}
-	return indexes[0]
+	matches := func(title string) bool { return strings.EqualFold(title, strings.TrimSpace(column)) }
+	switch index := slices.IndexFunc(header, matches); {
+	case len(header) == 0:
+		return 0, fmt.Errorf("--column is %.40q, but the file has no header; give the column's number, from 1", column)
+	case index < 0:
+		return 0, fmt.Errorf("--column is %.40q, expected a number from 1 or one of the titles %.40q", column, header)
+	case slices.ContainsFunc(header[index+1:], matches):
+		return 0, fmt.Errorf("--column is %.40q, which is the title of several columns; give the column's number, from 1", column)
+	default:
+		return index, nil
+	}
 }

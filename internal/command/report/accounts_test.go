@@ -8,25 +8,48 @@ import (
 	"github.com/stellar/go-stellar-sdk/keypair"
 )
 
-func TestParseAccounts(t *testing.T) {
-	first, second := keypair.Root("first"), keypair.Root("second")
-	fill := strings.NewReplacer("$1", first.Address(), "$2", second.Address(), "$secret", first.Seed()).Replace
-	for _, content := range []string{
-		"$1\n$2", "\ufeff$1\r\n\r\n $2 \r\n", "$1\r$2\r", "account;name\n\"$1\";A\n$2;B\n;\n", "# comment\n$1\tA\n$2,B\n",
-		"sep=;\naccount;name\n$1;A\n$2;B", "name;account\nDoe, J.;$1\n;$2", "\"a;b\",account\nA, \"$1\"\nB,$2", "name\taccount\n\t$1\nB\t$2",
-		"$1,\"referred by\n$2\"\n$2,B", "$1,$2\n$2,$1", " # comment\n$1\n$2",
+var (
+	firstKey, secondKey = keypair.Root("first"), keypair.Root("second")
+	fillTemplate        = strings.NewReplacer("$1", firstKey.Address(), "$2", secondKey.Address(), "$3", keypair.Root("third").Address(), "$secret", firstKey.Seed()).Replace
+)
+
+func TestParseAccountsReadsEveryAccount(t *testing.T) {
+	for column, contents := range map[string][]string{
+		"": {
+			"$1\n$2", "\ufeff$1\r\n\r\n $2 \r\n", "$1\r$2\r", "account;name\n\"$1\";A\n$2;B\n;\n", "# comment\n$1\tA\n$2,B\n",
+			"sep=;\naccount;name\n$1;A\n$2;B", "name;account\nDoe, J.;$1\n;$2", "\"a;b\",account\nA, \"$1\"\nB,$2", "name\taccount\n\t$1\nB\t$2",
+			" # comment\n$1\n# a 5\" disk\n$2", "#1001,$1\n#1002,$2", "id,account\n1001,$1\n#1002,$2", "Customers, 2024;\n\nname;account\nA;$1\nB;$2",
+			"name,account\na\tb,$1\n&lt;,$2", "account,asset\n$1,USDC:$3\n$2,XLM", "account,hash\n$1," + strings.Repeat("ab", 32) + "\n$2,",
+		},
+		"Account": {"issuer,account\n$3,$1\n$3,$2", "Title\nissuer;ACCOUNT\n$3;$1\n$3;$2", "#,account,issuer\n#1,$1,$3\n#2,$2,$3"},
+		"1":       {"$1,\"referred by\n$2\"\n$2,B", "$1,$2\n$2,$1"},
+		"2":       {"issuer,account\n$3,$1\n$3,$2"},
 	} {
-		if actual, err := ParseAccounts([]byte(fill(content))); err != nil || !slices.Equal(actual, []string{first.Address(), second.Address()}) {
-			t.Errorf("%q: actual %q, error %v", content, actual, err)
+		for _, content := range contents {
+			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+				t.Errorf("%q, column %q: actual %q, error %v", content, column, actual, err)
+			}
 		}
 	}
-	for content, expected := range map[string]string{
-		"": "no account", "$1X\n$2": "line 1", "$1\nname": "line 2", "\xff\xfeG\x00": "UTF-16", "$secret": "secret key",
-		first.Address()[:20] + "\n$2": "line 1", "$1X,$2": "line 1", "A,$1,$2\nB,$2,$1": "line 1", "$1,A\n,$2": "line 2",
-		"title\naccount\n$1": "header row", "$1,\"A\n$2,B": "line 1", "A,$secret": "secret key",
+}
+
+func TestParseAccountsRefusesWhatItWouldDrop(t *testing.T) {
+	for column, expectedErrors := range map[string]map[string]string{
+		"": {
+			"": "no account", "$1X\n$2": "line 1", "$1\nname": "line 2", "\xff\xfeG\x00": "UTF-16", "$secret": "secret key", "key $secret": "secret key",
+			firstKey.Address()[:20] + "\n$2": "line 1", firstKey.Address()[1:] + "\n$2": "line 1", strings.ToLower(firstKey.Address()) + "\n$2": "line 1",
+			"$1X,$2": "line 1", "$1,A\n,$2": "line 2", "title\naccount\n$1": "header row", "$1,\"A\n$2,B": "line 1", "A,$secret": "secret key",
+			"$1,$2,$3": "--column", "issuer,account\n$3,$1\n$3,$2": `"issuer") and column 2 ("account") have accounts; select one with --column`,
+			"A,$1,$2\nB,$2,$1": "--column", "$1,\n$2,$3": "--column", "$1 $2": "2 accounts", "$1;A\n$2,$3;B": "2 accounts", "$1\n# $2": "line 2, column 1: a comment",
+		},
+		"account": {"$1\n$2": "no header", "id,address\n1,$1": `["id" "address"]`, "account,Account\n$1,$2": "several columns"},
+		"3":       {"A,$1": "only 2 columns"},
+		"0":       {"account\n$1": "a number from 1"},
 	} {
-		if _, err := ParseAccounts([]byte(fill(content))); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), first.Seed()) {
-			t.Errorf("%q: expected an error with %q, actual %v", content, expected, err)
+		for content, expected := range expectedErrors {
+			if _, err := ParseAccounts([]byte(fillTemplate(content)), column); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), firstKey.Seed()) {
+				t.Errorf("%q, column %q: expected an error with %q, actual %v", content, column, expected, err)
+			}
 		}
 	}
 }

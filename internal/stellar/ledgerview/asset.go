@@ -91,6 +91,21 @@ func (a Asset) GetKey() (key [32]byte) {
 	return key
 }
 
+// ListCaseVariants returns the other assets of an issued asset's issuer whose codes differ only in case: at most 4,095.
+func (a Asset) ListCaseVariants() []Asset {
+	const codeOffset, caseBit = 4, 'a' ^ 'A'
+	variants := []Asset{a}
+	for index := codeOffset; index < codeOffset+len(a.GetCode()); index++ {
+		if lower := a[index] | caseBit; lower < 'a' || lower > 'z' {
+			continue
+		}
+		for _, variant := range variants {
+			variants = append(variants, variant[:index]+Asset([]byte{variant[index] ^ caseBit})+variant[index+1:])
+		}
+	}
+	return variants[1:]
+}
+
 // IsIssuedBy reports whether account is the issuer of a.
 func (a Asset) IsIssuedBy(account [32]byte) bool { return a.IsIssued() && a.GetKey() == account }
 

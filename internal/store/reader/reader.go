@@ -106,6 +106,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	searchOperation.register(mux, r)
 	searchNewestOperation.register(mux, r)
 	searchHoldersOperation.register(mux, r)
+	selectHeldAssetsOperation.register(mux, r)
 	checkSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)
 }
