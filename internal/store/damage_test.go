@@ -90,7 +90,7 @@ func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 	s := newCluster(t).startStore(newMemoryOptions("store"))
 	findIndexFile := func() string {
 		for _, path := range s.listFiles("index") {
-			if !strings.HasSuffix(path, vfs.TemporarySuffix) {
+			if strings.HasSuffix(path, ".run") {
 				return path
 			}
 		}

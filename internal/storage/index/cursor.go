@@ -89,7 +89,7 @@ func (c *cursor) loadBlock(index int) bool {
 		c.windowOffset = start
 	}
 	var payload []byte
-	if payload, c.err = verifyBlock(c.window[start-c.windowOffset:end-c.windowOffset], start); c.err != nil {
+	if payload, c.err = c.reader.verifyOrRestore(c.window[start-c.windowOffset:end-c.windowOffset], start); c.err != nil {
 		return false
 	}
 	c.entries, c.err = appendBlockEntries(c.entries[:0], payload)

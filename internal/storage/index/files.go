@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,15 +28,18 @@ type run struct {
 	segments []SegmentID
 	span     chain.Range // contains every segment
 
+	parityMutex sync.Mutex // held to write the parity file
+
 	referenceCount atomic.Int64
 	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex
 	// failingSince is when reads began to fail without showing damage, or zero; guarded by Index.mutex.
 	failingSince time.Time
-	isUnreadable bool // the failure has outlasted unreadableTimeout; guarded by Index.mutex
+	// hasFailed is true if parity cannot restore a part, or the failure has outlasted unreadableTimeout; guarded by Index.mutex.
+	hasFailed bool
 }
 
 // needsRebuild reports whether the run stays only until its segments have new runs.
-func (r *run) needsRebuild() bool { return r.isOutdated() || r.isUnreadable }
+func (r *run) needsRebuild() bool { return r.isOutdated() || r.hasFailed }
 
 func newRun(reader *runReader, segments []SegmentID) *run {
 	created := &run{runReader: reader, segments: segments, span: chain.Range{First: math.MaxUint32}}
@@ -62,29 +66,31 @@ func (r *run) String() string {
 // openFiles assigns each segment to the newest file that lists it, and deletes
 // the other files. A merge's output is newer than its inputs, so this completes
 // a merge that was interrupted before it deleted them.
-func (x *Index) openFiles() error {
+// It returns the runs that have no parity file.
+func (x *Index) openFiles() (unprotected []*run, _ error) {
 	if err := x.options.FS.MkdirAll(x.options.Directory); err != nil {
-		return err
+		return nil, err
 	}
 	names, err := x.options.FS.List(x.options.Directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
 		path := filepath.Join(x.options.Directory, name)
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, runFileSuffix), 16, 64)
 		if err != nil {
-			if strings.HasSuffix(name, vfs.TemporarySuffix) {
+			runName, isParity := strings.CutSuffix(name, paritySuffix)
+			if strings.HasSuffix(name, vfs.TemporarySuffix) || (isParity && !slices.Contains(names, runName)) {
 				x.removeFile(path)
 			}
 			continue
 		}
 		x.nextFileNumber = max(x.nextFileNumber, number+1)
-		opened, err := x.openFile(path)
+		opened, err := x.openFile(path, x.reportDamage)
 		if isDamage(err) {
-			x.reportDamage(fmt.Errorf("open index file %s: %w", path, err))
-			x.removeFile(path)
+			x.reportDamage(fmt.Errorf("index file %s is being rebuilt: %w", path, err))
+			x.removeRunFiles(path)
 			continue
 		}
 		if err != nil { // A later Open deletes the file if newer ones cover its segments.
@@ -99,16 +105,19 @@ func (x *Index) openFiles() error {
 		}
 		if opened.liveCount == 0 {
 			opened.release()
-			x.removeFile(path)
+			x.removeRunFiles(path)
 			continue
 		}
 		x.runs = append(x.runs, opened)
+		if !slices.Contains(names, name+paritySuffix) {
+			unprotected = append(unprotected, opened)
+		}
 	}
 	x.resetCoverage()
-	return nil
+	return unprotected, nil
 }
 
-func (x *Index) openFile(path string) (*run, error) {
+func (x *Index) openFile(path string, reportRepair func(error)) (*run, error) {
 	file, err := x.options.FS.Open(path)
 	if err != nil {
 		return nil, err
@@ -117,7 +126,7 @@ func (x *Index) openFile(path string) (*run, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	reader, segments, err := openRun(file, sizeBytes)
+	reader, segments, err := openProtectedRun(file, sizeBytes, &parityFile{fs: x.options.FS, runPath: path, reportRepair: reportRepair})
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -134,12 +143,48 @@ func (x *Index) createFile(number uint64, write func(io.Writer) error) (created 
 		err = vfs.Publish(x.options.FS, path, write)
 	}
 	if err == nil {
-		created, err = x.openFile(path)
+		created, err = x.openFile(path, x.reportDamage)
 	}
 	if err != nil {
 		x.removeFile(path)
+		return nil, err
 	}
-	return created, err
+	x.createParity(created)
+	return created, nil
+}
+
+// createParity only logs a failure: the run is usable without parity, and Scrub tries again.
+func (x *Index) createParity(protected *run) {
+	protected.parityMutex.Lock()
+	defer protected.parityMutex.Unlock()
+	path := protected.path + paritySuffix
+	err := x.checkSpace(computeParityBytes(protected.sizeBytes))
+	if err == nil {
+		err = vfs.Publish(x.options.FS, path, func(output io.Writer) error { return protected.writeParity(x.ctx, output) })
+	}
+	if err != nil && x.ctx.Err() == nil {
+		x.options.Logger.Warn("write index parity file", "path", path, "error", err)
+	}
+}
+
+// createParityIfCurrent is createParity for a run that a merge may have replaced.
+func (x *Index) createParityIfCurrent(protected *run) {
+	if x.isCurrent(protected) {
+		if x.createParity(protected); !x.isCurrent(protected) && x.ctx.Err() == nil {
+			x.removeFile(protected.path + paritySuffix)
+		}
+	}
+}
+
+func (x *Index) isCurrent(current *run) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Contains(x.runs, current)
+}
+
+func (x *Index) removeRunFiles(path string) {
+	x.removeFile(path)
+	x.removeFile(path + paritySuffix)
 }
 
 // removeFile only logs a failure: the next Open deletes a file that covers nothing.

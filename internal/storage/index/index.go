@@ -4,9 +4,10 @@
 // A Builder writes the sorted run of one segment. An Index combines
 // the runs of a store's segments: a new run is searchable from memory at once,
 // and background merges keep the number of runs logarithmic in the data size.
-// Index files are derived data. A missing or damaged file is rebuilt from the
-// segments, and until then a Snapshot's coverage excludes them. A file of
-// older key rules, or one that cannot be read, is kept until it is replaced.
+// Index files are derived data. A bad page is restored from the file's parity.
+// A file that no longer opens is rebuilt from the segments, and until then a
+// Snapshot's coverage excludes them. One with other damage, or of older key
+// rules, is rebuilt too, and is searched until it is replaced.
 package index
 
 import (
@@ -18,6 +19,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -54,10 +56,12 @@ type Options struct {
 	Directory string
 	// LoadRun returns the run of a segment. It is called concurrently, without
 	// locks held, for segments that no intact index file covers. After an error
-	// it is called again every second until the segment is added or removed.
+	// it is called again, at growing intervals, until the segment is added or removed.
 	LoadRun func(SegmentID) ([]byte, error)
-	// ReportDamage, if not nil, receives the cause whenever a run is discarded.
+	// ReportDamage, if not nil, receives the cause whenever a file is repaired or a run is rebuilt.
 	ReportDamage func(error)
+	// ReportStall, if not nil, receives the cause every second while a merge cannot write its file.
+	ReportStall func(error)
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -68,6 +72,8 @@ type Index struct {
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+	// requiredBytes is the result of GetRequiredBytes.
+	requiredBytes atomic.Int64
 
 	mutex   sync.Mutex
 	changed *sync.Cond // signals the end of a merge
@@ -77,9 +83,11 @@ type Index struct {
 	runs           []*run
 	snapshot       *Snapshot // nil after a change
 	mergingTiers   map[int]bool
-	flushError     error // of the latest merge of memory runs
+	mergeRetries   map[int]retryState // by tier, since its last successful merge
+	flushError     error              // of the latest merge of memory runs
 	nextFileNumber uint64
 	isReloading    bool
+	reloadRetry    retryState
 }
 
 // Open opens the index of segments. It calls LoadRun only for those that the
@@ -89,14 +97,24 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments)), mergingTiers: map[int]bool{}}
+	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments)), mergingTiers: map[int]bool{}, mergeRetries: map[int]retryState{}}
 	x.changed = sync.NewCond(&x.mutex)
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	for _, id := range segments {
 		x.segments[id] = nil
 	}
-	if err := x.openFiles(); err != nil {
+	unprotected, err := x.openFiles()
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", options.Directory, err), x.Close())
+	}
+	if len(unprotected) > 0 {
+		snapshot := x.Acquire()
+		x.background.Go(func() {
+			defer snapshot.Release()
+			for _, current := range unprotected {
+				x.createParityIfCurrent(current)
+			}
+		})
 	}
 	isForeground := len(x.listSegments(needsRun)) <= maxForegroundLoads
 	if isForeground {
@@ -191,7 +209,7 @@ func (x *Index) retireRun(retired *run) {
 	x.changed.Broadcast()
 	if retired.file != nil {
 		x.background.Go(func() {
-			x.removeFile(retired.path)
+			x.removeRunFiles(retired.path)
 			retired.release()
 		})
 	}

@@ -322,7 +322,8 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 		damages[fmt.Sprintf("bit at %d%%", 5*i)] = flipBit(float64(i) / 20)
 	}
 	for name, damage := range damages {
-		for _, isRestarted := range []bool{false, true} {
+		for variant := range 4 {
+			isRestarted, hasParity := variant&1 != 0, variant&2 != 0
 			fileSystem, segments := memfs.New(), listTestSegments(flushRunCount)
 			x := openTestIndex(t, fileSystem, nil)
 			addSegments(t, x, segments)
@@ -330,6 +331,9 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 			content, err := vfs.ReadFile(fileSystem, path)
 			requireNoError(t, err)
 			requireNoError(t, fileSystem.Remove(path))
+			if !hasParity {
+				requireNoError(t, fileSystem.Remove(path+paritySuffix))
+			}
 			if damage != nil {
 				requireNoError(t, vfs.WriteFile(fileSystem, path, damage(content)))
 			}
@@ -337,8 +341,8 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 				requireNoError(t, x.Close())
 				x = openTestIndex(t, fileSystem, segments)
 			}
-			if err := x.Scrub(t.Context(), io.Discard); err == nil && x.loadCount.Load() == 0 {
-				t.Errorf("%s, isRestarted=%t: damage was not detected", name, isRestarted)
+			if err := x.Scrub(t.Context(), io.Discard); err == nil && x.loadCount.Load()+x.damageCount.Load() == 0 {
+				t.Errorf("%s, isRestarted=%t, hasParity=%t: damage was not detected", name, isRestarted, hasParity)
 			}
 			x.waitUntilIdle()
 			requireNoError(t, x.Scrub(t.Context(), io.Discard))
@@ -348,11 +352,12 @@ func TestDamagedFileIsRebuilt(t *testing.T) {
 	}
 }
 
-func TestDamageFailsASearchOrMergeAndStartsTheRebuild(t *testing.T) {
+func TestDamageWithoutParityFailsASearchOrMergeAndStartsTheRebuild(t *testing.T) {
 	for _, isFoundByMerge := range []bool{false, true} {
 		fileSystem, segments := memfs.New(), listTestSegments(flushRunCount*mergeFanIn)
 		x := openTestIndex(t, fileSystem, nil)
 		addSegments(t, x, segments[:flushRunCount])
+		requireNoError(t, fileSystem.Remove(x.runs[0].path+paritySuffix))
 		file, err := fileSystem.OpenReadWrite(x.runs[0].path)
 		requireNoError(t, err)
 		_, err = file.WriteAt([]byte("damage"), 20)

@@ -2,11 +2,9 @@ package index
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"math/bits"
 	"slices"
-	"time"
 )
 
 const (
@@ -20,8 +18,10 @@ const (
 	mergeFanIn     = 1 << mergeFanInBits
 	memoryTier     = -1
 	maxMergeInputs = 256
-
-	retryInterval = time.Second
+	// maxMergeBytes bounds the inputs of a merge, and with them its free space and the rebuild
+	// of a lost file. The files of finalTier, which starts at half of it, are not merged.
+	maxMergeBytes = 8 << 30
+	finalTier     = 4
 )
 
 func (r *run) getTier() int {
@@ -31,31 +31,50 @@ func (r *run) getTier() int {
 	return (bits.Len64(uint64(r.sizeBytes)>>20) + mergeFanInBits - 1) / mergeFanInBits
 }
 
+// mergeInputs is the runs of one tier that its next merge would take.
+type mergeInputs struct {
+	runs      []*run
+	sizeBytes int64
+	isFull    bool
+}
+
+// selectMergeInputs groups the runs by tier.
+func selectMergeInputs(runs []*run) map[int]mergeInputs {
+	tiers := map[int]mergeInputs{}
+	for _, current := range runs {
+		tier := current.getTier()
+		inputs := tiers[tier]
+		switch {
+		case tier >= finalTier || current.needsRebuild():
+			continue
+		case len(inputs.runs) == maxMergeInputs || inputs.sizeBytes+current.sizeBytes > maxMergeBytes:
+			inputs.isFull = true
+		default:
+			inputs.runs, inputs.sizeBytes = append(inputs.runs, current), inputs.sizeBytes+current.sizeBytes
+			if tier == memoryTier {
+				inputs.isFull = inputs.isFull || len(inputs.runs) >= flushRunCount || inputs.sizeBytes >= flushSizeBytes
+			} else {
+				inputs.isFull = inputs.isFull || len(inputs.runs) >= mergeFanIn
+			}
+		}
+		tiers[tier] = inputs
+	}
+	return tiers
+}
+
 // startMerges starts a merge in each full tier that has none running, so a
 // large merge never delays a small one.
 func (x *Index) startMerges() {
 	if x.ctx.Err() != nil {
 		return
 	}
-	tiers := map[int][]*run{}
-	var memoryBytes int64
-	for _, current := range x.runs {
-		if tier := current.getTier(); !x.mergingTiers[tier] && !current.needsRebuild() && len(tiers[tier]) < maxMergeInputs {
-			tiers[tier] = append(tiers[tier], current)
-			if tier == memoryTier {
-				memoryBytes += current.sizeBytes
-			}
-		}
-	}
-	for tier, inputs := range tiers {
-		isFull := len(inputs) >= mergeFanIn
-		if tier == memoryTier {
-			isFull = len(inputs) >= flushRunCount || memoryBytes >= flushSizeBytes
-		}
-		if isFull {
+	var requiredBytes int64
+	for tier, inputs := range selectMergeInputs(x.runs) {
+		if requiredBytes += inputs.computeOutputBytes(); inputs.isFull && !x.mergingTiers[tier] {
 			x.startMerge(tier, inputs)
 		}
 	}
+	x.requiredBytes.Store(requiredBytes)
 }
 
 // merge is the rewrite of several runs as one file.
@@ -67,9 +86,9 @@ type merge struct {
 	damaged    *run // the input that could not be read
 }
 
-func (x *Index) startMerge(tier int, inputs []*run) {
-	job := &merge{inputs: inputs}
-	for _, input := range inputs {
+func (x *Index) startMerge(tier int, inputs mergeInputs) {
+	job := &merge{inputs: inputs.runs}
+	for _, input := range job.inputs {
 		input.referenceCount.Add(1)
 		job.hasRemoved = append(job.hasRemoved, input.liveCount < len(input.segments))
 		for _, id := range input.segments {
@@ -82,21 +101,12 @@ func (x *Index) startMerge(tier int, inputs []*run) {
 	x.nextFileNumber++
 	x.mergingTiers[tier] = true
 	x.background.Go(func() {
-		output, err := x.createFile(number, func(file io.Writer) error { return job.writeRun(x.ctx, file) })
-		switch {
-		case err == nil:
-			x.commitMerge(tier, job, output)
-		case job.damaged != nil:
-			if err := x.discardRun(job.damaged, err); !isDamage(err) {
-				x.recordMergeError(tier, err)
-				x.waitForRetry()
-			}
-		case x.ctx.Err() == nil:
-			x.recordMergeError(tier, fmt.Errorf("write index file in %s: %w", x.options.Directory, err))
-			x.waitForRetry()
-		}
-		for _, input := range inputs {
+		err := x.runMerge(tier, job, number, inputs.computeOutputBytes())
+		for _, input := range job.inputs {
 			input.release()
+		}
+		if err != nil && x.ctx.Err() == nil {
+			x.waitForMergeRetry(tier, inputs.computeOutputBytes(), err)
 		}
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
@@ -106,9 +116,27 @@ func (x *Index) startMerge(tier int, inputs []*run) {
 	})
 }
 
+// runMerge returns nil if the next merge of tier may start at once.
+func (x *Index) runMerge(tier int, job *merge, fileNumber uint64, outputBytes int64) error {
+	if err := x.checkSpace(outputBytes); err != nil {
+		return err
+	}
+	output, err := x.createFile(fileNumber, func(file io.Writer) error { return job.writeRun(x.ctx, file) })
+	switch {
+	case err == nil:
+		x.commitMerge(tier, job, output)
+	case job.damaged != nil:
+		if err = x.handleReadError(job.damaged, err); isDamage(err) {
+			return nil
+		}
+	}
+	return err
+}
+
 func (x *Index) commitMerge(tier int, job *merge, output *run) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	delete(x.mergeRetries, tier)
 	if tier == memoryTier {
 		x.flushError = nil
 	}
@@ -126,26 +154,6 @@ func (x *Index) commitMerge(tier int, job *merge, output *run) {
 	}
 	if output.liveCount == 0 {
 		x.retireRun(output)
-	}
-}
-
-func (x *Index) recordMergeError(tier int, err error) {
-	x.options.Logger.Error("merge index runs", "error", err)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if tier == memoryTier {
-		x.flushError = err
-		x.changed.Broadcast()
-	}
-}
-
-// waitForRetry returns false if the Index was closed first.
-func (x *Index) waitForRetry() bool {
-	select {
-	case <-time.After(retryInterval):
-		return true
-	case <-x.ctx.Done():
-		return false
 	}
 }
 

@@ -56,7 +56,7 @@ func (s *Snapshot) SearchNewest(keys KeySet, asOf chain.Sequence, newest map[Key
 			break
 		}
 		if err := s.collectNewest(current, keys, asOf, newest); err != nil {
-			return s.index.discardRun(current, err)
+			return s.index.handleReadError(current, err)
 		}
 	}
 	return nil
@@ -108,7 +108,7 @@ func (s *Snapshot) SearchHolders(asset ledgerview.Asset, after Holder, asOf chai
 		}
 		err := scan.err
 		if scan.release(); err != nil {
-			return nil, s.index.discardRun(current, err)
+			return nil, s.index.handleReadError(current, err)
 		}
 		holders = MergeHolders(holders, found, limit)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -71,7 +72,7 @@ func TestFailedReadKeepsTheFileUntilItIsReplaced(t *testing.T) {
 	failReads := func() {
 		t.Helper()
 		fileSystem.SetFault(func(operation, path string) error {
-			if operation == "read" && path == original.path {
+			if operation == "read" && strings.HasPrefix(path, original.path) {
 				return syscall.EIO
 			}
 			return nil

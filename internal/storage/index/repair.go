@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/platform/wait"
 )
 
 const (
@@ -24,22 +26,24 @@ const (
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 
 func (x *Index) reportDamage(err error) {
-	x.options.Logger.Error("rebuilding a damaged index run from its segments", "error", err)
 	if x.options.ReportDamage != nil {
 		x.options.ReportDamage(err)
+	} else {
+		x.options.Logger.Error("index file is damaged", "error", err)
 	}
 }
 
-// discardRun handles a failed read of a run, and returns cause with the name of the
-// run. A damaged run is dropped, and its segments are reloaded in the background.
-// After any other error the run stays; if the error persists, until it is replaced.
-func (x *Index) discardRun(failed *run, cause error) error {
+// handleReadError handles a failed read of a run that parity has not restored, and returns cause
+// with the name of the run. The segments of a damaged run, or of one whose errors persist, are
+// reloaded in the background. Meanwhile the run answers from its intact blocks, unless it no longer opens.
+func (x *Index) handleReadError(failed *run, cause error) error {
 	err := fmt.Errorf("read %s: %w", failed, cause)
+	isLost := isDamage(cause) && !x.canReopen(failed)
 	x.mutex.Lock()
 	var isRebuilding bool
 	switch {
 	case x.ctx.Err() != nil || !slices.Contains(x.runs, failed):
-	case isDamage(cause):
+	case isLost:
 		for id, owner := range x.segments {
 			if owner == failed {
 				x.segments[id] = nil
@@ -48,20 +52,34 @@ func (x *Index) discardRun(failed *run, cause error) error {
 		x.resetCoverage()
 		x.retireRun(failed)
 		isRebuilding = true
+	case failed.hasFailed:
+	case isDamage(cause), !failed.failingSince.IsZero() && time.Since(failed.failingSince) > unreadableTimeout:
+		failed.hasFailed, isRebuilding = true, true
 	case failed.failingSince.IsZero():
 		failed.failingSince = time.Now()
-	case !failed.isUnreadable && time.Since(failed.failingSince) > unreadableTimeout:
-		failed.isUnreadable, isRebuilding = true, true
 	}
 	if isRebuilding {
 		// A run in memory came from its segment, so an immediate reload could loop.
+		x.reloadRetry = retryState{}
 		x.startReload(failed.file == nil)
 	}
 	x.mutex.Unlock()
 	if isRebuilding {
-		x.reportDamage(err)
+		x.reportDamage(fmt.Errorf("%s is being rebuilt: %w", failed, cause))
 	}
 	return err
+}
+
+// canReopen reports whether the path of a run still has a file with an intact directory.
+func (x *Index) canReopen(current *run) bool {
+	if current.file == nil {
+		return false
+	}
+	reopened, err := x.openFile(current.path, x.reportDamage)
+	if err == nil {
+		reopened.release()
+	}
+	return !isDamage(err)
 }
 
 // needsRun reports whether a segment of owner, which may be nil, awaits LoadRun.
@@ -97,8 +115,12 @@ func (x *Index) startReload(isDelayed bool) {
 		return
 	}
 	x.isReloading = true
+	var delay time.Duration
+	if isDelayed {
+		delay = x.reloadRetry.increaseDelay()
+	}
 	x.background.Go(func() {
-		if isDelayed && !x.waitForRetry() {
+		if !wait.Sleep(x.ctx, delay) {
 			return
 		}
 		x.loadRuns()
@@ -133,40 +155,64 @@ func (x *Index) loadRuns() {
 	}
 }
 
-// Scrub rereads every run from its path and verifies all checksums. It starts
-// the rebuild of each damaged or deleted one, and returns their errors. It writes
+// Scrub rereads every run and parity file from its path and verifies all checksums. It repairs
+// each damaged or deleted one or starts its rebuild, and returns their errors. It writes
 // what it has read to sink, which sets the pace and fails only when ctx has ended.
 func (x *Index) Scrub(ctx context.Context, sink io.Writer) error {
-	snapshot := x.Acquire()
-	defer snapshot.Release()
+	x.mutex.Lock()
+	runs := slices.Clone(x.runs)
+	x.mutex.Unlock()
 	var failures []error
-	for _, current := range snapshot.runs {
-		err := x.verifyRun(ctx, current, sink)
+	for _, current := range runs {
+		failures = append(failures, x.scrubRun(ctx, current, sink))
 		if ctx.Err() != nil {
 			return ctx.Err()
-		}
-		x.mutex.Lock()
-		isCurrent := slices.Contains(x.runs, current) // a merge deletes its inputs
-		if err == nil {
-			current.failingSince = time.Time{}
-		}
-		x.mutex.Unlock()
-		if err != nil && isCurrent {
-			failures = append(failures, x.discardRun(current, err))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-func (x *Index) verifyRun(ctx context.Context, current *run, sink io.Writer) error {
+// scrubRun holds a file only while it reads it, so that a slow scrub does not keep the space of merged inputs.
+func (x *Index) scrubRun(ctx context.Context, current *run, sink io.Writer) error {
+	var firstRepair, err error
+	reopened := current
 	if current.file != nil {
-		reopened, err := x.openFile(current.path)
-		if err != nil {
-			return err
+		if reopened, err = x.openFile(current.path, func(cause error) {
+			if firstRepair == nil {
+				firstRepair = cause
+				x.reportDamage(cause)
+			}
+		}); err == nil {
+			defer reopened.release()
 		}
-		defer reopened.release()
-		current = reopened
 	}
+	if err == nil {
+		err = verifyRun(ctx, reopened, sink)
+	}
+	if ctx.Err() != nil || !x.isCurrent(current) { // A merge deletes its inputs.
+		return firstRepair
+	}
+	if err != nil {
+		return x.handleReadError(current, err)
+	}
+	x.mutex.Lock()
+	current.failingSince = time.Time{}
+	x.mutex.Unlock()
+	if current.file == nil {
+		return nil
+	}
+	if err = reopened.verifyParity(ctx, sink); err != nil {
+		x.createParityIfCurrent(current)
+	}
+	if !errors.Is(err, ErrCorrupt) { // A full disk or a crash may have left the file without parity.
+		return firstRepair
+	}
+	err = fmt.Errorf("parity file of %s is written again: %w", current, err)
+	x.reportDamage(err)
+	return errors.Join(firstRepair, err)
+}
+
+func verifyRun(ctx context.Context, current *run, sink io.Writer) error {
 	scan := newCursor(current.runReader, true)
 	defer scan.release()
 	isValid := scan.seekFirst()

@@ -28,13 +28,19 @@ type runReader struct {
 	source     io.ReaderAt
 	sizeBytes  int64
 	partitions []partition
+	parity     *parityFile // nil in memory
 	// rulesVersion is the KeyRulesVersion of the build that wrote the run.
 	rulesVersion uint32
 }
 
 // openRun reads the directory of a run and returns the segments that it lists.
 func openRun(source io.ReaderAt, sizeBytes int64) (*runReader, []SegmentID, error) {
-	reader := &runReader{source: source, sizeBytes: sizeBytes}
+	return openProtectedRun(source, sizeBytes, nil)
+}
+
+// openProtectedRun is openRun for a run whose bad pages parity restores.
+func openProtectedRun(source io.ReaderAt, sizeBytes int64, parity *parityFile) (*runReader, []SegmentID, error) {
+	reader := &runReader{source: source, sizeBytes: sizeBytes, parity: parity}
 	var buffer []byte
 	trailer, err := reader.readBlock(&buffer, sizeBytes-trailerBytes, trailerBytes)
 	if err != nil {
@@ -89,15 +95,31 @@ func (r *runReader) readBytes(buffer *[]byte, offset int64, sizeBytes int) ([]by
 		return nil, newCorruptionError("%d bytes at offset %d exceed the size %d", sizeBytes, offset, r.sizeBytes)
 	}
 	*buffer = slices.Grow((*buffer)[:0], sizeBytes)[:sizeBytes]
-	count, err := r.source.ReadAt(*buffer, offset)
-	switch {
-	case count == sizeBytes:
-		return *buffer, nil
-	case errors.Is(err, io.EOF):
-		return nil, newCorruptionError("truncated at offset %d, expected size %d", offset+int64(count), r.sizeBytes)
-	default:
-		return nil, err
+	if err := readFully(r.source, *buffer, offset); err != nil {
+		return *buffer, r.restoreBytes(*buffer, offset, err)
 	}
+	return *buffer, nil
+}
+
+func readFully(source io.ReaderAt, buffer []byte, offset int64) error {
+	count, err := source.ReadAt(buffer, offset)
+	switch {
+	case count == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return newCorruptionError("truncated at offset %d, expected at least %d bytes", offset+int64(count), offset+int64(len(buffer)))
+	default:
+		return err
+	}
+}
+
+// verifyOrRestore is verifyBlock, except that it first restores a block with a wrong checksum if it can.
+func (r *runReader) verifyOrRestore(block []byte, offset int64) ([]byte, error) {
+	payload, err := verifyBlock(block, offset)
+	if err != nil && r.restoreBytes(block, offset, err) == nil {
+		return verifyBlock(block, offset)
+	}
+	return payload, err
 }
 
 // readBlock returns the verified payload of a block; sizeBytes includes the checksum.
@@ -106,7 +128,7 @@ func (r *runReader) readBlock(buffer *[]byte, offset int64, sizeBytes int) ([]by
 	if err != nil {
 		return nil, err
 	}
-	return verifyBlock(block, offset)
+	return r.verifyOrRestore(block, offset)
 }
 
 // findPartition returns the last partition whose first entry is at most target, or -1.
@@ -134,7 +156,7 @@ func (r *runReader) verifyFilters(sink io.Writer) error {
 		offset := r.partitions[i].getFilterOffset()
 		filter, err := r.readBytes(&buffer, offset, int(r.partitions[i].filterLineCount)*filterLineBytes)
 		for start := 0; err == nil && start < len(filter); start += filterLineBytes {
-			_, err = verifyBlock(filter[start:start+filterLineBytes], offset+int64(start))
+			_, err = r.verifyOrRestore(filter[start:start+filterLineBytes], offset+int64(start))
 		}
 		if err != nil {
 			return err

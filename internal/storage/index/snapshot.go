@@ -73,7 +73,7 @@ func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error)
 		}
 		isCandidate, err := current.mayContain(&buffer, prefix)
 		if err != nil {
-			return nil, s.index.discardRun(current, err)
+			return nil, s.index.handleReadError(current, err)
 		}
 		if isCandidate {
 			selected = append(selected, current)
@@ -107,7 +107,7 @@ func (s *Snapshot) search(key Key, within chain.Range, order Order, visit func(c
 	updateHead := func(i int, isValid bool) error {
 		heads[i] = 0
 		if cursors[i].err != nil {
-			return s.index.discardRun(runs[i], cursors[i].err)
+			return s.index.handleReadError(runs[i], cursors[i].err)
 		}
 		if isValid && cursors[i].getEntry().Key == key && within.Contains(cursors[i].getEntry().Ledger) {
 			heads[i] = cursors[i].getEntry().Ledger

@@ -100,11 +100,11 @@ func (s *Store) reserveConversionSpace(sizeBytes int64) (release func(), _ error
 	for {
 		otherBytes := s.conversionBytes.Load()
 		freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory)
-		if err != nil || freeBytes >= computeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
+		if err != nil || freeBytes >= s.computeRequiredBytes(otherBytes+sizeBytes) { // If it is unknown, the write decides.
 			break
 		}
 		if otherBytes == 0 {
-			return nil, fmt.Errorf("it needs %d free bytes in %s", computeRequiredBytes(sizeBytes), s.options.Directory)
+			return nil, fmt.Errorf("it needs %d free bytes in %s", s.computeRequiredBytes(sizeBytes), s.options.Directory)
 		}
 		s.conversions.Wait()
 	}

@@ -109,7 +109,7 @@ func TestConversionNeedsSpaceForOneSegment(t *testing.T) {
 		t.Fatalf("expected no conversion and no full disk, actual %d converted, %d left and %v", count, s.CountUnconverted(), s.GetSpace().FullError)
 	}
 	largest := slices.MaxFunc(s.ListSegments(), func(a, b SegmentFile) int { return int(a.SizeBytes - b.SizeBytes) })
-	fileSystem.SetCapacity(usedBytes + reservedBytes + largest.SizeBytes)
+	fileSystem.SetCapacity(usedBytes + int64(s.computeRequiredBytes(largest.SizeBytes)))
 	if count := s.ConvertSegments(t.Context()); count != 3 || s.CountUnconverted() != 0 {
 		t.Fatalf("expected 3 conversions in one pass, actual %d with %d left", count, s.CountUnconverted())
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// reservedBytes stays free for the index and the digest log.
+	// reservedBytes stays free for the digest log and other small files, beside the space of the next index merges.
 	reservedBytes = 8 << 20
 	// minFullDuration paces the attempts under a quota, which the free space does not show.
 	minFullDuration = 500 * time.Millisecond
@@ -27,10 +27,10 @@ type Space struct {
 }
 
 type spaceState struct {
-	mutex         sync.Mutex
-	fullError     error
-	fullSince     time.Time
-	requiredBytes uint64
+	mutex        sync.Mutex
+	fullError    error
+	fullSince    time.Time
+	refusedBytes int64 // the size of the segment that did not fit
 }
 
 // GetSpace returns the condition of the disk. A full disk accepts segments
@@ -45,20 +45,29 @@ func (s *Store) GetSpace() Space {
 	}
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	if err == nil && freeBytes >= s.space.requiredBytes && time.Since(s.space.fullSince) >= minFullDuration {
+	if err == nil && freeBytes >= s.computeRequiredBytes(s.space.refusedBytes) && time.Since(s.space.fullSince) >= minFullDuration {
 		s.space.fullError = nil
 	}
 	return Space{FreeBytes: freeBytes, FullError: s.space.fullError, FullSince: s.space.fullSince}
 }
 
-func computeRequiredBytes(sizeBytes int64) uint64 { return uint64(max(sizeBytes, 0)) + reservedBytes }
+// computeRequiredBytes returns the free space from which a file of sizeBytes may be written.
+func (s *Store) computeRequiredBytes(sizeBytes int64) uint64 {
+	return uint64(max(sizeBytes, 0) + reservedBytes + s.index.GetRequiredBytes())
+}
+
+// GetSpareBytes returns the free space that is not reserved, or 0 if it is unknown.
+func (s *Store) GetSpareBytes() int64 {
+	freeBytes, _ := s.options.FS.GetFreeBytes(s.options.Directory)
+	return int64(freeBytes - min(freeBytes, s.computeRequiredBytes(0)))
+}
 
 func (s *Store) checkSpace(sizeBytes int64) error {
 	if space := s.GetSpace(); space.FullError != nil {
 		return space.FullError
 	}
 	// If the free space is unknown, the write decides.
-	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < computeRequiredBytes(sizeBytes) {
+	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < s.computeRequiredBytes(sizeBytes) {
 		return s.markFull(sizeBytes, fmt.Errorf("%s free", humanize.IBytes(freeBytes)))
 	}
 	return nil
@@ -67,8 +76,8 @@ func (s *Store) checkSpace(sizeBytes int64) error {
 func (s *Store) markFull(sizeBytes int64, cause error) error {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	s.space.requiredBytes, s.space.fullSince = computeRequiredBytes(sizeBytes), time.Now()
-	s.space.fullError = fmt.Errorf("%w: no space left in %s (%w); the next segment needs %s, and uploads resume once that is free",
-		storeclient.ErrDiskFull, s.options.Directory, cause, humanize.IBytes(s.space.requiredBytes))
+	s.space.refusedBytes, s.space.fullSince = sizeBytes, time.Now()
+	s.space.fullError = fmt.Errorf("%w: no space left in %s (%w); the next segment and the index need %s, and uploads resume once that is free",
+		storeclient.ErrDiskFull, s.options.Directory, cause, humanize.IBytes(s.computeRequiredBytes(sizeBytes)))
 	return s.space.fullError
 }

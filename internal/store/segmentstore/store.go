@@ -134,9 +134,8 @@ func Open(options Options) (*Store, error) {
 	}
 	s.index, err = index.Open(index.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, indexDirectoryName), LoadRun: s.buildRun,
-		ReportDamage: func(err error) {
-			s.reportProblem(nil, fmt.Errorf("index file is damaged and is being rebuilt: %w", err))
-		},
+		ReportDamage: func(err error) { s.reportProblem(nil, fmt.Errorf("index file is damaged: %w", err)) },
+		ReportStall:  func(err error) { s.reportProblem(nil, err) },
 	}, ids)
 	if err != nil {
 		return nil, err

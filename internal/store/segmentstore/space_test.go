@@ -1,0 +1,33 @@
+package segmentstore
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+func TestUploadsLeaveSpaceForTheNextIndexMerge(t *testing.T) {
+	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 21, MaxTransactions: 50}), memfs.New()
+	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	defer s.Close()
+	var runBytes int
+	for sequence := chain.Sequence(1); sequence <= 20; sequence++ {
+		ledgers := chain.Range{First: sequence, Last: sequence}
+		requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
+		run, err := source.OpenSegment(t, ledgers).BuildIndexRun()
+		requireNoError(t, err)
+		runBytes += len(run)
+	}
+	last := source.WriteSegment(t, chain.Range{First: 21, Last: 21})
+	_, storedBytes := s.GetUsage()
+	fileSystem.SetCapacity(storedBytes + reservedBytes + int64(len(last)+runBytes-1))
+	if err := s.Put(bytes.NewReader(last), int64(len(last))); !errors.Is(err, storeclient.ErrDiskFull) {
+		t.Fatalf("with less space than the %d bytes of unmerged runs: expected ErrDiskFull, actual %v", runBytes, err)
+	}
+}
