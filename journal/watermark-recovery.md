@@ -36,3 +36,25 @@ The model also assumes that no newer backup is restored on a store after the lea
 has heard of every drain. Drained stores that form a majority and reach the tip alone cannot be told from a node with one store down.
 
 The final machine passes 120,000 histories in each mode (`-model-seeds 120000`, 628,000 reports). The tests run 500.
+
+## Stores that are refused
+
+With the configuration of a plain `init` (`stores = 1`), a second store waited with an empty disk. After the loss of the catalog it connected first, so one store had
+connected and all were empty: the watermark fell from 2047 to 0, and the store with the data was refused. The model never had more stores than `stores`, so it could not find this.
+
+| Case | Decision |
+|---|---|
+| A store cannot join, or is drained | It receives the identity and every record, like a member, and counts toward no majority |
+| A store's name is in use | It receives one record, marked as a duplicate. It does not count as the member that it is named after, and yields its session to that member |
+| An empty store that never connected comes first | Undetectable. But a member of a disjoint membership with a higher watermark now takes over when it connects, where it was refused unless its `MembershipVersion` happened to be higher |
+| Should a spare count toward `stores` at a cold start? | Yes. Otherwise raising `stores` and restarting a single coordinator would withhold status until the tip |
+
+Sending the record to drained stores broke one count: such a store was no longer named by its own record, so it was taken for a replacement and one more store was awaited.
+A waiting store that reused a drained name would have become drained with its first record, so the name is now released first.
+
+The model has a third mode with two spares. It assumes that a spare which missed a change of membership does not connect before the members after a cold start.
+
+## The tip
+
+A cold start took a lagging endpoint's latest ledger for the tip (2386, then 2066). Only an explicit error of `getHealth` had counted against an endpoint, and the health was read
+after the ledger and every 5 s. The tip is now the `latestLedger` of a reply that says `healthy`. No reply can prove that an endpoint is current, so this stays an assumption.

@@ -232,10 +232,11 @@ func requireRefusal(t *testing.T, done <-chan struct{}, stop func() error, text 
 
 // fakeStore speaks the store's side of the protocol. Its disk is record and receipts.
 type fakeStore struct {
-	node  *testNode
-	hello protocol.Hello
-	stop  func() error
-	done  <-chan struct{}
+	node    *testNode
+	hello   protocol.Hello
+	address string
+	stop    func() error
+	done    <-chan struct{}
 
 	mutex    sync.Mutex
 	record   protocol.Record
@@ -249,7 +250,7 @@ type fakeStore struct {
 }
 
 func (n *testNode) newStore(name string) *fakeStore {
-	return &fakeStore{node: n, hello: protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name}, receipts: map[chain.Range]*chain.Receipt{}}
+	return &fakeStore{node: n, address: name + ":1", hello: protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name}, receipts: map[chain.Range]*chain.Receipt{}}
 }
 
 func (n *testNode) startStore(name string) *fakeStore {
@@ -262,7 +263,7 @@ func (s *fakeStore) start() {
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
 		return transport.RunSessions(ctx, s.node.client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
-				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.hello.Name + ":1"}, Record: new(s.record)}
+				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record)}
 			})
 			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
 		})

@@ -166,3 +166,61 @@ func TestCancelledDrainRestoresTheStore(t *testing.T) {
 	n.waitForMembers(stores[0], "store-a", "store-b", "store-c")
 	n.waitForStatus("its copies count again", func(status *protocol.Status) bool { return status.Stores[0].Segments == 2 })
 }
+
+func TestRefusedStoreIsNotANewNodeAfterTheLossOfTheCatalog(t *testing.T) {
+	for _, name := range []string{"store-b", "store-a"} { // one store too many, and one whose name is in use
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 1)
+			upload(listReceipts(0, 0), stores[0])
+			n.waitForWatermark(63)
+			refused := n.newStore(name)
+			refused.address = "other:1"
+			refused.start()
+			testutil.WaitUntil(t, "the refused store has the record", func() bool { return refused.getRecord().Watermark.Ledger == 63 })
+			stopStores(refused)
+			upload(listReceipts(1, 1), stores[0])
+			n.waitForWatermark(127)
+
+			stopStores(stores[0])
+			n.wipeCatalog()
+			refused.start()
+			n.requireUnavailable(lateDuration, "not [store-a]")
+			stores[0].start()
+			if status := n.requireWatermark(127); len(status.Stores) != 1 || status.Stores[0].Segments != 2 {
+				t.Fatalf("expected only the store with 2 segments, actual %+v", status.Stores)
+			}
+		})
+	}
+}
+
+func TestStoreWithTheDataReplacesAnEmptyOneThatConnectedFirst(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, 1), stores[0])
+	n.waitForWatermark(127)
+	stopStores(stores[0])
+	n.wipeCatalog()
+	empty := n.startStore("store-b")
+	n.waitForMembers(empty, "store-b")
+
+	stores[0].start()
+	n.waitForMembers(empty, "store-a")
+	if status := n.requireWatermark(127); len(status.Stores) != 1 || status.Stores[0].Segments != 2 {
+		t.Fatalf("expected only the store with 2 segments, actual %+v", status.Stores)
+	}
+}
+
+func TestWaitingStoreMayReuseTheNameOfADrainedOne(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	stopStores(stores[2])
+	n.waitForProblem(protocol.PartyCluster, "store store-c at")
+	requireNoError(t, n.drainStore("store-c"))
+	replacement := n.startStore("store-d")
+	n.waitForMembers(replacement, "store-a", "store-b", "store-d")
+	spare := n.startStore("store-c")
+	testutil.WaitUntil(t, "the waiting store has the record", func() bool { return spare.getRecord().Epoch > 0 })
+
+	stopStores(replacement)
+	n.waitForProblem(protocol.PartyCluster, "store store-d at")
+	requireNoError(t, n.drainStore("store-d"))
+	n.waitForMembers(spare, "store-a", "store-b", "store-c")
+}

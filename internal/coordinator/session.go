@@ -78,11 +78,17 @@ func newSession(ctx context.Context, hello *protocol.Hello) session {
 	return s
 }
 
-// takeUpdates returns the settings and the store list if the session has not sent them yet.
-func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
+// takeSettings returns the settings if the session has not sent them yet.
+func (s *session) takeSettings(h *hub) (settings *protocol.Settings) {
 	if s.sentSettings != h.settings {
 		settings, s.sentSettings = h.settings, h.settings
 	}
+	return settings
+}
+
+// takeUpdates returns the settings and the store list if the session has not sent them yet.
+func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
+	settings = s.takeSettings(h)
 	if len(h.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &h.storeList[0]) {
 		storeList, s.sentStoreList = h.storeList, h.storeList
 	}

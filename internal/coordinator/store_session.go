@@ -18,6 +18,13 @@ import (
 
 var errRejoining = errors.New("the store joins again and must repeat its inventory")
 
+// nameInUseError refuses a store that has the name of a connected one.
+type nameInUseError struct{ connected, refused protocol.Member }
+
+func (e *nameInUseError) Error() string {
+	return fmt.Sprintf("store name %s is in use at %s, so the store at %s is refused", e.refused.Name, e.connected.Address, e.refused.Address)
+}
+
 type storeSession struct {
 	session
 	stores     *storeSet
@@ -37,6 +44,7 @@ type storeSession struct {
 
 	digestCount, sentDigestCount int
 	sentRecord                   *protocol.Record
+	isDuplicate                  bool // as in the store's record
 }
 
 func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -54,7 +62,13 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	defer current.end(nil)
 	s.mutex.Lock()
 	err = s.connect(current, report)
+	record, settings := s.machine.GetPublishedRecord(), s.settings
 	s.mutex.Unlock()
+	if _, isNameInUse := errors.AsType[*nameInUseError](err); isNameInUse && report.Record.Epoch == 0 && record != nil {
+		// Without a record, this store could pass for a new node after the loss of the catalog.
+		record.IsDuplicate = true
+		_ = stream.Send(&protocol.StoreCommand{Settings: settings, Publish: record}) // sent again at its next attempt
+	}
 	if err != nil {
 		return err
 	}
@@ -67,8 +81,9 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 		return err
 	}
 	if previous := s.sessions[name]; previous != nil {
-		if previous.address != current.address {
-			err := fmt.Errorf("store name %s is in use at %s, so the store at %s is refused", name, previous.address.Address, current.address.Address)
+		isOriginal := previous.isDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate
+		if previous.address != current.address && !isOriginal {
+			err := &nameInUseError{previous.address, current.address}
 			// A store that has moved is refused too, until its earlier session times out.
 			if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
 				s.problems.add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, isAlwaysResolved)
@@ -127,6 +142,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	s.reportTime, s.waits = now, report.Waits
 	if report.Record != nil {
+		s.isDuplicate = report.Record.IsDuplicate
 		set.machine.Acknowledge(s.address.Name, *report.Record)
 	}
 	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
@@ -176,22 +192,18 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	set, command := s.stores, s.pending
 	s.pending = protocol.StoreCommand{}
-	if s.member == nil {
-		if command.Drained = set.machine.GetRole(s.address.Name) == recovery.Drained; !command.Drained {
-			command.Waiting = set.describeWaiting(s.address.Name)
-			return &command
-		}
+	command.Drained = s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Drained
+	if s.member == nil && !command.Drained {
+		command.Waiting, command.Settings = set.describeWaiting(s.address.Name), s.takeSettings(set.hub)
+	} else {
+		command.Settings, command.Stores = s.takeUpdates(set.hub)
+		command.Reported = set.reported
 	}
-	command.Settings, command.Stores = s.takeUpdates(set.hub)
-	command.Reported = set.reported
-	if s.member == nil {
-		return &command
-	}
-	if s.sentSettings != nil && !s.isInventoryRequested {
+	if s.member != nil && s.sentSettings != nil && !s.isInventoryRequested {
 		s.isInventoryRequested = true
 		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetReceipts())).First}
 	}
-	record := set.machine.GetPublishedRecord()
+	record := set.machine.GetRecordFor(s.address.Name)
 	if record == nil {
 		return &command
 	}

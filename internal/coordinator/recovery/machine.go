@@ -2,7 +2,7 @@
 // It is a state machine without I/O or clocks, and is not safe for concurrent use.
 //
 // The caller passes each event to a [Machine] and then calls [Machine.Step]. It saves
-// [Machine.GetState] in the catalog, and sends [Machine.GetPublishedRecord] to the stores.
+// [Machine.GetState] in the catalog, and sends [Machine.GetRecordFor] to every connected store.
 // docs/architecture.md states the rules.
 package recovery
 
@@ -80,6 +80,9 @@ func (m *Machine) Acknowledge(name string, record protocol.Record) {
 	m.records[name] = record
 	if !wasHeard {
 		m.unnamedGone = nil // this store may replace one of them, and the two count once
+	}
+	if m.isOfSupersededNode(name, record) {
+		m.restoreMembers(record)
 	}
 	epoch := m.state.Record.Epoch
 	isForeign := record.Epoch > epoch || record.Epoch == epoch && !wasHeard
@@ -210,12 +213,21 @@ func (m *Machine) GetState() State { return m.state }
 // IsRecovered reports whether the state is known to be the newest.
 func (m *Machine) IsRecovered() bool { return m.isRecovered }
 
-// GetPublishedRecord returns the record to send to the active and draining stores, or nil if there is none yet.
+// GetPublishedRecord returns the record that the stores should hold, or nil if there is none yet.
 func (m *Machine) GetPublishedRecord() *protocol.Record {
 	if !m.isRecovered || m.saved.Epoch != m.state.Record.Epoch {
 		return nil
 	}
 	return new(m.saved)
+}
+
+// GetRecordFor returns the record to send to a connected store, or nil. A store that is not a member
+// receives it too, since an empty one could pass for a new node after the loss of the catalog.
+func (m *Machine) GetRecordFor(name string) *protocol.Record {
+	if slices.Contains(m.saved.Drained, name) && !m.isDrained(name) {
+		return nil // with this record, a new store would count as the drained one whose name it reuses
+	}
+	return m.GetPublishedRecord()
 }
 
 // GetReported returns the highest watermark that a quorum has persisted, and whether the leader may report it.
@@ -245,17 +257,23 @@ func (a Absence) IsEmpty() bool { return len(a.Names) == 0 && a.UnnamedCount == 
 // GetAbsence returns the stores that the configuration counts or a record names, and that were neither heard nor drained.
 func (m *Machine) GetAbsence() (absence Absence) {
 	for name := range m.records {
-		if !m.isDrained(name) {
+		if m.wasHeard(name) && !m.isDrained(name) {
 			absence.HeardCount++
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.named)) {
-		if _, wasHeard := m.records[name]; !wasHeard && !m.isDrained(name) {
+		if !m.wasHeard(name) && !m.isDrained(name) {
 			absence.Names = append(absence.Names, name)
 		}
 	}
 	absence.UnnamedCount = max(0, m.countExpectedStores()-absence.HeardCount-len(absence.Names))
 	return absence
+}
+
+// wasHeard is false for a store of which only a duplicate has connected.
+func (m *Machine) wasHeard(name string) bool {
+	record, hasConnected := m.records[name]
+	return hasConnected && !record.IsDuplicate
 }
 
 func (m *Machine) countExpectedStores() int {
@@ -266,7 +284,7 @@ func (m *Machine) countExpectedStores() int {
 		}
 	}
 	for name := range m.records {
-		if len(m.named) > 0 && !m.named[name] {
+		if len(m.named) > 0 && !m.named[name] && !m.isDrained(name) {
 			removedCount-- // this store may replace a drained one, and the two count once
 		}
 	}

@@ -126,15 +126,33 @@ func (m *Machine) updateMembers() {
 		record.PreviousMembers = nil
 		record.MembershipVersion++
 	}
-	joining, _ := m.listCandidates()
+	joining, waiting := m.listCandidates()
+	for _, store := range slices.Concat(joining, waiting) {
+		if slices.Contains(record.Drained, store.Name) { // a new store that reuses the name
+			record.Drained = withoutName(record.Drained, store.Name)
+			record.MembershipVersion++
+		}
+	}
 	if len(joining) == 0 || !m.HasConnectedMajority() {
 		return
 	}
-	for _, store := range joining {
-		record.Drained = withoutName(record.Drained, store.Name)
-	}
 	m.startChange(slices.Concat(record.Members, joining))
 	m.state.RemovedCount = max(0, min(m.state.RemovedCount, m.state.StoreCount-len(record.Members)))
+}
+
+// isOfSupersededNode reports whether the store name is a member of a node that had got further than
+// this one, which was taken for new because empty stores connected first after the loss of the catalog.
+func (m *Machine) isOfSupersededNode(name string, record protocol.Record) bool {
+	own := &m.state.Record
+	return m.isRecovered && record.Watermark.Ledger > own.Watermark.Ledger && hasMember(record.Members, name) && !m.isDrained(name) &&
+		!slices.ContainsFunc(record.Members, func(member protocol.Member) bool { return hasMember(own.Members, member.Name) })
+}
+
+// restoreMembers starts to replace the members by those of record.
+func (m *Machine) restoreMembers(record protocol.Record) {
+	own := &m.state.Record
+	own.MembershipVersion = max(own.MembershipVersion, record.MembershipVersion)
+	m.startChange(slices.Clone(record.Members))
 }
 
 func (m *Machine) startChange(members []protocol.Member) {

@@ -33,6 +33,8 @@ type world struct {
 	random *rand.Rand
 	// With losesStoreDisks, a retired store never returns. Without it, one returns with its disk.
 	losesStoreDisks bool
+	// spareCount is how many more stores may run than the configuration counts.
+	spareCount int
 	// newMachine is New, or a planted defect.
 	newMachine func(State, int, bool) *Machine
 
@@ -48,7 +50,9 @@ type world struct {
 	// promised is the highest reported watermark, lowered to the best copy whenever a fault destroys the last one.
 	promised    chain.Sequence
 	reportCount int
-	log         []string
+	// reportedMembers is the membership at the last report.
+	reportedMembers []protocol.Member
+	log             []string
 }
 
 func newWorld(seed int, losesStoreDisks bool, newMachine func(State, int, bool) *Machine) *world {
@@ -86,7 +90,21 @@ func describeRecord(record protocol.Record) string {
 		record.MembershipVersion, listNames(record.Members), listNames(record.PreviousMembers), record.Drained)
 }
 
+// isSpare reports whether store runs beside the members of a node that has reported a watermark.
+func (w *world) isSpare(store *modelStore) bool {
+	return w.spareCount > 0 && len(w.reportedMembers) > 0 && !hasMember(w.reportedMembers, store.name)
+}
+
+// isOutdatedSpare reports whether store is a spare that has missed a change of membership, or has lost its disk.
+func (w *world) isOutdatedSpare(store *modelStore) bool {
+	return w.isSpare(store) && slices.ContainsFunc(w.reportedMembers, func(member protocol.Member) bool { return !hasMember(store.disk.Members, member.Name) })
+}
+
 func (w *world) connect(store *modelStore) {
+	isUnheardMember := func(other *modelStore) bool { return !w.isSpare(other) && !w.machine.wasHeard(other.name) }
+	if !w.machine.IsRecovered() && w.isOutdatedSpare(store) && slices.ContainsFunc(w.listLiveStores(), isUnheardMember) {
+		return // a stated limit: the leader would count it in place of a member
+	}
 	if !store.isConnected && (!store.isRetired || !w.losesStoreDisks) {
 		w.logf("%s connects with %s", store.name, describeRecord(store.disk))
 		store.isConnected, store.unwritten = true, nil
@@ -104,7 +122,7 @@ func (w *world) disconnect(store *modelStore) {
 
 // deliver advances the exchange of a record with store by one message.
 func (w *world) deliver(store *modelStore) {
-	switch role := w.machine.GetRole(store.name); {
+	switch {
 	case store.unacknowledged != nil:
 		w.machine.Acknowledge(store.name, *store.unacknowledged)
 		store.unacknowledged = nil
@@ -117,8 +135,8 @@ func (w *world) deliver(store *modelStore) {
 			}
 		}
 		store.unwritten = nil
-	case store.isConnected && (role == Active || role == Draining):
-		store.unwritten = w.machine.GetPublishedRecord()
+	case store.isConnected:
+		store.unwritten = w.machine.GetRecordFor(store.name)
 	}
 }
 
@@ -189,7 +207,7 @@ func (w *world) injectFault(store *modelStore) {
 			_ = w.machine.CancelDrain(store.name) // refused before the recovery
 		}
 	case 6, 7:
-		if len(w.listLiveStores()) < w.storeCount {
+		if liveCount := len(w.listLiveStores()); liveCount < w.storeCount || liveCount < w.storeCount+w.spareCount && len(w.reportedMembers) > 0 {
 			w.addStore()
 		}
 	case 8:
@@ -228,7 +246,9 @@ func (w *world) runStep() error {
 func (w *world) check() error {
 	best := w.catalog.Record.Watermark.Ledger
 	for _, store := range w.listLiveStores() {
-		best = max(best, store.disk.Watermark.Ledger)
+		if !w.isSpare(store) { // no leader waits for a spare
+			best = max(best, store.disk.Watermark.Ledger)
+		}
 	}
 	w.promised = min(w.promised, best)
 	w.machine.Step()
@@ -246,6 +266,7 @@ func (w *world) check() error {
 	if reported.Ledger < w.promised {
 		return fmt.Errorf("watermark %d is reported after %d", reported.Ledger, w.promised)
 	}
+	w.reportedMembers = w.machine.GetState().Record.Members
 	if reported.Ledger > w.promised {
 		w.logf("reported %d with %s", reported.Ledger, describeRecord(w.machine.GetState().Record))
 		w.promised = reported.Ledger
@@ -281,6 +302,11 @@ func (w *world) heal() error {
 	if w.promised != w.tip {
 		return fmt.Errorf("watermark after the faults: expected %d, actual %d with %s", w.tip, w.promised, describeRecord(w.machine.GetState().Record))
 	}
+	for _, store := range w.listLiveStores() {
+		if w.isOutdatedSpare(store) {
+			return fmt.Errorf("spare %s: expected the members %v, actual %s", store.name, listNames(w.reportedMembers), describeRecord(store.disk))
+		}
+	}
 	return nil
 }
 
@@ -294,7 +320,10 @@ func (w *world) run() error {
 }
 
 func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
-	for name, losesStoreDisks := range map[string]bool{"lost disks": true, "drained stores return": false} {
+	for name, mode := range map[string]struct {
+		losesStoreDisks bool
+		spareCount      int
+	}{"lost disks": {true, 0}, "drained stores return": {false, 0}, "lost disks and spares": {true, 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
@@ -303,7 +332,8 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 				seeds = append(seeds, seed)
 			}
 			for _, seed := range seeds {
-				w := newWorld(seed, losesStoreDisks, New)
+				w := newWorld(seed, mode.losesStoreDisks, New)
+				w.spareCount = mode.spareCount
 				if err := w.run(); err != nil {
 					t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(w.log, "\n"))
 				}

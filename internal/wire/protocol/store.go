@@ -21,6 +21,8 @@ type Record struct {
 	// MembershipVersion grows with each change of the four fields above, apart from that of an address.
 	MembershipVersion uint64       `json:",omitempty"`
 	Settings          NodeSettings `json:",omitzero"`
+	// IsDuplicate marks the copy on a store that was refused because a member has its name.
+	IsDuplicate bool `json:",omitempty"`
 }
 
 // StoreHello opens a store's session.
@@ -106,7 +108,7 @@ type StoreCommand struct {
 	Delete []chain.Range
 	// Drained tells the store that it has left the membership and may be stopped.
 	Drained bool
-	// Waiting, if not empty, is why the store cannot join. It then receives nothing else.
+	// Waiting, if not empty, is why the store cannot join. It then receives only Settings, Digests and Publish.
 	Waiting string
 }
 
