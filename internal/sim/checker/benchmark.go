@@ -187,8 +187,8 @@ func (f *finalCheck) checkRequests(ctx context.Context, requests []*benchmarkReq
 		request.checked.Claims = nil
 	}
 	return runInParallel(ctx, slices.Collect(maps.Keys(byCheckpoint)), func(ctx context.Context, _ int, checkpoint chain.Sequence) error {
-		c := &checkpointCheck{finalCheck: f, checkpoint: checkpoint, observations: byCheckpoint[checkpoint], expected: map[Fact]chain.Hash{}}
-		return c.runSteps(ctx, c.deriveTransactions, c.readObservedMeta, c.deriveBalances, c.deriveFilesAndAccounts)
+		c := newCheckpointCheck(f, checkpoint, byCheckpoint[checkpoint])
+		return c.runSteps(ctx, c.readObservedMeta, c.deriveBalances, c.deriveFilesAndAccounts)
 	})
 }
 
@@ -204,14 +204,9 @@ func runInParallel[Item any](ctx context.Context, items []Item, process func(con
 
 // readObservedMeta takes the meta that replies contained from /v1/ledgers, since the reference has none.
 func (c *checkpointCheck) readObservedMeta(ctx context.Context) error {
-	sequences := map[chain.Sequence]bool{}
-	for _, observation := range c.observations {
-		if observation.Subject == subjectMeta || observation.Subject == subjectTransactionMeta {
-			sequences[observation.Ledger] = true
-		}
-	}
-	for sequence := range sequences {
-		operation, reply, err := c.readLedger(ctx, c.checkpoint.CheckpointIndex(), sequence)
+	for sequence := range c.findObservedLedgers(subjectMeta, subjectTransactionMeta) {
+		reply := &ledgerReply{}
+		operation, err := c.readLedger(ctx, c.checkpoint.CheckpointIndex(), sequence, reply)
 		if err != nil {
 			return err
 		}

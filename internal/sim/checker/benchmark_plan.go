@@ -186,7 +186,7 @@ func (r *benchmarkRequest) sendAndDecode(c client, ctx context.Context) *Operati
 	case kindTransaction:
 		return c.getTransaction(ctx, r.sample)
 	case kindLedger:
-		operation, _ := c.getLedger(ctx, r.sample.ledger)
+		operation := c.getLedger(ctx, r.sample.ledger)
 		// Only sim check, which reads every ledger, can compute a content digest.
 		operation.Claims = slices.DeleteFunc(operation.Claims, func(claim Claim) bool { return claim.Subject == subjectContentDigest })
 		return operation

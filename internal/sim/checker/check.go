@@ -23,6 +23,9 @@ const availabilityTimeout = 60 * time.Second
 // checkpointsPerEndpoint is how many checkpoints are read from each endpoint at once, to hide the round trip.
 const checkpointsPerEndpoint = 8
 
+// maxConcurrentCheckpoints bounds the memory of a check. Each checkpoint holds a few copies of one ledger.
+const maxConcurrentCheckpoints = 128
+
 // errUnavailable ends the final check after its violation was recorded.
 var errUnavailable = errors.New("final data is unavailable")
 
@@ -104,7 +107,8 @@ func CheckHistory(history []*Operation) []Violation {
 func ReadContentDigest(ctx context.Context, endpoints []string, ledger chain.Sequence) (chain.Hash, error) {
 	f := &finalCheck{clients: newClients(endpoints, requestTimeout)}
 	defer f.clients[0].http.CloseIdleConnections()
-	operation, reply, err := f.readLedger(ctx, 0, ledger)
+	var reply ledgerReply
+	operation, err := f.readLedger(ctx, 0, ledger, &reply)
 	if err != nil || operation.Outcome != OutcomeOK {
 		return chain.Hash{}, fmt.Errorf("read the content digest: %s: %s", operation, operation.Detail)
 	}
@@ -132,13 +136,10 @@ func (f *finalCheck) requestUntilAnswered(ctx context.Context, index int, reques
 	}
 }
 
-func (f *finalCheck) readLedger(ctx context.Context, index int, sequence chain.Sequence) (*Operation, *ledgerReply, error) {
-	var reply *ledgerReply
-	operation, err := f.requestUntilAnswered(ctx, index, func(c client, ctx context.Context) (operation *Operation) {
-		operation, reply = c.getLedger(ctx, sequence)
-		return operation
+func (f *finalCheck) readLedger(ctx context.Context, index int, sequence chain.Sequence, reply *ledgerReply) (*Operation, error) {
+	return f.requestUntilAnswered(ctx, index, func(c client, ctx context.Context) *Operation {
+		return c.getLedgerWithoutMetaClaim(ctx, sequence, reply)
 	})
-	return operation, reply, err
 }
 
 // checkData checks each checkpoint that is stitched or that a reply referred to, in parallel.
@@ -156,7 +157,7 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(2*runtime.GOMAXPROCS(0), checkpointsPerEndpoint*len(f.clients)))
+	group.SetLimit(min(max(2*runtime.GOMAXPROCS(0), checkpointsPerEndpoint*len(f.clients)), maxConcurrentCheckpoints))
 	var checkedCount atomic.Uint64
 	totalCount := min(uint64(len(byCheckpoint))*chain.CheckpointLedgers, uint64(f.watermark))
 	for _, checkpoint := range slices.Sorted(maps.Keys(byCheckpoint)) {
@@ -165,8 +166,7 @@ func (f *finalCheck) checkData(ctx context.Context, history []*Operation) error 
 			break
 		}
 		group.Go(func() error {
-			check := checkpointCheck{finalCheck: f, checkpoint: checkpoint, observations: byCheckpoint[checkpoint], expected: map[Fact]chain.Hash{}}
-			err := check.run(ctx)
+			err := newCheckpointCheck(f, checkpoint, byCheckpoint[checkpoint]).run(ctx)
 			if f.ReportProgress != nil {
 				f.ReportProgress(min(checkedCount.Add(chain.CheckpointLedgers), totalCount), totalCount)
 			}

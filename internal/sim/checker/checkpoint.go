@@ -5,37 +5,43 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strconv"
-
-	"github.com/stellar/go-stellar-sdk/network"
-	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
 )
 
 // checkpointCheck compares the final data of one checkpoint, and the recorded claims about it, with the reference.
+// It streams the ledgers of both and keeps their digests.
 type checkpointCheck struct {
 	*finalCheck
 	checkpoint   chain.Sequence
 	observations []observation
-	ledgers      map[chain.Sequence]*referenceLedger
 	// expected holds the reference's value of each fact, or else that of the final data.
 	expected map[Fact]chain.Hash
+	// transactionHashes has, in apply order, the hashes of each ledger from which a reply returned a transaction.
+	transactionHashes map[chain.Sequence][]chain.Hash
+	// lastLedger is the last stitched ledger of the reference with results, or empty.
+	lastLedger ledgerRecords
 	// lastMeta is that of the last ledger with transactions, if the node serves meta.
-	lastMeta *xdr.LedgerCloseMetaV0
+	lastMeta []byte
+	// metaRecords is the buffer of addMeta.
+	metaRecords ledgerRecords
+}
+
+func newCheckpointCheck(f *finalCheck, checkpoint chain.Sequence, observations []observation) *checkpointCheck {
+	return &checkpointCheck{
+		finalCheck: f, checkpoint: checkpoint, observations: observations,
+		expected: map[Fact]chain.Hash{}, transactionHashes: map[chain.Sequence][]chain.Hash{},
+	}
 }
 
 func (c *checkpointCheck) run(ctx context.Context) error {
-	return c.runSteps(ctx, c.lookUpTransaction, c.deriveTransactions, c.readLedgers, c.checkParticipants, c.readArchive, c.deriveFilesAndAccounts)
+	return c.runSteps(ctx, c.lookUpTransaction, c.readLedgers, c.checkParticipants, c.readArchive, c.deriveFilesAndAccounts)
 }
 
 // runSteps reads the reference, lets each step add expected values and observations, and compares them.
-func (c *checkpointCheck) runSteps(ctx context.Context, steps ...func(context.Context) error) (err error) {
-	if c.ledgers, err = c.Reference.readLedgers(ctx, c.checkpoint); err != nil {
+func (c *checkpointCheck) runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	if err := c.readReference(ctx); err != nil {
 		return err
-	}
-	for sequence, ledger := range c.ledgers {
-		c.addExpected(ledger.listClaims(sequence)...)
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
@@ -90,48 +96,59 @@ func (c *checkpointCheck) request(ctx context.Context, request request) (*Operat
 	return c.requestUntilAnswered(ctx, c.checkpoint.CheckpointIndex(), request)
 }
 
+// findObservedLedgers returns the ledgers about which a reply made a claim with one of subjects.
+func (c *checkpointCheck) findObservedLedgers(subjects ...Subject) map[chain.Sequence]bool {
+	sequences := map[chain.Sequence]bool{}
+	for _, observation := range c.observations {
+		if slices.Contains(subjects, observation.Subject) {
+			sequences[observation.Ledger] = true
+		}
+	}
+	return sequences
+}
+
+// readReference adds the facts of each ledger and record file, and of each transaction in the ledgers from which a reply returned one.
+func (c *checkpointCheck) readReference(ctx context.Context) error {
+	isObserved := c.findObservedLedgers(subjectEnvelope)
+	fileClaims, err := c.Reference.visitLedgers(ctx, c.checkpoint, func(ledger *ledgerRecords) error {
+		sequence := ledger.getSequence()
+		c.addExpected(ledger.listClaims(sequence)...)
+		if count := ledger.countResults(); count > 0 && sequence <= c.watermark {
+			c.transactionCount.Add(uint64(count))
+			c.lastLedger.copyFrom(ledger)
+		}
+		if isObserved[sequence] {
+			return c.deriveTransactions(ledger)
+		}
+		return nil
+	})
+	c.addExpected(fileClaims...)
+	return err
+}
+
+// deriveTransactions adds the facts of each transaction in a ledger of the reference.
+func (c *checkpointCheck) deriveTransactions(ledger *ledgerRecords) error {
+	claims, hashes, err := ledger.listTransactionClaims(c.Reference.Passphrase)
+	c.addExpected(claims...)
+	c.transactionHashes[ledger.getSequence()] = hashes
+	return err
+}
+
 // lookUpTransaction checks that the index covers this checkpoint, by its last transaction.
 func (c *checkpointCheck) lookUpTransaction(ctx context.Context) error {
-	stitched := c.getStitchedRange()
-	for sequence := stitched.Last; sequence >= stitched.First; sequence-- {
-		if ledger := c.ledgers[sequence]; ledger != nil && len(ledger.listResults()) > 0 {
-			sample := transactionSample{hash: chain.Hash(ledger.listResults()[len(ledger.listResults())-1].TransactionHash), ledger: sequence}
-			operation, err := c.request(ctx, func(c client, ctx context.Context) *Operation { return c.getTransaction(ctx, sample) })
-			c.addObservations(operation)
-			return err
-		}
+	ledger := c.lastLedger
+	c.lastLedger = ledgerRecords{}
+	if ledger.countResults() == 0 {
+		return nil
 	}
-	return nil
-}
-
-// hasTransactionClaims reports whether any reply returned a transaction of the ledger.
-func (c *checkpointCheck) hasTransactionClaims(sequence chain.Sequence) bool {
-	_, derived := c.expected[Fact{subjectTransaction, sequence, "1"}]
-	return derived
-}
-
-// deriveTransactions adds the facts of each transaction in the ledgers from which a reply returned one.
-func (c *checkpointCheck) deriveTransactions(context.Context) error {
-	for _, observation := range c.observations {
-		sequence, ledger := observation.Ledger, c.ledgers[observation.Ledger]
-		if observation.Subject != subjectEnvelope || ledger == nil || ledger.transactions == nil || c.hasTransactionClaims(sequence) {
-			continue
-		}
-		for _, envelope := range ledger.transactions.TxSet.Txs {
-			hash, err := network.HashTransactionInEnvelope(envelope, c.Reference.Passphrase)
-			if err != nil {
-				return err
-			}
-			c.addExpected(newClaim(subjectEnvelope, sequence, chain.Hash(hash).String(), encodeXDR(&envelope)))
-		}
-		results := ledger.listResults()
-		for index, pair := range results {
-			c.addExpected(Claim{Fact{subjectTransaction, sequence, strconv.Itoa(index + 1)}, chain.Hash(pair.TransactionHash)},
-				newClaim(subjectResult, sequence, pair.TransactionHash.HexString(), encodeXDR(&pair.Result)))
-		}
-		c.addExpected(Claim{Fact: Fact{subjectTransaction, sequence, strconv.Itoa(len(results) + 1)}})
+	if err := c.deriveTransactions(&ledger); err != nil {
+		return err
 	}
-	return nil
+	last := ledger.results.MustTxResultSet().MustResults().MustAt(ledger.countResults() - 1)
+	sample := transactionSample{hash: chain.Hash(last.MustTransactionHash().MustRaw()), ledger: ledger.getSequence()}
+	operation, err := c.request(ctx, func(c client, ctx context.Context) *Operation { return c.getTransaction(ctx, sample) })
+	c.addObservations(operation)
+	return err
 }
 
 // readLedgers reads each stitched ledger and recomputes its content digest from
@@ -139,9 +156,9 @@ func (c *checkpointCheck) deriveTransactions(context.Context) error {
 func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 	stitched, endpointIndex := c.getStitchedRange(), c.checkpoint.CheckpointIndex()
 	var previousDigest, runningDigest chain.Hash
-	digestIsKnown := true
+	digestIsKnown, reply, isMetaObserved := true, &ledgerReply{}, c.findObservedLedgers(subjectMeta)
 	for sequence := max(stitched.First-1, 1); sequence <= stitched.Last; sequence++ {
-		operation, reply, err := c.readLedger(ctx, endpointIndex, sequence)
+		operation, err := c.readLedger(ctx, endpointIndex, sequence, reply)
 		if err != nil {
 			return err
 		}
@@ -150,15 +167,15 @@ func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 			previousDigest = reply.ContentDigest
 			continue
 		}
-		if ledger := c.ledgers[sequence]; ledger != nil {
-			c.transactionCount.Add(uint64(len(ledger.listResults())))
-		}
 		if operation.Outcome != OutcomeOK {
 			continue
 		}
 		if digestIsKnown {
 			runningDigest = chain.ComputeRunningDigest(runningDigest, &chain.Ledger{Sequence: sequence, Hash: reply.Hash, Meta: reply.Meta})
 			c.addExpected(Claim{Fact{subjectContentDigest, sequence, ""}, chain.ComputeContentDigest(previousDigest, runningDigest)})
+		}
+		if isMetaObserved[sequence] || c.Reference.HasNoMeta { // otherwise the claim would be compared only with itself
+			operation.Claims = append(operation.Claims, newClaim(subjectMeta, sequence, "", reply.Meta))
 		}
 		c.addMeta(operation, sequence, reply.Meta)
 		c.addObservations(operation)
@@ -175,25 +192,24 @@ func (c *checkpointCheck) readLedgers(ctx context.Context) error {
 func (c *checkpointCheck) addMeta(operation *Operation, sequence chain.Sequence, encoded []byte) {
 	if c.Reference.HasNoMeta {
 		c.addExpected(newClaim(subjectMeta, sequence, "", nil))
-		if c.hasTransactionClaims(sequence) {
-			for _, pair := range c.ledgers[sequence].listResults() {
-				c.addExpected(newClaim(subjectTransactionMeta, sequence, pair.TransactionHash.HexString(), nil))
-			}
+		for _, hash := range c.transactionHashes[sequence] {
+			c.addExpected(newClaim(subjectTransactionMeta, sequence, hash.String(), nil))
 		}
 		return
 	}
-	var meta xdr.LedgerCloseMeta
-	if count, err := xdr.NewBytesDecoder().DecodeBytes(&meta, encoded); err != nil || count != len(encoded) || meta.V0 == nil {
-		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta of version 0", operation)
+	processing, err := c.metaRecords.extractFromMeta(encoded)
+	if err != nil {
+		c.violations.add(ViolationWrongBytes, "%s: meta_xdr is not a LedgerCloseMeta of version 0: %v", operation, err)
 		return
 	}
-	if len(meta.V0.TxProcessing) > 0 {
-		c.lastMeta = meta.V0
+	if processing.MustCount() > 0 {
+		c.lastMeta = append(c.lastMeta[:0], encoded...)
 	}
-	operation.Claims = append(operation.Claims, extractRecords(meta.V0).listClaims(sequence)...)
-	if c.hasTransactionClaims(sequence) {
-		for _, processing := range meta.V0.TxProcessing {
-			c.addExpected(newClaim(subjectTransactionMeta, sequence, processing.Result.TransactionHash.HexString(), encodeXDR(&processing.TxApplyProcessing)))
+	operation.Claims = append(operation.Claims, c.metaRecords.listClaims(sequence)...)
+	if len(c.transactionHashes[sequence]) > 0 {
+		for transaction := range processing.MustIter() {
+			hash := chain.Hash(transaction.MustResult().MustTransactionHash().MustRaw())
+			c.addExpected(newClaim(subjectTransactionMeta, sequence, hash.String(), transaction.MustTxApplyProcessing().MustRaw()))
 		}
 	}
 }

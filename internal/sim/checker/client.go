@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ const (
 	kindAccountHistory = "account_history"
 	kindArchiveFile    = "archive_file"
 	kindArchiveRoot    = "archive_root"
+	kindReadyz         = "readyz"
 	kindProbe          = "probe"
 )
 
@@ -112,6 +114,11 @@ func (o *Operation) classifyError(response *http.Response) {
 
 // sendJSON is send with a reply that is decoded into reply.
 func (c client) sendJSON(ctx context.Context, kind, path string, body []byte, reply any) *Operation {
+	return c.sendAndDecode(ctx, kind, path, body, func(content []byte) error { return json.Unmarshal(content, reply) })
+}
+
+// sendAndDecode is send with a reply that is given whole to decode, which must not retain it.
+func (c client) sendAndDecode(ctx context.Context, kind, path string, body []byte, decode func([]byte) error) *Operation {
 	buffer := bodyBuffers.Get().(*bytes.Buffer)
 	defer bodyBuffers.Put(buffer)
 	buffer.Reset()
@@ -121,7 +128,7 @@ func (c client) sendJSON(ctx context.Context, kind, path string, body []byte, re
 	})
 	operation.replyHash = xxhash.Sum64(buffer.Bytes())
 	if operation.Outcome == OutcomeOK {
-		if err := json.Unmarshal(buffer.Bytes(), reply); err != nil {
+		if err := decode(buffer.Bytes()); err != nil {
 			operation.setDefect(ViolationInvalidReply, "decode the reply: %v", err)
 		}
 	}
@@ -151,19 +158,18 @@ func (o *Operation) addStatus(status *protocol.Status) {
 	}
 }
 
-type ledgerReply struct {
-	Sequence      chain.Sequence `json:"sequence"`
-	Hash          chain.Hash     `json:"hash"`
-	ContentDigest chain.Hash     `json:"content_digest"`
-	Header        []byte         `json:"header_xdr"`
-	Transactions  []byte         `json:"transactions_xdr"`
-	Results       []byte         `json:"results_xdr"`
-	Meta          []byte         `json:"meta_xdr"`
+func (c client) getLedger(ctx context.Context, sequence chain.Sequence) *Operation {
+	var reply ledgerReply
+	operation := c.getLedgerWithoutMetaClaim(ctx, sequence, &reply)
+	if len(operation.Claims) > 0 {
+		operation.Claims = append(operation.Claims, newClaim(subjectMeta, sequence, "", reply.Meta))
+	}
+	return operation
 }
 
-func (c client) getLedger(ctx context.Context, sequence chain.Sequence) (*Operation, *ledgerReply) {
-	reply := &ledgerReply{}
-	operation := c.sendJSON(ctx, kindLedger, fmt.Sprintf("/v1/ledgers/%d", sequence), nil, reply)
+// getLedgerWithoutMetaClaim decodes the reply into reply, and leaves the hash of its largest field to the caller.
+func (c client) getLedgerWithoutMetaClaim(ctx context.Context, sequence chain.Sequence, reply *ledgerReply) *Operation {
+	operation := c.sendAndDecode(ctx, kindLedger, fmt.Sprintf("/v1/ledgers/%d", sequence), nil, reply.decode)
 	switch operation.Outcome {
 	case OutcomeNotSynced:
 		operation.AtMost = sequence - 1
@@ -178,10 +184,9 @@ func (c client) getLedger(ctx context.Context, sequence chain.Sequence) (*Operat
 			newClaim(subjectHeader, sequence, "", reply.Header),
 			newClaim(subjectTransactions, sequence, "", reply.Transactions),
 			newClaim(subjectResults, sequence, "", reply.Results),
-			newClaim(subjectMeta, sequence, "", reply.Meta),
 		}
 	}
-	return operation, reply
+	return operation
 }
 
 func (o *Operation) checkSequence(expected, actual chain.Sequence) {
@@ -245,7 +250,7 @@ func (c client) getAccount(ctx context.Context, address string, ledger chain.Seq
 	case operation.Outcome == OutcomeNotSynced:
 		operation.AtMost = max(ledger, 1) - 1
 	case operation.Outcome == OutcomeNotFound && ledger > 0:
-		operation.AtLeast, operation.Claims = ledger, []Claim{newClaim(subjectAccount, ledger, address)}
+		operation.AtLeast, operation.Claims = ledger, []Claim{newClaim(subjectAccount, ledger, address, nil)}
 	case operation.Outcome == OutcomeOK:
 		if operation.AtLeast = ledger; ledger == 0 {
 			operation.setWatermark(reply.Ledger)
@@ -261,7 +266,7 @@ func (c client) getAccount(ctx context.Context, address string, ledger chain.Seq
 }
 
 func newAccountClaim(ledger chain.Sequence, address string, data []byte, lastModified uint32) Claim {
-	return newClaim(subjectAccount, ledger, address, data, binary.BigEndian.AppendUint32(nil, lastModified))
+	return newClaim(subjectAccount, ledger, address, binary.BigEndian.AppendUint32(slices.Clip(data), lastModified))
 }
 
 // getAccountHistory lists the transactions of sample's source account in its ledger, which must include it once.
@@ -339,7 +344,11 @@ func (c client) getArchiveRoot(ctx context.Context) *Operation {
 var probePaths = []string{"/", "/metrics", "/healthz", "/readyz"}
 
 func (c client) getProbe(ctx context.Context, path string) *Operation {
-	operation := c.send(ctx, kindProbe, path, nil, func(body io.Reader) error {
+	kind := kindProbe
+	if path == "/readyz" {
+		kind = kindReadyz
+	}
+	operation := c.send(ctx, kind, path, nil, func(body io.Reader) error {
 		_, err := io.Copy(io.Discard, body)
 		return err
 	})

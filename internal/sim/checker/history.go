@@ -188,46 +188,6 @@ func validateWatermark(history []*Operation, violations *violationList) {
 	}
 }
 
-// QueryStats summarizes the operations of one kind. The percentiles cover
-// answers, which are the outcomes ok, not_found and not_synced.
-type QueryStats struct {
-	Outcomes        map[Outcome]int `json:"outcomes"`
-	P50Milliseconds float64         `json:"p50_ms"`
-	P99Milliseconds float64         `json:"p99_ms"`
-	MaxMilliseconds float64         `json:"max_ms"`
-}
-
-// SummarizeQueries returns the statistics of each kind of operation, and under "all" those of all kinds.
-func SummarizeQueries(history []*Operation) map[string]QueryStats {
-	outcomes, latencies := map[string]map[Outcome]int{}, map[string][]time.Duration{}
-	for _, operation := range history {
-		if operation.Kind == kindLeaderStatus {
-			continue
-		}
-		for _, kind := range []string{operation.Kind, "all"} {
-			if outcomes[kind] == nil {
-				outcomes[kind] = map[Outcome]int{}
-			}
-			outcomes[kind][operation.Outcome]++
-			if operation.isAnswered() {
-				latencies[kind] = append(latencies[kind], operation.Returned-operation.Invoked)
-			}
-		}
-	}
-	summary := map[string]QueryStats{}
-	for kind, counts := range outcomes {
-		stats := QueryStats{Outcomes: counts}
-		if sorted := slices.Sorted(slices.Values(latencies[kind])); len(sorted) > 0 {
-			getPercentile := func(percent int) float64 {
-				return float64(sorted[(len(sorted)*percent+99)/100-1].Microseconds()) / 1000
-			}
-			stats.P50Milliseconds, stats.P99Milliseconds, stats.MaxMilliseconds = getPercentile(50), getPercentile(99), getPercentile(100)
-		}
-		summary[kind] = stats
-	}
-	return summary
-}
-
 func (o *Operation) isAnswered() bool {
 	return o.Outcome == OutcomeOK || o.Outcome == OutcomeNotFound || o.Outcome == OutcomeNotSynced
 }

@@ -59,14 +59,3 @@ func TestCheckHistoryCatchesAStaleNotFound(t *testing.T) {
 		}
 	}
 }
-
-func TestSummarizeQueriesCoversAnswersOnly(t *testing.T) {
-	history := []*Operation{{Kind: kindLedger, Outcome: OutcomeNoReply, Returned: time.Hour}}
-	for index := range 100 {
-		history = append(history, &Operation{Kind: kindLedger, Outcome: OutcomeOK, Returned: time.Duration(index+1) * time.Millisecond})
-	}
-	actual := SummarizeQueries(history)[kindLedger]
-	if actual.P50Milliseconds != 50 || actual.P99Milliseconds != 99 || actual.MaxMilliseconds != 100 || actual.Outcomes[OutcomeNoReply] != 1 {
-		t.Fatalf("expected percentiles 50, 99 and 100 and one request without a reply, actual %+v", actual)
-	}
-}

@@ -112,16 +112,20 @@ func groupByParticipant(meta *xdr.LedgerCloseMetaV0, passphrase string) (map[str
 // checkParticipants compares the histories of some accounts in one ledger with its envelopes and meta.
 // It prefers the accounts with the most transactions, which include the owners of the offers that were taken.
 func (c *checkpointCheck) checkParticipants(ctx context.Context) error {
-	if c.lastMeta == nil {
+	if len(c.lastMeta) == 0 {
 		return nil
 	}
-	histories, err := groupByParticipant(c.lastMeta, c.Reference.Passphrase)
+	var meta xdr.LedgerCloseMeta
+	if _, err := xdr.NewBytesDecoder().DecodeBytes(&meta, c.lastMeta); err != nil {
+		return fmt.Errorf("decode the validated meta of checkpoint %d: %w", c.checkpoint, err)
+	}
+	histories, err := groupByParticipant(meta.V0, c.Reference.Passphrase)
 	if err != nil {
 		return err
 	}
 	addresses := slices.Sorted(maps.Keys(histories))
 	slices.SortStableFunc(addresses, func(a, b string) int { return len(histories[b]) - len(histories[a]) })
-	sequence := chain.Sequence(c.lastMeta.LedgerHeader.Header.LedgerSeq)
+	sequence := chain.Sequence(meta.V0.LedgerHeader.Header.LedgerSeq)
 	for index := 0; index < len(addresses); index += 1 + len(addresses)/checkedParticipantCount {
 		address := addresses[index]
 		var reply struct {

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding"
@@ -13,8 +12,6 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/stellar/go-stellar-sdk/clients/rpcclient"
-	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/sim/generator"
@@ -160,113 +157,8 @@ func (r *Reference) readRecentAccounts(ctx context.Context, checkpoint chain.Seq
 	return accounts, err
 }
 
-// referenceLedger holds the records of one ledger. transactions and results are nil if the archive has none.
-type referenceLedger struct {
-	header       xdr.LedgerHeaderHistoryEntry
-	transactions *xdr.TransactionHistoryEntry
-	results      *xdr.TransactionHistoryResultEntry
-}
-
-func (l *referenceLedger) listResults() []xdr.TransactionResultPair {
-	if l.results == nil {
-		return nil
-	}
-	return l.results.TxResultSet.Results
-}
-
-// readLedgers returns the ledgers of a checkpoint that have closed, by sequence.
-func (r *Reference) readLedgers(ctx context.Context, checkpoint chain.Sequence) (map[chain.Sequence]*referenceLedger, error) {
-	headers, err := readRecords[xdr.LedgerHeaderHistoryEntry](ctx, r, getCheckpointPath("ledger", checkpoint))
-	if errors.Is(err, fs.ErrNotExist) {
-		return r.readUnpublishedLedgers(ctx, checkpoint.CheckpointRange())
-	}
-	transactions, transactionsError := readRecords[xdr.TransactionHistoryEntry](ctx, r, getCheckpointPath("transactions", checkpoint))
-	results, resultsError := readRecords[xdr.TransactionHistoryResultEntry](ctx, r, getCheckpointPath("results", checkpoint))
-	if err := errors.Join(err, transactionsError, resultsError); err != nil {
-		return nil, err
-	}
-	ledgers := map[chain.Sequence]*referenceLedger{}
-	for _, header := range headers {
-		ledgers[chain.Sequence(header.Header.LedgerSeq)] = &referenceLedger{header: header}
-	}
-	for index, record := range transactions {
-		if ledger := ledgers[chain.Sequence(record.LedgerSeq)]; ledger != nil {
-			ledger.transactions = &transactions[index]
-		}
-	}
-	for index, record := range results {
-		if ledger := ledgers[chain.Sequence(record.LedgerSeq)]; ledger != nil {
-			ledger.results = &results[index]
-		}
-	}
-	return ledgers, nil
-}
-
-func (r *Reference) readUnpublishedLedgers(ctx context.Context, within chain.Range) (map[chain.Sequence]*referenceLedger, error) {
-	ledgers := map[chain.Sequence]*referenceLedger{}
-	if r.NetworkURL == "" {
-		return ledgers, nil
-	}
-	client := rpcclient.NewClient(r.NetworkURL, nil)
-	defer client.Close()
-	latest, err := client.GetLatestLedger(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read the tip of the reference network: %w", err)
-	}
-	for next, last := within.First, min(within.Last, chain.Sequence(latest.Sequence)); next <= last; {
-		page, err := client.GetLedgers(ctx, rpc.GetLedgersRequest{StartLedger: uint32(next), Pagination: &rpc.LedgerPaginationOptions{Limit: uint(last - next + 1)}})
-		if err == nil && len(page.Ledgers) == 0 {
-			err = io.ErrUnexpectedEOF
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read ledger %d from the reference network: %w", next, err)
-		}
-		for _, info := range page.Ledgers {
-			var meta xdr.LedgerCloseMeta
-			if err := xdr.SafeUnmarshalBase64(info.LedgerMetadata, &meta); err != nil || meta.V0 == nil {
-				return nil, fmt.Errorf("meta of reference ledger %d is not a LedgerCloseMeta of version 0", next)
-			}
-			ledgers[next] = extractRecords(meta.V0)
-			next++
-		}
-	}
-	return ledgers, nil
-}
-
-// extractRecords returns the archive records that meta contains.
-func extractRecords(meta *xdr.LedgerCloseMetaV0) *referenceLedger {
-	ledger := &referenceLedger{header: meta.LedgerHeader}
-	if len(meta.TxSet.Txs)+len(meta.TxProcessing) > 0 {
-		sequence := meta.LedgerHeader.Header.LedgerSeq
-		ledger.transactions = &xdr.TransactionHistoryEntry{LedgerSeq: sequence, TxSet: meta.TxSet}
-		ledger.results = &xdr.TransactionHistoryResultEntry{LedgerSeq: sequence}
-		for _, processing := range meta.TxProcessing {
-			ledger.results.TxResultSet.Results = append(ledger.results.TxResultSet.Results, processing.Result)
-		}
-	}
-	return ledger
-}
-
-// listClaims returns the facts of the ledger as a whole.
-func (l *referenceLedger) listClaims(sequence chain.Sequence) []Claim {
-	var transactions, results []byte
-	if l.transactions != nil {
-		transactions = encodeXDR(l.transactions)
-	}
-	if l.results != nil {
-		results = encodeXDR(l.results)
-	}
-	return []Claim{
-		{Fact{subjectLedgerHash, sequence, ""}, chain.Hash(l.header.Hash)},
-		{Fact{subjectStateHash, sequence, ""}, chain.Hash(l.header.Header.BucketListHash)},
-		newClaim(subjectHeader, sequence, "", encodeXDR(&l.header)),
-		newClaim(subjectTransactions, sequence, "", transactions),
-		newClaim(subjectResults, sequence, "", results),
-	}
-}
-
-func newClaim(subject Subject, ledger chain.Sequence, key string, content ...[]byte) Claim {
-	return Claim{Fact{subject, ledger, key}, sha256.Sum256(bytes.Join(content, nil))}
+func newClaim(subject Subject, ledger chain.Sequence, key string, content []byte) Claim {
+	return Claim{Fact{subject, ledger, key}, sha256.Sum256(content)}
 }
 
 // encodeXDR encodes a value that the SDK decoded, which cannot fail.

@@ -205,7 +205,7 @@ func (c client) callGetLedgerEntries(ctx context.Context, address string) *Opera
 		operation.Claims = append(operation.Claims, newAccountClaim(ledger, address, operation.decodeBase64(entry.DataXDR), entry.LastModifiedLedger))
 	}
 	if len(reply.Entries) == 0 && ledger > 0 {
-		operation.Claims = []Claim{newClaim(subjectAccount, ledger, address)}
+		operation.Claims = []Claim{newClaim(subjectAccount, ledger, address, nil)}
 	}
 	return operation
 }

@@ -127,10 +127,7 @@ func (w *Workload) drawRequest(watermark chain.Sequence) request {
 	binary.BigEndian.PutUint64(absent.hash[:], w.random.Uint64())
 	category := checkpointCategories[w.random.IntN(len(checkpointCategories))]
 	probePath := probePaths[w.random.IntN(len(probePaths))]
-	getLedger := func(c client, ctx context.Context) *Operation {
-		operation, _ := c.getLedger(ctx, ledger)
-		return operation
-	}
+	getLedger := func(c client, ctx context.Context) *Operation { return c.getLedger(ctx, ledger) }
 	// A request that is listed twice is drawn twice as often.
 	requests := []request{
 		getLedger, getLedger, getLedger, requestStatus, client.getArchiveRoot, client.callGetHealth, client.callGetLatestLedger,

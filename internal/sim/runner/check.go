@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/progress"
@@ -26,8 +25,6 @@ func checkNode(ctx context.Context, options checker.Options, skipData bool, diag
 	if skipData {
 		return checker.CheckHistory(options.History), nil
 	}
-	// The check allocates quickly on a small heap, which would keep the collector running.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	reporter := progress.Start(diagnostics, "check", "ledgers")
 	defer reporter.Finish()
 	options.ReportProgress = func(checked, total uint64) { reporter.Update(progress.State{Done: checked, Total: total}) }

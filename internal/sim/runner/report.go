@@ -55,9 +55,9 @@ type Report struct {
 	FaultsFired []FiredFault `json:"faults_fired"`
 	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
 	// the requests that their mirror received, to count as planned.
-	MirrorFaultsNotDrawn []string                      `json:"mirror_faults_not_drawn,omitempty"`
-	Queries              map[string]checker.QueryStats `json:"queries"`
-	Violations           []checker.Violation           `json:"violations"`
+	MirrorFaultsNotDrawn []string `json:"mirror_faults_not_drawn,omitempty"`
+	QueryReport
+	Violations []checker.Violation `json:"violations"`
 }
 
 // FiredFault is a process fault, or one kind of fault of one mirror.
@@ -116,9 +116,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "cpu\t%.1f core-seconds (%s), %d segments redone\n", r.CoreSeconds, r.Figures, r.SegmentsRedone)
 	fmt.Fprintf(table, "mirror bytes\t%s fetched, %s needed (%.2f times)\n", humanize.Bytes(uint64(r.MirrorBytesFetched)),
 		humanize.Bytes(uint64(r.MirrorBytesNeeded)), float64(r.MirrorBytesFetched)/float64(r.MirrorBytesNeeded))
-	if stats, ok := r.Queries["all"]; ok {
-		fmt.Fprintf(table, "queries\t%v, p50 %.1f ms, p99 %.1f ms\n", strings.TrimPrefix(fmt.Sprint(stats.Outcomes), "map"), stats.P50Milliseconds, stats.P99Milliseconds)
-	}
+	r.writeRows(table)
 	var mirrorFaults int64
 	for _, fault := range r.FaultsFired {
 		if fault.ProcessFaultResult == nil {

@@ -191,7 +191,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		}
 	}
 	history := recorder.GetHistory()
-	r.report.Queries = checker.SummarizeQueries(history)
+	r.report.QueryReport = newQueryReport(history, r.injector.start)
 	r.injector.countDataQueries(history)
 	if outcome == OutcomeStalled {
 		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
