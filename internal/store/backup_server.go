@@ -22,12 +22,15 @@ func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Requ
 	if idError != nil || err != nil {
 		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
 	}
-	if segments.GetObjectSize(id) == 0 {
-		return c.relayRequest(writer, request, segments, id.Checkpoint)
+	if segments.GetObjectSize(id) > 0 {
+		err := sendFile(writer, func(output io.Writer, start func(int64)) error {
+			return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
+		})
+		if !errors.Is(err, segmentstore.ErrNotHeld) { // An object outlasts its segment, without which it is not served.
+			return err
+		}
 	}
-	return sendFile(writer, func(output io.Writer, start func(int64)) error {
-		return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
-	})
+	return c.relayRequest(writer, request, segments, id.Checkpoint)
 }
 
 // serveBackup uploads one segment to a location that the store's configuration allows.

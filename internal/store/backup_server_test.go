@@ -1,0 +1,39 @@
+package store_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/wire/transport"
+)
+
+func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
+	t.Parallel()
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
+	c := newCluster(t)
+	stores, client := c.startStores(2), transport.NewBulkClient(c.credentials)
+	defer client.CloseIdleConnections()
+	for id, object := range objects {
+		for _, s := range stores {
+			requireNoError(t, c.client.UploadObject(t.Context(), s.Address, id.String(), bytes.NewReader(object), int64(len(object)), nil))
+		}
+		requireNoError(t, stores[1].upload(file))
+		for query, expectedCode := range map[string]int{"": http.StatusOK, "&local=true": http.StatusNotFound} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s%s?id=%s&offset=0%s", stores[0].Address, clonesource.ObjectsPath, id, query), nil)
+			requireNoError(t, err)
+			reply, err := client.Do(request)
+			requireNoError(t, err)
+			content, err := io.ReadAll(reply.Body)
+			reply.Body.Close()
+			if err != nil || reply.StatusCode != expectedCode || expectedCode == http.StatusOK && !bytes.Equal(content, object) {
+				t.Errorf("query %q: expected status %d, actual %d with %d bytes, error %v", query, expectedCode, reply.StatusCode, len(content), err)
+			}
+		}
+	}
+}
