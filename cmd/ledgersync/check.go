@@ -55,8 +55,8 @@ func runCheck(command *cobra.Command, node *config.Node, directory string) error
 		}
 	}
 	err = preflight.RunAll(command.Context(), preflight.Options{
-		MetaSources: sources.MetaSources,
-		Mirrors:     sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: node.NetworkURLs, Passphrase: node.Passphrase, PassphraseSource: "--network-passphrase",
+		MetaSources: sources.MetaSources, CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
+		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: node.NetworkURLs, Passphrase: node.Passphrase, PassphraseSource: "--network-passphrase",
 		Engine: node.Engine, Directory: directory, Replicas: node.Replicas, DiskCount: node.Stores, Inform: newPrinter("ok"), Warn: newPrinter("problem"),
 	})
 	if err == nil && lineCounts["problem"] > 0 {

@@ -1,11 +1,18 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/lake"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 )
 
 func TestCheckReportsEachSourceOfAConfiguration(t *testing.T) {
@@ -26,4 +33,25 @@ func TestWorkerNamesAWrongSecret(t *testing.T) {
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
 	worker := cluster.startWorker("worker", "--secret-file", writeTestFile(t, "secret", strings.Repeat("AB", 32)+"\r\n"))
 	worker.waitForOutput(t, "the peer has another cluster secret")
+}
+
+func TestCheckFindsALakeThatLacksNeededLedgers(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "standalone-protocol-22")
+	firstNeeded := n.Ledgers[slices.IndexFunc(n.Ledgers, func(ledger chain.Ledger) bool {
+		header, err := archive.ParseHeader(ledger.Header)
+		return err == nil && !replay.IsProtocolSupported(header.Version)
+	})].Sequence
+	checkWithout := func(engineName string, absent chain.Range) *commandProcess {
+		directory := copyDirectory(t, n.lakeDirectory)
+		for ledger := absent.First; ledger <= absent.Last; ledger++ {
+			requireNoError(t, os.Remove(filepath.Join(directory, lake.NewConfig("", 1).GetPath(ledger))))
+		}
+		return startCommand(t, "check", "--mirror", n.archiveDirectory, "--trusted-hash", formatAnchor(recordedLastLedger, n.Ledgers[len(n.Ledgers)-1].Hash),
+			"--engine", engineName, "--meta-source", directory)
+	}
+	checkWithout("meta", chain.Range{First: 2, Last: 127}).requireExit(t, exitFailure, "ledgers 2..191 need meta", "the meta of ledger 2")
+	checkWithout("meta", chain.Range{First: 191, Last: 191}).requireExit(t, exitFailure, "the meta of ledger 191")
+	checkWithout("replay", chain.Range{First: 2, Last: firstNeeded}).requireExit(t, exitFailure, fmt.Sprint("the meta of ledger ", firstNeeded))
+	checkWithout("replay", chain.Range{First: 2, Last: firstNeeded - 1}).requireExit(t, exitSuccess, "the meta sources have")
 }

@@ -74,8 +74,8 @@ func Run(ctx context.Context, options Options) error {
 
 	warnings := make(chan string, len(sources.Mirrors)+len(sources.MetaSources)+3) // one for each source, the network, the trusted hash and the disk
 	checks := preflight.Options{
-		MetaSources: sources.MetaSources,
-		Mirrors:     sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
+		MetaSources: sources.MetaSources, CloneSources: sources.CloneSources,
+		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
 		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",
 		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: stored.Record.Watermark.Ledger,
 		Warn: func(message string) { warnings <- message },

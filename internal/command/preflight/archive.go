@@ -79,6 +79,7 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 	}
 	checkpoints = slices.Compact(checkpoints)
 	fileErrors, protocolErrors := make([]error, len(checkpoints)), make([]error, len(checkpoints))
+	samples := make([][]chain.Ledger, len(checkpoints))
 	var group sync.WaitGroup
 	for index, checkpoint := range checkpoints {
 		group.Go(func() {
@@ -86,7 +87,7 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 			defer cancel()
 			ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint})
 			if err == nil {
-				protocolErrors[index] = o.checkProtocols(ledgers, target)
+				samples[index], protocolErrors[index] = slices.Clone(ledgers), o.checkProtocols(ledgers, target)
 				err = pool.GetTransactions(ctx, ledgers)
 			}
 			if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); isUnknown {
@@ -106,6 +107,9 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 	}
 	if fileError == nil && protocolError == nil {
 		o.informf("%d sampled checkpoints from ledger 1 to %d are present, in protocols that the node can close; 'ledgersync scan' checks every file", len(checkpoints), target)
+	}
+	if engine.ComputesState(o.Engine) && len(o.MetaSources) > 0 {
+		o.checkMetaSamples(ctx, pool, slices.DeleteFunc(samples, func(ledgers []chain.Ledger) bool { return ledgers == nil }), target)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/source/clonesource"
@@ -69,4 +70,66 @@ func checkCloneSource(ctx context.Context, url string, identity protocol.Identit
 		return 0, fmt.Errorf("--clone-from %s: %w", source, err)
 	}
 	return identity.SegmentSize, nil
+}
+
+// checkClonedAnchor compares anchor with the segments of the clone sources, which hold
+// the ledgers after their last header file. problem is set if every source with that ledger differs.
+func (o *Options) checkClonedAnchor(ctx context.Context, anchor chain.Anchor) (problem string, isHeld bool) {
+	for _, url := range o.CloneSources {
+		source, manifest := openCloneSource(ctx, url, anchor.Ledger)
+		if source == nil {
+			continue
+		}
+		switch actual, err := readClonedHash(ctx, source, manifest, anchor.Ledger); {
+		case err != nil:
+			problem = fmt.Sprintf("the trusted hash of ledger %d could not be checked: --clone-from %s: %v", anchor.Ledger, source, err)
+		case actual != anchor.Hash:
+			problem = fmt.Sprintf("--clone-from %s does not match the trusted hash %d:%s: its ledger has the hash %s", source, anchor.Ledger, anchor.Hash, actual)
+		default:
+			o.informf("the trusted hash of ledger %d matches --clone-from %s", anchor.Ledger, source)
+			return "", true
+		}
+	}
+	return problem, problem != ""
+}
+
+// openCloneSource returns the source at url if it answers and holds ledger, and otherwise nil.
+func openCloneSource(ctx context.Context, url string, ledger chain.Sequence) (clonesource.Source, *clonesource.Manifest) {
+	if source, err := clonesource.Open(url); err == nil {
+		if manifest, err := source.GetManifest(ctx); err == nil && ledger <= manifest.End.Ledger {
+			return source, manifest
+		}
+	}
+	return nil, nil
+}
+
+func readClonedHash(ctx context.Context, source clonesource.Source, manifest *clonesource.Manifest, ledger chain.Sequence) (chain.Hash, error) {
+	size := manifest.Identity.SegmentSize
+	segments, err := clonesource.FetchSegments(ctx, source, chain.Range{First: size.Range(size.Index(ledger)).First, Last: ledger}, os.TempDir())
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	defer segments.Close()
+	return segments.GetHash(ledger)
+}
+
+// checkContentDigest warns unless the digests of a clone source yield ContentDigest, without which nothing is cloned.
+func (o *Options) checkContentDigest(ctx context.Context) {
+	problem := fmt.Sprintf("no --clone-from holds ledger %d of --content-digest", o.ContentDigest.Ledger)
+	for _, url := range o.CloneSources {
+		source, _ := openCloneSource(ctx, url, o.ContentDigest.Ledger)
+		if source == nil {
+			continue
+		}
+		digests, err := source.ListRunningDigests(ctx, chain.Range{First: 1, Last: o.ContentDigest.Ledger})
+		if err == nil {
+			err = clonesource.CheckRunningDigests(digests, o.ContentDigest)
+		}
+		if err == nil {
+			o.informf("--content-digest matches --clone-from %s", source)
+			return
+		}
+		problem = fmt.Sprintf("--clone-from %s does not match --content-digest: %v", source, err)
+	}
+	o.Warn(problem)
 }

@@ -55,6 +55,9 @@ type Options struct {
 
 	// MetaSources supply the ledgers that the engine cannot execute.
 	MetaSources []protocol.MirrorConfig
+	// CloneSources are the URLs of --clone-from. RunAll compares them with ContentDigest, unless that is zero.
+	CloneSources  []string
+	ContentDigest chain.Anchor
 
 	checkpointsPerSample int  // of the disk estimate
 	isThorough           bool // no sync follows that would find the remaining problems

@@ -23,6 +23,8 @@ func (o *Options) checkHistory(ctx context.Context, target chain.Sequence) {
 		o.checkAllTrustedHashes(ctx, pool)
 		if !o.isCloning() { // a backup has no transactions files, and a clone executes nothing
 			o.checkSamples(ctx, pool, target)
+		} else if o.ContentDigest.Ledger > 0 {
+			o.checkContentDigest(ctx)
 		}
 	} else if count := len(o.Anchors); count > 0 && o.Anchors[count-1].Ledger > o.Watermark {
 		if problem := o.checkAnchor(ctx, pool, o.Anchors[count-1]); problem != "" {
@@ -38,6 +40,11 @@ func (o *Options) checkAnchor(parent context.Context, pool *mirror.Pool, anchor 
 	isHighest := anchor == o.Anchors[len(o.Anchors)-1]
 	_, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor, IsOptional: !o.isThorough, IsUnproven: true})
 	failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
+	if isAnswered && !failure.Failure.HasAnswer(protocol.AnswerInvalid) {
+		if problem, isHeld := o.checkClonedAnchor(ctx, anchor); isHeld {
+			return problem
+		}
+	}
 	switch {
 	case err == nil && isHighest:
 		o.informf("the trusted hash of ledger %d matches the mirrors", anchor.Ledger)
