@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/command/progress"
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/objectstore"
 )
@@ -65,5 +66,8 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
 		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s\n",
 		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest)
+	if err == nil && summary.IncompleteReason != "" {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "The backup is incomplete: %s\n", statustext.Sanitize(summary.IncompleteReason))
+	}
 	return err
 }

@@ -4,16 +4,13 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
-	"net/url"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +26,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -38,6 +36,8 @@ const (
 	publishInterval = 10 * time.Second
 	retryInterval   = 500 * time.Millisecond
 	stallTimeout    = 15 * time.Second
+	// maxManifestBytes exceeds the manifest of the whole public network.
+	maxManifestBytes = 64 << 20
 )
 
 // Options configures Run.
@@ -57,6 +57,8 @@ type Summary struct {
 	LedgersDone                   uint64
 	SegmentsWritten, SegmentsKept int
 	BytesWritten                  int64
+	// IncompleteReason, if not empty, is why End is below the ledger that the node syncs to.
+	IncompleteReason string
 }
 
 type writer struct {
@@ -64,22 +66,26 @@ type writer struct {
 	client   *nodeclient.Client
 	node     *clonesource.Node
 	size     chain.SegmentSize
-	present  map[string]bool // the keys at the start
-	previous []chain.Range   // the short segments of the manifest at the start
-	// lacksObject holds the aligned ranges of which an object of that manifest is absent.
-	lacksObject map[int]bool
-	manifest    clonesource.Manifest
-	isRelayed   atomic.Bool
+	sizes    map[string]int64 // of the files at the start, by key
+	previous []chain.Range    // the short segments of the manifest at the start
+	// listedObjects holds the objects of that manifest by aligned range. It is complete up to ledger listedEnd.
+	listedObjects map[int][]segment.ObjectID
+	listedEnd     chain.Sequence
+	manifest      clonesource.Manifest
+	// storedManifest is the content of the manifest that this run last read or wrote, or nil.
+	storedManifest []byte
+	isRelayed      atomic.Bool
 
 	mutex   sync.Mutex
 	summary Summary
 	isDone  []bool        // by aligned range
 	short   []chain.Range // short segments of the finished ranges
-	objects []string      // IDs, also from the manifest at the start
+	objects []string      // IDs of the objects of the finished ranges
 }
 
 // Run extends the backup in options.Output to the node's watermark. After an
 // interruption the backup is valid up to an earlier ledger, and running it again keeps every finished segment.
+// Of two runs that overlap, the one that finds the manifest changed fails with objectstore.ErrConflict.
 func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summary, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -98,7 +104,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	transfers := *client
 	transfers.StallTimeout = stallTimeout
 	end := clonesource.Point{Ledger: status.Watermark, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}
-	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize, summary: Summary{End: end}}
+	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize, summary: Summary{End: end, IncompleteReason: getIncompleteReason(status)}}
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
 	w.manifest.Identity = status.Identity
 	if err := w.readExisting(ctx); err != nil {
@@ -118,13 +124,27 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	return w.summary, w.deleteUnused(ctx)
 }
 
+func getIncompleteReason(status *protocol.Status) string {
+	switch {
+	case status.Halt != nil:
+		return fmt.Sprintf("the node halts at ledger %d, before its target %d: %s", status.Halt.Boundary, status.Target, status.Halt.Message)
+	case status.State != protocol.StateSynced && status.Watermark < status.Target:
+		return fmt.Sprintf("the node is %s, and its target is ledger %d", status.State, status.Target)
+	}
+	return ""
+}
+
 // readExisting reads the manifest and lists the segments. It refuses a backup that is not a prefix of the node.
-func (w *writer) readExisting(ctx context.Context) error {
-	w.present, w.lacksObject = map[string]bool{}, map[int]bool{}
+func (w *writer) readExisting(ctx context.Context) (err error) {
+	// If another run changes the manifest after this read, the first write fails.
+	if w.storedManifest, err = readIfPresent(ctx, w.Output, clonesource.ManifestKey); err != nil {
+		return err
+	}
+	w.sizes, w.listedObjects = map[string]int64{}, map[int][]segment.ObjectID{}
 	var segmentCount int
 	for _, directory := range []string{clonesource.SegmentDirectory, clonesource.ObjectDirectory, string(archive.CategoryLedger), string(archive.CategoryHistory)} {
 		if err := w.Output.List(ctx, directory, func(key string, sizeBytes int64) {
-			if w.present[key] = sizeBytes > 0; directory == clonesource.SegmentDirectory {
+			if w.sizes[key] = sizeBytes; directory == clonesource.SegmentDirectory {
 				segmentCount++
 			}
 		}); err != nil {
@@ -151,13 +171,32 @@ func (w *writer) readExisting(ctx context.Context) error {
 	} else if actual != existing.Target {
 		return fmt.Errorf("it is the backup of other content: at ledger %d it has the content digest %s, and the node has %s", actual.Ledger, existing.Target.ContentDigest, actual.ContentDigest)
 	}
-	w.manifest, w.previous, w.objects = *existing, existing.ShortSegments, existing.Objects
+	w.manifest, w.previous, w.listedEnd = *existing, existing.ShortSegments, existing.ObjectsEnd
 	for _, text := range existing.Objects {
-		if id, err := segment.ParseObjectID(text); err == nil && !w.present[clonesource.GetObjectKey(id)] {
-			w.lacksObject[w.size.Index(id.Checkpoint)] = true
+		if id, err := segment.ParseObjectID(text); err == nil {
+			index := w.size.Index(id.Checkpoint)
+			w.listedObjects[index] = append(w.listedObjects[index], id)
 		}
 	}
 	return nil
+}
+
+// readIfPresent returns the content of a manifest or digest file, or nil if it is absent.
+func readIfPresent(ctx context.Context, store objectstore.Store, key string) ([]byte, error) {
+	content, err := objectstore.ReadAll(ctx, store, key, maxManifestBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// replaceFile is a conditional write. No run may overwrite the manifest or a digest file of a later one.
+func (w *writer) replaceFile(ctx context.Context, key string, previous, content []byte) error {
+	err := w.Output.Replace(ctx, key, previous, content)
+	if errors.Is(err, objectstore.ErrConflict) {
+		return fmt.Errorf("another backup is running or has run at this location, so this one stops: %w", err)
+	}
+	return err
 }
 
 func (w *writer) getPoint(ctx context.Context, ledger chain.Sequence) (clonesource.Point, error) {
@@ -173,7 +212,12 @@ func (w *writer) writeManifest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return objectstore.WriteAll(ctx, w.Output, clonesource.ManifestKey, append(content, '\n'))
+	content = append(content, '\n')
+	if err := w.replaceFile(ctx, clonesource.ManifestKey, w.storedManifest, content); err != nil {
+		return err
+	}
+	w.storedManifest = content
+	return nil
 }
 
 // writeDigests writes the digest files that are absent or have grown. A longer file starts with the shorter one.
@@ -181,7 +225,12 @@ func (w *writer) writeDigests(ctx context.Context) error {
 	last := w.summary.End.Ledger.LastCheckpoint()
 	for index := 0; last > 0 && index <= clonesource.DigestPageSize.Index(last); index++ {
 		page, key := clonesource.DigestPageSize.Range(index), clonesource.GetDigestKey(index)
-		if page.Last = min(page.Last, last); page.Last <= w.manifest.End.Ledger && checkPresent(ctx, w.Output, key) == nil {
+		page.Last = min(page.Last, last)
+		stored, err := readIfPresent(ctx, w.Output, key)
+		if err != nil {
+			return err
+		}
+		if page.Last <= w.manifest.End.Ledger && len(stored) >= len(clonesource.ListDigestLedgers(page))*len(chain.Hash{}) {
 			continue
 		}
 		var content []byte
@@ -194,7 +243,10 @@ func (w *writer) writeDigests(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if err := objectstore.WriteAll(ctx, w.Output, key, content); err != nil {
+		if bytes.HasPrefix(stored, content) {
+			continue
+		}
+		if err := w.replaceFile(ctx, key, stored, content); err != nil {
 			return err
 		}
 		w.summary.BytesWritten += int64(len(content))
@@ -219,7 +271,10 @@ func (w *writer) writeRanges(parent context.Context) error {
 		group.Go(func() error { return w.writeRange(ctx, index) })
 		if time.Since(publishTime) > publishInterval {
 			publishTime = time.Now()
-			_ = w.publish(ctx) // the last call reports a failure that lasts
+			// The last call reports any other failure that lasts.
+			if err := w.publish(ctx); errors.Is(err, objectstore.ErrConflict) {
+				group.Go(func() error { return err })
+			}
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -245,19 +300,19 @@ func (w *writer) publish(ctx context.Context) (err error) {
 	}
 	slices.SortFunc(short, func(a, b chain.Range) int { return cmp.Compare(a.First, b.First) })
 	w.manifest.End, w.manifest.ShortSegments = end, slices.DeleteFunc(short, func(ledgers chain.Range) bool { return ledgers.First > last })
-	w.manifest.Objects = objects
+	w.manifest.Objects, w.manifest.ObjectsEnd = objects, last
 	return w.writeManifest(ctx)
 }
 
 // deleteUnused removes the short segments that the manifest no longer lists, and what killed runs have left.
 func (w *writer) deleteUnused(ctx context.Context) error {
 	for index := range w.isDone {
-		delete(w.present, clonesource.GetSegmentKey(w.size.Range(index)))
+		delete(w.sizes, clonesource.GetSegmentKey(w.size.Range(index)))
 	}
 	for _, ledgers := range w.manifest.ShortSegments {
-		delete(w.present, clonesource.GetSegmentKey(ledgers))
+		delete(w.sizes, clonesource.GetSegmentKey(ledgers))
 	}
-	for key := range w.present {
+	for key := range w.sizes {
 		if clonesource.IsSegmentKey(key) {
 			if err := w.Output.Delete(ctx, key); err != nil {
 				return err
@@ -268,103 +323,4 @@ func (w *writer) deleteUnused(ctx context.Context) error {
 		return directory.DeleteTemporaryFiles(ctx)
 	}
 	return nil
-}
-
-func (w *writer) writeRange(ctx context.Context, index int) error {
-	aligned := w.size.Range(index)
-	last := min(aligned.Last, w.summary.End.Ledger)
-	var short []chain.Range
-	var objects []string
-	var added Summary
-	for remaining := (chain.Range{First: aligned.First, Last: last}); remaining.Count() > 0; {
-		stored, isKept := w.findKept(remaining, aligned)
-		if isKept {
-			added.SegmentsKept++
-		} else {
-			var upload Upload
-			if err := w.retry(ctx, func() (err error) {
-				upload, err = w.writeSegment(ctx, remaining)
-				return err
-			}); err != nil {
-				return fmt.Errorf("back up ledgers %s: %w", remaining, err)
-			}
-			stored, added.BytesWritten = upload.Range, added.BytesWritten+upload.BytesWritten
-			objects = append(objects, upload.Objects...)
-			added.SegmentsWritten++
-		}
-		if remaining.First = stored.Last + 1; stored != aligned {
-			short = append(short, stored)
-		}
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.isDone[index], w.short, w.objects = true, append(w.short, short...), append(w.objects, objects...)
-	w.summary.LedgersDone += uint64(last - aligned.First + 1)
-	w.summary.SegmentsKept += added.SegmentsKept
-	w.summary.SegmentsWritten += added.SegmentsWritten
-	if w.summary.BytesWritten += added.BytesWritten; w.Progress != nil {
-		w.Progress(w.summary)
-	}
-	return nil
-}
-
-// findKept returns a segment of the backup that starts remaining. Short ones count only if they end the backup:
-// the node may have replaced those that would follow them.
-func (w *writer) findKept(remaining, aligned chain.Range) (chain.Range, bool) {
-	if remaining.First == aligned.First && w.isComplete(aligned) {
-		return aligned, true
-	}
-	index := slices.IndexFunc(w.previous, func(short chain.Range) bool { return short.First == remaining.First })
-	if index < 0 || remaining.Last == aligned.Last || w.previous[len(w.previous)-1].Last < remaining.Last {
-		return chain.Range{}, false
-	}
-	return w.previous[index], w.isComplete(w.previous[index])
-}
-
-// isComplete reports whether the segment of ledgers and the files beside it were present at the start.
-func (w *writer) isComplete(ledgers chain.Range) bool {
-	return w.present[clonesource.GetSegmentKey(ledgers)] && !w.lacksObject[w.size.Index(ledgers.First)] &&
-		!slices.ContainsFunc(ListArchiveFiles(ledgers), func(file archive.File) bool { return !w.present[file.Path()] })
-}
-
-// writeSegment has a store upload the segment that starts ledgers, or relays it if the stores refuse the location.
-func (w *writer) writeSegment(ctx context.Context, ledgers chain.Range) (upload Upload, err error) {
-	if !w.isRelayed.Load() {
-		upload, err = w.requestUpload(ctx, ledgers)
-		failure, isAnswer := errors.AsType[*nodeclient.StatusError](err)
-		if !isAnswer || failure.StatusCode != http.StatusForbidden {
-			return upload, err
-		}
-		if !w.isRelayed.Swap(true) && w.Warn != nil {
-			w.Warn(fmt.Sprintf("the data passes through this process; the stores upload it directly if their --backup-location includes %s", w.Output))
-		}
-	}
-	return WriteSegment(ctx, w.node, ledgers, w.Output, os.TempDir())
-}
-
-func (w *writer) requestUpload(ctx context.Context, ledgers chain.Range) (upload Upload, err error) {
-	send := func(ledgers chain.Range) (io.ReadCloser, error) {
-		body, _, err := w.node.Client.Open(ctx, http.MethodPost, clonesource.FormatRangeQuery(clonesource.BackupPath, ledgers)+"&location="+url.QueryEscape(w.Output.String()))
-		return body, err
-	}
-	body, err := send(ledgers)
-	if failure, ok := errors.AsType[*nodeclient.StatusError](err); ok && failure.StatusCode == http.StatusNotFound {
-		body, err = send(chain.Range{First: ledgers.First, Last: ledgers.First})
-	}
-	if err != nil {
-		return upload, err
-	}
-	defer body.Close()
-	switch err := json.NewDecoder(body).Decode(&upload); {
-	case err != nil:
-		return upload, err
-	case upload.Error != "":
-		return upload, fmt.Errorf("the store failed: %.500q", upload.Error)
-	case upload.Range.First != ledgers.First || upload.Range.Count() == 0:
-		return upload, fmt.Errorf("the store wrote ledgers %s", upload.Range)
-	}
-	if err := checkPresent(ctx, w.Output, clonesource.GetSegmentKey(upload.Range)); err != nil {
-		return upload, fmt.Errorf("the store's upload is not visible here; %s must be the same location on every machine: %w", w.Output, err)
-	}
-	return upload, nil
 }

@@ -75,10 +75,14 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 	return upload, err
 }
 
+// checkPresent returns fs.ErrNotExist for an absent or empty file.
 func checkPresent(ctx context.Context, store objectstore.Store, key string) error {
-	body, _, err := store.Get(ctx, key, 0)
+	body, sizeBytes, err := store.Get(ctx, key, 0)
 	if err != nil {
 		return err
+	}
+	if sizeBytes == 0 {
+		return errors.Join(fs.ErrNotExist, body.Close())
 	}
 	return body.Close()
 }

@@ -86,6 +86,8 @@ type Manifest struct {
 	ShortSegments []chain.Range `json:"short_segments,omitempty"`
 	// Objects lists the IDs of the bucket objects that a backup is known to need, so that a later run notices a deleted one.
 	Objects []string `json:"objects,omitempty"`
+	// ObjectsEnd is the ledger up to which Objects is complete.
+	ObjectsEnd chain.Sequence `json:"objects_end,omitempty"`
 }
 
 func (m *Manifest) validate() error {

@@ -99,6 +99,21 @@ func (d *Directory) Put(_ context.Context, key string, write func(io.Writer) err
 	return d.syncDirectory(filepath.Dir(path))
 }
 
+// Replace implements Store.
+func (d *Directory) Replace(ctx context.Context, key string, previous, content []byte) error {
+	body, _, err := d.Get(ctx, key, 0)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	switch isWritten, err := compareContent(body, previous, content); {
+	case err != nil:
+		return fmt.Errorf("replace %s in %s: %w", key, d, err)
+	case isWritten:
+		return nil
+	}
+	return WriteAll(ctx, d, key, content)
+}
+
 func (d *Directory) createDirectory(path string) error {
 	err := os.MkdirAll(path, directoryMode)
 	for ; err == nil && len(path) >= len(d.Path) && path != filepath.Dir(path); path = filepath.Dir(path) {

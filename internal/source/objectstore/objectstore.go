@@ -3,6 +3,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,10 +24,34 @@ type Store interface {
 	// Put durably replaces an object with what write produces. A reader sees the
 	// previous or the new content, never a part. An error of write is returned wrapped.
 	Put(ctx context.Context, key string, write func(io.Writer) error) error
+	// Replace writes a small object if it has the content previous, or is absent and previous is nil. Otherwise
+	// the error matches ErrConflict, unless it has content already. In a directory the caller must hold the lock.
+	Replace(ctx context.Context, key string, previous, content []byte) error
 	// List calls visit for each object below directory, which is "" or a key prefix without the trailing slash.
 	List(ctx context.Context, directory string, visit func(key string, sizeBytes int64)) error
 	// Delete removes an object. An absent one is no error.
 	Delete(ctx context.Context, key string) error
+}
+
+// ErrConflict reports that another writer has changed an object.
+var ErrConflict = errors.New("another process has changed the object")
+
+// compareContent reads the current content of an object for Replace. body is nil if the object is absent.
+func compareContent(body io.ReadCloser, previous, content []byte) (isWritten bool, err error) {
+	var current []byte
+	if body != nil {
+		defer body.Close()
+		if current, err = io.ReadAll(io.LimitReader(body, int64(max(len(previous), len(content))+1))); err != nil {
+			return false, err
+		}
+	}
+	if body != nil && bytes.Equal(current, content) {
+		return true, nil
+	}
+	if (body == nil) != (previous == nil) || !bytes.Equal(current, previous) {
+		return false, ErrConflict
+	}
+	return false, nil
 }
 
 // urlScheme also matches a URL whose slashes were merged as in a path.
@@ -77,6 +102,24 @@ func ReadAll(ctx context.Context, store Store, key string, maxBytes int64) ([]by
 		return nil, fmt.Errorf("%s in %s has %d bytes, expected at most %d", key, store, sizeBytes, maxBytes)
 	}
 	return io.ReadAll(io.LimitReader(body, maxBytes))
+}
+
+// NewReaderAt returns an object for a few reads within its size, each of which is one Get.
+func NewReaderAt(ctx context.Context, store Store, key string) io.ReaderAt {
+	return readerAtFunc(func(buffer []byte, offset int64) (int, error) {
+		body, _, err := store.Get(ctx, key, offset)
+		if err != nil {
+			return 0, err
+		}
+		defer body.Close()
+		return io.ReadFull(body, buffer)
+	})
+}
+
+type readerAtFunc func(buffer []byte, offset int64) (int, error)
+
+func (read readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) {
+	return read(buffer, offset)
 }
 
 // WriteAll is Put for content in memory.

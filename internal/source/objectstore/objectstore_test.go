@@ -56,6 +56,13 @@ func checkContract(t *testing.T, store Store) {
 	if expected := map[string]int64{"a/b c/large": int64(len(large)), "a/small": 5}; !maps.Equal(listed, expected) {
 		t.Fatalf("expected %v, actual %v", expected, listed)
 	}
+	first, second := []byte("first"), []byte("second")
+	requireNoError(t, errors.Join(store.Replace(ctx, "manifest", nil, first), store.Replace(ctx, "manifest", first, second), store.Replace(ctx, "manifest", first, second)))
+	for key, previous := range map[string][]byte{"manifest": first, "a/small": nil, "absent": first} {
+		if err := store.Replace(ctx, key, previous, []byte("third")); !errors.Is(err, ErrConflict) {
+			t.Fatalf("replace %s: expected ErrConflict, actual %v", key, err)
+		}
+	}
 	requireNoError(t, errors.Join(store.Delete(ctx, "a/small"), store.Delete(ctx, "a/small")))
 	if _, err := ReadAll(ctx, openStore(t, store.String()), "a/small", 5); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("expected ErrNotExist, actual %v", err)

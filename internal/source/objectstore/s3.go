@@ -166,6 +166,56 @@ func (s *S3) Put(ctx context.Context, key string, write func(io.Writer) error) e
 	return nil
 }
 
+// Replace implements Store with a conditional write. On a server without those, only the comparison before the write remains.
+func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) error {
+	clients, err := s.getClients(ctx)
+	if err != nil {
+		return err
+	}
+	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}
+	compare := func() (isWritten bool, err error) {
+		current, err := clients.upload.GetObject(ctx, &s3.GetObjectInput{Bucket: input.Bucket, Key: input.Key})
+		if getErrorCode(err) == "NoSuchKey" {
+			input.IfNoneMatch = aws.String("*")
+			return compareContent(nil, previous, content)
+		} else if err != nil {
+			return false, err
+		}
+		input.IfMatch = current.ETag
+		return compareContent(current.Body, previous, content)
+	}
+	put := func() error {
+		input.Body = bytes.NewReader(content)
+		_, err := clients.upload.PutObject(ctx, input)
+		return err
+	}
+	isWritten, err := compare()
+	if err == nil && !isWritten {
+		switch err = put(); getErrorCode(err) {
+		case "NotImplemented":
+			input.IfMatch, input.IfNoneMatch = nil, nil
+			err = put()
+		case "PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey":
+			// The other writer may be an earlier attempt of this call whose reply was lost.
+			if isWritten, err = compare(); err == nil && !isWritten {
+				err = ErrConflict
+			}
+		}
+	}
+	if err != nil {
+		return s.describeError("replace", key, err)
+	}
+	return nil
+}
+
+// getErrorCode returns the error code of the server's reply, or "".
+func getErrorCode(err error) string {
+	if reply, isReply := errors.AsType[smithy.APIError](err); isReply {
+		return reply.ErrorCode()
+	}
+	return ""
+}
+
 var errUploadEnded = errors.New("the upload has ended")
 
 // failureReader hides the identity of an error, since the uploader takes io.ErrUnexpectedEOF for the end.
