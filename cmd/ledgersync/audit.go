@@ -8,7 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/command/verify"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -26,7 +29,7 @@ the bytes fetched from each mirror. It is available during a sync and a halt too
 
 After printing it, audit has the stores reread the stitched ledgers, as verify does.
 
-Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
+Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage, 3 intact but halted.`,
 		Example: "  ledgersync audit --node http://127.0.0.1:8000 > audit.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -56,18 +59,25 @@ Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 			if len(summary.UnavailableRanges) > 0 {
 				return fmt.Errorf("the node has no intact copy of ledgers %v", summary.UnavailableRanges)
 			}
-			if skipVerification || summary.Watermark == 0 {
-				return nil
+			if !skipVerification && summary.Watermark > 0 {
+				err = verifyAuditedLedgers(command, client, summary.Watermark)
 			}
-			verification, err := verifyNode(command, client, verify.Options{To: summary.Watermark})
-			if err == nil && !verification.IsIntact() {
-				_, _ = io.WriteString(command.ErrOrStderr(), formatVerifyReport(verification))
-				err = verification.GetError()
+			if err == nil && summary.State == protocol.StateHalted && summary.Halt != nil {
+				err = &exitError{exitNoGoodCopy, fmt.Errorf("the node is halted at ledger %d of %d: %s", summary.Watermark, summary.Target, statustext.Sanitize(summary.Halt.Message))}
 			}
 			return err
 		},
 	}
 	node.register(command)
-	command.Flags().BoolVar(&skipVerification, "no-verify", false, "do not reread the stored data; fail only on ledgers that the node knows to be unavailable")
+	command.Flags().BoolVar(&skipVerification, "no-verify", false, "do not reread the stored data; fail only on ledgers that the node knows to be unavailable, or a halt")
 	return command
+}
+
+func verifyAuditedLedgers(command *cobra.Command, client *nodeclient.Client, watermark chain.Sequence) error {
+	verification, err := verifyNode(command, client, verify.Options{To: watermark})
+	if err == nil && !verification.IsIntact() {
+		_, _ = io.WriteString(command.ErrOrStderr(), formatVerifyReport(verification))
+		err = verification.GetError()
+	}
+	return err
 }
