@@ -91,6 +91,9 @@ type auditReport struct {
 func parseAuditReport(t *testing.T, source *generatortest.Chain, text string) (report auditReport) {
 	t.Helper()
 	requireNoError(t, json.Unmarshal([]byte(text), &report))
+	if strings.Contains(text, ": null") || !strings.Contains(text, `"lost_leases": [`) {
+		t.Errorf("expected every list and no null, actual:\n%s", text)
+	}
 	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
 	requireNoError(t, err)
 	if !slices.Equal(report.TrustedHashes, anchors) || report.Engine != "replay" || report.Build.GoVersion == "" {
@@ -124,7 +127,9 @@ func TestWorkersExitInAHaltThatOneGoodFileEnds(t *testing.T) {
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
 	cluster.startStore("store")
 	requireSurplusWorkersExit(t, cluster, startExitingWorkers(cluster, 4))
-	report := parseAuditReport(t, source, startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitSuccess))
+	startCommand(t, "audit", "--node", cluster.url, "--no-verify").requireExit(t, exitNoGoodCopy, "halted at ledger 639")
+	output, _, _ := strings.Cut(startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitNoGoodCopy, "halted at ledger 639"), "ledgersync audit:")
+	report := parseAuditReport(t, source, output)
 	if report.State != protocol.StateHalted || report.Watermark != 639 || report.Halt.File.Path != path || report.Mirrors[0].RejectedFiles[0].Path != path {
 		t.Errorf("expected a halt at ledger 639 for the rejected file %s, actual %+v", path, report.Audit)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/scan"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 )
@@ -86,9 +86,7 @@ func runScan(command *cobra.Command, options *scanOptions) error {
 	case err != nil:
 		return err
 	case options.isJSON:
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(report)
+		err = jsonreply.WriteIndented(command.OutOrStdout(), report)
 	default:
 		err = writeScanReport(command.OutOrStdout(), report)
 	}

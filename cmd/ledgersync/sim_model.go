@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"runtime"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/sim/model"
 	"ledgersync/internal/sim/scenario"
 )
@@ -52,7 +52,7 @@ Stellar's public network, this engine's measured costs, 256 workers and 16 store
 				return err
 			}
 			if asJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(projection)
+				return jsonreply.Write(command.OutOrStdout(), projection)
 			}
 			return printProjection(command.OutOrStdout(), projection)
 		},

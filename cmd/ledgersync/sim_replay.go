@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/rerun"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/sim/recording"
 	"ledgersync/internal/stellar/bucketlist"
 )
@@ -48,7 +48,7 @@ only read. A transaction whose result depends on what the record lacks is skippe
 				return err
 			}
 			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+				err = jsonreply.Write(command.OutOrStdout(), report)
 			} else {
 				writeReplayReport(command.OutOrStdout(), report)
 			}

@@ -2,13 +2,13 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/sim/scenario"
 )
@@ -146,7 +146,7 @@ func writeReport(path string, report any) error {
 	if path == "" {
 		return nil
 	}
-	content, err := json.MarshalIndent(report, "", "  ")
+	content, err := jsonreply.MarshalIndented(report)
 	if err != nil {
 		return err
 	}

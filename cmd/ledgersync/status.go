@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/statustext"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -35,9 +35,7 @@ func newStatusCommand() *cobra.Command {
 			if !asJSON {
 				return statustext.WriteStatus(command.OutOrStdout(), status)
 			}
-			encoder := json.NewEncoder(command.OutOrStdout())
-			encoder.SetIndent("", "  ")
-			return encoder.Encode(status)
+			return jsonreply.WriteIndented(command.OutOrStdout(), status)
 		},
 	}
 	node.register(command)

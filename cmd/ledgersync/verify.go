@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/verify"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
@@ -78,9 +78,7 @@ func runVerify(command *cobra.Command, options *verifyOptions) error {
 	case err != nil:
 		return err
 	case options.isJSON:
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(report)
+		err = jsonreply.WriteIndented(command.OutOrStdout(), report)
 	default:
 		_, err = io.WriteString(command.OutOrStdout(), formatVerifyReport(report))
 	}

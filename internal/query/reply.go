@@ -1,12 +1,12 @@
 package query
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/store/reader"
 )
 
@@ -71,5 +71,5 @@ func startJSON(writer http.ResponseWriter, statusCode int) {
 // writeJSON writes body. XDR fields are []byte, which is encoded to base64 in one pass.
 func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
 	startJSON(writer, statusCode)
-	_ = json.NewEncoder(writer).Encode(body) // fails only if the client has gone
+	_ = jsonreply.Write(writer, body) // fails only if the client has gone
 }

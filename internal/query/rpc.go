@@ -11,6 +11,8 @@ import (
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/platform/jsonreply"
 )
 
 const maxBatchRequests = 100
@@ -175,7 +177,7 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter
 		response.Result, response.Error = nil, convertToRPCError(err)
 	}
 	startResponse()
-	_ = json.NewEncoder(writer).Encode(response)
+	_ = jsonreply.Write(writer, response)
 }
 
 // convertToRPCError puts the code of the /v1/ API in the data of an error that has one.

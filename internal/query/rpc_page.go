@@ -13,6 +13,8 @@ import (
 	"github.com/creachadair/jrpc2"
 	"github.com/segmentio/asm/base64"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/platform/jsonreply"
 )
 
 var pageBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBlockBytes) }}
@@ -66,7 +68,7 @@ func (p *rpcPage) addItem(ctx context.Context, object any, fields ...itemField) 
 	} else {
 		p.object.WriteByte(',')
 	}
-	_ = json.NewEncoder(&p.object).Encode(object)
+	_ = jsonreply.Write(&p.object, object)
 	_, _ = p.buffered.Write(bytes.TrimSuffix(p.object.Bytes(), []byte("}\n")))
 	p.itemCount++
 	p.limit.addItem(p.object.Bytes())
@@ -97,7 +99,7 @@ func (p *rpcPage) finish(ctx context.Context, envelope any, readErr error) error
 	if p.itemCount == 0 {
 		p.start()
 	}
-	encoded, _ := json.Marshal(envelope)
+	encoded, _ := jsonreply.Marshal(envelope)
 	_, afterItems, _ := bytes.Cut(encoded, []byte("[]"))
 	fmt.Fprintf(p.buffered, "]%s}\n", afterItems)
 	_ = p.buffered.Flush()

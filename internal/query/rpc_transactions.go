@@ -2,13 +2,13 @@ package query
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -75,7 +75,7 @@ func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction,
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(&events)
+		return jsonreply.Marshal(&events)
 	})
 	return &rpcTransactionItem{TransactionInfo: rpc.TransactionInfo{TransactionDetails: summarizeRPCTransaction(transaction), LedgerCloseTime: ledger.CloseTime}},
 		[]itemField{

@@ -17,6 +17,7 @@ import (
 
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -108,12 +109,12 @@ func writeCloneError(writer http.ResponseWriter, err error) {
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(failure.statusCode)
-	_ = json.NewEncoder(writer).Encode(failure) // fails only if the client is gone
+	_ = jsonreply.Write(writer, failure) // fails only if the client is gone
 }
 
 func writeCloneReply(writer http.ResponseWriter, reply any) error {
 	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(reply) // fails only if the client is gone
+	_ = jsonreply.Write(writer, reply) // fails only if the client is gone
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"reflect"
 
 	"ledgersync/internal/command/config"
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
@@ -158,7 +159,7 @@ func (d *Directory) writeEndpoints(processes []*Process, coordinators []string) 
 	for _, process := range processes {
 		endpoints.Admin[process.Name] = process.AdminAddress
 	}
-	content, err := json.MarshalIndent(endpoints, "", "  ")
+	content, err := jsonreply.MarshalIndented(endpoints)
 	if err != nil {
 		return err
 	}

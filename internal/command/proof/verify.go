@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -47,7 +47,7 @@ type Report struct {
 
 // WriteJSON writes r for a terminal, with every character that is not printable escaped.
 func (r *Report) WriteJSON(output io.Writer) error {
-	encoded, err := json.MarshalIndent(r, "", "  ")
+	encoded, err := jsonreply.MarshalIndented(r)
 	if err != nil {
 		return err
 	}

@@ -3,12 +3,12 @@ package verifyapi
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
@@ -122,5 +122,5 @@ func writeJSON(writer http.ResponseWriter, statusCode int, body any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(body) // fails only if the client is gone
+	_ = jsonreply.Write(writer, body) // fails only if the client is gone
 }

@@ -1,7 +1,6 @@
 package mirrorserver
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 )
@@ -97,7 +97,7 @@ func (s *Server) newControlHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+ControlPrefix+"counters", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(s.GetCounters()) // fails only if the client is gone
+		_ = jsonreply.Write(writer, s.GetCounters()) // fails only if the client is gone
 	})
 	mux.HandleFunc("POST "+ControlPrefix+"repair", func(writer http.ResponseWriter, _ *http.Request) {
 		s.Repair()

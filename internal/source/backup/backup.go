@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
@@ -208,7 +208,7 @@ func (w *writer) getPoint(ctx context.Context, ledger chain.Sequence) (clonesour
 }
 
 func (w *writer) writeManifest(ctx context.Context) error {
-	content, err := json.MarshalIndent(&w.manifest, "", "  ")
+	content, err := jsonreply.MarshalIndented(&w.manifest)
 	if err != nil {
 		return err
 	}

@@ -7,11 +7,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -28,7 +28,7 @@ func WriteReport(ctx context.Context, leader *transport.LeaderClient, output io.
 	if err != nil {
 		return err
 	}
-	encoded, err := json.MarshalIndent(summary, "", "  ")
+	encoded, err := jsonreply.MarshalIndented(summary)
 	if err != nil {
 		return fmt.Errorf("encode the audit report: %w", err)
 	}
@@ -106,7 +106,7 @@ func startList(writer *bufio.Writer, fieldName string) *listWriter {
 }
 
 func (l *listWriter) writeItem(item any) error {
-	encoded, err := json.Marshal(item)
+	encoded, err := jsonreply.Marshal(item)
 	if err == nil {
 		_, err = fmt.Fprintf(l.writer, "%s\n    %s", l.separator, encoded)
 	}

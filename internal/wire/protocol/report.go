@@ -44,8 +44,8 @@ type Audit struct {
 	CountersSince      time.Time     `json:"counters_since"`
 	Retries            Retries       `json:"retries"`
 	MirrorBytesFetched uint64        `json:"mirror_bytes_fetched"`
-	Mirrors            []MirrorStats `json:"mirrors"`               // removed ones included
-	LostLeases         []LostLease   `json:"lost_leases,omitempty"` // the latest
+	Mirrors            []MirrorStats `json:"mirrors"`     // removed ones included
+	LostLeases         []LostLease   `json:"lost_leases"` // the latest
 	Errors             []Problem     `json:"errors"`
 	Halt               *Halt         `json:"halt,omitempty"`
 }
