@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -13,6 +14,7 @@ import (
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/sim/model"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/chain"
 )
 
 func init() { simCommands = append(simCommands, newSimModelCommand) }
@@ -21,7 +23,7 @@ func newSimModelCommand() *cobra.Command {
 	var scenarioPath string
 	var deadline time.Duration
 	var asJSON bool
-	parameters := model.NewPublicParameters()
+	parameters := model.NewPublicParameters(model.PublicLedgers)
 	command := &cobra.Command{
 		Use:   "model",
 		Short: "Project a sync from stated hardware",
@@ -34,10 +36,8 @@ Stellar's public network, this engine's measured costs, 256 workers and 16 store
   ledgersync sim model --scenario scenarios/standard.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if scenarioPath != "" {
-				if parameters, err = readModelScenario(scenarioPath, command.Flags()); err != nil {
-					return newUsageError("%w", err)
-				}
+			if parameters, err = resolveModelParameters(scenarioPath, parameters.Ledgers, command.Flags()); err != nil {
+				return newUsageError("%w", err)
 			}
 			if err := parameters.Validate(); err != nil {
 				return newUsageError("%w", err)
@@ -70,7 +70,7 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 	flags.StringVar(&p.Engine, "engine", p.Engine, "replay, meta or none")
 	flags.Uint32Var(&p.MetaFromLedger, "meta-from-ledger", 0, "first ledger that is closed from proven meta and not executed (default: none)")
 	flags.BoolVar(&p.IsClone, "clone", false, "project a clone of another node")
-	flags.Uint32Var(&p.Ledgers, "ledgers", p.Ledgers, "ledgers in the chain")
+	flags.Uint32Var(&p.Ledgers, "ledgers", p.Ledgers, "ledgers in the chain; the load curve is stretched over them, and each size without its own flag follows")
 	flags.Uint32Var(&p.SegmentLedgers, "segment-ledgers", p.SegmentLedgers, "ledgers in a segment")
 	flags.IntVar(&p.Workers, "workers", p.Workers, "number of workers")
 	flags.IntVar(&p.Stores, "stores", p.Stores, "number of stores")
@@ -111,13 +111,20 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 	}
 }
 
-// readModelScenario returns the parameters of a scenario, overridden by the flags that are set.
-func readModelScenario(path string, given *pflag.FlagSet) (model.Parameters, error) {
-	description, err := scenario.ReadFile(path)
-	if err != nil {
-		return model.Parameters{}, err
+// resolveModelParameters returns the parameters of a scenario, or without scenarioPath those of the public network,
+// overridden by the flags that are set. ledgers is the value of --ledgers, on which the sizes depend.
+func resolveModelParameters(scenarioPath string, ledgers uint32, given *pflag.FlagSet) (parameters model.Parameters, err error) {
+	parameters = model.NewPublicParameters(ledgers)
+	if scenarioPath != "" {
+		description, err := scenario.ReadFile(scenarioPath)
+		if err != nil {
+			return parameters, err
+		}
+		if given.Changed("ledgers") { // Validate refuses a value outside of the range
+			description.Chain.Ledgers = chain.Sequence(min(max(ledgers, scenario.MinLedgers), scenario.MaxLedgers))
+		}
+		parameters = model.NewScenarioParameters(description, runtime.NumCPU())
 	}
-	parameters := model.NewScenarioParameters(description, runtime.NumCPU())
 	overrides := pflag.NewFlagSet("", pflag.ContinueOnError)
 	addModelFlags(overrides, &parameters)
 	given.Visit(func(flag *pflag.Flag) {
@@ -141,6 +148,11 @@ func printProjection(output io.Writer, projection model.Projection) error {
 		}
 		return fmt.Sprintf("%.1f s", seconds)
 	}
+	formatBytes := func(sizeBytes float64) string { return humanize.SIWithDigits(sizeBytes, 2, "B") }
+	var levels []string
+	for _, sizeBytes := range projection.LevelBytes {
+		levels = append(levels, formatBytes(sizeBytes))
+	}
 	_, err := fmt.Fprintf(output, `time to synced  %s (projected)
 floor           %s, limited by the %s
 hardware        %d workers, %d stores
@@ -149,8 +161,10 @@ source bytes    %s
 stored bytes    %s
 cpu             %.2f core-hours
 leases          %d
+chain           %s transactions, %s of archive, %s of state
+state by level  %s
 `, formatSeconds(projection.Seconds), formatSeconds(projection.FloorSeconds), projection.Limit, projection.Workers, projection.Stores,
-		humanize.SIWithDigits(projection.MirrorBytes, 2, "B"), humanize.SIWithDigits(projection.SourceBytes, 2, "B"),
-		humanize.SIWithDigits(projection.StoredBytes, 2, "B"), projection.CoreSeconds/3600, projection.Leases)
+		formatBytes(projection.MirrorBytes), formatBytes(projection.SourceBytes), formatBytes(projection.StoredBytes), projection.CoreSeconds/3600, projection.Leases,
+		humanize.Comma(int64(projection.TransactionCount)), formatBytes(projection.ArchiveBytes), formatBytes(projection.StateBytes), strings.Join(levels, ", "))
 	return err
 }

@@ -149,25 +149,33 @@ func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
 	return c.parameters.SnapshotGB * 1e9 * c.curve.countThrough(ledger) / c.transactionCount
 }
 
-// takeSnapshotUsage returns the cost of loading the snapshot at ledger, and its downloads from the stores. A level holds the
-// share of the state that the transactions of its span touch. Each bucket leaves the mirrors once
-// and the stores requestsFromStores times; other workers supply it after that. cached holds those on the worker's disk.
-func (c *costs) takeSnapshotUsage(ledger chain.Sequence, cached map[bucketID]bool) (usage, []*download) {
+// listLevelWeights returns the relative size of each level of the snapshot at ledger,
+// which must not be empty. A level holds the share of the state that the transactions of its span touch.
+func (c *costs) listLevelWeights(ledger chain.Sequence) (weights []float64, totalWeight float64) {
 	const changedBytesPerTransaction = 100
-	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
-	if sizeBytes == 0 {
-		return usage{}, nil
-	}
-	var totalWeight, missingWeight, newWeight, sentWeight float64
-	var downloads []*download
 	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
 		older := min(chain.Sequence(4)<<(2*level), ledger)
 		if level == archive.LevelCount-1 {
 			older = ledger
 		}
 		changedBytes := changedBytesPerTransaction * (c.curve.countThrough(ledger-younger) - c.curve.countThrough(ledger-older))
-		weight := -math.Expm1(-changedBytes / sizeBytes)
-		totalWeight += weight
+		weight := -math.Expm1(-changedBytes / c.getSnapshotBytes(ledger))
+		weights, totalWeight, younger = append(weights, weight), totalWeight+weight, older
+	}
+	return weights, totalWeight
+}
+
+// takeSnapshotUsage returns the cost of loading the snapshot at ledger, and its downloads from the stores. Each bucket leaves the
+// mirrors once and the stores requestsFromStores times; other workers supply it after that. cached holds those on the worker's disk.
+func (c *costs) takeSnapshotUsage(ledger chain.Sequence, cached map[bucketID]bool) (usage, []*download) {
+	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
+	if sizeBytes == 0 {
+		return usage{}, nil
+	}
+	var missingWeight, newWeight, sentWeight float64
+	var downloads []*download
+	weights, totalWeight := c.listLevelWeights(ledger)
+	for level, weight := range weights {
 		for _, isSnap := range []bool{false, true} {
 			id := bucketID{level, int(ledger >> (2 * level)), isSnap}
 			if cached[id] {
@@ -181,7 +189,6 @@ func (c *costs) takeSnapshotUsage(ledger chain.Sequence, cached map[bucketID]boo
 				sentWeight, downloads = sentWeight+weight/2, append(downloads, c.newDownload(id, weight/2))
 			}
 		}
-		younger = older
 	}
 	newBytes, missingBytes := sizeBytes*newWeight/totalWeight, sizeBytes*missingWeight/totalWeight
 	if p.HostCores > 0 {

@@ -12,7 +12,7 @@ import (
 
 // newTestParameters is a hundredth of the public network's ledgers on 16 workers.
 func newTestParameters() Parameters {
-	p := NewPublicParameters()
+	p := NewPublicParameters(PublicLedgers)
 	p.Ledgers, p.Workers, p.SnapshotGB, p.RestartSeconds = 480_000, 16, 0.1, 1
 	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.DatabaseGB = 0.6, 84, 300, 300
 	p.StoredArchiveFraction, p.MetaSourceGB, p.StoreSecondsPerGB = 0.5, 150, 1

@@ -104,16 +104,22 @@ func newMeasuredParameters(mix *mixCosts) Parameters {
 	}
 }
 
-// NewPublicParameters describes 48M ledgers of Stellar's public network on 256
-// workers, with six mirrors of 2 Gbit/s of which one is slow and one useless.
-// Meta is as large against the transactions files as in the public mix.
-func NewPublicParameters() Parameters {
+// PublicLedgers is the length of the chain for which the public network's sizes are stated.
+const PublicLedgers = 48_000_000
+
+// NewPublicParameters describes Stellar's public network on 256 workers, with six mirrors of 2 Gbit/s of which one is
+// slow and one useless. Meta is as large against the transactions files as in the public mix. The load curve is
+// stretched over ledgers, so the transactions, and with them every size, are proportional to ledgers.
+func NewPublicParameters(ledgers uint32) Parameters {
 	p := newMeasuredParameters(&publicCosts)
-	p.Ledgers = 48_000_000
+	p.Ledgers = ledgers
 	p.Load = []scenario.LoadPoint{{0, 0}, {0.2, 0.1}, {0.42, 12}, {0.62, 110}, {0.795, 330}, {0.8, 820}, {0.806, 820}, {0.81, 330}, {1, 320}}
 	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.SnapshotGB = 60, 8400, 30_000, 12
 	scale := p.TransactionGB / publicCosts.transactionBytes
 	p.DatabaseGB, p.MetaSourceGB = math.Round(scale*publicCosts.databaseBytes), math.Round(scale*publicCosts.metaSourceBytes)
+	for _, sizeGB := range []*float64{&p.HeaderGB, &p.TransactionGB, &p.ArchiveGB, &p.SnapshotGB, &p.DatabaseGB, &p.MetaSourceGB} {
+		*sizeGB *= float64(ledgers) / PublicLedgers
+	}
 	p.Workers, p.Stores, p.MirrorMbit = 256, 16, []float64{2000, 2000, 2000, 2000, 200, 0}
 	p.CrashFraction, p.RestartSeconds = 0.05, 120
 	return p

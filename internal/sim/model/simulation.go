@@ -36,6 +36,7 @@ type Projection struct {
 	Leases       int      `json:"leases"`
 	Workers      int      `json:"workers"`
 	Stores       int      `json:"stores"`
+	ChainSizes
 }
 
 type lease struct {
@@ -142,7 +143,7 @@ func projectClone(p *Parameters) Projection {
 // computeFloor returns a projection with the floor of total.
 func (p *Parameters) computeFloor(total usage) Projection {
 	capacity := p.getCapacity()
-	projection := Projection{StoredBytes: total[storeDisk], Workers: p.Workers, Stores: p.Stores}
+	projection := Projection{StoredBytes: total[storeDisk], Workers: p.Workers, Stores: p.Stores, ChainSizes: computeChainSizes(*p)}
 	for resource, amount := range total {
 		seconds := amount / capacity[resource]
 		if resource < firstShared {

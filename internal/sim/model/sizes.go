@@ -1,0 +1,28 @@
+package model
+
+import (
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
+)
+
+// ChainSizes describes the chain that a projection assumes. Bytes are compressed.
+type ChainSizes struct {
+	TransactionCount float64 `json:"transactions"`
+	ArchiveBytes     float64 `json:"archive_bytes"`
+	// StateBytes is the snapshot at the tip, and LevelBytes its buckets by level, from level 0.
+	StateBytes float64   `json:"state_bytes"`
+	LevelBytes []float64 `json:"level_bytes"`
+}
+
+func computeChainSizes(p Parameters) ChainSizes {
+	p.Engine = engine.NameReplay // the chain has a state even if the engine loads none
+	c, tip := newCosts(&p), chain.Sequence(p.Ledgers)
+	sizes := ChainSizes{TransactionCount: c.transactionCount, ArchiveBytes: p.ArchiveGB * 1e9, StateBytes: c.getSnapshotBytes(tip), LevelBytes: []float64{}}
+	if sizes.StateBytes > 0 {
+		weights, totalWeight := c.listLevelWeights(tip)
+		for _, weight := range weights {
+			sizes.LevelBytes = append(sizes.LevelBytes, sizes.StateBytes*weight/totalWeight)
+		}
+	}
+	return sizes
+}
