@@ -30,12 +30,8 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
-	access := reader.AccessRandom
-	if request.Method == http.MethodGet && request.Header.Get("Range")+request.Header.Get("If-Match")+request.Header.Get("If-None-Match") == "" {
-		access = reader.AccessSequential
-	}
 	// A download may outlast the request timeout. Each read and each write is bounded.
-	content, err := h.backend.OpenArchiveFile(request.Context(), file, access)
+	content, err := h.backend.OpenArchiveFile(request.Context(), file, selectAccess(request))
 	if err != nil {
 		return err
 	}
@@ -53,8 +49,8 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 		}
 		header.Set("Cache-Control", scope+", max-age=31536000, immutable")
 	}
-	if content.WriteStream != nil {
-		if writer.WriteHeader(http.StatusOK); content.WriteStream(writer) != nil {
+	if content.ReadSeeker == nil {
+		if writer.WriteHeader(http.StatusOK); request.Method != http.MethodHead && content.WriteStream(writer) != nil {
 			panic(http.ErrAbortHandler)
 		}
 		return nil
@@ -67,6 +63,22 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	}
 	http.ServeContent(uncachedErrorWriter{writer}, request, "", time.Time{}, content)
 	return nil
+}
+
+// selectAccess returns how request reads its file. Only a reply with the file's size can have a range or an ETag.
+func selectAccess(request *http.Request) reader.Access {
+	byteRange := request.Header.Get("Range")
+	switch {
+	case request.Header.Get("If-Match")+request.Header.Get("If-None-Match") != "":
+		return reader.AccessRandom
+	case request.Method == http.MethodHead:
+		return reader.AccessSize
+	case byteRange == "" || strings.Contains(byteRange, ","):
+		return reader.AccessSequential
+	case strings.HasPrefix(byteRange, "bytes=0-"):
+		return reader.AccessPrefix
+	}
+	return reader.AccessRandom
 }
 
 func (h *Handler) resolveArchivePath(ctx context.Context, requestedPath string) (archive.File, error) {

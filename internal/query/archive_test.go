@@ -91,3 +91,35 @@ func TestOnlyAPlainGetIsStreamedAndAFailedStreamIsAborted(t *testing.T) {
 		t.Fatalf("expected the file, its end and an error, actual %q (%v), %q (%v) and %v", whole, wholeError, part, partError, err)
 	}
 }
+
+// accessBackend records the access of a request, and has a bucket of unknown size.
+type accessBackend struct {
+	query.Backend
+	access reader.Access
+}
+
+func (b *accessBackend) OpenArchiveFile(_ context.Context, _ archive.File, access reader.Access) (*reader.File, error) {
+	if b.access = access; access == reader.AccessSize {
+		return &reader.File{}, nil
+	}
+	return &reader.File{WriteStream: func(io.Writer) error { return nil }}, nil
+}
+
+func TestRequestsThatNeedNoWholeFileDoNotWaitForOne(t *testing.T) {
+	for _, test := range []struct {
+		method, byteRange string
+		expected          reader.Access
+	}{
+		{http.MethodHead, "", reader.AccessSize},
+		{http.MethodHead, "bytes=5-", reader.AccessSize},
+		{http.MethodGet, "bytes=0-8388607", reader.AccessPrefix},
+		{http.MethodGet, "bytes=1-2,5-6", reader.AccessSequential},
+	} {
+		backend, response := &accessBackend{}, httptest.NewRecorder()
+		request := httptest.NewRequest(test.method, "/archive/"+archive.GetBucketPath([32]byte{1}), nil)
+		request.Header.Set("Range", test.byteRange)
+		if query.NewHandler(backend, query.Options{}).ServeHTTP(response, request); response.Code != http.StatusOK || backend.access != test.expected {
+			t.Errorf("%+v: actual status %d and access %d", test, response.Code, backend.access)
+		}
+	}
+}

@@ -32,7 +32,7 @@ type testSource struct {
 	segments []*segment.Reader // nil if lost
 	buckets  []segment.BucketInfo
 	// replaceFile, if not nil, may return other content for a stored bucket.
-	replaceFile func(hash chain.Hash) io.Reader
+	replaceFile func(hash chain.Hash) io.ReadSeeker
 }
 
 func newTestSource(t *testing.T, source *segmenttest.Chain) *testSource {
@@ -61,7 +61,7 @@ func (s *testSource) FindBucket(_ context.Context, hash chain.Hash, last chain.S
 	return s.buckets[index], nil
 }
 
-func (s *testSource) OpenStoredFile(_ context.Context, name archive.File, checkpoint chain.Sequence) (io.Reader, *segment.BucketInfo, error) {
+func (s *testSource) OpenStoredFile(_ context.Context, name archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error) {
 	reader := s.segments[segmentSize.Index(checkpoint)]
 	if reader == nil {
 		return nil, nil, errLost
@@ -75,7 +75,7 @@ func (s *testSource) OpenStoredFile(_ context.Context, name archive.File, checkp
 
 func newTestDeriver(t *testing.T, source Source, maxMemoryBucketBytes, cacheBytes int64) (*Deriver, *memfs.FS) {
 	fileSystem := memfs.New()
-	d := New(Options{Source: source, FS: fileSystem, Directory: "/", MemoryBytes: 1 << 20, CacheBytes: cacheBytes})
+	d := New(Options{Source: source, FS: fileSystem, Directory: "/", MemoryBytes: 1 << 20, CacheBytes: cacheBytes, GetSpareBytes: func() int64 { return 1 << 40 }})
 	d.maxMemoryBucketBytes = maxMemoryBucketBytes
 	t.Cleanup(d.Close)
 	return d, fileSystem
@@ -84,7 +84,7 @@ func newTestDeriver(t *testing.T, source Source, maxMemoryBucketBytes, cacheByte
 func readBucket(d *Deriver, bucket segment.BucketInfo) ([]byte, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	file, err := d.Open(ctx, bucket, EncodingArchive)
+	file, err := d.Open(ctx, bucket, EncodingArchive, AccessRandom)
 	if err != nil {
 		return nil, err
 	}
@@ -146,10 +146,10 @@ func TestMissingOrWrongInputGivesNoFile(t *testing.T) {
 		source.segments[1] = nil
 		_, lostError := readBucket(d, bucket)
 		source.segments[1] = kept
-		source.replaceFile = func(chain.Hash) io.Reader {
+		source.replaceFile = func(chain.Hash) io.ReadSeeker {
 			var empty bytes.Buffer
 			requireNoError(t, segment.EncodeFile(&empty, bytes.NewReader([]byte("\x80\x00\x00\x0c\xff\xff\xff\xff\x00\x00\x00\x13\x00\x00\x00\x00"))))
-			return &empty
+			return bytes.NewReader(empty.Bytes())
 		}
 		_, wrongError := readBucket(d, bucket)
 		source.replaceFile = nil

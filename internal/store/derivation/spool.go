@@ -2,11 +2,13 @@ package derivation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
@@ -14,12 +16,13 @@ import (
 	"ledgersync/internal/storage/vfs"
 )
 
-// A large result is kept for a while after its last reader, for range requests and
-// for a client that has timed out before it was complete.
+// A complete file is kept for a while after its last reader, for further range requests.
 const (
 	maxIdleSpoolCount = 4
 	idleSpoolTimeout  = time.Minute
 )
+
+var errNoSpace = errors.New("the temporary files of derived buckets would take over half of the store's spare disk space")
 
 type spoolKey struct {
 	hash     chain.Hash
@@ -28,50 +31,78 @@ type spoolKey struct {
 
 // spool is the file of a large derived bucket, with the page checksums of an object.
 type spool struct {
-	key  spoolKey
-	done chan struct{} // closed once the next three fields are set
-	file vfs.File
+	key    spoolKey
+	cancel context.CancelFunc // ends the derivation
+	done   chan struct{}      // closed once the next four fields are set
 
-	content File
-	err     error
+	file      vfs.File
+	sizeBytes int64
+	content   *io.SectionReader
+	err       error
 
-	referenceCount int // guarded by spoolTable.mutex
+	// The fields below are guarded by spoolTable.mutex.
+	referenceCount int // of the requests
+	isComplete     bool
 	idleTimer      *time.Timer
 }
 
 type spoolTable struct {
+	sizeBytes atomic.Int64 // of all open files
+
 	mutex     sync.Mutex
 	files     map[spoolKey]*spool
-	idle      []*spool // without references, oldest first
+	idle      []*spool // complete and without references, oldest first
 	fileCount int
 }
 
-// openSpool returns the file of bucket, which concurrent requests share.
-func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {
-	key := spoolKey{bucket.Hash, encoding}
-	current := d.acquireSpool(key, nil)
+// openSpool returns the file of a merge, which concurrent requests share. contentBytes is as for Encoding.writeFile.
+func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, contentBytes int64) (File, error) {
+	t, key := &d.spools, spoolKey{bucket.Hash, encoding}
+	t.mutex.Lock()
+	current := t.files[key]
 	if current == nil {
-		write, release, err := d.prepareSpool(ctx, bucket, encoding)
-		if err != nil {
-			return File{}, err
-		}
-		var isStarted bool
-		current = d.acquireSpool(key, func(created *spool, path string) {
-			isStarted = true
-			d.background.Go(func() {
-				created.err = d.writeSpool(created, path, bucket, write)
-				release()
-				d.spools.finish(created)
-			})
-		})
-		if !isStarted {
-			release()
-		}
-		if current == nil {
-			return File{}, d.ctx.Err()
-		}
+		spoolContext, cancel := context.WithCancel(context.Background())
+		current = &spool{key: key, cancel: cancel, done: make(chan struct{})}
+		t.files[key] = current
+		t.fileCount++
+		path := filepath.Join(d.options.Directory, fmt.Sprint("derived-", t.fileCount, vfs.TemporarySuffix))
+		go func() {
+			defer cancel()
+			current.err = d.runTracked(spoolContext, func(ctx context.Context) error { return d.writeSpool(ctx, current, path, bucket, contentBytes) })
+			t.finish(current)
+		}()
 	}
-	context.AfterFunc(ctx, func() { d.spools.release(current) })
+	t.addReference(current)
+	t.mutex.Unlock()
+	return t.waitForSpool(ctx, current)
+}
+
+// openCompleteSpool is openSpool for a file that exists already.
+func (t *spoolTable) openCompleteSpool(ctx context.Context, key spoolKey) (_ File, isFound bool) {
+	t.mutex.Lock()
+	current := t.files[key]
+	if isFound = current != nil && current.isComplete; isFound {
+		t.addReference(current)
+	}
+	t.mutex.Unlock()
+	if !isFound {
+		return File{}, false
+	}
+	file, err := t.waitForSpool(ctx, current)
+	return file, err == nil
+}
+
+// addReference requires the mutex.
+func (t *spoolTable) addReference(current *spool) {
+	if current.referenceCount++; current.referenceCount == 1 && current.isComplete {
+		current.idleTimer.Stop()
+		t.idle = slices.DeleteFunc(t.idle, func(other *spool) bool { return other == current })
+	}
+}
+
+// waitForSpool keeps the caller's reference until ctx ends.
+func (t *spoolTable) waitForSpool(ctx context.Context, current *spool) (File, error) {
+	context.AfterFunc(ctx, func() { t.release(current) })
 	select {
 	case <-current.done:
 	case <-ctx.Done():
@@ -80,129 +111,82 @@ func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, enco
 	if current.err != nil {
 		return File{}, current.err
 	}
-	return File{SectionReader: io.NewSectionReader(current.content, 0, current.content.Size()), ContentBytes: current.content.ContentBytes}, nil
+	return File{SectionReader: io.NewSectionReader(current.content, 0, current.content.Size())}, nil
 }
 
-// fileWriter writes the file of a bucket, and returns its uncompressed size.
-type fileWriter func(file io.Writer) (contentBytes int64, err error)
-
-// prepareSpool reserves what write needs, until release. The archive's gzip
-// file depends on the size of the bucket, so it is converted from the spool of EncodingFast.
-func (d *Deriver) prepareSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (write fileWriter, release func(), err error) {
-	if encoding == EncodingFast {
-		release, err = d.reserveMemory(ctx, bucket)
-		return func(file io.Writer) (int64, error) {
-			var merger sync.WaitGroup
-			var counter countingWriter
-			content := startWriter(&merger, func(pipe io.Writer) error {
-				counter.output = pipe
-				return d.newJob().writeContent(&counter, bucket)
-			})
-			err := encoding.writeFile(file, content, 0)
-			content.Close()
-			merger.Wait()
-			return counter.sizeBytes, err
-		}, release, err
+func (d *Deriver) writeSpool(ctx context.Context, target *spool, path string, bucket segment.BucketInfo, contentBytes int64) (err error) {
+	if err := d.spoolSlots.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	sourceContext, releaseSource := context.WithCancel(d.ctx) // The conversion outlives ctx.
-	stop := context.AfterFunc(ctx, releaseSource)
-	source, err := d.openSpool(sourceContext, bucket, EncodingFast)
-	var releaseMemory func()
-	if stop(); err == nil {
-		releaseMemory, err = d.reserveMemory(ctx, bucket)
-	}
+	defer d.spoolSlots.Release(1)
+	stream, err := d.openStream(ctx, bucket, target.key.encoding, contentBytes)
 	if err != nil {
-		releaseSource()
-		return nil, nil, err
+		return err
 	}
-	return func(file io.Writer) (int64, error) {
-		return source.ContentBytes, segment.DecodeFile(source, func(content io.Reader) error { return encoding.writeFile(file, content, source.ContentBytes) })
-	}, func() { releaseMemory(); releaseSource() }, nil
-}
-
-// contains reports whether the bucket with hash has a spool in either encoding.
-func (t *spoolTable) contains(hash chain.Hash) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.files[spoolKey{hash, EncodingFast}] != nil || t.files[spoolKey{hash, EncodingArchive}] != nil
-}
-
-// acquireSpool returns a new reference to the spool of key. If there is none, it
-// returns nil, or creates one and passes a second reference to start.
-func (d *Deriver) acquireSpool(key spoolKey, start func(created *spool, path string)) *spool {
-	t := &d.spools
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	current := t.files[key]
-	if current == nil {
-		if start == nil || d.ctx.Err() != nil {
-			return nil
-		}
-		current = &spool{key: key, done: make(chan struct{}), referenceCount: 1}
-		t.files[key] = current
-		t.fileCount++
-		start(current, filepath.Join(d.options.Directory, fmt.Sprint("derived-", t.fileCount, vfs.TemporarySuffix)))
-	}
-	if current.referenceCount++; current.referenceCount == 1 {
-		current.idleTimer.Stop()
-		t.idle = slices.DeleteFunc(t.idle, func(other *spool) bool { return other == current })
-	}
-	return current
-}
-
-// countingWriter counts the bytes that it passes on.
-type countingWriter struct {
-	output    io.Writer
-	sizeBytes int64
-}
-
-func (w *countingWriter) Write(data []byte) (int, error) {
-	w.sizeBytes += int64(len(data))
-	return w.output.Write(data)
-}
-
-func (d *Deriver) writeSpool(target *spool, path string, bucket segment.BucketInfo, write fileWriter) (err error) {
 	if target.file, err = d.options.FS.Create(path); err != nil {
 		return err
 	}
 	if err := d.options.FS.Remove(path); err != nil { // No crash leaves the content behind.
 		return err
 	}
-	// WriteAt starts no writeback, so a file that is soon closed need not reach the disk.
-	output := &countingWriter{output: io.NewOffsetWriter(target.file, 0)}
-	err = segment.WriteObject(output, bucket.GetObjectID(), func(file io.Writer) (err error) {
-		target.content.ContentBytes, err = write(file)
-		return err
-	})
+	err = segment.WriteObject(writerFunc(func(data []byte) (int, error) { return d.appendToSpool(target, data) }), bucket.GetObjectID(), stream.WriteStream)
 	if err == nil {
-		target.content.SectionReader, err = segment.OpenObject(bucket.GetObjectID(), target.file, output.sizeBytes)
+		target.content, err = segment.OpenObject(bucket.GetObjectID(), target.file, target.sizeBytes)
 	}
 	return err
 }
 
-// finish publishes the result of a derivation and drops its reference. A failure is not kept.
+// appendToSpool keeps all spools within half of the space that would be spare without them.
+func (d *Deriver) appendToSpool(target *spool, data []byte) (int, error) {
+	t, offset := &d.spools, target.sizeBytes
+	target.sizeBytes += int64(len(data))
+	t.sizeBytes.Add(int64(len(data)))
+	hasSpace := func() bool { return t.sizeBytes.Load() <= d.options.GetSpareBytes()-int64(len(data)) }
+	if !hasSpace() {
+		if t.closeIdle(0); !hasSpace() {
+			return 0, errNoSpace
+		}
+	}
+	// WriteAt starts no writeback, so a file that is soon closed need not reach the disk.
+	return target.file.WriteAt(data, offset)
+}
+
+// finish publishes the result of a derivation. A failure is not kept, nor is a file that no request waits for.
 func (t *spoolTable) finish(finished *spool) {
-	if finished.err != nil {
-		t.mutex.Lock()
-		delete(t.files, finished.key)
-		t.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if finished.isComplete = finished.err == nil && t.files[finished.key] == finished; !finished.isComplete {
+		t.deleteSpool(finished)
 	}
 	close(finished.done)
-	t.release(finished)
+}
+
+// deleteSpool requires the mutex, and that nothing uses the file.
+func (t *spoolTable) deleteSpool(deleted *spool) {
+	if t.files[deleted.key] == deleted {
+		delete(t.files, deleted.key)
+	}
+	if deleted.file != nil {
+		_ = deleted.file.Close() // Its content is no longer needed.
+	}
+	t.sizeBytes.Add(-deleted.sizeBytes)
 }
 
 func (t *spoolTable) release(released *spool) {
 	t.mutex.Lock()
-	if released.referenceCount--; released.referenceCount == 0 {
+	released.referenceCount--
+	switch {
+	case released.referenceCount > 0:
+	case released.isComplete:
 		t.idle = append(t.idle, released)
 		released.idleTimer = time.AfterFunc(idleSpoolTimeout, func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			t.closeSpool(released)
 		})
-		if released.err != nil {
-			t.closeSpool(released)
-		}
+	case t.files[released.key] == released:
+		delete(t.files, released.key)
+		released.cancel()
 	}
 	t.mutex.Unlock()
 	t.closeIdle(maxIdleSpoolCount)
@@ -225,10 +209,5 @@ func (t *spoolTable) closeSpool(closed *spool) {
 	}
 	t.idle = slices.Delete(t.idle, index, index+1)
 	closed.idleTimer.Stop()
-	if t.files[closed.key] == closed {
-		delete(t.files, closed.key)
-	}
-	if closed.file != nil {
-		_ = closed.file.Close() // Its content is no longer needed.
-	}
+	t.deleteSpool(closed)
 }

@@ -24,6 +24,7 @@ func newDeriver(r *Reader) *derivation.Deriver {
 	memoryBytes := min(machine.GetMemoryBytes()/derivationMemoryDivisor, maxDerivationMemoryBytes)
 	return derivation.New(derivation.Options{
 		Source: derivationSource{r}, FS: r.options.FS, Directory: r.options.Directory, MemoryBytes: memoryBytes, CacheBytes: memoryBytes / 2,
+		GetSpareBytes: func() int64 { return r.local.Load().segments.GetSpareBytes() }, // A bucket is found only once there are segments.
 	})
 }
 
@@ -82,24 +83,16 @@ func (r *Reader) findBucket(ctx context.Context, hash chain.Hash, within chain.R
 	return location.BucketInfo, err
 }
 
-func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, encoding derivation.Encoding) (*File, error) {
-	return newDerivedFile(r.deriver.Open(ctx, bucket, encoding))
-}
-
-// newDerivedFile fails only with ErrUnavailable: the bucket exists, whichever input is missing.
-func newDerivedFile(file derivation.File, err error) (*File, error) {
-	if err != nil {
+// deriveBucket fails only with ErrUnavailable: the bucket exists, whichever input is missing.
+func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, encoding derivation.Encoding, access Access) (*File, error) {
+	file, err := r.deriver.Open(ctx, bucket, encoding, access)
+	switch {
+	case err != nil:
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	case file.SectionReader == nil:
+		return &File{WriteStream: file.WriteStream, MemoryBytes: file.MemoryBytes}, nil
 	}
 	return &File{ReadSeeker: file, SizeBytes: file.Size(), MemoryBytes: file.MemoryBytes}, nil
-}
-
-func (r *Reader) streamBucket(ctx context.Context, bucket segment.BucketInfo) (*File, error) {
-	proven, encoding, err := r.deriver.OpenSequential(ctx, bucket)
-	if err != nil || encoding == derivation.EncodingArchive {
-		return newDerivedFile(proven, err)
-	}
-	return &File{MemoryBytes: proven.MemoryBytes, WriteStream: func(output io.Writer) error { return segment.ConvertFile(output, proven) }}, nil
 }
 
 // derivationSource implements derivation.Source.
@@ -109,6 +102,6 @@ func (s derivationSource) FindBucket(ctx context.Context, hash chain.Hash, last 
 	return s.reader.findBucket(ctx, hash, chain.Range{First: 1, Last: last})
 }
 
-func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.Reader, *segment.BucketInfo, error) {
+func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error) {
 	return s.reader.openStoredFile(ctx, file, checkpoint)
 }

@@ -59,13 +59,14 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 }
 
 // Access is how the caller will read a File.
-type Access uint8
+type Access = derivation.Access
 
-// The kinds of access.
+// The kinds of access. All but AccessRandom allow a File without a ReadSeeker.
 const (
-	AccessRandom Access = iota
-	// AccessSequential allows a File with WriteStream, which starts sooner.
-	AccessSequential
+	AccessRandom     = derivation.AccessRandom
+	AccessPrefix     = derivation.AccessPrefix
+	AccessSequential = derivation.AccessSequential
+	AccessSize       = derivation.AccessSize
 )
 
 // File is an archive file, for http.ServeContent. It is read in chunks, each
@@ -74,7 +75,7 @@ const (
 type File struct {
 	io.ReadSeeker
 	SizeBytes int64
-	// WriteStream, if not nil, replaces ReadSeeker and SizeBytes. It compresses a proven bucket while it writes.
+	// WriteStream, if not nil, replaces ReadSeeker and SizeBytes; see derivation.File. With AccessSize all three may be unset.
 	WriteStream func(io.Writer) error
 	// MemoryBytes is the part of the file that is held in memory at first.
 	MemoryBytes int64
@@ -144,7 +145,7 @@ func (r *Reader) openStoredFile(ctx context.Context, file archive.File, checkpoi
 func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
 	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
 	if merge != nil {
-		return r.deriveBucket(ctx, *merge, derivation.EncodingFast)
+		return r.deriveBucket(ctx, *merge, derivation.EncodingFast, AccessRandom)
 	}
 	return stored, err
 }
@@ -159,25 +160,23 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 		if err := r.CheckSynced(ctx, file.Checkpoint); err != nil {
 			return nil, err
 		}
-		return r.openServedFile(ctx, file, file.Checkpoint)
+		return r.openServedFile(ctx, file, file.Checkpoint, access)
 	}
 	bucket, err := findStitched(ctx, r, func(within chain.Range) (segment.BucketInfo, error) { return r.findBucket(ctx, file.Bucket, within) })
 	switch {
 	case err != nil:
 		return nil, err
-	case access == AccessSequential && bucket.IsDerived():
-		return r.streamBucket(ctx, bucket)
 	case bucket.IsDerived():
-		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive)
+		return r.deriveBucket(ctx, bucket, derivation.EncodingArchive, access)
 	}
-	return r.openServedFile(ctx, file, bucket.Checkpoint)
+	return r.openServedFile(ctx, file, bucket.Checkpoint, access)
 }
 
 // openServedFile is OpenSegmentFile for the bytes that an archive serves.
-func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
+func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence, access Access) (*File, error) {
 	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
 	if merge != nil { // The search has found a replica of an earlier format version.
-		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive)
+		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}
 	if err != nil || stored.isArchiveFile {
 		return stored, err
