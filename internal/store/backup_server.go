@@ -40,6 +40,10 @@ func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return &cloneError{http.StatusForbidden, "permission_denied", err.Error()}
 	}
+	if latest := c.backupOutput.Load(); latest != nil && (*latest).String() == output.String() {
+		output = *latest
+	}
+	c.backupOutput.Store(&output)
 	ledgers, err := c.parseRange(request)
 	if err != nil {
 		return err

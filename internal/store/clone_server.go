@@ -13,12 +13,14 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
@@ -42,6 +44,8 @@ type cloneServer struct {
 	leader      *transport.LeaderClient
 	peers       *http.Client
 	uploadSlots chan struct{}
+	// backupOutput is the location of the latest upload, with its credentials and connections.
+	backupOutput atomic.Pointer[objectstore.Store]
 }
 
 // cloneError is the body of an error reply.
@@ -54,7 +58,7 @@ type cloneError struct {
 func (e *cloneError) Error() string { return e.Message }
 
 func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
-	c := &cloneServer{s, leader, transport.NewBulkClient(s.options.Credentials), make(chan struct{}, maxBackupUploads)}
+	c := &cloneServer{server: s, leader: leader, peers: transport.NewBulkClient(s.options.Credentials), uploadSlots: make(chan struct{}, maxBackupUploads)}
 	context.AfterFunc(s.ctx, c.peers.CloseIdleConnections)
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *segmentstore.Store) error{

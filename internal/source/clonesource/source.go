@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/objectstore"
@@ -56,6 +57,9 @@ func Open(location string) (Source, error) {
 		store, err := objectstore.Open(location)
 		if err != nil {
 			return nil, err
+		}
+		if bucket, isBucket := store.(*objectstore.S3); isBucket {
+			bucket.RetryTimeout = time.Second // A clone retries by itself, and may have another source.
 		}
 		return NewBackup(store), nil
 	default:

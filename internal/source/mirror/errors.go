@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -48,9 +49,10 @@ func (e *missingError) Error() string { return e.reason }
 type statusError struct {
 	code       int
 	retryAfter time.Duration // zero if absent
+	message    string        // replaces the default text
 }
 
-func (e *statusError) Error() string { return fmt.Sprintf("HTTP status %d", e.code) }
+func (e *statusError) Error() string { return cmp.Or(e.message, fmt.Sprintf("HTTP status %d", e.code)) }
 
 // sanitizeReason bounds text that a mirror may have influenced and removes its control characters.
 func sanitizeReason(text string) string {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 )
 
@@ -74,6 +75,9 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 	} else {
 		reply, err = client.Do(httpRequest)
 	}
+	if refusal, isRefused := errors.AsType[*objectstore.ReplyError](err); isRefused {
+		return nil, convertRefusal(refusal, request)
+	}
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
 		err = urlErr.Err // The outer error quotes the query.
 	}
@@ -104,6 +108,17 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 		isGzipEncoded:    isGzipEncoded(reply),
 		isCloseDelimited: reply.ContentLength < 0 && len(reply.TransferEncoding) == 0,
 	}, nil
+}
+
+// convertRefusal classifies an error reply of S3 like any other, and keeps its error code in the message.
+func convertRefusal(refusal *objectstore.ReplyError, request fileRequest) error {
+	err := checkReply(refusal.Response, request)
+	if status, isStatus := errors.AsType[*statusError](err); isStatus {
+		status.message = refusal.Error()
+	} else if IsMissingError(err) {
+		return &missingError{"missing (" + refusal.Error() + ")"}
+	}
+	return cmp.Or(err, error(refusal))
 }
 
 func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*http.Request, error) {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,9 +72,8 @@ func TestDirectory(t *testing.T) {
 	checkContract(t, openStore(t, filepath.Join(t.TempDir(), "new directory")))
 }
 
-func TestS3(t *testing.T) {
-	server := s3test.Start(t)
-	server.SetEnvironment(t)
+func (f s3Fixture) testContract(t *testing.T) {
+	server := f.server
 	private, public := server.GetURL(s3test.PrivateBucket, "x/y"), "s3://"+s3test.PublicBucket
 	checkContract(t, openStore(t, private))
 	requireNoError(t, WriteAll(t.Context(), openStore(t, public), "key", []byte("content")))
@@ -86,11 +84,9 @@ func TestS3(t *testing.T) {
 		if (err == nil) != isAllowed || errors.Is(err, fs.ErrNotExist) || strings.Contains(fmt.Sprint(err), s3test.AccessKey) {
 			t.Fatalf("%s: isAllowed=%v, actual error %v", location, isAllowed, err)
 		}
-		reply, err := store.SendRequest(t.Context(), key, http.Header{})
-		requireNoError(t, err)
-		defer reply.Body.Close()
-		if (reply.StatusCode == http.StatusOK) != isAllowed {
-			t.Fatalf("%s: isAllowed=%v, actual status %d", location, isAllowed, reply.StatusCode)
+		err = sendRequest(t, store, key)
+		if (err == nil) != isAllowed {
+			t.Fatalf("%s: isAllowed=%v, actual error %v", location, isAllowed, err)
 		}
 	}
 	requireAccess(private, "ab", true)
@@ -110,6 +106,7 @@ func TestOpenRefusesALocation(t *testing.T) {
 	for location, expected := range map[string]string{
 		"gs://b/x": "scheme gs", "s3:/b/x": "invalid", "s3://": "invalid", "s3://u:hidden@b/x": "no credentials", "s3://u:hidden/x@b": "no credentials",
 		"s3://b?token=hidden": `"token"`, "s3://b?endpoint=http://u:hidden@h": "endpoint", "file://host/x": "absolute path", "": "invalid",
+		"s3://b?anonymous=yes": "true or false", "s3://b?anonymous=true&requester_pays=true": "need credentials",
 	} {
 		if _, err := Open(location); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hidden") {
 			t.Errorf("%q: expected an error with %q, actual %v", location, expected, err)

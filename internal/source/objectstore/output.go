@@ -1,8 +1,10 @@
 package objectstore
 
 import (
+	"context"
 	"errors"
 	"io"
+	"mime"
 )
 
 // Output is a Store that one process fills with many small objects. In a
@@ -30,6 +32,22 @@ func OpenOutput(store Store) (*Output, error) {
 	return &Output{
 		Store: &Directory{Path: directory.Path, isExclusive: true}, path: directory.Path, lock: lock, stopWriteback: startWriteback(directory.Path),
 	}, nil
+}
+
+// WriteWithMetadata is WriteAll with user-defined object metadata, which a directory does not keep.
+func (o *Output) WriteWithMetadata(ctx context.Context, key string, content []byte, metadata map[string]string) error {
+	bucket, isBucket := o.Store.(*S3)
+	if !isBucket {
+		return WriteAll(ctx, o, key, content)
+	}
+	encoded := make(map[string]string, len(metadata))
+	for name, value := range metadata {
+		encoded[name] = mime.QEncoding.Encode("UTF-8", value) // A header holds only printable ASCII.
+	}
+	return bucket.putWithMetadata(ctx, key, encoded, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
 }
 
 // Flush makes every finished Put durable. Each later Put is durable when it

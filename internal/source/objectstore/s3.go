@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"net/http"
 	"net/url"
 	"path"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -18,23 +17,32 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go"
-
-	"ledgersync/internal/platform/httpclient"
 )
 
 const (
 	// partBytes allows objects of 156 GiB in the 10,000 parts of a multipart upload.
 	partBytes       = 16 << 20
 	partConcurrency = 2
-	// stallTimeout fails a request that receives nothing.
+	// stallTimeout, with S3.RetryTimeout, fails a download that receives nothing.
 	stallTimeout = time.Minute
+)
+
+// The query parameters of an S3 URL.
+const (
+	endpointParameter      = "endpoint"
+	regionParameter        = "region"
+	profileParameter       = "profile"
+	anonymousParameter     = "anonymous"
+	requesterPaysParameter = "requester_pays"
 )
 
 var bucketName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // S3 is a Store under a prefix of a bucket.
 type S3 struct {
+	// RetryTimeout is how long after its first transient failure a request is repeated. Set it before the first request.
+	RetryTimeout time.Duration
+
 	name, bucket, prefix string
 	parameters           url.Values
 
@@ -43,7 +51,7 @@ type S3 struct {
 }
 
 // OpenS3 returns the store at s3://BUCKET/PREFIX, optionally with the query
-// parameters endpoint, region and profile. Everything else, credentials
+// parameters above. Everything else, credentials
 // included, comes from the AWS SDK's environment variables, files and roles.
 // Without any credentials, requests are anonymous. It does no I/O.
 func OpenS3(location string) (*S3, error) {
@@ -58,18 +66,10 @@ func OpenS3(location string) (*S3, error) {
 	if err != nil {
 		return nil, errors.New("the query of the S3 URL is invalid")
 	}
-	for key := range parameters {
-		if key != "endpoint" && key != "region" && key != "profile" {
-			return nil, fmt.Errorf("the S3 URL has the parameter %.40q, expected endpoint, region or profile", key)
-		}
+	if err := normalizeParameters(parameters); err != nil {
+		return nil, err
 	}
-	if parameters.Has("endpoint") {
-		endpoint, err := url.Parse(parameters.Get("endpoint"))
-		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || endpoint.RawQuery != "" {
-			return nil, errors.New("the endpoint of the S3 URL is invalid, expected http://HOST:PORT or https://HOST without credentials")
-		}
-	}
-	store := &S3{bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters}
+	store := &S3{bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, RetryTimeout: defaultRetryTimeout}
 	name := url.URL{Scheme: "s3", Host: store.bucket, Path: store.prefix, RawQuery: strings.NewReplacer("%3A", ":", "%2F", "/").Replace(parameters.Encode())}
 	if store.name = name.String(); store.prefix != "" {
 		store.prefix += "/"
@@ -77,65 +77,42 @@ func OpenS3(location string) (*S3, error) {
 	return store, nil
 }
 
+// normalizeParameters validates parameters, and removes each switch that is false.
+func normalizeParameters(parameters url.Values) error {
+	for key := range parameters {
+		switch value := parameters.Get(key); key {
+		case regionParameter, profileParameter:
+		case endpointParameter:
+			endpoint, err := url.Parse(value)
+			if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.User != nil || endpoint.RawQuery != "" {
+				return errors.New("the endpoint of the S3 URL is invalid, expected http://HOST:PORT or https://HOST without credentials")
+			}
+		case anonymousParameter, requesterPaysParameter:
+			isSet, err := strconv.ParseBool(value)
+			if err != nil {
+				return fmt.Errorf("the S3 URL has %s=%.20q, expected true or false", key, value)
+			}
+			if parameters[key] = []string{"true"}; !isSet {
+				delete(parameters, key)
+			}
+		default:
+			return fmt.Errorf("the S3 URL has the parameter %.40q, expected endpoint, region, profile, anonymous or requester_pays; other options follow a #", key)
+		}
+	}
+	if parameters.Has(anonymousParameter) && (parameters.Has(profileParameter) || parameters.Has(requesterPaysParameter)) {
+		return errors.New("the S3 URL has anonymous=true, but profile and requester_pays=true need credentials")
+	}
+	return nil
+}
+
 func (s *S3) String() string { return s.name }
-
-// describeError keeps only the code of the server's reply, whose text may quote the access key.
-func (s *S3) describeError(operation, key string, err error) error {
-	if reply, isReply := errors.AsType[smithy.APIError](err); isReply {
-		err = fmt.Errorf("the server answered %.80q", reply.ErrorCode())
-		if reply.ErrorCode() == "NoSuchKey" {
-			err = fs.ErrNotExist
-		}
-	}
-	return fmt.Errorf("%s %s in %s: %w", operation, key, s, err)
-}
-
-// Get implements Store.
-func (s *S3) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
-	clients, err := s.getClients(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	input := &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)}
-	if offset > 0 {
-		input.Range = aws.String(fmt.Sprintf("bytes=%d-", offset))
-	}
-	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
-	output, err := clients.api.GetObject(ctx, input)
-	if err != nil {
-		stall.Stop()
-		return nil, 0, s.describeError("read", key, err)
-	}
-	return stall.OwnBody(output.Body), offset + aws.ToInt64(output.ContentLength), nil
-}
-
-// SendRequest sends one signed GET of an object, for a caller with its own
-// ranges, timeouts and retries. The caller closes the body of the reply.
-func (s *S3) SendRequest(ctx context.Context, key string, header http.Header) (*http.Response, error) {
-	clients, err := s.getClients(ctx)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := clients.presigner.PresignGetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key)})
-	if err != nil {
-		return nil, s.describeError("sign a request for", key, err)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, signed.URL, nil)
-	var reply *http.Response
-	if err == nil {
-		if request.Header = header; clients.isAnonymous() {
-			request.URL.RawQuery = ""
-		}
-		reply, err = clients.http.Do(request)
-	}
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		err = failure.Err // The outer error quotes the signature.
-	}
-	return reply, err
-}
 
 // Put implements Store. It holds up to partConcurrency+2 parts in memory.
 func (s *S3) Put(ctx context.Context, key string, write func(io.Writer) error) error {
+	return s.putWithMetadata(ctx, key, nil, write)
+}
+
+func (s *S3) putWithMetadata(ctx context.Context, key string, metadata map[string]string, write func(io.Writer) error) error {
 	clients, err := s.getClients(ctx)
 	if err != nil {
 		return err
@@ -150,10 +127,10 @@ func (s *S3) Put(ctx context.Context, key string, write func(io.Writer) error) e
 	// The uploader allocates a whole part, which most objects do not fill.
 	var start bytes.Buffer
 	if _, err = io.CopyN(&start, reader, partBytes); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure of write.
-		_, err = clients.upload.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Body: bytes.NewReader(start.Bytes())})
+		_, err = clients.upload.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: aws.String(s.prefix + key), Metadata: metadata, Body: bytes.NewReader(start.Bytes())})
 	} else if err == nil {
 		_, err = clients.uploader.UploadObject(ctx, &transfermanager.UploadObjectInput{
-			Bucket: &s.bucket, Key: aws.String(s.prefix + key), Body: io.MultiReader(&start, failureReader{reader}),
+			Bucket: &s.bucket, Key: aws.String(s.prefix + key), Metadata: metadata, Body: io.MultiReader(&start, failureReader{reader}),
 		})
 	}
 	reader.CloseWithError(errUploadEnded)
@@ -206,14 +183,6 @@ func (s *S3) Replace(ctx context.Context, key string, previous, content []byte) 
 		return s.describeError("replace", key, err)
 	}
 	return nil
-}
-
-// getErrorCode returns the error code of the server's reply, or "".
-func getErrorCode(err error) string {
-	if reply, isReply := errors.AsType[smithy.APIError](err); isReply {
-		return reply.ErrorCode()
-	}
-	return ""
 }
 
 var errUploadEnded = errors.New("the upload has ended")

@@ -11,11 +11,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ledgersync/internal/platform/httpclient"
 )
@@ -31,15 +32,11 @@ const (
 )
 
 type s3Clients struct {
-	http aws.HTTPClient
 	// api has no timeout, for downloads of any size. upload has requestTimeout.
 	api, upload *s3.Client
 	uploader    *transfermanager.Client
-	presigner   *s3.PresignClient
-	expiry      time.Time // zero unless the clients are anonymous
+	expiry      time.Time // zero unless no credentials were found
 }
-
-func (c *s3Clients) isAnonymous() bool { return !c.expiry.IsZero() }
 
 func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
 	s.mutex.Lock()
@@ -47,61 +44,73 @@ func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if s.clients == nil || s.clients.isAnonymous() && time.Now().After(s.clients.expiry) {
+	if s.clients == nil || !s.clients.expiry.IsZero() && time.Now().After(s.clients.expiry) {
 		// Other callers wait for the result, so the end of this one does not cancel it.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), setupTimeout)
 		defer cancel()
 		clients, err := s.createClients(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("connect to %s: %w", s, err)
+			return nil, fmt.Errorf("connect to %s: %w", s, describeReply(err))
 		}
 		s.clients = clients
 	}
 	return s.clients, nil
 }
 
-func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
+// loadSettings reads the SDK's environment variables and files.
+func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
 	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		template := httpclient.NewTransport()
 		transport.Protocols, transport.DisableCompression = template.Protocols, true
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = 0, template.MaxIdleConnsPerHost, 0
 	})
-	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}),
-		config.WithSharedConfigProfile(s.parameters.Get("profile")), config.WithRegion(s.parameters.Get("region")))
+	options := []func(*config.LoadOptions) error{
+		config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}),
+		config.WithSharedConfigProfile(s.parameters.Get(profileParameter)), config.WithRegion(s.parameters.Get(regionParameter)),
+	}
+	if s.parameters.Has(anonymousParameter) {
+		options = append(options, config.WithCredentialsProvider(aws.AnonymousCredentials{}))
+	}
+	return config.LoadDefaultConfig(ctx, options...)
+}
+
+func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
+	settings, err := s.loadSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// Many compatible servers reject the optional checksums. All content has hashes of its own.
+	// Many compatible servers reject the newer checksums. Uploads have Content-MD5, and all content has hashes of its own.
 	settings.RequestChecksumCalculation, settings.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 	settings.Region = cmp.Or(settings.Region, defaultRegion)
-	clients := &s3Clients{http: settings.HTTPClient}
-	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
-		// The instance role is the last source, and is used only if no other is configured.
-		if !aws.IsCredentialsProvider(settings.Credentials, (*ec2rolecreds.Provider)(nil)) {
+	clients, policy := new(s3Clients), &retryPolicy{timeout: s.RetryTimeout, region: settings.Region, loadSettings: s.loadSettings}
+	if !s.parameters.Has(anonymousParameter) {
+		switch _, err := settings.Credentials.Retrieve(ctx); {
+		case err == nil:
+			policy.provider, settings.Credentials = settings.Credentials, policy
+		case aws.IsCredentialsProvider(settings.Credentials, (*ec2rolecreds.Provider)(nil)):
+			// The instance role is the last source, and is used only if no other is configured.
+			settings.Credentials, clients.expiry = aws.AnonymousCredentials{}, time.Now().Add(anonymousLifetime)
+		default:
 			return nil, err
 		}
-		settings.Credentials, clients.expiry = aws.AnonymousCredentials{}, time.Now().Add(anonymousLifetime)
 	}
-	clients.api = s3.NewFromConfig(settings, func(options *s3.Options) {
-		if endpoint := s.parameters.Get("endpoint"); endpoint != "" {
+	clients.api = s3.NewFromConfig(settings, policy.configureClient, func(options *s3.Options) {
+		if endpoint := s.parameters.Get(endpointParameter); endpoint != "" {
 			options.BaseEndpoint = &endpoint
 		}
 		options.UsePathStyle = options.BaseEndpoint != nil
+		if options.APIOptions = append(options.APIOptions, addContentMD5); s.parameters.Has(requesterPaysParameter) {
+			options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", "requester"))
+		}
 	})
-	options := clients.api.Options()
-	if !s.parameters.Has("region") {
-		region, err := findRegion(ctx, clients.api, s.bucket)
-		if err != nil {
-			return nil, err
-		}
-		options.Region = cmp.Or(region, options.Region)
+	// Any reply shows that the server is reachable, and a redirect gives policy the region before a large upload is sent.
+	switch output, err := clients.api.HeadBucket(withoutRetries(ctx), &s3.HeadBucketInput{Bucket: &s.bucket}); {
+	case err != nil && getResponse(err) == nil:
+		return nil, err
+	case err == nil && !s.parameters.Has(regionParameter):
+		policy.adoptRegion(aws.ToString(output.BucketRegion))
 	}
-	clients.api = s3.New(options)
-	clients.presigner = s3.NewPresignClient(s3.New(options, func(options *s3.Options) {
-		if clients.isAnonymous() { // The SDK builds a URL only with a signature, which SendRequest removes.
-			options.Credentials = credentials.NewStaticCredentialsProvider("anonymous", "anonymous", "")
-		}
-	}))
+	options := clients.api.Options()
 	if buildable, ok := settings.HTTPClient.(*awshttp.BuildableClient); ok {
 		options.HTTPClient = buildable.WithTimeout(requestTimeout)
 	}
@@ -113,14 +122,18 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 	return clients, nil
 }
 
-// findRegion returns the region that the server names for bucket, also in a refusal, or "".
-func findRegion(ctx context.Context, client *s3.Client, bucket string) (string, error) {
-	output, err := client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket}, func(options *s3.Options) { options.RetryMaxAttempts = 1 })
-	if err == nil {
-		return aws.ToString(output.BucketRegion), nil
+// addContentMD5 gives uploads the checksum header that a bucket with Object Lock requires.
+func addContentMD5(stack *middleware.Stack) error {
+	if stack.ID() == "PutObject" || stack.ID() == "UploadPart" {
+		return smithyhttp.AddContentChecksumMiddleware(stack)
 	}
-	if reply, isReply := errors.AsType[*awshttp.ResponseError](err); isReply && reply.HTTPStatusCode() != 0 {
-		return reply.Response.Header.Get("X-Amz-Bucket-Region"), nil
+	return nil
+}
+
+// getResponse returns the HTTP response that err reports, or nil. Its body is closed.
+func getResponse(err error) *http.Response {
+	if reply, isReply := errors.AsType[*smithyhttp.ResponseError](err); isReply && reply.Response != nil && reply.Response.Response != nil && reply.Response.StatusCode != 0 {
+		return reply.Response.Response
 	}
-	return "", err
+	return nil
 }

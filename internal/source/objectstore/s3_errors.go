@@ -1,0 +1,56 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+
+	"github.com/aws/smithy-go"
+)
+
+const anonymousHint = "if the bucket is public, add " + anonymousParameter + "=true to its URL"
+
+// errorHints holds the usual remedy by error code.
+var errorHints = map[string]string{
+	"InvalidAccessKeyId": anonymousHint, "SignatureDoesNotMatch": anonymousHint, "InvalidToken": anonymousHint, "ExpiredToken": anonymousHint,
+	"AccessDenied": "check the permissions, s3:ListBucket included, or whether the URL needs " + anonymousParameter + "=true or " + requesterPaysParameter + "=true",
+}
+
+// ReplyError is an error reply of an S3 server. It omits the reply's message, which may quote the access key.
+type ReplyError struct {
+	// Response has no body.
+	Response *http.Response
+	Code     string
+}
+
+func (e *ReplyError) Error() string {
+	text := fmt.Sprintf("HTTP status %d, S3 error %.80q", e.Response.StatusCode, e.Code)
+	if hint := errorHints[e.Code]; hint != "" {
+		text += "; " + hint
+	}
+	return text
+}
+
+// Is makes the reply for an absent object match fs.ErrNotExist.
+func (e *ReplyError) Is(target error) bool { return target == fs.ErrNotExist && e.Code == "NoSuchKey" }
+
+// getErrorCode returns the error code of the server's reply, or "".
+func getErrorCode(err error) string {
+	if reply, isReply := errors.AsType[smithy.APIError](err); isReply {
+		return reply.ErrorCode()
+	}
+	return ""
+}
+
+// describeReply replaces an error of the SDK that has an error reply with a *ReplyError.
+func describeReply(err error) error {
+	if response, code := getResponse(err), getErrorCode(err); response != nil && (code != "" || response.StatusCode >= http.StatusMultipleChoices) {
+		return &ReplyError{Response: response, Code: code}
+	}
+	return err
+}
+
+func (s *S3) describeError(operation, key string, err error) error {
+	return fmt.Errorf("%s %s in %s: %w", operation, key, s, describeReply(err))
+}
