@@ -3,7 +3,10 @@
 **Problem.** Public Stellar RPC endpoints limit the page size and the request rate. The follower asked for 32 ledgers forever
 against a limit of 20, ignored `Retry-After`, and sent 18 requests a second while idle.
 
-- **Page limit.** The client takes the number from the error, or halves until a request succeeds, and keeps the limit for that endpoint.
+- **Page limit.** The client first took the number from the error, or halved until a request succeeded, and kept that limit. A timeout did not shrink the page, and
+  three "busy" errors left it at 2 for good. Now any failure halves it, and after four full pages one request probes twice the size. Each failed probe doubles that
+  count, up to 256. Two simpler rules were rejected on paper: doubling after every success loses a 5 s timeout for each 4 s page, and growing only after a fast
+  page never grows behind a fixed latency.
 - **Rate limit.** A call waits for `Retry-After` plus jitter, eight times at most. An adaptive spacing between all requests was
   considered and dropped: three processes share one limit, so each would settle near 3 s, and the coordinator's two calls
   would never fit its 5 s timeout.

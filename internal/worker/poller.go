@@ -18,6 +18,8 @@ const (
 	minPageLedgers     = 2
 	initialPageLedgers = 8
 	maxQueuedPages     = 1024
+
+	belowWindowRetryTimeout = 30 * time.Second
 )
 
 // ledgerPage is consecutive ledgers from the network.
@@ -50,6 +52,8 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 		network := p.lease.node.network.Load()
 		ledgers, err := network.GetLedgers(ctx, next, limit)
 		outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
+		// A failure below the window is retried before the ledgers are skipped, since the endpoint may have them.
+		isOutside = isOutside && (outside.Cause == nil || margin > 0 || !p.failingSince.IsZero() && time.Since(p.failingSince) > belowWindowRetryTimeout)
 		if isOutside {
 			err = nil
 		}

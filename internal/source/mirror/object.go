@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -62,6 +63,11 @@ func (e Endpoint) ReadFile(ctx context.Context, path string, maxBytes int64) ([]
 
 // NewMissingError returns the definite answer that a mirror lacks an object.
 func NewMissingError(reason string) error { return &missingError{reason} }
+
+// NewOverloadError returns a transient error that lowers the number of requests in flight to a mirror.
+func NewOverloadError(reason string) error {
+	return &statusError{code: http.StatusTooManyRequests, message: reason}
+}
 
 // IsMissingError reports whether err is the definite answer that a mirror lacks a file.
 func IsMissingError(err error) bool {

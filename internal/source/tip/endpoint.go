@@ -22,8 +22,8 @@ import (
 const (
 	// maxReplyBytes bounds one reply. A ledger of the public network takes a few MiB.
 	maxReplyBytes = 256 << 20
-	// stallTimeout is how long a call may receive nothing.
-	stallTimeout = 5 * time.Second
+	// defaultStallTimeout is how long a call may receive nothing.
+	defaultStallTimeout = 5 * time.Second
 	// maxMessageCharacters bounds the endpoint's text in an error.
 	maxMessageCharacters = 300
 	// maxRateLimitedAttempts is how often one call is sent while the endpoint asks to retry later.
@@ -35,17 +35,17 @@ const (
 // endpoint calls one URL. It is safe for concurrent use. Its errors name it by
 // scheme and host alone, since providers put keys in the path too.
 type endpoint struct {
-	url        string
-	name       string
-	httpClient *http.Client
+	url          string
+	name         string
+	httpClient   *http.Client
+	stallTimeout time.Duration
 
 	passphrase atomic.Pointer[string]
 	latest     atomic.Pointer[Latest]
 	latestSeen atomic.Uint32 // the newest ledger that a reply has named
 	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
 	largeReplyAnchor atomic.Pointer[chain.Anchor]
-	// pageLimit is the largest limit of getLedgers that the endpoint is assumed to accept.
-	pageLimit atomic.Int64
+	pageSizer        pageSizer
 	// retryTime is the time before which the endpoint has asked for no request.
 	retryTime atomic.Pointer[time.Time]
 }
@@ -58,8 +58,8 @@ func newEndpoint(rawURL string) (*endpoint, error) {
 	transport := httpclient.NewTransport()
 	transport.DisableCompression = false // base64 shrinks; maxReplyBytes limits the inflated reply
 	httpClient := &http.Client{Transport: transport, CheckRedirect: httpclient.RequireSameOrigin}
-	c := &endpoint{url: rawURL, name: httpclient.GetOrigin(parsed), httpClient: httpClient}
-	c.pageLimit.Store(MaxPageLedgers)
+	c := &endpoint{url: rawURL, name: httpclient.GetOrigin(parsed), httpClient: httpClient, stallTimeout: defaultStallTimeout}
+	c.pageSizer.size, c.pageSizer.maxSize = MaxPageLedgers, MaxPageLedgers
 	c.retryTime.Store(new(time.Time))
 	return c, nil
 }
@@ -93,7 +93,7 @@ func (c *endpoint) callMethod(ctx context.Context, method string, parameters, re
 }
 
 func (c *endpoint) attemptCall(ctx context.Context, method string, parameters, result any) error {
-	ctx, stall := httpclient.StartStallTimer(ctx, stallTimeout)
+	ctx, stall := httpclient.StartStallTimer(ctx, c.stallTimeout)
 	defer stall.Stop()
 	err := c.exchangeMessages(ctx, stall, method, parameters, result)
 	if err == nil {

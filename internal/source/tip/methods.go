@@ -1,6 +1,7 @@
 package tip
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -19,6 +21,9 @@ const MaxPageLedgers = 200
 
 // largeMetaBytes is the size from which a repeated reply costs more than an additional request.
 const largeMetaBytes = 32 << 10
+
+// ErrOverloaded marks the timeout of a page of one ledger. Only fewer concurrent requests can avoid it.
+var ErrOverloaded = errors.New("for a single ledger")
 
 // Latest is the endpoint's newest ledger, and the oldest that it retains.
 type Latest struct {
@@ -30,9 +35,15 @@ type Latest struct {
 type OutOfWindowError struct {
 	Ledger chain.Sequence
 	Window chain.Range
+	// Cause, if not nil, is a failure that may be transient. An endpoint that
+	// is backed by a data lake also serves ledgers below the window that it states.
+	Cause error
 }
 
 func (e *OutOfWindowError) Error() string {
+	if e.Cause != nil {
+		return fmt.Sprintf("%v (ledger %d is below the window %s)", e.Cause, e.Ledger, e.Window)
+	}
 	return fmt.Sprintf("ledger %d is outside the network's window %s", e.Ledger, e.Window)
 }
 
@@ -97,11 +108,13 @@ func (c *endpoint) getLatest(ctx context.Context) (Latest, error) {
 	latest := Latest{Anchor: anchor, Oldest: anchor.Ledger}
 	var reply page[struct{}]
 	err = c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(anchor.Ledger, 1), &reply)
-	if _, refused := errors.AsType[*rpcError](err); err != nil && !refused {
-		return Latest{}, err
-	}
-	if err == nil {
+	switch refusal, isRefused := errors.AsType[*rpcError](err); {
+	case err == nil:
 		latest.Oldest = min(max(reply.Oldest, 1), anchor.Ledger)
+	case !isRefused:
+		return Latest{}, err
+	case refusal.Code != int(jrpc2.MethodNotFound):
+		return latest, nil // The refusal may be transient, so it is not cached.
 	}
 	c.latest.Store(&latest)
 	return latest, nil
@@ -165,56 +178,80 @@ var windowPattern = regexp.MustCompile(`oldest ledger: (\d{1,9}) and the latest 
 // limitPattern matches Stellar RPC's error for a page limit above its own.
 var limitPattern = regexp.MustCompile(`limit must not exceed (\d{1,9})`)
 
-// requestPage calls getLedgers. If the endpoint refuses the request for another
-// reason than its window, it repeats it with the limit that the error states,
-// or else with half the limit, and keeps a limit that succeeds.
-func requestPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence, limit int) (reply page[Element], err error) {
-	limit = min(limit, int(c.pageLimit.Load()))
-	for isLowered := false; ; isLowered = true {
-		err = c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, limit), &reply)
+// getPage returns between 1 and limit elements. It repeats a request that the endpoint refuses with a
+// smaller limit. After any other failure it returns, so that the caller can wait or ask another endpoint.
+func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence, limit int) ([]Element, error) {
+	for {
+		attempt := c.pageSizer.startAttempt(limit)
+		var reply page[Element]
+		err := c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, attempt.limit), &reply)
+		if count := min(attempt.limit, len(reply.Ledgers)); err == nil && count > 0 {
+			c.pageSizer.recordSuccess(attempt, count)
+			c.latestSeen.Store(uint32(max(reply.Latest, first+chain.Sequence(count)-1)))
+			return reply.Ledgers[:count], nil
+		}
+		if err == nil {
+			return nil, cmp.Or(c.checkWindow(first, reply.Oldest, reply.Latest, nil), fmt.Errorf("network %s returned no ledgers from %d", c.name, first))
+		}
 		refusal, isRefused := errors.AsType[*rpcError](err)
-		if err == nil && isLowered {
-			c.pageLimit.Store(int64(limit))
-		}
-		if !isRefused || limit == 1 || refusal.Code == int(jrpc2.InternalError) || windowPattern.MatchString(refusal.Message) {
-			return reply, err
-		}
-		if match := limitPattern.FindStringSubmatch(refusal.Message); match != nil {
-			if stated, _ := strconv.Atoi(match[1]); stated >= 1 && stated < limit {
-				limit = stated
-				c.pageLimit.Store(int64(limit))
-				continue
+		if !isRefused {
+			// A rate limit counts requests, and a caller that no longer needs the page says nothing about its size.
+			if !errors.Is(err, errRateLimited) && !errors.Is(err, context.Canceled) {
+				c.pageSizer.recordFailure(attempt, 0)
 			}
+			if attempt.limit == 1 && errors.Is(err, httpclient.ErrStalled) {
+				err = fmt.Errorf("%w (%w)", err, ErrOverloaded)
+			}
+			return nil, err
 		}
-		limit /= 2
+		if window := findNumbers(windowPattern, refusal.Message); window != nil {
+			return nil, cmp.Or(c.checkWindow(first, chain.Sequence(window[0]), chain.Sequence(window[1]), nil), err)
+		}
+		isLastAttempt := attempt.limit == 1 || refusal.Code == int(jrpc2.InternalError)
+		var outside error
+		if isLastAttempt || uint32(first) > c.latestSeen.Load() {
+			outside = c.inferWindow(ctx, first, refusal, err)
+		}
+		if outside != nil && uint32(first) > c.latestSeen.Load() {
+			return nil, outside
+		}
+		c.pageSizer.recordFailure(attempt, append(findNumbers(limitPattern, refusal.Message), 0)[0])
+		if isLastAttempt {
+			return nil, cmp.Or(outside, err)
+		}
+		limit = attempt.limit - 1
 	}
 }
 
-// getPage returns between 1 and limit elements.
-func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence, limit int) ([]Element, error) {
-	reply, err := requestPage[Element](ctx, c, first, limit)
-	if err == nil && len(reply.Ledgers) > 0 {
-		c.latestSeen.Store(uint32(max(reply.Latest, first+chain.Sequence(min(limit, len(reply.Ledgers)))-1)))
-		return reply.Ledgers[:min(limit, len(reply.Ledgers))], nil
-	}
-	refusal, refused := errors.AsType[*rpcError](err)
-	switch {
-	case err == nil:
-		err = fmt.Errorf("network %s returned no ledgers from %d", c.name, first)
-	case !refused:
-		return nil, err
-	default:
-		if match := windowPattern.FindStringSubmatch(refusal.Message); match != nil {
-			oldest, _ := strconv.Atoi(match[1])
-			latest, _ := strconv.Atoi(match[2])
-			reply.Oldest, reply.Latest = chain.Sequence(oldest), chain.Sequence(latest)
-		} else if latest, latestError := c.getLatest(ctx); latestError == nil {
-			reply.Oldest, reply.Latest = latest.Oldest, latest.Ledger
+// findNumbers returns the groups of pattern in text, or nil.
+func findNumbers(pattern *regexp.Regexp, text string) (numbers []int) {
+	for index, group := range pattern.FindStringSubmatch(text) {
+		if number, _ := strconv.Atoi(group); index > 0 {
+			numbers = append(numbers, number)
 		}
 	}
-	if window := (chain.Range{First: reply.Oldest, Last: reply.Latest}); window.Last != 0 && !window.Contains(first) {
-		c.latestSeen.Store(uint32(window.Last))
-		return nil, &OutOfWindowError{Ledger: first, Window: window}
+	return numbers
+}
+
+// checkWindow returns an *OutOfWindowError if the window is known and lacks ledger.
+func (c *endpoint) checkWindow(ledger, oldest, latest chain.Sequence, cause error) error {
+	window := chain.Range{First: oldest, Last: latest}
+	if latest == 0 || window.Contains(ledger) {
+		return nil
 	}
-	return nil, err
+	c.latestSeen.Store(uint32(latest))
+	return &OutOfWindowError{Ledger: ledger, Window: window, Cause: cause}
+}
+
+// inferWindow is checkWindow after a refusal that states no window. err is the error with that refusal.
+func (c *endpoint) inferWindow(ctx context.Context, ledger chain.Sequence, refusal *rpcError, err error) error {
+	latest, latestError := c.getLatest(ctx)
+	if latestError != nil {
+		return nil
+	}
+	blamesRequest := refusal.Code == int(jrpc2.InvalidRequest) || refusal.Code == int(jrpc2.InvalidParams)
+	if ledger > latest.Ledger || blamesRequest && latest.Oldest < latest.Ledger {
+		err = nil
+	}
+	return c.checkWindow(ledger, latest.Oldest, latest.Ledger, err)
 }
