@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/protocol"
@@ -27,20 +29,25 @@ const (
 	concurrencyKey = "max_concurrency"
 	bandwidthKey   = "max_mbit_s"
 	trustedKey     = "trusted"
+	batchKey       = "ledgers_per_batch"
+	partitionKey   = "batches_per_partition"
 )
+
+// suffixPattern splits a source at the last # that starts an option. A path may contain other ones.
+var suffixPattern = regexp.MustCompile(`^(.*)#((?:max_|trust|ledgers?[_-]per|batch(?:es)?[_-]per).*)$`)
 
 // ParseMirror parses a URL or path with optional caps, as in
 // https://archive.example#max_concurrency=8&max_mbit_s=100. A path becomes an
 // absolute file URL. Errors contain no credentials.
 func ParseMirror(text string) (protocol.MirrorConfig, error) { return parseSource(text, false) }
 
-// ParseMetaSource is ParseMirror for a meta source, whose suffix may also have trusted=true.
+// ParseMetaSource is ParseMirror for a meta source, whose suffix may also have trusted=true and the layout of a lake.
 func ParseMetaSource(text string) (protocol.MirrorConfig, error) { return parseSource(text, true) }
 
 func parseSource(text string, isMetaSource bool) (protocol.MirrorConfig, error) {
 	location, caps := strings.TrimSpace(text), ""
-	if index := max(strings.LastIndex(location, "#max_"), strings.LastIndex(location, "#trust")); index >= 0 {
-		location, caps = location[:index], location[index+1:]
+	if match := suffixPattern.FindStringSubmatch(location); match != nil {
+		location, caps = match[1], match[2]
 	}
 	name, err := mirror.NormalizeURL(location)
 	if err != nil {
@@ -54,34 +61,45 @@ func parseSource(text string, isMetaSource bool) (protocol.MirrorConfig, error) 
 		key, value, _ := strings.Cut(pair, "=")
 		number, err := strconv.ParseFloat(value, 64)
 		isPositive := err == nil && number > 0 && number <= math.MaxInt32
+		isCount := isPositive && number == math.Trunc(number)
 		switch {
-		case key == concurrencyKey && isPositive && number == math.Trunc(number):
+		case key == batchKey && isMetaSource && isCount:
+			parsed.LedgersPerBatch = uint32(number)
+		case key == partitionKey && isMetaSource && isCount:
+			parsed.BatchesPerPartition = uint32(number)
+		case key == concurrencyKey && isCount:
 			parsed.MaxConcurrency = int(number)
 		case key == bandwidthKey && isPositive:
 			parsed.MaxMbitPerSecond = number
 		case key == trustedKey && isMetaSource && (value == "true" || value == "false"):
 			parsed.IsTrusted = value == "true"
 		case isMetaSource:
-			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT or %s=RATE", pair, trustedKey, concurrencyKey, bandwidthKey)
+			return parsed, fmt.Errorf("option %.60q is invalid, expected %s=true, %s=COUNT, %s=RATE, %s=COUNT or %s=COUNT", pair, trustedKey, concurrencyKey, bandwidthKey, batchKey, partitionKey)
 		default:
 			return parsed, fmt.Errorf("cap %.60q is invalid, expected %s=COUNT or %s=RATE with a positive number", pair, concurrencyKey, bandwidthKey)
 		}
 	}
+	if err := sep54.NewLayout(parsed.LedgersPerBatch, parsed.BatchesPerPartition).Validate(); err != nil {
+		return parsed, fmt.Errorf("%s and %s: %w", batchKey, partitionKey, err)
+	}
 	return parsed, nil
 }
 
-// CheckLakeDirectory returns an error if a meta source is a local path without the manifest of a SEP-54 data lake.
+// CheckLakeDirectory returns an error if a meta source is a local path with neither the manifest of a SEP-54 data lake nor layout options.
 func CheckLakeDirectory(source protocol.MirrorConfig) error {
 	parsed, err := url.Parse(source.URL)
 	if err != nil || parsed.Scheme != "file" {
 		return nil
+	}
+	if source.HasLayout() {
+		return CheckMirrorDirectory(source)
 	}
 	data, err := os.ReadFile(filepath.Join(parsed.Path, sep54.ConfigPath))
 	if err == nil {
 		_, err = sep54.ParseConfig(data)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is not a SEP-54 data lake: %w", parsed.Path, err)
+		return fmt.Errorf("%s is not a SEP-54 data lake: %w; %s", parsed.Path, err, datalake.LayoutHint)
 	}
 	return nil
 }
@@ -97,6 +115,12 @@ func formatMirror(config protocol.MirrorConfig) string {
 	}
 	if config.IsTrusted {
 		caps = append(caps, trustedKey+"=true")
+	}
+	if config.LedgersPerBatch > 0 {
+		caps = append(caps, fmt.Sprint(batchKey, "=", config.LedgersPerBatch))
+	}
+	if config.BatchesPerPartition > 0 {
+		caps = append(caps, fmt.Sprint(partitionKey, "=", config.BatchesPerPartition))
 	}
 	return joinCaps(config.URL, caps)
 }
@@ -114,7 +138,7 @@ func formatMirrorTable(name string, table map[string]any) (string, error) {
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		switch key {
 		case "url":
-		case concurrencyKey, bandwidthKey, trustedKey:
+		case concurrencyKey, bandwidthKey, trustedKey, batchKey, partitionKey:
 			caps = append(caps, fmt.Sprint(key, "=", table[key]))
 		default:
 			return "", fmt.Errorf("unknown keys: %q", name+"."+key)

@@ -13,18 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/wire/nodeclient"
-)
-
-// The default layout of a data lake is that of Galexie.
-const (
-	DefaultLedgersPerBatch     = 1
-	DefaultBatchesPerPartition = 64000
 )
 
 // lakeGroupLedgers is the least number of ledgers that one goroutine checks against
@@ -36,7 +31,8 @@ type LakeLayout struct{ LedgersPerBatch, BatchesPerPartition uint32 }
 
 type lakeExporter struct {
 	exporter
-	config sep54.Config
+	config        sep54.Config
+	writerVersion string
 }
 
 // RunDataLake exports the meta of ledgers 2 to the watermark, in whole batches,
@@ -54,7 +50,7 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 	if err != nil {
 		return Summary{}, err
 	}
-	e := &lakeExporter{exporter: exporter{client: client, options: options}}
+	e := &lakeExporter{exporter: exporter{client: client, options: options}, writerVersion: "ledgersync " + buildinfo.GetInfo().Version}
 	if e.output, err = objectstore.OpenOutput(store); err != nil {
 		return Summary{}, err
 	}
@@ -84,7 +80,7 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 }
 
 func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, layout LakeLayout) error {
-	existing := sep54.NewConfig(passphrase, DefaultLedgersPerBatch, DefaultBatchesPerPartition)
+	existing := sep54.NewConfig(passphrase, sep54.DefaultLedgersPerBatch, sep54.DefaultBatchesPerPartition)
 	data, err := objectstore.ReadAll(ctx, e.output, sep54.ConfigPath, archive.MaxStateBytes)
 	isNew := errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 // A power loss may leave it empty.
 	if err == nil && !isNew {
@@ -186,11 +182,16 @@ func (e *lakeExporter) keepIfComplete(ctx context.Context, digests digestChain, 
 	return digests.content == expected
 }
 
+// errUnreadable marks an object that may exist and be intact, so it must not be replaced.
+var errUnreadable = errors.New("the existing lake is unreadable")
+
 // readObject returns the records of the lake's batch that starts at first.
 func (e *lakeExporter) readObject(ctx context.Context, first chain.Sequence) ([][]byte, error) {
 	content, _, err := e.output.Get(ctx, e.config.GetPath(first), 0)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	defer content.Close()
 	return sep54.DecodeBatch(content, e.config.GetBatchRange(first))
@@ -201,17 +202,21 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 		first     chain.Sequence
 		firstHash chain.Hash
 		content   []byte
+		metadata  map[string]string
 	}
 	var objects []object
 	var records [][]byte
+	var metadataError error
 	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) {
 		records = append(records, meta)
 		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
 			hash, _ := ledgermeta.GetLedgerHash(records[0]) // addLedger has read it.
-			objects, records = append(objects, object{batch.First, hash, sep54.EncodeBatch(batch.First, records)}), records[:0]
+			metadata, err := e.config.GetObjectMetadata(records, e.writerVersion)
+			metadataError = cmp.Or(metadataError, err)
+			objects, records = append(objects, object{batch.First, hash, sep54.EncodeBatch(batch.First, records), metadata}), records[:0]
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, metadataError); err != nil {
 		return err
 	}
 	if digests.content != expected {
@@ -226,8 +231,10 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 			}
 			e.countKept()
 			continue
+		} else if errors.Is(err, errUnreadable) {
+			return err
 		}
-		if err := objectstore.WriteAll(ctx, e.output, path, current.content); err != nil {
+		if err := e.output.WriteWithMetadata(ctx, path, current.content, current.metadata); err != nil {
 			return err
 		}
 		e.countWritten(len(current.content))

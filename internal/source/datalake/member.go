@@ -1,6 +1,7 @@
 package datalake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 
 // pageLedgers is the page size for Stellar RPC. A ledger of the public network takes a few MiB.
 const pageLedgers = 16
+
+// LayoutHint is the remedy for a source without a manifest.
+const LayoutHint = "expected the directory with " + sep54.ConfigPath + ", or #ledgers_per_batch=N&batches_per_partition=N for a lake without it"
 
 // mayBeKey reports whether a path element may be the API key of an RPC provider. The directories of a lake are short or lower-case words.
 func mayBeKey(element string) bool {
@@ -117,7 +121,7 @@ func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphras
 	return known.lake.GetPath(ledgers.First), nil, err
 }
 
-// discoverLayout reads the manifest of a lake. An HTTP source without one must be Stellar RPC.
+// discoverLayout reads the manifest of a lake. An HTTP source with neither that nor layout options must be Stellar RPC.
 func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, passphrase string) (*layout, error) {
 	var lakeErr error
 	if !m.isNetwork {
@@ -127,7 +131,10 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 			config, lakeErr = sep54.ParseConfig(data)
 		}
 		if lakeErr == nil {
-			return &layout{lake: config, styles: sep54.PathStyles}, checkPassphrase(config.NetworkPassphrase, passphrase)
+			return &layout{lake: config, styles: sep54.PathStyles}, cmp.Or(checkPassphrase(config.NetworkPassphrase, passphrase), m.checkStatedLayout(config))
+		}
+		if m.config.HasLayout() && ctx.Err() == nil { // A server may refuse an absent manifest in any way.
+			return &layout{lake: sep54.NewLayout(m.config.LedgersPerBatch, m.config.BatchesPerPartition), styles: sep54.OlderPathStyles}, nil
 		}
 		if !isHTTP(endpoint.URL) {
 			return nil, describeLayoutError(lakeErr, data != nil, "it is not a SEP-54 data lake: "+lakeErr.Error())
@@ -144,6 +151,9 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 	case lakeErr != nil:
 		// Both kinds of server fail in many ways on the other's request, so neither answer is definite.
 		err = fmt.Errorf("it is neither a SEP-54 data lake (%s: %s) nor Stellar RPC (%s)", sep54.ConfigPath, lakeErr.Error(), err.Error())
+		if mirror.IsMissingError(lakeErr) {
+			err = fmt.Errorf("%w; a lake without it needs #ledgers_per_batch=N", err)
+		}
 	}
 	if err != nil {
 		client.Close()
@@ -152,10 +162,19 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 	return &layout{endpoint: client}, nil
 }
 
+// checkStatedLayout returns an error if the options of m contradict the manifest of its lake.
+func (m *member) checkStatedLayout(manifest sep54.Config) error {
+	if cmp.Or(m.config.LedgersPerBatch, manifest.LedgersPerBatch) != manifest.LedgersPerBatch || cmp.Or(m.config.BatchesPerPartition, manifest.BatchesPerPartition) != manifest.BatchesPerPartition {
+		return mirror.NewMissingError(fmt.Sprintf("its %s states ledgersPerBatch %d and batchesPerPartition %d; remove ledgers_per_batch and batches_per_partition",
+			sep54.ConfigPath, manifest.LedgersPerBatch, manifest.BatchesPerPartition))
+	}
+	return nil
+}
+
 // describeLayoutError returns a definite answer if the manifest is absent or was read, and otherwise cause.
 func describeLayoutError(cause error, wasRead bool, reason string) error {
 	if wasRead || mirror.IsMissingError(cause) {
-		return mirror.NewMissingError(reason + "; expected the directory with " + sep54.ConfigPath)
+		return mirror.NewMissingError(reason + "; " + LayoutHint)
 	}
 	return cause
 }
@@ -171,8 +190,10 @@ func checkPassphrase(actual, expected string) error {
 func requestPage(ctx context.Context, endpoint *tip.Client, ledgers chain.Range) (path string, content []byte, err error) {
 	path = fmt.Sprintf("getLedgers from %d", ledgers.First)
 	records, err := endpoint.GetRawMeta(ctx, ledgers.First, min(ledgers.Count(), pageLedgers))
-	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside {
+	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside && outside.Cause == nil {
 		err = mirror.NewMissingError(fmt.Sprintf("missing (the endpoint has ledgers %s)", outside.Window))
+	} else if errors.Is(err, tip.ErrOverloaded) {
+		err = mirror.NewOverloadError(err.Error())
 	}
 	if err != nil {
 		return path, nil, err

@@ -93,7 +93,7 @@ func (s *Source) Configure(settings Settings) error {
 		if parsed, err := url.Parse(config.URL); err == nil && added.isNetwork {
 			added.name = httpclient.GetOrigin(parsed)
 		}
-		if known := previous[name]; known != nil && known.config.URL == config.URL && known.config.IsTrusted == config.IsTrusted && known.isNetwork == added.isNetwork {
+		if known := previous[name]; known != nil && withoutCaps(known.config) == withoutCaps(config) && known.isNetwork == added.isNetwork {
 			added = known
 		}
 		if members[name] == nil {
@@ -105,6 +105,11 @@ func (s *Source) Configure(settings Settings) error {
 	}
 	s.members.Store(&members)
 	return nil
+}
+
+func withoutCaps(config protocol.MirrorConfig) protocol.MirrorConfig {
+	config.MaxConcurrency, config.MaxMbitPerSecond = 0, 0
+	return config
 }
 
 // Close closes idle connections.

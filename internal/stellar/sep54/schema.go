@@ -3,6 +3,7 @@ package sep54
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -17,6 +18,10 @@ const (
 	FirstLedger chain.Sequence = 2
 	// MaxLedgersPerBatch bounds the ledgers of a batch, which is read whole.
 	MaxLedgersPerBatch = 1 << 16
+
+	// The default layout is that of Galexie.
+	DefaultLedgersPerBatch     = 1
+	DefaultBatchesPerPartition = 64000
 
 	extension      = ".xdr.zst"
 	olderExtension = ".xdr.zstd"
@@ -34,6 +39,11 @@ type Config struct {
 // NewConfig returns the manifest of a new lake.
 func NewConfig(passphrase string, ledgersPerBatch, batchesPerPartition uint32) Config {
 	return Config{passphrase, "1.0", "zstd", ledgersPerBatch, batchesPerPartition}
+}
+
+// NewLayout returns the Config of a lake without a manifest. A zero argument selects the default.
+func NewLayout(ledgersPerBatch, batchesPerPartition uint32) Config {
+	return NewConfig("", cmp.Or(ledgersPerBatch, DefaultLedgersPerBatch), cmp.Or(batchesPerPartition, DefaultBatchesPerPartition))
 }
 
 // ParseConfig parses and validates a manifest.
@@ -93,6 +103,9 @@ type PathStyle struct {
 
 // PathStyles lists the standard style, and then those of older writers.
 var PathStyles = []PathStyle{{extension, false}, {olderExtension, false}, {extension, true}, {olderExtension, true}}
+
+// OlderPathStyles is PathStyles for a lake without a manifest, whose writer probably precedes the standard extension.
+var OlderPathStyles = []PathStyle{{olderExtension, false}, {extension, false}, {olderExtension, true}, {extension, true}}
 
 // FormatPath is GetPath in the given style.
 func (c Config) FormatPath(ledger chain.Sequence, style PathStyle) string {

@@ -18,7 +18,13 @@ type MirrorConfig struct {
 	IsCloneSource bool `toml:"-"`
 	// IsTrusted applies to a meta source: its meta is accepted where the state cannot be recomputed from it.
 	IsTrusted bool `toml:"trusted,omitempty"`
+	// LedgersPerBatch and BatchesPerPartition apply to a meta source that is a data lake without a manifest.
+	LedgersPerBatch     uint32 `toml:"ledgers_per_batch,omitempty"`
+	BatchesPerPartition uint32 `toml:"batches_per_partition,omitempty"`
 }
+
+// HasLayout reports whether c states the layout of a data lake.
+func (c MirrorConfig) HasLayout() bool { return c.LedgersPerBatch > 0 || c.BatchesPerPartition > 0 }
 
 // KindMetaSource is the MirrorStats.Kind of a source of LedgerCloseMeta.
 const KindMetaSource = "meta_source"
