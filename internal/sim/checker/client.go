@@ -38,8 +38,9 @@ const (
 const maxErrorBytes = 1024
 
 var (
-	clockStart  = time.Now()
-	bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	clockStart = time.Now()
+	// bodyBuffers has a *sync.Pool of *bytes.Buffer for each kind of request, so that a small reply does not hold a large buffer.
+	bodyBuffers sync.Map
 )
 
 // client turns requests to one endpoint into operations.
@@ -119,13 +120,20 @@ func (c client) sendJSON(ctx context.Context, kind, path string, body []byte, re
 
 // sendAndDecode is send with a reply that is given whole to decode, which must not retain it.
 func (c client) sendAndDecode(ctx context.Context, kind, path string, body []byte, decode func([]byte) error) *Operation {
-	buffer := bodyBuffers.Get().(*bytes.Buffer)
-	defer bodyBuffers.Put(buffer)
-	buffer.Reset()
+	stored, _ := bodyBuffers.LoadOrStore(kind, &sync.Pool{New: func() any { return new(bytes.Buffer) }})
+	pool := stored.(*sync.Pool)
+	var buffer *bytes.Buffer // a request that waits for its reply holds none
 	operation := c.send(ctx, kind, path, body, func(body io.Reader) error {
+		buffer = pool.Get().(*bytes.Buffer)
+		buffer.Reset()
 		_, err := buffer.ReadFrom(body)
 		return err
 	})
+	if buffer == nil {
+		operation.replyHash = xxhash.Sum64(nil)
+		return operation
+	}
+	defer pool.Put(buffer)
 	operation.replyHash = xxhash.Sum64(buffer.Bytes())
 	if operation.Outcome == OutcomeOK {
 		if err := decode(buffer.Bytes()); err != nil {
@@ -156,6 +164,29 @@ func (o *Operation) addStatus(status *protocol.Status) {
 	if status.State == protocol.StateSynced && len(status.UnavailableRanges) > 0 {
 		o.setDefect(ViolationGap, "the state is synced although ledgers %v are unavailable", status.UnavailableRanges)
 	}
+}
+
+// ledgerReply is a reply of /v1/ledgers. Its byte fields are valid until it is decoded again.
+type ledgerReply struct {
+	Sequence      chain.Sequence `json:"sequence"`
+	Hash          chain.Hash     `json:"hash"`
+	ContentDigest chain.Hash     `json:"content_digest"`
+	Header        []byte         `json:"header_xdr"`
+	Transactions  []byte         `json:"transactions_xdr"`
+	Results       []byte         `json:"results_xdr"`
+	Meta          []byte         `json:"meta_xdr"`
+
+	fields largeFields
+}
+
+// decode has the result of json.Unmarshal into an empty reply.
+func (r *ledgerReply) decode(body []byte) error {
+	*r = ledgerReply{fields: r.fields}
+	err := r.fields.unmarshal(body, "_xdr", r)
+	for _, field := range []*[]byte{&r.Header, &r.Transactions, &r.Results, &r.Meta} {
+		*field = r.fields.resolve(*field)
+	}
+	return err
 }
 
 func (c client) getLedger(ctx context.Context, sequence chain.Sequence) *Operation {

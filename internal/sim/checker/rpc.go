@@ -33,11 +33,20 @@ func encodeRPCRequest(method string, parameters any) []byte {
 // callRPC calls a method of /rpc. Stellar RPC refuses a start ledger above its
 // latest ledger as an invalid request, which is OutcomeNotSynced.
 func (c client) callRPC(ctx context.Context, method string, parameters, result any) *Operation {
+	return c.callRPCAndUnmarshal(ctx, method, parameters, result, json.Unmarshal)
+}
+
+// callRPCWithMeta is callRPC for a result with the meta of ledgers, each of which the caller must pass to fields.resolve.
+func (c client) callRPCWithMeta(ctx context.Context, method string, parameters, result any, fields *largeFields) *Operation {
+	return c.callRPCAndUnmarshal(ctx, method, parameters, result, func(body []byte, reply any) error { return fields.unmarshal(body, "metadataXdr", reply) })
+}
+
+func (c client) callRPCAndUnmarshal(ctx context.Context, method string, parameters, result any, unmarshal func([]byte, any) error) *Operation {
 	reply := struct {
 		Result any
 		Error  *jrpc2.Error
 	}{Result: result}
-	operation := c.sendJSON(ctx, method, "/rpc", encodeRPCRequest(method, parameters), &reply)
+	operation := c.sendAndDecode(ctx, method, "/rpc", encodeRPCRequest(method, parameters), func(body []byte) error { return unmarshal(body, &reply) })
 	switch {
 	case operation.Outcome == OutcomeNotFound:
 		operation.setDefect(ViolationInvalidReply, "the endpoint does not exist")
@@ -88,13 +97,14 @@ func (c client) callGetNetwork(ctx context.Context, passphrase string) *Operatio
 
 func (c client) callGetLatestLedger(ctx context.Context) *Operation {
 	var reply rpc.GetLatestLedgerResponse
-	operation := c.callRPC(ctx, rpc.GetLatestLedgerMethodName, nil, &reply)
+	var fields largeFields
+	operation := c.callRPCWithMeta(ctx, rpc.GetLatestLedgerMethodName, nil, &reply, &fields)
 	if operation.Outcome == OutcomeOK {
 		sequence := chain.Sequence(reply.Sequence)
 		operation.setWatermark(sequence)
 		operation.Claims = []Claim{
 			{Fact{subjectLedgerHash, sequence, ""}, operation.parseHash(reply.Hash)},
-			newClaim(subjectMeta, sequence, "", operation.decodeBase64(reply.LedgerMetadata)),
+			newClaim(subjectMeta, sequence, "", fields.resolve(operation.decodeBase64(reply.LedgerMetadata))),
 		}
 	}
 	return operation
@@ -103,7 +113,8 @@ func (c client) callGetLatestLedger(ctx context.Context) *Operation {
 func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit uint) *Operation {
 	var reply rpc.GetLedgersResponse
 	request := rpc.GetLedgersRequest{StartLedger: uint32(start), Pagination: &rpc.LedgerPaginationOptions{Limit: limit}}
-	operation := c.callRPC(ctx, rpc.GetLedgersMethodName, request, &reply)
+	var fields largeFields
+	operation := c.callRPCWithMeta(ctx, rpc.GetLedgersMethodName, request, &reply, &fields)
 	switch operation.Outcome {
 	case OutcomeNotSynced:
 		operation.AtMost = start - 1
@@ -122,7 +133,7 @@ func (c client) callGetLedgers(ctx context.Context, start chain.Sequence, limit 
 			operation.Claims = append(operation.Claims,
 				Claim{Fact{subjectLedgerHash, sequence, ""}, operation.parseHash(ledger.Hash)},
 				newClaim(subjectHeader, sequence, "", operation.decodeBase64(ledger.LedgerHeader)),
-				newClaim(subjectMeta, sequence, "", operation.decodeBase64(ledger.LedgerMetadata)))
+				newClaim(subjectMeta, sequence, "", fields.resolve(operation.decodeBase64(ledger.LedgerMetadata))))
 		}
 	}
 	return operation

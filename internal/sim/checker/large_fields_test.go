@@ -22,7 +22,7 @@ func requireSameAsUnmarshal(t *testing.T, actual *ledgerReply, body []byte) {
 	t.Helper()
 	var expected ledgerReply
 	expectedError, actualError := json.Unmarshal(body, &expected), actual.decode(body)
-	expected.buffer = actual.buffer
+	expected.fields = actual.fields
 	if (expectedError == nil) != (actualError == nil) || expectedError == nil && !reflect.DeepEqual(expected, *actual) {
 		t.Fatalf("%q: expected %+v and error %v, actual %+v and error %v", body, expected, expectedError, *actual, actualError)
 	}
@@ -30,8 +30,8 @@ func requireSameAsUnmarshal(t *testing.T, actual *ledgerReply, body []byte) {
 
 func TestLedgerReplyDecodesEveryChangedByteAsUnmarshalDoes(t *testing.T) {
 	body, reply := encodeLedgerReply(t), &ledgerReply{}
-	if !reply.decodeLargeFieldsInPlace(body) {
-		t.Fatalf("expected the large fields of %s to be decoded in place", body)
+	if err := reply.decode(body); err != nil || len(reply.fields.values) != 4 {
+		t.Fatalf("expected 4 fields of %s to bypass encoding/json, actual %d, error %v", body, len(reply.fields.values), err)
 	}
 	for index := bytes.Index(body, []byte(`"header_xdr"`)); index < len(body); index++ {
 		for value := range 256 {
