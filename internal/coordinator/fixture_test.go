@@ -245,6 +245,7 @@ type fakeStore struct {
 	isRecordStuck bool
 	isDrained     bool
 	ignoresCopies bool
+	copyFailure   string // if not empty, every copy fails with it
 	unpublished   *protocol.Record
 	pending       protocol.StoreReport
 }
@@ -304,7 +305,9 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 		s.record, s.pending.Record, s.unpublished = *s.unpublished, s.unpublished, nil
 	}
 	for _, request := range command.Copy {
-		if !s.ignoresCopies {
+		if s.copyFailure != "" {
+			s.pending.Copied = append(s.pending.Copied, protocol.CopyResult{Range: request.Range, Failure: s.copyFailure})
+		} else if !s.ignoresCopies {
 			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
 		}
 	}

@@ -162,6 +162,15 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	store.isDiskBlocked = report.DiskBlocked
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
+	for _, result := range report.Copied {
+		if set.prefix.table.EndCopy(now, store.Store, result.Range) && result.Failure != "" {
+			set.logger.Info("segment copy failed", "store", store.Name, "range", result.Range, "error", result.Failure)
+			store.copyFailure = &protocol.Problem{
+				Party: protocol.PartyCluster, Source: store.Name, Range: &result.Range, Time: now,
+				Message: fmt.Sprintf("store %s cannot copy segment %s, and tries again: %s", store.Name, result.Range, result.Failure),
+			}
+		}
+	}
 }
 
 func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport) {

@@ -49,6 +49,8 @@ type member struct {
 	absentSince   time.Time
 	build         string
 	isDiskBlocked bool
+	// copyFailure is the last failed copy to the store, or nil.
+	copyFailure *protocol.Problem
 }
 
 func newStoreSet(h *hub, machine *recovery.Machine, p *prefix) *storeSet {
@@ -153,9 +155,13 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReport
 		if session == nil || session.member == nil || action.Store.Condition != inventory.Connected {
 			continue
 		}
-		if pending := &session.pending; len(action.Sources) > 0 {
+		switch pending := &session.pending; action.Kind {
+		case inventory.Copy:
 			pending.Copy = append(pending.Copy, protocol.CopyRequest{Range: action.Range, Sources: action.Sources})
-		} else {
+		case inventory.CancelCopy:
+			pending.Copy = slices.DeleteFunc(pending.Copy, func(request protocol.CopyRequest) bool { return request.Range == action.Range })
+			pending.CancelCopy = append(pending.CancelCopy, action.Range)
+		case inventory.Delete:
 			pending.Delete = append(pending.Delete, action.Range)
 		}
 		session.wake.Notify()
@@ -206,6 +212,9 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 		if session := s.sessions[name]; session != nil {
 			connectedCount++
 			problems = append(problems, session.problems...)
+			if failure := store.copyFailure; failure != nil && s.prefix.table.AwaitsCopy(store.Store, *failure.Range) {
+				problems = append(problems, *failure)
+			}
 			continue
 		}
 		if store.absentSince.After(lastLossTime) {

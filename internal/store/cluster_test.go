@@ -65,6 +65,7 @@ type sessionView struct {
 	held        []chain.Range
 	receipts    map[chain.Range]*chain.Receipt
 	conflicts   []chain.Range
+	copied      []protocol.CopyResult
 	mirrors     []protocol.MirrorStats
 	isComplete  bool
 	isEnded     bool
@@ -171,6 +172,7 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	}
 	view.lastReport, view.isComplete = *report, view.isComplete || report.InventoryComplete
 	view.held, view.conflicts = append(view.held, report.Held...), append(view.conflicts, report.Conflicts...)
+	view.copied = append(view.copied, report.Copied...)
 	if report.Record != nil {
 		view.record = *report.Record
 	}

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -15,41 +18,102 @@ import (
 // copyConcurrency is enough for the copies of small segments to share their syncs.
 const copyConcurrency = 16
 
-// copyQueue holds the copies that wait or run.
+// copyQueue holds the copies that wait or run, and the results that are not reported yet.
 type copyQueue struct {
-	slots  *semaphore.Weighted
-	ranges *sync.Map // of chain.Range
+	slots *semaphore.Weighted
+
+	mutex   sync.Mutex
+	tasks   map[chain.Range]*copyTask
+	results []protocol.CopyResult
 }
 
-func newCopyQueue() copyQueue {
-	return copyQueue{semaphore.NewWeighted(copyConcurrency), new(sync.Map)}
+type copyTask struct{ cancel context.CancelFunc }
+
+func newCopyQueue() *copyQueue {
+	return &copyQueue{slots: semaphore.NewWeighted(copyConcurrency), tasks: map[chain.Range]*copyTask{}}
 }
 
-// startCopy fetches a segment in the background, from each source at most once.
-func (s *server) startCopy(segments *segmentstore.Store, request protocol.CopyRequest) {
-	if _, isQueued := s.copies.ranges.LoadOrStore(request.Range, nil); isQueued {
+// addTask returns false if the queue has a task for ledgers.
+func (q *copyQueue) addTask(ledgers chain.Range, task *copyTask) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.tasks[ledgers] != nil {
+		return false
+	}
+	q.tasks[ledgers] = task
+	return true
+}
+
+// cancelTask ends the copy of ledgers without a result.
+func (q *copyQueue) cancelTask(ledgers chain.Range) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if task := q.tasks[ledgers]; task != nil {
+		task.cancel()
+		delete(q.tasks, ledgers)
+	}
+}
+
+func (q *copyQueue) finishTask(ledgers chain.Range, task *copyTask, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.tasks[ledgers] != task {
+		return
+	}
+	delete(q.tasks, ledgers)
+	result := protocol.CopyResult{Range: ledgers}
+	if err != nil && !errors.Is(err, context.Canceled) {
+		result.Failure = err.Error()
+	}
+	q.results = append(q.results, result)
+}
+
+func (q *copyQueue) takeResults() (results []protocol.CopyResult) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	results, q.results = q.results, nil
+	return results
+}
+
+// startCopy fetches a segment in the background. A copy that has not begun when
+// sessionContext ends is dropped, since the next leader plans its own.
+func (s *server) startCopy(sessionContext context.Context, segments *segmentstore.Store, request protocol.CopyRequest) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	task := &copyTask{cancel}
+	if !s.copies.addTask(request.Range, task) {
+		cancel()
 		return
 	}
 	s.background.Go(func() {
-		defer s.copies.ranges.Delete(request.Range)
-		if s.copies.slots.Acquire(s.ctx, 1) != nil {
-			return
+		defer cancel()
+		detach := context.AfterFunc(sessionContext, cancel)
+		err := s.copies.slots.Acquire(ctx, 1)
+		if detach(); err == nil {
+			err = s.copySegment(ctx, segments, request)
+			s.copies.slots.Release(1)
 		}
-		defer s.copies.slots.Release(1)
-		for _, source := range request.Sources {
-			if segments.Holds(request.Range) || s.ctx.Err() != nil {
-				return
-			}
-			err := s.copyObjects(s.ctx, segments, source.Address, request.Range)
-			if err == nil {
-				err = s.client.FetchSegment(s.ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
-					return s.putSegment(segments, originCopy, content, sizeBytes)
-				})
-			}
-			if err == nil || errors.Is(err, storeclient.ErrDiskFull) {
-				return
-			}
-			s.logger.Info("segment copy failed", "range", request.Range, "source", source.Name, "error", err)
+		s.copies.finishTask(request.Range, task, err)
+		if err != nil {
+			s.requestReport()
 		}
 	})
+}
+
+// copySegment asks each source at most once, and returns the error of the last.
+func (s *server) copySegment(ctx context.Context, segments *segmentstore.Store, request protocol.CopyRequest) (err error) {
+	for _, source := range request.Sources {
+		if segments.Holds(request.Range) || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err = s.copyObjects(ctx, segments, source.Address, request.Range); err == nil {
+			err = s.client.FetchSegment(ctx, source.Address, request.Range, func(content io.Reader, sizeBytes int64) error {
+				return s.putSegment(segments, originCopy, content, sizeBytes)
+			})
+		}
+		if err == nil || errors.Is(err, storeclient.ErrDiskFull) {
+			return err
+		}
+		err = fmt.Errorf("fetch from %s: %w", source.Name, err)
+	}
+	return err
 }

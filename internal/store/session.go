@@ -39,7 +39,7 @@ func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, pro
 	return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: current.sendReports, ApplyCommand: current.applyCommand}
 }
 
-func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand) error {
+func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
 	if command.Epoch != 0 {
 		if err := s.record.CheckEpoch(command.Epoch); err != nil {
 			return err
@@ -81,8 +81,11 @@ func (s *session) applyCommand(_ context.Context, command *protocol.StoreCommand
 		return err
 	}
 	s.reader.RaiseReportedLedger(command.Reported)
+	for _, ledgers := range command.CancelCopy {
+		s.copies.cancelTask(ledgers)
+	}
 	for _, request := range command.Copy {
-		s.startCopy(segments, request)
+		s.startCopy(ctx, segments, request)
 	}
 	for _, request := range command.Clone {
 		s.startClone(segments, request)
@@ -180,7 +183,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			}
 		}
 		if isInventorySent {
-			report.Cloned, report.Changes = s.clones.takeResults(), subscription.TakeChanges()
+			report.Copied, report.Cloned, report.Changes = s.copies.takeResults(), s.clones.takeResults(), subscription.TakeChanges()
 		}
 	}
 }

@@ -113,7 +113,7 @@ type server struct {
 	problems     problemList
 	problemCount atomic.Uint64
 	replicaCount atomic.Int32 // 0 until the first settings
-	copies       copyQueue
+	copies       *copyQueue
 	clones       *cloneQueue
 	cloneHandler http.Handler
 	found        atomic.Pointer[clonesource.Directory]

@@ -60,22 +60,21 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 		}
 	}
 	for _, ledgers := range b.moves {
-		if _, isInFlight := b.receiver.copiesInFlight[ledgers]; !isInFlight {
-			b.receiver.copiesInFlight[ledgers] = now
-			actions = append(actions, Action{Store: b.receiver, Range: ledgers, Sources: t.findMovable(ledgers, 0).listSources()})
+		if segment := t.getSegment(ledgers); b.receiver.canStartCopy(now, segment) {
+			actions = append(actions, b.receiver.startCopy(segment))
 		}
 	}
 	return actions
 }
 
+func (b *balancer) isMoving(store *Store, ledgers chain.Range) bool {
+	return store == b.receiver && slices.Contains(b.moves, ledgers)
+}
+
 // findMovable returns the segment of ledgers if a store with more than segmentCount full segments holds it, or nil.
 func (t *Table) findMovable(ledgers chain.Range, segmentCount int) *Segment {
-	offset, found := t.findSegment(ledgers)
-	if !found {
-		return nil
-	}
-	segment := t.ranges[t.size.Index(ledgers.First)][offset]
-	if !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.fullCount > segmentCount }) {
+	segment := t.getSegment(ledgers)
+	if segment == nil || !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.fullCount > segmentCount }) {
 		return nil
 	}
 	return segment

@@ -52,14 +52,17 @@ func TestAddedStoreGetsItsShareOfEveryPartOfHistory(t *testing.T) {
 	}
 }
 
-func TestSlowMovesAreRepeatedAndNotMultiplied(t *testing.T) {
+func TestFailedMovesAreRepeatedAndNotMultiplied(t *testing.T) {
 	table, stores := newTestTable(3)
 	for index := range 100 {
 		addCopies(table, table.size.Range(index), stores[0], stores[1])
 	}
 	first := table.PlanMoves(startTime, 1e6)
 	requireActions(t, table.PlanMoves(startTime, 1e6))
-	now := startTime.Add(2 * copyTimeout)
+	for _, action := range first {
+		table.EndCopy(startTime, action.Store, action.Range)
+	}
+	now := startTime.Add(minCopyBackoff)
 	table.Plan(now, 1e6)
 	if second := table.PlanMoves(now, 1e6); len(first) != maxMovesInFlight || fmt.Sprint(first) != fmt.Sprint(second) {
 		t.Fatalf("expected the same %d moves, actual %v and %v", maxMovesInFlight, first, second)

@@ -114,30 +114,28 @@ func (t *Table) GetCoverage(index int, requirement Requirement) (last chain.Sequ
 
 // CountUnderReplicated returns the number of aligned ranges whose existing
 // ledgers lack a connected replica.
-func (t *Table) CountUnderReplicated() int {
-	count := 0
-	for index := range roaring.Values(t.unsettled) {
-		if !t.isReplicated(int(index)) {
-			count++
+func (t *Table) CountUnderReplicated() int { return int(t.findUnderReplicated().GetCardinality()) }
+
+// findUnderReplicated examines only the ranges that have changed since its last call.
+func (t *Table) findUnderReplicated() *roaring.Bitmap {
+	for index := range roaring.Values(t.uncounted) {
+		existing, _ := t.GetCoverage(int(index), Existing)
+		if replicated, _ := t.GetCoverage(int(index), Replicated); replicated < existing {
+			t.underReplicated.Add(index)
+		} else {
+			t.underReplicated.Remove(index)
 		}
 	}
-	return count
-}
-
-func (t *Table) isReplicated(index int) bool {
-	existing, _ := t.GetCoverage(index, Existing)
-	replicated, _ := t.GetCoverage(index, Replicated)
-	return replicated >= existing
+	t.uncounted.Clear()
+	return t.underReplicated
 }
 
 // IsDispensable reports whether every range of which store has a copy has all
 // its replicas on other stores.
 func (t *Table) IsDispensable(store *Store) bool {
-	for index, segments := range t.ranges {
-		for _, segment := range segments {
-			if (store.Condition != Connected || slices.Contains(segment.holders, store)) && !t.isReplicated(index) {
-				return false
-			}
+	for index := range roaring.Values(t.findUnderReplicated()) {
+		if store.Condition != Connected || slices.ContainsFunc(t.ranges[index], func(segment *Segment) bool { return slices.Contains(segment.holders, store) }) {
+			return false
 		}
 	}
 	return true

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,48 +12,42 @@ import (
 const (
 	// uploadGrace is how long a new segment's other uploads may take before it is copied.
 	uploadGrace = time.Second
-	// copyTimeout is when a copy that has not been reported is requested again.
-	copyTimeout       = 5 * time.Second
-	maxCopiesInFlight = 32
-	// maxPlannedRanges bounds the work of one Plan call.
-	maxPlannedRanges = 4096
+	// maxPlannedRanges and maxUrgentRanges bound the work of one Plan call.
+	maxPlannedRanges = 1024
+	maxUrgentRanges  = 128
 )
 
-// Action tells Store to copy the segment of Range from Sources, or to delete it
-// if Sources is empty.
+// ActionKind is what an Action tells its store to do.
+type ActionKind int
+
+// Kinds of actions.
+const (
+	Copy ActionKind = iota
+	CancelCopy
+	Delete
+)
+
+// Action concerns the segment of Range on Store.
 type Action struct {
+	Kind    ActionKind
 	Store   *Store
 	Range   chain.Range
-	Sources []protocol.Member
+	Sources []protocol.Member // of a Copy
 }
 
-// Plan returns the next copies and deletions. A copy is deleted only when all
+// Plan returns the next cancellations, deletions and copies. A copy is deleted only when all
 // replicas of its replacement are on connected stores. While a store is Unknown,
 // ranges up to watermark are not copied, since it probably holds them.
 func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
-	for _, store := range t.stores {
-		maps.DeleteFunc(store.copiesInFlight, func(_ chain.Range, start time.Time) bool { return now.Sub(start) > copyTimeout })
-	}
+	cancellations := t.reviseCopies(now)
 	planner := planner{Table: t, now: now, storeList: t.ListStores()}
 	if t.HasUnknownStore() {
 		planner.heldThrough = watermark
 	}
-	iterator := t.unsettled.Iterator()
-	iterator.AdvanceIfNeeded(t.planCursor)
-	var indexes []uint32
-	for iterator.HasNext() && len(indexes) < maxPlannedRanges {
-		indexes = append(indexes, iterator.Next())
-	}
-	t.planCursor = 0
-	if iterator.HasNext() {
-		t.planCursor = iterator.Next()
-	}
-	for _, index := range indexes {
-		if planner.planRange(int(index)) {
-			t.unsettled.Remove(index)
-		}
-	}
-	actions := slices.Concat(t.deletions, planner.copies)
+	// The watermark waits for the ranges just above it, so a repair of older ones must not take every slot.
+	planner.planRanges(uint32(t.size.Index(watermark+1)), maxUrgentRanges)
+	t.planCursor = planner.planRanges(t.planCursor, maxPlannedRanges)
+	actions := slices.Concat(cancellations, t.deletions, planner.copies)
 	t.deletions = nil
 	return actions
 }
@@ -67,7 +60,26 @@ type planner struct {
 	copies      []Action
 }
 
-// planRange reports whether the range needs no further action.
+// planRanges examines up to limit unsettled ranges from the index first. It returns the next such index, or 0.
+func (p *planner) planRanges(first uint32, limit int) (next uint32) {
+	iterator := p.unsettled.Iterator()
+	iterator.AdvanceIfNeeded(first)
+	var indexes []uint32
+	for iterator.HasNext() && len(indexes) < limit {
+		indexes = append(indexes, iterator.Next())
+	}
+	if iterator.HasNext() {
+		next = iterator.Next()
+	}
+	for _, index := range indexes {
+		if p.planRange(int(index)) {
+			p.unsettled.Remove(index)
+		}
+	}
+	return next
+}
+
+// planRange reports whether the range needs no action until its segments or a store change.
 func (p *planner) planRange(index int) bool {
 	if segments := p.getSegments(index); len(segments) > 1 {
 		kept := slices.Clone(p.FindChain(index, Replicated))
@@ -84,10 +96,9 @@ func (p *planner) planRange(index int) bool {
 		switch {
 		case counts.replicated > p.replicas && !p.keepsSurplus:
 			p.deleteSurplus(segment)
-		case counts.replicated < p.replicas:
+		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && p.hasTarget(segment):
 			settled = false
-			isArriving := p.now.Sub(segment.addedTime) < uploadGrace || p.uploading.ContainsInt(index)
-			if counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && !isArriving {
+			if p.now.Sub(segment.addedTime) >= uploadGrace && !p.uploading.ContainsInt(index) {
 				p.planCopies(index, segment, p.replicas-counts.retained)
 			}
 		}
@@ -104,29 +115,21 @@ func (p *planner) deleteSurplus(segment *Segment) {
 	}
 }
 
-func (s *Segment) listSources() (sources []protocol.Member) {
-	for _, store := range s.holders {
-		if store.Condition == Connected {
-			sources = append(sources, store.Member)
-		}
-	}
-	return sources
+func (p *planner) hasTarget(segment *Segment) bool {
+	return slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && !slices.Contains(segment.holders, store) })
 }
 
 func (p *planner) planCopies(index int, segment *Segment, missingCount int) {
-	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return len(store.copiesInFlight) < maxCopiesInFlight }) {
+	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && store.canStartCopy(p.now, segment) }) {
 		return
 	}
-	sources := segment.listSources()
 	for _, member := range protocol.RankStores(p.storeList, uint64(index)) {
 		store := p.findStore(member)
 		if missingCount == 0 || slices.Contains(segment.holders, store) {
 			continue
 		}
-		missingCount--
-		if _, inFlight := store.copiesInFlight[segment.Range]; !inFlight && len(store.copiesInFlight) < maxCopiesInFlight {
-			store.copiesInFlight[segment.Range] = p.now
-			p.copies = append(p.copies, Action{Store: store, Range: segment.Range, Sources: sources})
+		if missingCount--; store.canStartCopy(p.now, segment) {
+			p.copies = append(p.copies, store.startCopy(segment))
 		}
 	}
 }

@@ -39,7 +39,8 @@ type Store struct {
 	// StoredBytes and FreeBytes are as last reported. The caller sets them.
 	StoredBytes, FreeBytes uint64
 
-	copiesInFlight map[chain.Range]time.Time // by start time
+	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
+	copies map[chain.Range]time.Time
 	// fullCount is SegmentCount without the short segments, which are small and soon replaced.
 	fullCount int
 }
@@ -52,6 +53,9 @@ type Segment struct {
 
 	holders   []*Store
 	addedTime time.Time
+	// failureCount is the number of failed copies since a store last added it. None starts before retryTime.
+	failureCount int
+	retryTime    time.Time
 }
 
 // Table holds the segments of all stores.
@@ -62,17 +66,22 @@ type Table struct {
 	stores       []*Store
 	ranges       [][]*Segment // by index of the aligned range; ascending by first, then last ledger
 
-	changed    *roaring.Bitmap // indexes for TakeChanged
-	unsettled  *roaring.Bitmap // indexes that Plan must examine
-	uploading  *roaring.Bitmap // see SetUploading
-	planCursor uint32
-	deletions  []Action
-	balancer   balancer
+	changed   *roaring.Bitmap // indexes for TakeChanged
+	unsettled *roaring.Bitmap // indexes that Plan must examine
+	uploading *roaring.Bitmap // see SetUploading
+	// underReplicated is up to date but for the indexes in uncounted.
+	underReplicated, uncounted *roaring.Bitmap
+	planCursor                 uint32
+	deletions                  []Action
+	balancer                   balancer
 }
 
 // NewTable returns an empty table in which each segment needs replicas copies.
 func NewTable(size chain.SegmentSize, replicas int) *Table {
-	return &Table{size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New()}
+	return &Table{
+		size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New(),
+		underReplicated: roaring.New(), uncounted: roaring.New(),
+	}
 }
 
 // SetReplicas changes the number of copies that each segment needs.
@@ -102,7 +111,7 @@ func (t *Table) SetUploading(uploads []chain.Range) {
 
 // AddStore adds a member in the Unknown condition.
 func (t *Table) AddStore(member protocol.Member) *Store {
-	store := &Store{Member: member, copiesInFlight: map[chain.Range]time.Time{}}
+	store := &Store{Member: member, copies: map[chain.Range]time.Time{}}
 	t.stores = append(t.stores, store)
 	return store
 }
@@ -111,13 +120,14 @@ func (t *Table) AddStore(member protocol.Member) *Store {
 func (t *Table) RemoveStore(store *Store) {
 	t.ClearStore(store)
 	t.stores = slices.DeleteFunc(t.stores, func(other *Store) bool { return other == store })
+	t.markAll()
 }
 
 // SetCondition sets the condition of store.
 func (t *Table) SetCondition(store *Store, condition Condition) {
 	if store.Condition != condition {
 		store.Condition = condition
-		clear(store.copiesInFlight)
+		clear(store.copies)
 		t.markAll()
 	}
 }
@@ -134,8 +144,7 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 func (t *Table) ListStores() []protocol.StoreInfo {
 	list := make([]protocol.StoreInfo, len(t.stores))
 	for i, store := range t.stores {
-		connected := store.Condition == Connected
-		list[i] = protocol.StoreInfo{Member: store.Member, Connected: connected, Writable: connected && !store.Draining && !store.DiskFull}
+		list[i] = protocol.StoreInfo{Member: store.Member, Connected: store.Condition == Connected, Writable: store.isWritable()}
 	}
 	return list
 }
@@ -160,8 +169,8 @@ func (t *Table) ListCopies(store *Store) []chain.Range {
 
 // HasCopy reports whether store holds the segment of ledgers.
 func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
-	offset, found := t.findSegment(ledgers)
-	return found && slices.Contains(t.ranges[t.size.Index(ledgers.First)][offset].holders, store)
+	segment := t.getSegment(ledgers)
+	return segment != nil && slices.Contains(segment.holders, store)
 }
 
 // ClearStore removes every copy on store, before its new inventory is added.
@@ -191,9 +200,9 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
 		return false
 	}
-	delete(store.copiesInFlight, ledgers)
+	delete(store.copies, ledgers)
 	if !slices.Contains(segment.holders, store) {
-		segment.holders = append(segment.holders, store)
+		segment.holders, segment.failureCount, segment.retryTime = append(segment.holders, store), 0, time.Time{}
 		store.SegmentCount++
 		if t.size.IsFull(ledgers) {
 			store.fullCount++
@@ -229,14 +238,14 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 // DeleteCopy removes a copy and queues its deletion for the next Plan.
 func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
 	t.RemoveCopy(store, ledgers)
-	t.deletions = append(t.deletions, Action{Store: store, Range: ledgers})
+	t.deletions = append(t.deletions, Action{Kind: Delete, Store: store, Range: ledgers})
 }
 
 // DeleteSegment removes every copy of a segment and queues their deletion. A
 // disconnected store reports its copy again when it returns.
 func (t *Table) DeleteSegment(ledgers chain.Range) {
-	if offset, found := t.findSegment(ledgers); found {
-		for _, store := range slices.Clone(t.ranges[t.size.Index(ledgers.First)][offset].holders) {
+	if segment := t.getSegment(ledgers); segment != nil {
+		for _, store := range slices.Clone(segment.holders) {
 			t.DeleteCopy(store, ledgers)
 		}
 	}
@@ -257,6 +266,14 @@ func (t *Table) getSegments(index int) []*Segment {
 	return t.ranges[index]
 }
 
+// getSegment returns the segment of exactly ledgers, or nil.
+func (t *Table) getSegment(ledgers chain.Range) *Segment {
+	if offset, found := t.findSegment(ledgers); found {
+		return t.ranges[t.size.Index(ledgers.First)][offset]
+	}
+	return nil
+}
+
 func (t *Table) findSegment(ledgers chain.Range) (int, bool) {
 	return slices.BinarySearchFunc(t.getSegments(t.size.Index(ledgers.First)), ledgers, func(segment *Segment, ledgers chain.Range) int {
 		return cmp.Or(cmp.Compare(segment.Range.First, ledgers.First), cmp.Compare(segment.Range.Last, ledgers.Last))
@@ -266,9 +283,11 @@ func (t *Table) findSegment(ledgers chain.Range) (int, bool) {
 func (t *Table) markChanged(index int) {
 	t.changed.AddInt(index)
 	t.unsettled.AddInt(index)
+	t.uncounted.AddInt(index)
 }
 
 func (t *Table) markAll() {
-	t.changed.AddRange(0, uint64(len(t.ranges)))
-	t.unsettled.AddRange(0, uint64(len(t.ranges)))
+	for _, indexes := range []*roaring.Bitmap{t.changed, t.unsettled, t.uncounted} {
+		indexes.AddRange(0, uint64(len(t.ranges)))
+	}
 }

@@ -36,10 +36,7 @@ func requireActions(t *testing.T, actions []Action, expected ...string) {
 	t.Helper()
 	var actual []string
 	for _, action := range actions {
-		verb := "delete"
-		if len(action.Sources) > 0 {
-			verb = "copy"
-		}
+		verb := map[ActionKind]string{Copy: "copy", CancelCopy: "cancel", Delete: "delete"}[action.Kind]
 		actual = append(actual, fmt.Sprint(verb, " ", action.Range, " ", action.Store.Name))
 	}
 	if slices.Sort(actual); !slices.Equal(actual, expected) {
@@ -56,7 +53,8 @@ func TestMissingReplicaIsCopiedAfterTheUploadGrace(t *testing.T) {
 	requireActions(t, table.Plan(startTime, 0))
 	requireActions(t, table.Plan(laterTime, 0), "copy 256..511 store-1")
 	requireActions(t, table.Plan(laterTime, 0))
-	requireActions(t, table.Plan(laterTime.Add(2*copyTimeout), 0), "copy 256..511 store-1")
+	table.EndCopy(laterTime, stores[1], fullRange)
+	requireActions(t, table.Plan(laterTime.Add(minCopyBackoff), 0), "copy 256..511 store-1")
 }
 
 func TestReplicaIsNotCopiedWhileItsWorkerUploadsIt(t *testing.T) {

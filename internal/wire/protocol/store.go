@@ -60,6 +60,8 @@ type StoreReport struct {
 	Conflicts []chain.Range
 	// Found lists, before the inventory, the unproven segments that a new directory came with.
 	Found []chain.Receipt
+	// Copied reports each ended StoreCommand.Copy once, unless it was cancelled.
+	Copied []CopyResult
 	// Cloned reports each ended StoreCommand.Clone once.
 	Cloned []CloneResult
 }
@@ -100,7 +102,9 @@ type StoreCommand struct {
 	// GetWatermark, and persists that lazily so that it can serve after a
 	// restart without a quorum.
 	Reported chain.Sequence
-	// Copy fetches segments from other stores; a failed copy is sent again.
+	// CancelCopy abandons the copies of exactly these ranges.
+	CancelCopy []chain.Range
+	// Copy fetches segments from other stores. Those that have not begun end with the session.
 	Copy []CopyRequest
 	// Clone fetches and proves segments from outside the cluster.
 	Clone []CloneRequest
@@ -123,4 +127,10 @@ type InventoryRequest struct {
 type CopyRequest struct {
 	Range   chain.Range
 	Sources []Member
+}
+
+// CopyResult is the end of a CopyRequest.
+type CopyResult struct {
+	Range   chain.Range
+	Failure string // empty unless a source or the store's disk failed
 }

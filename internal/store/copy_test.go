@@ -1,0 +1,59 @@
+package store_test
+
+import (
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestFailedCopyIsReportedWithItsCause(t *testing.T) {
+	t.Parallel()
+	stores, ledgers := newCluster(t).startStores(2), segmentSize.Range(0)
+	stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[0].Member}}}})
+	view := stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > 0 })
+	if result := view.copied[0]; result.Range != ledgers || !strings.Contains(result.Failure, stores[0].Name) {
+		t.Fatalf("expected a failure of %s at %s, actual %+v", ledgers, stores[0].Name, result)
+	}
+}
+
+func TestCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
+	t.Parallel()
+	const copyCount = 40
+	source, stores := newChain(t, 1), newCluster(t).startStores(2)
+	stores[0].uploadRanges(source, segmentSize.Range(0))
+	silent := listen(t)
+	var connectionCount atomic.Int32
+	go func() {
+		var connections []net.Conn
+		for connection, err := silent.Accept(); err == nil; connection, err = silent.Accept() {
+			connections = append(connections, connection)
+			connectionCount.Add(1)
+		}
+		for _, connection := range connections {
+			_ = connection.Close()
+		}
+	}()
+	t.Cleanup(func() { _ = silent.Close() })
+
+	start, cancellation := new(protocol.StoreCommand), new(protocol.StoreCommand)
+	for index := range copyCount {
+		ledgers := segmentSize.Range(index)
+		start.Copy = append(start.Copy, protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{{Name: "silent", Address: silent.Addr().String()}}})
+		cancellation.CancelCopy = append(cancellation.CancelCopy, ledgers)
+	}
+	stores[1].send(start)
+	testutil.WaitUntil(t, "a copy has begun", func() bool { return connectionCount.Load() > 0 })
+	cancellation.Copy = []protocol.CopyRequest{{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}}
+	stores[1].send(cancellation)
+	stores[1].waitForSegments(segmentSize.Range(0))
+	time.Sleep(2 * protocol.HeartbeatInterval)
+	view := stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > 0 })
+	if expected := (protocol.CopyResult{Range: segmentSize.Range(0)}); len(view.copied) != 1 || view.copied[0] != expected {
+		t.Fatalf("expected only the result %+v, actual %+v", expected, view.copied)
+	}
+}
