@@ -247,9 +247,7 @@ func TestFirstStitchedCopyStaysWhenSourcesDiffer(t *testing.T) {
 	t.Parallel()
 	n := buildRecordedNetwork(t, "standalone-protocol-23")
 	records, ledger, parsed := n.copyRecords(t)
-	// No hash covers the balance between the fee and the sequence number.
-	parsed.Transactions[0].Fee[1].Entry[51] ^= 1
-	parsed.Transactions[0].Before[0].Entry[51] ^= 1
+	changeIntermediateValue(parsed, lastModifiedByte)
 	directory := t.TempDir()
 	start := func(last chain.Sequence, lakeDirectory string, arguments ...string) *commandProcess {
 		return startCommand(t, append([]string{"sync", "--data", directory, "--mirror", n.archiveDirectory, "--listen", "127.0.0.1:0", "--workers", "1",

@@ -270,7 +270,7 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 		return err
 	}
 	l.workers.scheduler.SetCloning(l.clone.isActive)
-	l.workers.schedule(now, heldThrough)
+	l.workers.schedule(now, heldThrough, l.prefix.stitcher)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -161,7 +162,7 @@ func (s *workerSet) startScheduling(estimate scheduler.Estimate, verifiedCheckpo
 }
 
 // schedule queues the scheduler's leases. It leases no ledger up to heldThrough.
-func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence) {
+func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched *stitcher.Stitcher) {
 	if !slices.ContainsFunc(s.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
 		return // uploads would only queue
 	}
@@ -176,6 +177,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence) {
 		if action.Cancel {
 			w.pending.Cancel = append(w.pending.Cancel, action.Lease.ID)
 		} else {
+			action.Lease.StitchedDigests = stitched.SelectDigests(action.Lease.Range)
 			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
 		}
 		w.wake.Notify()

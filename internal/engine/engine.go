@@ -59,6 +59,16 @@ type MetaSource interface {
 	HasSources() (hasAny, hasTrusted bool)
 	// FindMeta calls request.Accept with the copy of one source after another, until it returns nil.
 	FindMeta(ctx context.Context, request MetaRequest) error
+	// ListCopies returns each source's copy of ledgers, which are consecutive and of one checkpoint.
+	ListCopies(ctx context.Context, ledgers []chain.Ledger) []MetaCopy
+}
+
+// MetaCopy is the meta that one source has for some ledgers.
+type MetaCopy struct {
+	Source string
+	// Ledgers have well-formed Meta of any version. After Err, any of them may have none.
+	Ledgers []chain.Ledger
+	Err     error
 }
 
 // MetaRequest asks for the meta of one ledger.
@@ -76,11 +86,11 @@ type MetaRequest struct {
 	Accept func(candidate *chain.Ledger) error
 }
 
-// InvalidMetaError reports meta whose changes do not lead from the previous state to the anchored header.
+// InvalidMetaError reports meta whose changes do not lead from the previous state to the anchored header, or contradict its results.
 type InvalidMetaError struct {
 	Ledger chain.Sequence
 	Detail string
-	// StateHash is the bucket list hash that the changes give. It is zero if they do not apply to the state.
+	// StateHash is the bucket list hash that the changes give. It is zero unless that hash is what is wrong.
 	StateHash chain.Hash
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/ingest"
@@ -89,6 +90,10 @@ func listExpectedTransactions(t *testing.T, passphrase string, ledger *chain.Led
 		}
 		for _, operation := range transaction.UnsafeMeta.V4.Operations {
 			for _, event := range operation.Events {
+				// An asset contract's mint from before protocol 23 is served without its administrator.
+				if body := event.Body.V0; len(body.Topics) == 4 && body.Topics[0].String() == "mint" && body.Topics[3].Str != nil {
+					body.Topics = slices.Delete(body.Topics, 1, 2)
+				}
 				expected.Events = append(expected.Events, base64.StdEncoding.EncodeToString(laketest.Encode(t, event)))
 			}
 		}

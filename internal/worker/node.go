@@ -44,7 +44,7 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	}
 	n := &node{identity: identity, networkID: archive.ComputeNetworkID(identity.Passphrase), source: &source{worker: w, pool: pool}}
 	n.meta = datalake.NewSource(identity.Passphrase)
-	options := meta.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, Source: n.source, Meta: n.meta, GetCheckpointHeader: n.source.getCheckpointHeader, Warn: func(warning error) {
+	options := meta.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, Source: n.source, Meta: n.meta, GetCheckpointHeaders: n.source.getCheckpointHeaders, Warn: func(warning error) {
 		w.problems.addWarning(protocol.PartyReplay, warning)
 	}}
 	switch identity.Engine {

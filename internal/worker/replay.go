@@ -70,8 +70,8 @@ func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
 // all that it closed to sink, also after an error.
 func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	limitBytes := r.lease.Load().worker.memory.advanceBytes
-	if _, ok := r.session.(engine.Prefetcher); ok {
-		limitBytes = math.MaxInt64 // it has been promised whole checkpoints
+	if _, ok := r.session.(engine.Prefetcher); ok || r.lease.Load().countStitchedLedgers(input[0].Sequence) > 0 {
+		limitBytes = math.MaxInt64 // it has been promised whole checkpoints, or their digest selects the meta
 	}
 	for len(input) > 0 {
 		count := 0
@@ -105,7 +105,13 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 		return []chain.Batch{batch}, err
 	})
 	l.setStage(stageOutput)
-	for _, batch := range batches {
+	for index, batch := range batches {
+		if selectErr := l.selectStitchedMeta(batch.Ledgers); selectErr != nil {
+			for _, discarded := range batches[index:] {
+				discarded.Snapshot.Release()
+			}
+			return selectErr
+		}
 		if len(batch.Ledgers) > 0 {
 			last := &batch.Ledgers[len(batch.Ledgers)-1]
 			r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}

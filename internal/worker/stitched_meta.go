@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"ledgersync/internal/engine/meta"
@@ -17,6 +18,9 @@ import (
 // replace a short segment. The engine proves it like any other. A failure only leaves input as it is.
 func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 	l := r.lease.Load()
+	for index := range min(len(input), l.countStitchedLedgers(input[0].Sequence)) {
+		input[index].IsStitched = true
+	}
 	prover, isProver := l.node.engine.(*meta.Engine)
 	if r.isAboveWatermark || !isProver || !prover.MayUseMeta(&input[len(input)-1]) {
 		return
@@ -32,15 +36,52 @@ func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 		if fetched, err := ledgermeta.Canonicalize(input[index].Meta); err == nil && !bytes.Equal(fetched.Meta, stitched.Meta) {
 			l.worker.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledger %d has other meta in a source than in the stitched copy, which is kept; no hash covers the difference", stitched.Sequence))
 		}
+		stitched.IsStitched = true
 		input[index] = stitched
 	}
 }
 
-// getCheckpointHeader implements meta.Options.GetCheckpointHeader.
-func (s *source) getCheckpointHeader(ctx context.Context, ledger chain.Sequence) (*chain.Ledger, error) {
-	ledgers, _, err := s.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: ledger})
-	if err != nil {
-		return nil, err
+// countStitchedLedgers returns the number of stitched ledgers from first to the end of its checkpoint.
+func (l *lease) countStitchedLedgers(first chain.Sequence) int {
+	for last := first.Checkpoint(); last >= first && len(l.StitchedDigests) > 0; last-- {
+		if _, found := l.StitchedDigests[last]; found {
+			return int(last-first) + 1
+		}
 	}
-	return &ledgers[len(ledgers)-1], nil
+	return 0
+}
+
+// selectStitchedMeta gives the stitched ledgers of closed, one batch, the meta that has their
+// stitched digest. If no store has a copy, only that digest tells which source they came from.
+func (l *lease) selectStitchedMeta(closed []chain.Ledger) error {
+	prover, isProver := l.node.engine.(*meta.Engine)
+	if !isProver || len(closed) == 0 {
+		return nil
+	}
+	count := l.countStitchedLedgers(closed[0].Sequence)
+	previous, startsCheckpoint := l.StitchedDigests[closed[0].Sequence-1]
+	if !startsCheckpoint || count == 0 || count > len(closed) {
+		return nil
+	}
+	expected := l.StitchedDigests[closed[count-1].Sequence]
+	err := prover.SelectStitchedMeta(l.ctx, closed[:count], func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
+	mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err)
+	if !isMismatch {
+		return err
+	}
+	failure := protocol.FileFailure{Path: "the stitched meta", Range: mismatch.Range.First.CheckpointRange()}
+	for _, current := range mismatch.Copies {
+		answer := protocol.MirrorAnswer{URL: current.Source, Kind: protocol.AnswerInvalid, Reason: "it differs from the stitched copy in a value that no hash covers"}
+		if cause := getFileFailure(current.Err); cause != nil && len(cause.Answers) > 0 {
+			answer = cause.Answers[0]
+		}
+		failure.Answers = append(failure.Answers, answer)
+	}
+	return &mirror.NoGoodCopyError{Failure: failure}
+}
+
+// getCheckpointHeaders implements meta.Options.GetCheckpointHeaders.
+func (s *source) getCheckpointHeaders(ctx context.Context, ledger chain.Sequence) ([]chain.Ledger, error) {
+	ledgers, _, err := s.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: ledger})
+	return ledgers, err
 }

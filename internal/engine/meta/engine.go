@@ -19,9 +19,9 @@ type Options struct {
 	Buckets *bucketlist.Directory
 	Source  engine.Source
 	Meta    engine.MetaSource
-	// GetCheckpointHeader returns the last ledger of the checkpoint of ledger, which need not be
-	// anchored. Only the upgrade to protocol 24 needs it. It may be nil.
-	GetCheckpointHeader func(ctx context.Context, ledger chain.Sequence) (*chain.Ledger, error)
+	// GetCheckpointHeaders returns the ledgers of the checkpoint of ledger, which need not be
+	// anchored. Only the upgrade to protocol 24 needs them. It may be nil.
+	GetCheckpointHeaders func(ctx context.Context, ledger chain.Sequence) ([]chain.Ledger, error)
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but
@@ -61,7 +61,7 @@ func (e *Engine) canExecute(ledger *chain.Ledger) bool {
 
 // Open implements engine.Engine.
 func (e *Engine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
-	s := &session{Engine: e, prover: Prover{directory: e.options.Buckets.WithObserver(ctx)}}
+	s := &session{Engine: e, prover: Prover{networkID: archive.ComputeNetworkID(e.options.Passphrase), directory: e.options.Buckets.WithObserver(ctx)}}
 	if s.setLast(start); start != nil {
 		s.snapshotLedger = start.Sequence
 	}

@@ -95,15 +95,19 @@ func getNextBucket(id bucketlist.BucketID, firstLevel int) bucketlist.BucketID {
 }
 
 // applyEvictions removes the evicted entries, archives the persistent ones, and
-// writes the eviction iterator. newVersion is the protocol after the ledger's upgrades.
-func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, settings *xdr.StateArchivalSettings, newVersion uint32) error {
+// writes the eviction iterator. The scan precedes the ledger, so it follows the protocol before the ledger's upgrades.
+func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, settings *xdr.StateArchivalSettings) error {
 	scan := evictionScan{list: list, settings: settings}
 	if len(keys) > 0 {
 		scan.unseen, scan.scannedValues = map[string]bool{}, map[string][]byte{}
 	}
 	for _, key := range keys {
-		if getKeyType(key) != xdr.LedgerEntryTypeTtl {
+		switch getKeyType(key) {
+		case xdr.LedgerEntryTypeContractData, xdr.LedgerEntryTypeContractCode:
 			scan.unseen[string(key)] = true
+		case xdr.LedgerEntryTypeTtl:
+		default:
+			return newChangeError(key, "an entry of this kind cannot be evicted")
 		}
 	}
 	setting, err := c.readSetting(xdr.ConfigSettingIdConfigSettingEvictionIterator)
@@ -129,7 +133,7 @@ func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, setting
 		}
 		if isPersistent(key) {
 			archived := entry.value
-			if newVersion < versionWithRepairedArchive {
+			if c.version < versionWithRepairedArchive {
 				archived = scan.scannedValues[string(key)] // Protocol 23 archives the record that the scan met, which may be outdated.
 			}
 			c.hotChanges = append(c.hotChanges, bucketlist.Change{Kind: bucketlist.Live, Data: archived})

@@ -1,8 +1,13 @@
 package meta
 
+import "ledgersync/internal/stellar/chain"
+
+// ProveTrusted is Prove for the copy of a trusted source.
+func (p *Prover) ProveTrusted(ledger *chain.Ledger) error { return p.proveLedger(ledger, true) }
+
 // Clone returns an independent prover with the same state.
 func (p *Prover) Clone() *Prover {
-	clone := &Prover{state: state{live: p.state.live.Clone(), version: p.state.version}}
+	clone := &Prover{networkID: p.networkID, state: state{live: p.state.live.Clone(), version: p.state.version}}
 	if p.state.hotArchive != nil {
 		clone.state.hotArchive = p.state.hotArchive.Clone()
 	}

@@ -61,9 +61,10 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	s.prover.state.version = previous.Version
 	s.prover.state.setHorizon(horizon)
 	var rejection *engine.InvalidMetaError
+	isTrusted := anchored.IsStitched
 	accept := func(candidate *chain.Ledger) error {
 		closed = *candidate
-		err := s.proveWithRepairs(ctx, &closed)
+		err := s.proveWithRepairs(ctx, &closed, isTrusted)
 		invalid, isInvalid := errors.AsType[*engine.InvalidMetaError](err)
 		if isInvalid && rejection == nil {
 			rejection = invalid
@@ -91,6 +92,17 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	}
 	if !hasTrusted {
 		return closed, fmt.Errorf("%w. If you wrote one of these sources yourself, #trusted=true after its URL accepts it", err)
+	}
+	// A trusted copy that gives the state needs no snapshot, and leaves the next ledgers to be proven.
+	if !isTrusted {
+		isTrusted = true
+		trustErr := s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, OnlyTrusted: true, IsUnproven: true, Accept: accept})
+		if trustErr == nil {
+			s.options.Warn(fmt.Errorf("ledger %d has the meta of a trusted source, because %s", anchored.Sequence, rejection.Error()))
+		}
+		if trustErr == nil || isEnvironmentError(ctx, trustErr) {
+			return closed, trustErr
+		}
 	}
 	closed, trustErr := s.takeTrustedMeta(ctx, anchored)
 	if trustErr != nil {

@@ -1,18 +1,23 @@
 package meta
 
 import (
+	"slices"
+
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/meta/effects"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
 
 // PartialChecker checks consecutive ledgers for which there is no snapshot: each
-// STATE must equal the last value that any of them has given the entry. That
-// proves no header hash. The zero value is ready to use.
+// STATE must equal the last value that any of them has given the entry, and
+// effects.Check must pass. That proves no header hash.
 type PartialChecker struct {
+	NetworkID chain.Hash
+
 	entries partialState
 	parsed  ledgermeta.Ledger
 	changes changeSet
@@ -24,6 +29,22 @@ type partialState map[string][]byte
 func (s partialState) Get(destination, key []byte) ([]byte, bool, error) {
 	entry, found := s[string(key)]
 	return append(destination, entry...), found, nil
+}
+
+// checkEffects is effects.Check for a ledger whose previous header is unknown. A protocol upgrade is taken to be by one version.
+func checkEffects(ledger *chain.Ledger, parsed *ledgermeta.Ledger, networkID chain.Hash) error {
+	header, err := archive.ParseHeader(ledger.Header)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(parsed.Upgrades, func(upgrade ledgermeta.Upgrade) bool {
+		return xdr.LedgerUpgradeView(upgrade.Upgrade).MustType() == xdr.LedgerUpgradeTypeLedgerUpgradeVersion
+	}) {
+		header.Version--
+	}
+	amended := *ledger
+	amended.Meta = parsed.Encode()
+	return effects.Check(&amended, networkID, header.Version, len(parsed.Upgrades) > 0)
 }
 
 // Check checks the next ledger, which ledgermeta.Canonicalize has returned. The error is an *engine.InvalidMetaError.
@@ -39,6 +60,9 @@ func (c *PartialChecker) Check(ledger *chain.Ledger) error {
 		c.changes.begin(ledger.Sequence, header.Version)
 		c.changes.live, c.changes.isPartial = c.entries, true
 		err = c.changes.applyMeta(&c.parsed)
+	}
+	if err == nil {
+		err = checkEffects(ledger, &c.parsed, c.NetworkID)
 	}
 	if err != nil {
 		c.entries = nil

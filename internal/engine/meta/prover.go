@@ -1,7 +1,8 @@
 // Package meta is the engine that closes ledgers from their LedgerCloseMeta. It
 // applies the recorded changes to the bucket lists, adds the changes that meta
 // omits, and requires the hash of the anchored header. That proves the value of
-// every entry at the end of the ledger, for any protocol version.
+// every entry at the end of the ledger, for any protocol version. Package
+// effects checks the values within the ledger.
 //
 // With an executor, it executes the ledgers that it can and proves the others.
 package meta
@@ -14,6 +15,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/meta/effects"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -22,18 +24,21 @@ import (
 
 // Prover proves the meta of consecutive ledgers. It is not safe for concurrent use.
 type Prover struct {
+	networkID chain.Hash
 	directory *bucketlist.Directory
 	state     state
 	parsed    ledgermeta.Ledger
 	changes   changeSet
 	// repairs is added to the hot archive batch of the next ledger.
 	repairs []bucketlist.Change
+	// refutedLiveHashes holds the hash of the live list in each state that the last call found not to match the header.
+	refutedLiveHashes []chain.Hash
 }
 
 // NewProver returns a prover after ledger 1, which has the given protocol
 // version and LedgerEntry values. It keeps all buckets in memory.
-func NewProver(version uint32, entries [][]byte) (*Prover, error) {
-	p := &Prover{}
+func NewProver(networkID chain.Hash, version uint32, entries [][]byte) (*Prover, error) {
+	p := &Prover{networkID: networkID}
 	return p, p.closeGenesis(version, entries)
 }
 
@@ -60,7 +65,10 @@ func (p *Prover) GetSnapshot(passphrase string) (*chain.Snapshot, error) {
 // Prove closes the next ledger, which is anchored and has well-formed Meta of any version. It
 // replaces ledger with its canonical form. After an *engine.InvalidMetaError, ledger and
 // the state are unchanged, and another copy may be tried.
-func (p *Prover) Prove(ledger *chain.Ledger) error {
+func (p *Prover) Prove(ledger *chain.Ledger) error { return p.proveLedger(ledger, false) }
+
+// proveLedger is Prove. If isTrusted is set, meta that gives the state but fails effects.Check is accepted as chain.MethodTrustedMeta.
+func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
 		return err
@@ -69,6 +77,7 @@ func (p *Prover) Prove(ledger *chain.Ledger) error {
 		return fmt.Errorf("prove ledger %d: expected ledger %d", header.Sequence, expected)
 	}
 	var next state
+	p.refutedLiveHashes = p.refutedLiveHashes[:0]
 	closed, err := p.parseMeta(ledger)
 	if err == nil {
 		next, err = p.applyLedger(&header)
@@ -80,9 +89,15 @@ func (p *Prover) Prove(ledger *chain.Ledger) error {
 	case err != nil:
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
+	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
+	if err := effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0); err != nil {
+		if closed.Method = chain.MethodTrustedMeta; !isTrusted {
+			next.close()
+			return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
+		}
+	}
 	p.state.close()
 	p.state, p.repairs = next, nil
-	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
 	*ledger = closed
 	return nil
 }
@@ -118,7 +133,7 @@ func (p *Prover) applyLedger(header *archive.Header) (state, error) {
 	if err != nil {
 		return state{}, err
 	}
-	if err := changes.applyEvictions(p.state.live, p.parsed.EvictedKeys, setting.StateArchivalSettings, header.Version); err != nil {
+	if err := changes.applyEvictions(p.state.live, p.parsed.EvictedKeys, setting.StateArchivalSettings); err != nil {
 		return state{}, err
 	}
 	changes.hotChanges = append(changes.hotChanges, p.repairs...)
@@ -165,6 +180,7 @@ func (p *Prover) sealLedger(header *archive.Header) (state, error) {
 		return state{}, err
 	}
 	if actual := next.computeHash(); actual != header.StateHash {
+		p.refutedLiveHashes = append(p.refutedLiveHashes, next.live.Hash())
 		next.close()
 		return state{}, &engine.InvalidMetaError{Ledger: header.Sequence, StateHash: actual, Detail: fmt.Sprintf("bucketListHash: expected %s, actual %s", header.StateHash, actual)}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/sim/lake/laketest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
@@ -35,7 +36,7 @@ func TestRecordedChainsAreProven(t *testing.T) {
 	} {
 		provenCount, unchangedCount := 0, 0
 		for index, recorded := range laketest.ReadChains(t, test.pattern) {
-			result, err := recorded.ProveMeta(recorded.Genesis)
+			result, err := recorded.ProveMeta(recorded.Passphrase, recorded.Genesis)
 			if err != nil || len(result.Mismatches) > 0 {
 				t.Errorf("chain %d, of %s: %v, mismatches %v", index, recorded.Path, err, result.Mismatches)
 				continue
@@ -103,7 +104,7 @@ func TestChangeToAnyValueIsCaught(t *testing.T) {
 }
 
 func mutateChain(t *testing.T, recorded *laketest.Chain, maxMutations int) {
-	prover, err := meta.NewProver(recorded.Genesis.Version, recorded.Genesis.Entries)
+	prover, err := meta.NewProver(archive.ComputeNetworkID(recorded.Passphrase), recorded.Genesis.Version, recorded.Genesis.Entries)
 	requireNoError(t, err)
 	defer func() { prover.Close() }()
 	var refusedCount, equalCount, intermediateCount int

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
@@ -14,30 +16,72 @@ import (
 // recentLevelCount is the number of levels within which a batch still is at the end of its checkpoint.
 const recentLevelCount = 4
 
-// proveWithRepairs is Prover.Prove. The public network's upgrade to protocol 24 also corrected the
+// proveWithRepairs is Prover.proveLedger. The public network's upgrade to protocol 24 also corrected the
 // entries that protocol 23 had archived with an outdated value, which no meta records.
-// If that upgrade does not match, it takes them from the archive. The ledger's own hash proves them.
-func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger) error {
-	err := s.prover.Prove(ledger)
-	invalid, isInvalid := errors.AsType[*engine.InvalidMetaError](err)
-	if !isInvalid || invalid.StateHash.IsZero() || s.prover.state.version != versionWithHotArchive || s.options.GetCheckpointHeader == nil {
+// If that upgrade does not match, it takes them from the rest of the checkpoint. The ledger's own hash proves them.
+func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, isTrusted bool) error {
+	s.prover.repairs = nil
+	err := s.prover.proveLedger(ledger, isTrusted)
+	if !isStateMismatch(err) || s.prover.state.version != versionWithHotArchive || s.options.GetCheckpointHeaders == nil {
 		return err
 	}
-	if header, _ := archive.ParseHeader(ledger.Header); header.Version < versionWithRepairedArchive { // Prove has parsed it.
+	header, _ := archive.ParseHeader(ledger.Header) // proveLedger has parsed it.
+	if header.Version < versionWithRepairedArchive {
 		return err
 	}
-	if s.prover.repairs, err = s.findArchiveRepairs(ctx, ledger.Sequence); err != nil {
+	headers, err := s.options.GetCheckpointHeaders(ctx, ledger.Sequence)
+	if err == nil {
+		s.prover.repairs, err = s.findArchiveRepairs(ctx, &headers[len(headers)-1])
+	}
+	if err != nil {
 		return fmt.Errorf("find the hot archive repairs of ledger %d: %w", ledger.Sequence, err)
 	}
-	return s.prover.Prove(ledger)
+	if err = s.prover.proveLedger(ledger, isTrusted); !isStateMismatch(err) || ledger.Sequence.IsCheckpoint() {
+		return err
+	}
+	restored, findErr := s.findRestoredRepairs(ctx, &header, headers[ledger.Sequence+1-headers[0].Sequence:])
+	if findErr != nil {
+		return fmt.Errorf("find the restored hot archive repairs of ledger %d: %w", ledger.Sequence, findErr)
+	} else if restored == nil {
+		return err
+	}
+	s.prover.repairs = append(s.prover.repairs, restored...)
+	return s.prover.proveLedger(ledger, isTrusted)
 }
 
-// findArchiveRepairs returns the archived entries whose value differs in the small levels of the checkpoint of ledger.
-func (s *session) findArchiveRepairs(ctx context.Context, ledger chain.Sequence) ([]bucketlist.Change, error) {
-	checkpoint, err := s.options.GetCheckpointHeader(ctx, ledger)
-	if err != nil {
-		return nil, err
+func isStateMismatch(err error) bool {
+	invalid, isInvalid := errors.AsType[*engine.InvalidMetaError](err)
+	return isInvalid && !invalid.StateHash.IsZero()
+}
+
+// findRestoredRepairs returns the repairs that the checkpoint's hot archive lacks because later, the
+// rest of the checkpoint, restores them. The prover has just failed to give the state of header without them.
+func (s *session) findRestoredRepairs(ctx context.Context, header *archive.Header, later []chain.Ledger) ([]bucketlist.Change, error) {
+	p := &s.prover
+	isExpected := func(hotArchive chain.Hash) bool {
+		return slices.ContainsFunc(p.refutedLiveHashes, func(live chain.Hash) bool { return combineHashes(live, hotArchive) == header.StateHash })
 	}
+	var tried [][]restoredEntry
+	for _, current := range s.options.Meta.ListCopies(ctx, later) {
+		restored, err := listRestoredEntries(p.state.hotArchive, p.repairs, current.Ledgers)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(tried, func(other []restoredEntry) bool { return reflect.DeepEqual(other, restored) }) {
+			continue
+		}
+		tried = append(tried, restored)
+		for _, entries := range listRepairHypotheses(restored) {
+			if repairs, err := solveRepairs(ctx, p.state.hotArchive, header.Version, p.changes.hotChanges, entries, isExpected); repairs != nil || err != nil {
+				return repairs, err
+			}
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// findArchiveRepairs returns the archived entries whose value differs in the small levels of checkpoint.
+func (s *session) findArchiveRepairs(ctx context.Context, checkpoint *chain.Ledger) ([]bucketlist.Change, error) {
 	published, err := fetchStateFile(ctx, s.options.Source, checkpoint)
 	if err != nil || published.HotArchive == nil {
 		return nil, err

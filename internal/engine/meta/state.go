@@ -86,11 +86,13 @@ func (s *state) verifyFiles() (err error) {
 
 // computeHash returns the bucketListHash of the header.
 func (s *state) computeHash() chain.Hash {
-	live := s.live.Hash()
 	if s.hotArchive == nil {
-		return live
+		return s.live.Hash()
 	}
-	hotArchive := s.hotArchive.Hash()
+	return combineHashes(s.live.Hash(), s.hotArchive.Hash())
+}
+
+func combineHashes(live, hotArchive chain.Hash) chain.Hash {
 	return sha256.Sum256(append(live[:], hotArchive[:]...))
 }
 

@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 )
@@ -63,13 +64,14 @@ type ProofResult struct {
 }
 
 // ProveMeta closes the ledgers of c from their meta. genesis is the result of FindGenesis.
-func (c *Chain) ProveMeta(genesis *Genesis) (result ProofResult, err error) {
+func (c *Chain) ProveMeta(passphrase string, genesis *Genesis) (result ProofResult, err error) {
 	if c.Archive != nil {
 		return result, errors.New("an archive has no meta")
 	}
-	check := new(meta.PartialChecker).Check
+	networkID := archive.ComputeNetworkID(passphrase)
+	check := (&meta.PartialChecker{NetworkID: networkID}).Check
 	if result.HasCompleteState = genesis != nil; genesis != nil {
-		prover, err := meta.NewProver(genesis.Version, genesis.Entries)
+		prover, err := meta.NewProver(networkID, genesis.Version, genesis.Entries)
 		if err != nil {
 			return result, fmt.Errorf("close ledger 1: %w", err)
 		}

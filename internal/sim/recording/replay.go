@@ -82,7 +82,7 @@ func (c *Chain) replay(ctx context.Context, path string, options ReplayOptions, 
 		return err
 	}
 	if options.Engine == engine.NameMeta {
-		return c.reportProof(path, genesis, report)
+		return c.reportProof(path, options.Passphrase, genesis, report)
 	}
 	input := &rerun.Chain{Path: path, Passphrase: options.Passphrase, Ledgers: c.Ledgers}
 	if c.Archive != nil {
@@ -94,8 +94,8 @@ func (c *Chain) replay(ctx context.Context, path string, options ReplayOptions, 
 	return report.AddChain(ctx, input)
 }
 
-func (c *Chain) reportProof(path string, genesis *Genesis, report *rerun.Report) error {
-	result, err := c.ProveMeta(genesis)
+func (c *Chain) reportProof(path, passphrase string, genesis *Genesis, report *rerun.Report) error {
+	result, err := c.ProveMeta(passphrase, genesis)
 	report.Ledgers += len(c.Ledgers)
 	if result.HasCompleteState {
 		report.HeaderHashesMatched += len(result.Checked)

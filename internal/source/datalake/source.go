@@ -153,12 +153,13 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 			largest = max(largest, m.getBatchSize())
 		}
 	}
-	return s.fillLedgers(ctx, ledgers, largest)
+	return s.fillLedgers(ctx, ledgers, largest, "")
 }
 
 // fillLedgers fetches the part of ledgers in each batch of batchSize in parallel.
 // Where a source with smaller batches answers, it fetches the rest of that part in the same way.
-func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32) error {
+// only is as in request.
+func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32, only string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for len(ledgers) > 0 {
 		part := ledgers
@@ -168,14 +169,14 @@ func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchS
 		ledgers = ledgers[len(part):]
 		group.Go(func() error {
 			var filledCount int
-			served, err := s.fetch(ctx, request{ledgers: part, batchSize: batchSize, accept: func(extracted []chain.Ledger) error {
+			served, err := s.fetch(ctx, request{ledgers: part, batchSize: batchSize, only: only, accept: func(extracted []chain.Ledger) error {
 				filledCount = copy(part, extracted)
 				return nil
 			}})
 			if err != nil || filledCount == len(part) {
 				return err
 			}
-			return s.fillLedgers(ctx, part[filledCount:], served.getBatchSize())
+			return s.fillLedgers(ctx, part[filledCount:], served.getBatchSize(), only)
 		})
 	}
 	return group.Wait()
@@ -211,6 +212,8 @@ type request struct {
 	batchSize               uint32
 	avoided                 string
 	onlyTrusted, isUnproven bool
+	// only, unless it is empty, is the one member to ask. Its copy is for comparison, so it does not become the ledgers' origin.
+	only string
 	// accept receives the leading ledgers that a batch has. It rejects them with an *engine.InvalidMetaError.
 	accept func(extracted []chain.Ledger) error
 }
@@ -220,7 +223,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 	members := *s.members.Load()
 	needed := chain.Range{First: r.ledgers[0].Sequence, Last: r.ledgers[len(r.ledgers)-1].Sequence}
 	includes := func(name string) bool {
-		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted)
+		return members[name] != nil && (members[name].config.IsTrusted || !r.onlyTrusted) && (r.only == "" || r.only == name)
 	}
 	if r.batchSize > chain.CheckpointLedgers {
 		release, err := s.lockDownload(ctx, sep54.AlignRange(needed.First, r.batchSize))
@@ -296,7 +299,9 @@ func (s *Source) offerBatch(ctx context.Context, offered *batch, r request) (con
 		}
 		return nil, err
 	}
-	activity.Note(ctx)
+	if activity.Note(ctx); r.only != "" {
+		return nil, nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range extracted {

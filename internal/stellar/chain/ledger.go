@@ -16,6 +16,8 @@ type Ledger struct {
 	Meta         []byte // LedgerCloseMeta; nil if the engine computes none
 
 	Method Method // set by the engine that closed the ledger
+	// IsStitched marks engine input that the node has stitched before. Its content is settled, so no later rule may refuse it.
+	IsStitched bool
 }
 
 // Bucket is the immutable content of one bucket. It is safe for concurrent use.

@@ -21,7 +21,7 @@ const (
 	// MethodProvenMeta: meta from outside was applied to the bucket list, and gave the anchored header.
 	MethodProvenMeta Method = "proven_meta"
 	// MethodTrustedMeta: meta from a trusted source matches the header's set and
-	// result hashes, but the state could not be recomputed from it.
+	// result hashes, but the state could not be recomputed from it, or its changes contradict the results.
 	MethodTrustedMeta Method = "trusted_meta"
 	// MethodFiles: the archive's files matched their hashes. There is no meta.
 	MethodFiles Method = "files"

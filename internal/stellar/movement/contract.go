@@ -3,6 +3,7 @@ package movement
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -37,6 +38,31 @@ func getEventAsset(event *xdr.ContractEvent, networkID chain.Hash) (ledgerview.A
 	}
 	asset, err := ledgerview.ParseAsset(string(*topics[len(topics)-1].Str))
 	return asset, err == nil && asset.ComputeContractID(networkID) == chain.Hash(*event.ContractId)
+}
+
+// unifyAssetEvent gives an asset contract's event from before protocol 23 the form of CAP-67, which
+// names no administrator, and in which a transfer from or to the issuer is a mint or a burn.
+// It goes by the number of topics too, since the ledger that upgrades to 23 still has the earlier form.
+func (t *Transaction) unifyAssetEvent(event *xdr.ContractEvent, protocolVersion uint32) {
+	body := event.Body.V0
+	if protocolVersion > versionWithUnifiedEvents || len(body.Topics) != 4 {
+		return
+	}
+	asset, isAssetEvent := getEventAsset(event, t.networkID)
+	if !isAssetEvent {
+		return
+	}
+	switch name, first, second := *body.Topics[0].Sym, body.Topics[1], body.Topics[2]; name {
+	case EventMint, EventClawback, eventSetAuthorized:
+		body.Topics = slices.Delete(body.Topics, 1, 2)
+	case EventTransfer:
+		switch classifyTransfer(asset, newContractAddress(first.Address), newContractAddress(second.Address)) {
+		case EventMint:
+			body.Topics = []xdr.ScVal{newSymbol(EventMint), second, body.Topics[3]}
+		case EventBurn:
+			body.Topics = []xdr.ScVal{newSymbol(EventBurn), first, body.Topics[3]}
+		}
+	}
 }
 
 // addContractMovement reads an event of an asset contract. Before protocol 23, a

@@ -9,15 +9,19 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 )
 
-// versionWithoutStaleAccounts is the first protocol in which operations neither create nor destroy lumens.
-const versionWithoutStaleAccounts = 8
+const (
+	// versionWithoutStaleAccounts is the first protocol in which operations neither create nor destroy lumens.
+	versionWithoutStaleAccounts = 8
+	// versionWithUnifiedEvents is the first protocol in which asset contracts emit the events of CAP-67.
+	versionWithUnifiedEvents = 23
+)
 
 // Events is the events of one transaction, as stellar-core emits them with classic events enabled.
 type Events struct {
 	// Transaction holds the fee and its refund.
 	Transaction []xdr.TransactionEvent
-	// Operations has one element for each operation of a successful transaction: the
-	// stored events of a contract call, or those that CAP-67 defines for a classic operation.
+	// Operations has one element for each operation of a successful transaction: the events of
+	// a contract call, or those of a classic operation. Events of assets have the form of CAP-67 at every protocol.
 	Operations [][]xdr.ContractEvent
 }
 
@@ -39,6 +43,9 @@ func (t *Transaction) ListEvents(protocolVersion uint32) (events Events, err err
 		switch listed := &events.Operations[index]; operations[index].Body.Type {
 		case xdr.OperationTypeInvokeHostFunction:
 			*listed, err = t.decodeContractEvents()
+			for eventIndex := range *listed {
+				t.unifyAssetEvent(&(*listed)[eventIndex], protocolVersion)
+			}
 		case xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags:
 			*listed, err = t.appendAuthorizationEvent(*listed, index)
 		case xdr.OperationTypeInflation:
@@ -116,17 +123,20 @@ func (t *Transaction) getRecipientID(current *Movement) (xdr.ScVal, bool) {
 	return xdr.ScVal{}, false
 }
 
+// GetAuthorizationTarget returns the trust line of the AllowTrust or SetTrustLineFlags operation with operationIndex.
+func (t *Transaction) GetAuthorizationTarget(operationIndex int) (trustor Address, asset ledgerview.Asset) {
+	body := &t.Envelope.Operations()[operationIndex].Body
+	if body.AllowTrustOp != nil {
+		return NewAccountAddress(*body.AllowTrustOp.Trustor.Ed25519), ledgerview.NewIssuedAsset(body.AllowTrustOp.Asset, t.GetOperationSource(operationIndex).Key)
+	}
+	return NewAccountAddress(*body.SetTrustLineFlagsOp.Trustor.Ed25519), ledgerview.NewAsset(body.SetTrustLineFlagsOp.Asset)
+}
+
 // appendAuthorizationEvent appends set_authorized with the new flag of the operation's trust line.
 func (t *Transaction) appendAuthorizationEvent(events []xdr.ContractEvent, operationIndex int) ([]xdr.ContractEvent, error) {
-	var trustor Address
-	var asset ledgerview.Asset
-	if body := t.Envelope.Operations()[operationIndex].Body; body.AllowTrustOp != nil {
-		trustor, asset = NewAccountAddress(*body.AllowTrustOp.Trustor.Ed25519), ledgerview.NewIssuedAsset(body.AllowTrustOp.Asset, t.GetOperationSource(operationIndex).Key)
-	} else {
-		trustor, asset = NewAccountAddress(*body.SetTrustLineFlagsOp.Trustor.Ed25519), ledgerview.NewAsset(body.SetTrustLineFlagsOp.Asset)
-	}
+	trustor, asset := t.GetAuthorizationTarget(operationIndex)
 	key := ledgerview.EncodeBalanceKey(trustor.Key, asset)
-	for change := range t.listChanges(operationIndex, xdr.LedgerEntryTypeTrustline) {
+	for change := range t.ListChanges(operationIndex, xdr.LedgerEntryTypeTrustline) {
 		if !slices.Equal(change.Key, key) {
 			continue
 		}
@@ -135,7 +145,7 @@ func (t *Transaction) appendAuthorizationEvent(events []xdr.ContractEvent, opera
 			return nil, err
 		}
 		data := xdr.ScVal{Type: xdr.ScValTypeScvBool, B: new(xdr.TrustLineFlags(entry.Data.TrustLine.Flags).IsAuthorized())}
-		events = append(events, t.newEvent(asset, data, newSymbol("set_authorized"), trustor.encodeTopic(), newString(asset.FormatCanonical())))
+		events = append(events, t.newEvent(asset, data, newSymbol(eventSetAuthorized), trustor.encodeTopic(), newString(asset.FormatCanonical())))
 	}
 	return events, nil
 }
@@ -143,7 +153,7 @@ func (t *Transaction) appendAuthorizationEvent(events []xdr.ContractEvent, opera
 // addLumenDifference adds a mint or a burn for the lumens that an operation created or destroyed.
 func (t *Transaction) addLumenDifference(events []xdr.ContractEvent, operationIndex int) []xdr.ContractEvent {
 	var difference int64
-	for change := range t.listChanges(operationIndex, xdr.LedgerEntryTypeAccount) {
+	for change := range t.ListChanges(operationIndex, xdr.LedgerEntryTypeAccount) {
 		if !change.HasPreviousState() {
 			return events
 		}

@@ -46,6 +46,8 @@ const (
 	EventMint     = "mint"
 	EventBurn     = "burn"
 	EventClawback = "clawback"
+
+	eventSetAuthorized = "set_authorized"
 )
 
 // Movement is an amount of one asset that passes from one address to another.

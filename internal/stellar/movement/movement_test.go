@@ -149,10 +149,8 @@ func TestEventsEqualThoseOfStellarCore(t *testing.T) {
 						requireNoError(t, err)
 						requireSameXDR(t, transaction, expected.Events, actual.Transaction)
 						for operationIndex, operation := range expected.Operations {
-							if transaction.Envelope.Operations()[0].Body.InvokeHostFunctionOp == nil || meta.ProtocolVersion() > 23 { // earlier ones are rewritten
-								requireSameXDR(t, transaction, operation.Events, actual.Operations[operationIndex])
-								comparedCount.Add(int64(len(operation.Events)))
-							}
+							requireSameXDR(t, transaction, operation.Events, actual.Operations[operationIndex])
+							comparedCount.Add(int64(len(operation.Events)))
 						}
 					}
 				}

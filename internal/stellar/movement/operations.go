@@ -87,20 +87,23 @@ func GetOfferResult(result *xdr.OperationResultTr) *xdr.ManageOfferSuccessResult
 	}
 }
 
-// addTransfer adds a movement, which is a mint or a burn if just one side is the
-// asset's issuer. The result is valid until the next one is added.
-func (c *operationContext) addTransfer(cause Type, asset ledgerview.Asset, from, to Address, amount xdr.Int64) *Movement {
-	event := EventTransfer
+// classifyTransfer returns the name of a transfer's event, which is a mint or a burn if just one side is the asset's issuer.
+func classifyTransfer(asset ledgerview.Asset, from, to Address) string {
 	if asset.IsIssued() {
 		switch isFromIssuer, isToIssuer := from.IsAccount(asset.GetKey()), to.IsAccount(asset.GetKey()); {
 		case isFromIssuer && !isToIssuer:
-			event = EventMint
+			return EventMint
 		case isToIssuer && !isFromIssuer:
-			event = EventBurn
+			return EventBurn
 		}
 	}
+	return EventTransfer
+}
+
+// addTransfer adds a movement. The result is valid until the next one is added.
+func (c *operationContext) addTransfer(cause Type, asset ledgerview.Asset, from, to Address, amount xdr.Int64) *Movement {
 	c.Movements = append(c.Movements, Movement{
-		Type: cause, Event: event, Stage: ledgerview.StageOperation, OperationIndex: c.index, Asset: asset, From: from, To: to, Amount: int64(amount),
+		Type: cause, Event: classifyTransfer(asset, from, to), Stage: ledgerview.StageOperation, OperationIndex: c.index, Asset: asset, From: from, To: to, Amount: int64(amount),
 	})
 	return &c.Movements[len(c.Movements)-1]
 }
@@ -134,8 +137,8 @@ func (c *operationContext) addTrades(trades []xdr.ClaimAtom, isConversion bool) 
 	}
 }
 
-// listChanges yields an operation's changes of entries of one type.
-func (t *Transaction) listChanges(operationIndex int, entryType xdr.LedgerEntryType) iter.Seq[*ledgerview.Change] {
+// ListChanges yields an operation's changes of entries of one type.
+func (t *Transaction) ListChanges(operationIndex int, entryType xdr.LedgerEntryType) iter.Seq[*ledgerview.Change] {
 	return func(yield func(*ledgerview.Change) bool) {
 		for index := range t.Changes {
 			change := &t.Changes[index]
@@ -148,7 +151,7 @@ func (t *Transaction) listChanges(operationIndex int, entryType xdr.LedgerEntryT
 
 // addClaim adds the payout of the claimable balance that the operation removed.
 func (c *operationContext) addClaim(cause Type) error {
-	for change := range c.listChanges(c.index, xdr.LedgerEntryTypeClaimableBalance) {
+	for change := range c.ListChanges(c.index, xdr.LedgerEntryTypeClaimableBalance) {
 		var entry xdr.LedgerEntry
 		if err := entry.UnmarshalBinary(change.Before); err != nil {
 			return fmt.Errorf("decode the removed claimable balance: %w", err)
@@ -166,7 +169,7 @@ func (c *operationContext) addClaim(cause Type) error {
 // addPoolMovements adds the exchange of holder's shares for the reserves of each
 // changed pool. A revocation pays the reserves into claimable balances.
 func (c *operationContext) addPoolMovements(cause Type, holder Address) error {
-	for change := range c.listChanges(c.index, xdr.LedgerEntryTypeLiquidityPool) {
+	for change := range c.ListChanges(c.index, xdr.LedgerEntryTypeLiquidityPool) {
 		var entry xdr.LedgerEntry
 		if err := entry.UnmarshalBinary(change.Before); err != nil {
 			return fmt.Errorf("decode the previous state of a pool: %w", err)

@@ -42,6 +42,9 @@ type Lease struct {
 	Anchors []chain.Anchor
 	// MergeAnchors holds the anchored ledgers among bucketlist.ListProofCheckpoints(Range.First-1).
 	MergeAnchors []chain.Anchor
+	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
+	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
+	StitchedDigests map[chain.Sequence]chain.Hash
 	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
 	// uses only if no other mirror answers.
 	AvoidMirrors []string

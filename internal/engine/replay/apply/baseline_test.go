@@ -14,9 +14,12 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/engine/meta/effects"
 	"ledgersync/internal/engine/replay/apply"
+	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/testutil"
 )
 
@@ -96,6 +99,11 @@ func runSection(t *testing.T, section *scriptLine, n *testNetwork, version uint3
 			actual := result.formatCodes()
 			if line.expectedCodes == nil && actual[0] != "TxSuccess" || line.expectedCodes != nil && !slices.Equal(line.expectedCodes, actual[min(1, len(actual)-1):]) {
 				t.Fatalf("line %d at protocol %d: expected codes %v, actual %v", line.number, version, line.expectedCodes, actual)
+			}
+			// A false refusal of true meta would halt a sync from a meta source.
+			stored := ledgerview.Transaction{Envelope: result.tx.Envelope, Result: result.result, FeeChanges: result.feeChanges, Meta: result.meta}
+			if err := effects.CheckClassic(&stored, network.ID(unitTestPassphrase), n.ledger.Version); err != nil {
+				t.Fatalf("line %d at protocol %d: the meta is refused: %v", line.number, version, err)
 			}
 			check(line, &result)
 		}

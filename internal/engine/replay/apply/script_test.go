@@ -62,6 +62,8 @@ type outcome struct {
 	tx     *envelope.Transaction
 	result []byte // xdr(TransactionResult)
 	meta   []byte
+	// feeChanges is nil if no fee was charged.
+	feeChanges []byte
 	// isHashed is set if stellar-core's baseline has a hash of meta.
 	isHashed bool
 }
@@ -162,17 +164,17 @@ func (n *testNetwork) applyTransactions(texts []string, chargesFees bool) (last 
 	n.applier.BeginLedger(signature.Trusted{}, n.ledger)
 	n.applier.SetLimits(int64(n.maxSubentries), n.maxCrossedOffers)
 	transactions, fees := make([]*envelope.Transaction, len(texts)), make([]apply.Fee, len(texts))
+	feeChanges := make([][]byte, len(texts))
 	for index, text := range texts {
 		transactions[index] = n.parseTransaction(text)
 		if chargesFees && n.state.LoadAccount(transactions[index].Source).Exists() {
-			var err error
-			fees[index], _, err = n.applier.ChargeFee(n.state, transactions[index], int64(n.ledger.BaseFee))
-			must(0, err)
+			fee, changes, err := n.applier.ChargeFee(n.state, transactions[index], int64(n.ledger.BaseFee))
+			fees[index], feeChanges[index] = must(fee, err), bytes.Clone(changes)
 		}
 	}
 	for index, tx := range transactions {
 		pair, meta, err := n.applier.ApplyTransaction(n.state, tx, fees[index])
-		last = outcome{tx: must(tx, err), result: bytes.Clone(pair[len(tx.Hash):]), meta: bytes.Clone(meta)}
+		last = outcome{tx: must(tx, err), result: bytes.Clone(pair[len(tx.Hash):]), meta: bytes.Clone(meta), feeChanges: feeChanges[index]}
 	}
 	return last
 }

@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/recording"
 	"ledgersync/internal/sim/recording/recordingtest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
@@ -93,7 +94,7 @@ func (c *Chain) WriteArchive(t testing.TB, last chain.Sequence) string {
 // checkpoint ledger last. It returns the checkpoints, which are released when the test ends.
 func (c *Chain) Extend(t testing.TB, last chain.Sequence) (checkpoints []chain.Batch) {
 	t.Helper()
-	prover, err := meta.NewProver(c.Genesis.Version, c.Genesis.Entries)
+	prover, err := meta.NewProver(archive.ComputeNetworkID(c.Passphrase), c.Genesis.Version, c.Genesis.Entries)
 	requireNoError(t, err)
 	defer prover.Close()
 	var batch chain.Batch

@@ -24,7 +24,7 @@ type File struct {
 // GetPassphrase returns the network passphrase of the reference file with the given base name.
 func GetPassphrase(name string) string {
 	switch {
-	case strings.HasPrefix(name, "pubnet-"):
+	case strings.HasPrefix(name, "pubnet-"), strings.HasPrefix(name, "ledger-"):
 		return network.PublicNetworkPassphrase
 	case strings.HasPrefix(name, "unit-"):
 		return "(V) (;,,;) (V)"

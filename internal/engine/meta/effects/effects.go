@@ -1,0 +1,94 @@
+// Package effects checks the values that a ledger's meta has between its start
+// and its end, which no hash covers, against the hashed envelopes and results.
+// It derives each transaction's movements and events with the code that serves
+// them, and requires that they account for every change of a balance.
+package effects
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgerview"
+	"ledgersync/internal/stellar/movement"
+)
+
+// The first protocol versions with each rule.
+const (
+	// versionWithExactBalances is the first in which operations neither create nor destroy lumens.
+	versionWithExactBalances = 8
+	// versionWithNetFeeBumps is the first in which feeCharged of a fee bump reflects its refund.
+	versionWithNetFeeBumps = 21
+	// versionWithLateRefunds is the first that refunds after the last transaction of the ledger.
+	versionWithLateRefunds = 23
+)
+
+// checker holds what the checks of one ledger share.
+type checker struct {
+	version uint32
+	record  []byte // TransactionHistoryEntry
+	// baseFees is nil until a Soroban transaction needs it.
+	baseFees    []int64
+	differences differences
+}
+
+// Check returns an error if the meta of ledger contradicts its transactions and results.
+// The meta is canonical, and version is the protocol before the ledger's upgrades.
+func Check(ledger *chain.Ledger, networkID chain.Hash, version uint32, hasUpgrades bool) error {
+	transactions, err := ledgerview.GetTransactions(ledger, networkID)
+	if err != nil {
+		return err
+	}
+	c := checker{version: version, record: ledger.Transactions, differences: differences{}}
+	for index := range transactions {
+		if err := c.checkTransaction(&transactions[index], networkID); err != nil {
+			return fmt.Errorf("transaction %s: %w", transactions[index].Hash, err)
+		}
+	}
+	if !hasUpgrades {
+		return nil
+	}
+	return checkUpgrades(ledger.Meta)
+}
+
+// CheckClassic is Check for one transaction that is no Soroban transaction.
+func CheckClassic(stored *ledgerview.Transaction, networkID chain.Hash, version uint32) error {
+	return (&checker{version: version, differences: differences{}}).checkTransaction(stored, networkID)
+}
+
+func (c *checker) checkTransaction(stored *ledgerview.Transaction, networkID chain.Hash) error {
+	transaction, err := movement.Parse(stored, networkID)
+	if err != nil {
+		return err
+	}
+	// All other events follow from what Parse has decoded.
+	if slices.ContainsFunc(transaction.Envelope.Operations(), func(operation xdr.Operation) bool {
+		return operation.Body.Type == xdr.OperationTypeAllowTrust || operation.Body.Type == xdr.OperationTypeSetTrustLineFlags
+	}) {
+		if _, err := transaction.ListEvents(c.version); err != nil {
+			return fmt.Errorf("derive its events: %w", err)
+		}
+	}
+	if err := cmp.Or(c.checkFee(transaction), c.checkBalances(transaction)); err != nil || c.version < versionWithExactBalances {
+		return err
+	}
+	return checkSteps(transaction)
+}
+
+// checkUpgrades requires that upgrades move no balance, and create only config settings.
+func checkUpgrades(meta []byte) (err error) {
+	visitErr := ledgerview.VisitLedgerMeta(meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
+		isForeignCreation := change.IsCreation && change.GetEntryType() != xdr.LedgerEntryTypeConfigSetting
+		if change.Stage == ledgerview.StageUpgrade && (isForeignCreation || change.HasPreviousState() && change.ChangesBalance()) {
+			err = cmp.Or(err, fmt.Errorf("an upgrade creates %s or changes its balance", describeEntry(change)))
+		}
+	}})
+	return cmp.Or(visitErr, err)
+}
+
+func describeEntry(change *ledgerview.Change) string {
+	return fmt.Sprintf("the %s with key %.80x", change.GetEntryType(), change.Key)
+}

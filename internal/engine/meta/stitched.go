@@ -1,0 +1,163 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+)
+
+// maxSelectionBytes bounds the bytes hashed in the search for a checkpoint that was stitched from several sources.
+const maxSelectionBytes = 16 << 30
+
+// StitchedMetaError reports that no source has the meta that a range was stitched with.
+type StitchedMetaError struct {
+	Range  chain.Range
+	Copies []engine.MetaCopy // without their ledgers
+}
+
+func (e *StitchedMetaError) Error() string {
+	return fmt.Sprintf("no source has the meta that ledgers %s were stitched with", e.Range)
+}
+
+// SelectStitchedMeta gives closed, the leading ledgers of a checkpoint as a session returned them,
+// the meta whose running digest isStitched accepts. Sources may differ in what no hash
+// covers, so unless closed has that meta already, it is selected from the copies of all sources.
+func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, isStitched func(runningDigest chain.Hash) bool) error {
+	var digest chain.Hash
+	for index := range closed {
+		digest = chain.ComputeRunningDigest(digest, &closed[index])
+	}
+	if hasSources, _ := e.options.Meta.HasSources(); isStitched(digest) || !hasSources {
+		return nil
+	}
+	copies := e.options.Meta.ListCopies(ctx, closed)
+	search := selection{ctx: ctx, isStitched: isStitched, selected: slices.Clone(closed), candidates: make([][][]byte, len(closed))}
+	for index := range closed {
+		search.candidates[index] = [][]byte{closed[index].Meta}
+		for _, current := range copies {
+			search.candidates[index] = append(search.candidates[index], amendCopy(current.Ledgers[index].Meta, &closed[index]))
+		}
+	}
+	if !search.run() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		for index := range copies {
+			copies[index].Ledgers = nil
+		}
+		return &StitchedMetaError{chain.Range{First: closed[0].Sequence, Last: closed[len(closed)-1].Sequence}, copies}
+	}
+	for index, selected := range search.selected {
+		if !bytes.Equal(selected.Meta, closed[index].Meta) {
+			selected.Method = e.classifySelection(&selected)
+			closed[index] = selected
+		}
+	}
+	return nil
+}
+
+// classifySelection returns the method of a ledger whose meta has replaced the one that closed it.
+func (e *Engine) classifySelection(selected *chain.Ledger) chain.Method {
+	var parsed ledgermeta.Ledger
+	if selected.Method.IsStateProven() && parsed.ParseValid(selected.Meta) == nil && checkEffects(selected, &parsed, archive.ComputeNetworkID(e.options.Passphrase)) == nil {
+		return chain.MethodProvenMeta
+	}
+	return chain.MethodTrustedMeta
+}
+
+// amendCopy returns the canonical form that the prover gives record, another copy of the meta
+// of closed. It takes the state before the ledger from closed. If record is nil or invalid, it returns the meta of closed.
+func amendCopy(record []byte, closed *chain.Ledger) []byte {
+	var proven, parsed ledgermeta.Ledger
+	if record == nil || proven.ParseValid(closed.Meta) != nil || parsed.ParseValid(record) != nil {
+		return closed.Meta
+	}
+	verified, err := parsed.Verify()
+	if err != nil || verified.Hash != closed.Hash {
+		return closed.Meta
+	}
+	previous, isSeen := partialState{}, map[string]bool{}
+	_ = proven.VisitChanges(func(changes *[]ledgermeta.Change) error { // It returns no error.
+		for _, change := range *changes {
+			if !isSeen[string(change.Key)] && change.Type == xdr.LedgerEntryChangeTypeLedgerEntryState {
+				previous[string(change.Key)] = change.Entry
+			}
+			isSeen[string(change.Key)] = true
+		}
+		return nil
+	})
+	header, _ := archive.ParseHeader(closed.Header) // Verify has parsed it.
+	changes := changeSet{live: previous, isPartial: true}
+	if changes.begin(closed.Sequence, header.Version); changes.applyMeta(&parsed) != nil {
+		return closed.Meta
+	}
+	parsed.MeanStateSizeBytes = proven.MeanStateSizeBytes
+	return parsed.Encode()
+}
+
+// selection searches for one candidate of each ledger that together give a running digest.
+type selection struct {
+	ctx        context.Context
+	isStitched func(runningDigest chain.Hash) bool
+	// candidates holds the meta of each ledger from each source.
+	candidates  [][][]byte
+	selected    []chain.Ledger
+	hashedBytes int64
+	// isPruned is set when the limit on changes of source has excluded a combination.
+	isPruned bool
+}
+
+// run tries each source alone, then the combinations with one change of source, and so on.
+func (s *selection) run() bool {
+	s.isPruned = true
+	for changeCount := 0; s.isPruned && !s.isExhausted(); changeCount++ {
+		s.isPruned = false
+		for source := range s.candidates[0] {
+			if s.selectFrom(0, source, changeCount, chain.Hash{}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *selection) isExhausted() bool {
+	return s.hashedBytes > maxSelectionBytes || s.ctx.Err() != nil
+}
+
+// selectFrom selects the ledgers from index, starting with source and changing it at most changeCount times.
+func (s *selection) selectFrom(index, source, changeCount int, digest chain.Hash) bool {
+	if index == len(s.selected) {
+		activity.Note(s.ctx)
+		return s.isStitched(digest)
+	}
+	candidates := s.candidates[index]
+	for other, candidate := range candidates {
+		remainingCount := changeCount
+		if other != source {
+			if bytes.Equal(candidate, candidates[source]) {
+				continue
+			} else if remainingCount--; remainingCount < 0 {
+				s.isPruned = true
+				continue
+			}
+		}
+		if s.hashedBytes += int64(len(candidate)); s.isExhausted() {
+			return false
+		}
+		s.selected[index].Meta = candidate
+		if s.selectFrom(index+1, other, remainingCount, chain.ComputeRunningDigest(digest, &s.selected[index])) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,65 @@
+package meta_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/engine/meta"
+	"ledgersync/internal/sim/lake/laketest"
+	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/wire/protocol"
+)
+
+func computeRunningDigest(ledgers []chain.Ledger) (digest chain.Hash) {
+	for index := range ledgers {
+		digest = chain.ComputeRunningDigest(digest, &ledgers[index])
+	}
+	return digest
+}
+
+func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) {
+	t.Parallel()
+	_, ledgers, passphrase := generateLedgers(t, 127, 5)
+	// The other lake differs in a value that no hash covers. It also omits a STATE, as the producers before protocol 10 did.
+	other, records, otherRecords := slices.Clone(ledgers), make([][]byte, len(ledgers)), make([][]byte, len(ledgers))
+	differingCount := 0
+	for index, ledger := range ledgers {
+		records[index], otherRecords[index] = ledger.Meta, ledger.Meta
+		f := &forger{t: t}
+		if f.reset(&ledger); len(f.Transactions) == 0 || !f.editValues(&f.Transactions[0].Fee[1], nil, func(data *xdr.LedgerEntryData) { data.Account.HomeDomain = "other" }) {
+			continue
+		}
+		other[index].Meta, f.Transactions[0].Fee = f.Encode(), []ledgermeta.Change{f.Transactions[0].Fee[1]}
+		otherRecords[index] = f.Encode()
+		differingCount++
+	}
+	if differingCount < 64 {
+		t.Fatalf("only %d ledgers differ", differingCount)
+	}
+	source := datalake.NewSource(passphrase)
+	defer source.Close()
+	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{
+		{URL: laketest.WriteLake(t, passphrase, 64, records)}, {URL: laketest.WriteLake(t, passphrase, 8, otherRecords)}, {URL: laketest.WriteLake(t, passphrase, 1, nil)},
+	}}))
+	selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
+	own, other := ledgers[62:], other[62:] // the second checkpoint
+	for name, stitched := range map[string][]chain.Ledger{
+		"one source": own, "the other source": other, "two changes of source": slices.Concat(other[:8], own[8:40], other[40:]), "part of a checkpoint": other[:20],
+	} {
+		closed, expected := slices.Clone(own[:len(stitched)]), computeRunningDigest(stitched)
+		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, func(digest chain.Hash) bool { return digest == expected }))
+		if !slices.EqualFunc(closed, stitched, func(a, b chain.Ledger) bool { return bytes.Equal(a.Meta, b.Meta) }) {
+			t.Errorf("%s: the selected meta is not the stitched one", name)
+		}
+	}
+	err := selector.SelectStitchedMeta(t.Context(), slices.Clone(own[:6]), func(chain.Hash) bool { return false })
+	if mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err); !isMismatch || mismatch.Range != (chain.Range{First: 64, Last: 69}) || len(mismatch.Copies) != 3 {
+		t.Errorf("a digest of no source: expected a mismatch of ledgers 64..69 with 3 sources, actual %v", err)
+	}
+}
