@@ -41,7 +41,12 @@ func listSyncArguments(directory string, arguments []string) []string {
 
 func startNode(t *testing.T, token string, arguments ...string) *runningNode {
 	t.Helper()
-	node := &runningNode{commandProcess: startCommand(t, listSyncArguments(t.TempDir(), arguments)...)}
+	return startNodeIn(t, t.TempDir(), token, arguments...)
+}
+
+func startNodeIn(t *testing.T, directory, token string, arguments ...string) *runningNode {
+	t.Helper()
+	node := &runningNode{commandProcess: startCommand(t, listSyncArguments(directory, arguments)...)}
 	node.url = node.waitForOutput(t, endpointMarker)
 	client, err := nodeclient.New(node.url, token)
 	requireNoError(t, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -49,11 +50,16 @@ func TestClone(t *testing.T) {
 		"with arguments that cannot work":  f.testRefusals,
 		"from a damaged backup":            f.testDamagedBackup,
 		"from a backup with forged meta":   f.testForgedMeta,
+		"from a backup with forged rows":   f.testForgedRows,
 		"from a backup of another chain":   f.testOtherChain,
 		"while the link is cut":            f.testCutLink,
 		"when the source ends permanently": f.testLostSource,
 		"when the clone is killed":         f.testKilledClone,
 		"from segments in a new directory": f.testFoundSegments,
+		"verify of an unfinished backup":   f.testUnfinishedBackup,
+		"from a store with only segments":  f.testStoreWithOnlySegments,
+		"with a wrong hash and no catalog": f.testWrongHashAfterCatalogLoss,
+		"with a wrong digest":              f.testWrongDigestBetweenCheckpoints,
 		"after an interrupted backup":      f.testInterruptedBackup,
 		"to a location that is not listed": f.testUnlistedLocation,
 	} {
@@ -248,11 +254,30 @@ func (f *cloneFixture) testInterruptedBackup(t *testing.T) {
 	waitForFailure()
 	requireNoError(t, backup.Process.Signal(syscall.SIGKILL))
 	<-backup.exited
-	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
+	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess, "incomplete")
+	startCommand(t, "verify", "--backup", output, "--trusted-hashes", f.chain.TrustedHashesPath).requireExit(t, exitFailure, "..1087: \"they are missing")
 	isFailing.Store(false)
 	f.startBackup(t, proxyURL, output).requireExit(t, exitSuccess, "3 segments written", "2 kept")
 	f.startBackup(t, proxyURL, output).requireExit(t, exitSuccess, "0 segments written (0 bytes), 5 kept")
 	startCommand(t, "verify", "--backup", output, f.trustedHash).requireExit(t, exitSuccess)
+}
+
+func (f *cloneFixture) testUnfinishedBackup(t *testing.T) {
+	unfinished := copyDirectory(t, f.backup)
+	path := filepath.Join(unfinished, clonesource.ManifestKey)
+	var manifest clonesource.Manifest
+	requireNoError(t, json.Unmarshal([]byte(readTextFile(t, path)), &manifest))
+	header, err := f.node.client.GetHeader(t.Context(), 255)
+	requireNoError(t, err)
+	manifest.End, manifest.ShortSegments = clonesource.Point{Ledger: 255, HeaderHash: header.Hash, ContentDigest: header.ContentDigest}, nil
+	content, err := json.Marshal(manifest)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	hashes := "--trusted-hashes=" + f.chain.TrustedHashesPath
+	for _, arguments := range [][]string{{hashes}, {f.trustedHash}, {"--to", "300"}, {"--from", "300"}} {
+		startCommand(t, append([]string{"verify", "--backup", unfinished}, arguments...)...).requireExit(t, exitFailure, "ledgers 256..1087")
+	}
+	startCommand(t, "verify", "--backup", unfinished, hashes, "--to", "255").requireExit(t, exitSuccess, "up to ledger 255")
 }
 
 func (f *cloneFixture) testUnlistedLocation(t *testing.T) {

@@ -76,7 +76,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 	if _, isInput := errors.AsType[*localsync.InputError](err); isInput {
 		return &exitError{exitUsage, err}
 	}
-	if halt, isHalt := errors.AsType[*localsync.HaltError](err); isHalt && halt.Halt.Cause == protocol.OutcomeNoGoodCopy {
+	if halt, isHalt := errors.AsType[*localsync.HaltError](err); isHalt && (halt.Halt.Cause == protocol.OutcomeNoGoodCopy || halt.Halt.Cause == protocol.OutcomeOtherDigest) {
 		return &exitError{exitNoGoodCopy, err}
 	}
 	return err

@@ -42,6 +42,9 @@ damaged copies that they find.
 A backup is checked in place and not modified. To repair it, delete the damaged
 files and run backup again.
 
+A backup whose latest run did not finish fails if a trusted hash or --to lies
+beyond the ledgers that it holds.
+
 Exit codes: 0 intact, 1 damaged or not checked completely, 2 usage.`,
 		Example: `  ledgersync verify --node http://127.0.0.1:8000
   ledgersync verify --node http://127.0.0.1:8000 --from 1000 --to 2047 --json`,
@@ -117,9 +120,6 @@ func showVerifyProgress(command *cobra.Command, options *verify.Options) *progre
 
 // formatVerifyReport quotes the text that comes from the node.
 func formatVerifyReport(report *verify.Report) string {
-	if report.Range.Last == 0 {
-		return "The backup holds no ledger yet; run backup again to finish it.\n"
-	}
 	var text strings.Builder
 	for _, damage := range report.DamagedRanges {
 		fmt.Fprintf(&text, "damaged: ledgers %s", damage.Range)
@@ -130,6 +130,12 @@ func formatVerifyReport(report *verify.Report) string {
 	}
 	for _, problem := range report.Problems {
 		fmt.Fprintf(&text, "problem: %q: %q\n", problem.Source, problem.Message)
+	}
+	if report.MissingRange != nil {
+		fmt.Fprintf(&text, "The backup is incomplete: it lacks ledgers %s. Run backup again to finish it.\n", report.MissingRange)
+	}
+	if report.Range.Last == 0 {
+		return text.String()
 	}
 	fmt.Fprintf(&text, "Checked %d segment copies of ledgers %s", report.CopiesChecked, report.Range)
 	switch {

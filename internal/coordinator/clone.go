@@ -175,6 +175,10 @@ func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) 
 		s.problems.add(time.Now(), protocol.Problem{Party: protocol.PartyCloneSource, Source: store, Message: fmt.Sprintf(
 			"%d segments found in the directory of %s are not used: they are longer than this node's --segment-ledgers, %d", count, store, s.prefix.size)}, isAlwaysResolved)
 	}
+	if report.InventoryComplete { // The store may have lost segments, and the next step counts again.
+		s.prefix.replicatedLedger = 0
+	}
+	s.applyRunningDigest(store, report.RunningDigest)
 	for _, result := range report.Cloned {
 		s.cloneReports = append(s.cloneReports, cloneReport{store, result})
 		s.wakeStep.Notify()
@@ -187,19 +191,4 @@ func (s *storeSet) sendCommand(name string, change func(*protocol.StoreCommand))
 		change(&session.pending)
 		session.wake.Notify()
 	}
-}
-
-// checkContentDigest returns an error if the prefix has another digest than expected, which may be zero.
-// Cloned meta was checked before it was stored, so the cause is a wrong argument or data of an earlier run.
-func (p *prefix) checkContentDigest(expected chain.Anchor) error {
-	stitched, actual := p.stitcher.GetWatermark(), expected.Hash
-	if stitched.Ledger == expected.Ledger {
-		actual = stitched.ContentDigest
-	} else if stitched.Ledger > expected.Ledger && expected.Ledger.IsCheckpoint() {
-		actual = p.stitcher.GetDigests()[expected.Ledger.CheckpointIndex()]
-	}
-	if actual != expected.Hash {
-		return &ConfigurationError{fmt.Errorf("--content-digest is %d:%s, but this node's content digest at that ledger is %s", expected.Ledger, expected.Hash, actual)}
-	}
-	return nil
 }

@@ -32,6 +32,8 @@ type conditionInput struct {
 	blocks             []scheduler.Block
 	// isTipKnown is false while a network is configured and there is no recent evidence of its tip.
 	isTipKnown, isRepairing, isScheduling bool
+	// isUnproven is true while the reported ledgers are not known to have the configured content digest.
+	isUnproven bool
 }
 
 // condition is the state of the node, as derived at the last step.
@@ -63,6 +65,8 @@ func (l *leader) updateCondition(now time.Time) {
 			input.target = max(input.reported, c.checkpoints.getDueTarget(now, input.target))
 		}
 	}
+	input.blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.blocks...)
+	input.isUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
 	search := l.finder.getSearch()
 	if search.block != nil {
 		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.block}, search.block.File.VerifiedCheckpoint
@@ -79,7 +83,7 @@ func (l *leader) updateCondition(now time.Time) {
 }
 
 func (c *condition) update(now time.Time, input *conditionInput) {
-	isAtTarget := input.isTipKnown && input.reported >= input.target && input.reported > 0
+	isAtTarget := input.isTipKnown && !input.isUnproven && input.reported >= input.target && input.reported > 0
 	if isAtTarget && input.reported > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = input.reported, now
 	}

@@ -66,6 +66,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest)
+	l.prefix.digestCheck.expected = s.options.ContentDigest
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}
@@ -212,7 +213,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler.SetCoverage); err != nil {
 		return err
 	}
-	if err := l.prefix.checkContentDigest(l.options.ContentDigest); err != nil {
+	if err := l.checkContentDigest(now); err != nil {
 		return err
 	}
 	l.machine.Advance(l.prefix.floor)

@@ -30,6 +30,9 @@ type prefix struct {
 	hasFloorRaised bool
 	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
 	unavailable *roaring.Bitmap
+	// replicatedLedger is that of protocol.StoreCommand.Replicated.
+	replicatedLedger chain.Sequence
+	digestCheck      digestCheck
 }
 
 func newPrefix(size chain.SegmentSize, problems *problemLog) *prefix {
@@ -77,6 +80,7 @@ func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, cover
 		setCoverage(int(index), covered, isFull)
 		p.clones.SetCoverage(int(index), covered)
 		p.updateAvailability(int(index))
+		p.replicatedLedger = min(p.replicatedLedger, p.size.Range(int(index)).First-1)
 	}
 	isDue := len(changed) > 0 || p.hasFloorRaised
 	p.hasFloorRaised = false
@@ -94,11 +98,17 @@ func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, cover
 		if stitched := p.stitcher.GetWatermark(); stitched.Ledger == p.floor.Ledger && stitched != p.floor {
 			return newRefusal("the segments give content digest %s at ledger %d, but %s was reported", stitched.ContentDigest, p.floor.Ledger, p.floor.ContentDigest)
 		}
+		p.advanceFloor()
 	}
-	if stitched := p.stitcher.GetWatermark(); stitched.Ledger > p.floor.Ledger && p.unavailable.IsEmpty() {
+	p.advanceFloor()
+	p.advanceReplicatedLedger()
+	return nil
+}
+
+func (p *prefix) advanceFloor() {
+	if stitched := p.stitcher.GetWatermark(); stitched.Ledger > p.floor.Ledger && p.unavailable.IsEmpty() && !p.digestCheck.holdsBack(stitched.Ledger) {
 		p.floor = stitched
 	}
-	return nil
 }
 
 // applyChanges records the runs of stitched segments that store holds, and its other segments.

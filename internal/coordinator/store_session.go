@@ -212,6 +212,9 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 		s.isInventoryRequested = true
 		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetReceipts())).First}
 	}
+	if s.member != nil && s.member.Condition == inventory.Connected {
+		command.Replicated = set.prefix.replicatedLedger
+	}
 	record := set.machine.GetRecordFor(s.address.Name)
 	if record == nil {
 		return &command

@@ -162,7 +162,11 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReport
 			pending.Copy = slices.DeleteFunc(pending.Copy, func(request protocol.CopyRequest) bool { return request.Range == action.Range })
 			pending.CancelCopy = append(pending.CancelCopy, action.Range)
 		case inventory.Delete:
-			pending.Delete = append(pending.Delete, action.Range)
+			if s.prefix.isReplaceable(action.Range) {
+				pending.Delete = append(pending.Delete, action.Range)
+			} else {
+				pending.SetAside = append(pending.SetAside, action.Range)
+			}
 		}
 		session.wake.Notify()
 	}

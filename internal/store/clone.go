@@ -32,7 +32,8 @@ const (
 
 // cloneQueue holds the clone requests that wait or run, and the results that are not reported yet.
 type cloneQueue struct {
-	slots *semaphore.Weighted
+	slots   *semaphore.Weighted
+	shadows segment.ShadowCache
 
 	mutex      sync.Mutex
 	ranges     map[chain.Range]bool
@@ -82,7 +83,7 @@ func (s *server) startClone(segments *segmentstore.Store, request protocol.Clone
 // cloneCandidate is one way to get the files of a request.
 type cloneCandidate struct {
 	protocol.CloneSource
-	files       clonesource.Files
+	files       clonesource.Origin
 	isLocalOnly bool
 }
 
@@ -130,13 +131,21 @@ func (s *server) cloneRange(segments *segmentstore.Store, request *protocol.Clon
 	if err != nil {
 		result.Failures = []string{err.Error()}
 	}
+	readers := []clonesource.FileReader{s.readOwnFile}
+	if pool := s.mirrors.pool.Load(); pool != nil {
+		readers = append(readers, clonesource.NewMirrorReader(pool))
+	}
+	for _, candidate := range slices.Backward(candidates) {
+		readers = slices.Insert(readers, 0, candidate.files.ReadFile)
+	}
+	history := clonesource.History{Readers: slices.Values(readers), Shadows: &s.clones.shadows, ReadOwnFile: s.readOwnFile}
 	var otherFailures []string
 	hasFailed := map[string]bool{} // by URL
 	for _, candidate := range candidates {
 		if hasFailed[candidate.URL] || s.ctx.Err() != nil {
 			continue
 		}
-		err := s.installClone(segments, request, candidate, &result)
+		err := s.installClone(segments, request, candidate, history, &result)
 		if err == nil {
 			return result
 		}
@@ -162,12 +171,15 @@ func (s *server) cloneRange(segments *segmentstore.Store, request *protocol.Clon
 }
 
 // installClone stores the ledgers of request from one candidate, and then sets them in result. Nothing is stored before it is proven.
-func (s *server) installClone(segments *segmentstore.Store, request *protocol.CloneRequest, candidate cloneCandidate, result *protocol.CloneResult) error {
-	proven, err := clonesource.FetchProven(s.ctx, candidate.files, segments.GetIdentity(), request, s.options.Directory)
-	if err != nil {
+func (s *server) installClone(segments *segmentstore.Store, request *protocol.CloneRequest, candidate cloneCandidate, history clonesource.History, result *protocol.CloneResult) error {
+	proven, err := clonesource.FetchProven(s.ctx, candidate.files, segments.GetIdentity(), request, history, s.options.Directory)
+	defer proven.Close()
+	if result.NeedsAnchors = errors.Is(err, clonesource.ErrUnanchored); result.NeedsAnchors {
+		result.Anchors, err = proven.ListAnchors(request.Range)
+	}
+	if err != nil || result.NeedsAnchors {
 		return err
 	}
-	defer proven.Close()
 	var stored []chain.Range
 	for _, held := range proven {
 		ledgers := held.GetRange()

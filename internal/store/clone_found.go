@@ -2,25 +2,26 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
-
-// foundDirectoryName holds what a new directory had in these subdirectories, until it is proven and stitched.
-const foundDirectoryName = "found"
 
 var foundSubdirectories = []string{"segments", "objects"}
 
 // setAsideSegments moves the segments of a directory that has never been part of a
 // node out of the store's reach. The coordinator has them proven and stored like those of a clone.
 func (s *server) setAsideSegments() error {
-	fileSystem, found := s.options.FS, filepath.Join(s.options.Directory, foundDirectoryName)
+	fileSystem, found := s.options.FS, filepath.Join(s.options.Directory, segmentstore.FoundDirectoryName)
 	for _, name := range foundSubdirectories {
 		source, target := filepath.Join(s.options.Directory, name), filepath.Join(found, name)
 		names, err := fileSystem.List(source)
@@ -45,12 +46,15 @@ func (s *server) openFound(isNewDirectory bool) error {
 			return err
 		}
 	}
-	found, err := clonesource.OpenDirectory(s.ctx, filepath.Join(s.options.Directory, foundDirectoryName))
+	found, err := clonesource.OpenDirectory(s.ctx, filepath.Join(s.options.Directory, segmentstore.FoundDirectoryName))
 	if err != nil {
 		return err
 	}
-	if len(found.Receipts) > 0 {
-		s.logger.Info("found segments of another node; they are used once they are proven", "count", len(found.Receipts))
+	if len(found.ListReceipts()) > 0 && s.found.Load() == nil {
+		s.logger.Info("found segments that are not part of the node; they are used once they are proven", "count", len(found.ListReceipts()))
+	}
+	found.OpenOtherObject = func(_ context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
+		return s.segments.Load().OpenRawObject(id, offset) // of a segment that was set aside
 	}
 	s.found.Store(found)
 	return nil
@@ -58,8 +62,8 @@ func (s *server) openFound(isNewDirectory bool) error {
 
 // sendFound reports the found segments. It precedes the inventory, so that no replay of their ledgers starts.
 func (s *session) sendFound(send func(*protocol.StoreReport) error) error {
-	for batch := range slices.Chunk(s.found.Load().Receipts, protocol.MaxBatchItems/4) {
-		report := &protocol.StoreReport{Found: slices.DeleteFunc(slices.Clone(batch), func(receipt chain.Receipt) bool { return receipt.Range.Last <= s.reader.GetReportedLedger() })}
+	for batch := range slices.Chunk(s.found.Load().ListReceipts(), protocol.MaxBatchItems/4) {
+		report := &protocol.StoreReport{Found: batch}
 		s.addCondition(report)
 		if err := send(report); err != nil {
 			return err
@@ -68,7 +72,14 @@ func (s *session) sendFound(send func(*protocol.StoreReport) error) error {
 	return nil
 }
 
-// deleteStitchedFound frees the space of the found segments whose ledgers the node now has.
-func (s *server) deleteStitchedFound() {
-	s.reportDiskError(s.found.Load().DeleteThrough(s.ctx, s.reader.GetReportedLedger()))
+func (s *server) getReplicatedLedger() chain.Sequence {
+	return chain.Sequence(s.replicatedLedger.Load())
+}
+
+// deleteReplacedFound frees the space of the found segments whose ledgers have all their replicas.
+func (s *server) deleteReplacedFound() {
+	if s.hasSetAside.Swap(false) {
+		s.reportDiskError(s.openFound(false))
+	}
+	s.reportDiskError(s.found.Load().DeleteThrough(s.ctx, s.getReplicatedLedger()))
 }

@@ -19,7 +19,7 @@ const (
 )
 
 func (s *server) startMaintenance() {
-	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.deleteStitchedFound() })
+	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.deleteReplacedFound() })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
@@ -32,7 +32,7 @@ func (s *server) startMaintenance() {
 	})
 	// A pass over the segments may take hours, so the cheap checks do not wait for it.
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		segments.ReconcileDirectory(s.ctx)
+		segments.ReconcileDirectory(s.ctx, s.getReplicatedLedger)
 		s.bucketCache.EvictIdle(bucketIdleTimeout)
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {

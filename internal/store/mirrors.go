@@ -27,7 +27,7 @@ func (m *mirrorSource) configure(settings *protocol.Settings) (err error) {
 	switch pool := m.pool.Load(); {
 	case pool != nil:
 		err = pool.Configure(config)
-	case settings.ReadThrough:
+	case settings.ReadThrough || len(settings.Mirrors) > 1:
 		if pool, err = mirror.NewPool(config); err == nil {
 			m.pool.Store(pool)
 		}

@@ -22,6 +22,7 @@ type session struct {
 	*server
 	inventoryRequests chan protocol.InventoryRequest
 	isRecordDue       atomic.Bool
+	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
 
 	// Used only by applyCommand.
 	unpublished *protocol.Record // failed to write, and is tried again with each command
@@ -34,6 +35,7 @@ type session struct {
 }
 
 func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
+	s.replicatedLedger.Store(0)
 	s.reader.SetMember(false) // until this leader admits the store
 	current := &session{server: s, inventoryRequests: make(chan protocol.InventoryRequest, 1)}
 	return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: current.sendReports, ApplyCommand: current.applyCommand}
@@ -59,7 +61,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 
 	}
 	segments := s.segments.Load()
-	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Clone) > 0 || len(command.Delete) > 0) {
+	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Clone) > 0 || len(command.Delete)+len(command.SetAside) > 0) {
 		return errors.New("the coordinator sent a segment command before its settings")
 	}
 	if command.Inventory != nil {
@@ -92,6 +94,14 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	}
 	for _, ledgers := range command.Delete {
 		segments.Delete(ledgers)
+	}
+	s.replicatedLedger.Store(uint32(command.Replicated))
+	for _, ledgers := range command.SetAside {
+		segments.SetAside(ledgers)
+		s.hasSetAside.Store(true)
+	}
+	if command.ReadDigest != 0 && segments != nil {
+		s.background.Go(func() { s.readRunningDigest(segments, command.ReadDigest) })
 	}
 	if command.Drained && !s.isDrained {
 		s.reader.SetMember(false)
@@ -184,6 +194,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 		}
 		if isInventorySent {
 			report.Copied, report.Cloned, report.Changes = s.copies.takeResults(), s.clones.takeResults(), subscription.TakeChanges()
+			report.RunningDigest = s.runningDigest.Swap(nil)
 		}
 	}
 }

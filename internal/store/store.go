@@ -117,6 +117,10 @@ type server struct {
 	clones       *cloneQueue
 	cloneHandler http.Handler
 	found        atomic.Pointer[clonesource.Directory]
+	// hasSetAside is true if found lacks a file of its directory.
+	hasSetAside atomic.Bool
+	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
+	replicatedLedger atomic.Uint32
 
 	// segments is nil until the store has an identity; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]
@@ -229,7 +233,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 }
 
 func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Options {
-	return segmentstore.Options{FS: s.options.FS, Directory: s.options.Directory, Identity: identity, ReportProblem: s.reportProblem}
+	return segmentstore.Options{FS: s.options.FS, Directory: s.options.Directory, Identity: identity, History: &nodeHistory{server: s}, ReportProblem: s.reportProblem}
 }
 
 func (s *server) openSegments(identity protocol.Identity) error {
@@ -240,6 +244,7 @@ func (s *server) openSegments(identity protocol.Identity) error {
 	if err != nil {
 		return err
 	}
+	s.hasSetAside.Store(true) // Open may have.
 	s.reader.SetSegments(segments)
 	s.segments.Store(segments)
 	close(s.hasIdentity)

@@ -94,6 +94,9 @@ func FormatHalt(halt *protocol.Halt) string {
 			text += "\n  " + Sanitize(fmt.Sprintf("%s: %s: %s", answer.URL, answer.Kind, answer.Reason))
 		}
 	}
+	if halt.Cause == protocol.OutcomeOtherDigest {
+		text += "\n  Restart with the watermark and content_digest of an audit report, or without --content-digest."
+	}
 	if halt.Cause == protocol.OutcomeNoGoodCopy {
 		text += "\n  The sync resumes once a mirror has a good copy: repair one, or add one with --mirror or 'ledgersync mirror add'."
 	}

@@ -1,12 +1,10 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"runtime"
@@ -34,10 +32,15 @@ type backupChecker struct {
 	// endHash and endDigest are the stored hash and running digest of the manifest's last ledger.
 	endHash, endDigest chain.Hash
 
-	mutex     sync.Mutex
-	report    *Report
-	copies    []verifyapi.Copy
-	doneCount uint64
+	shadows segment.ShadowCache
+
+	mutex sync.Mutex
+	// uncheckedError is why the rows of uncheckedRange could not be compared with earlier files, or nil.
+	uncheckedRange chain.Range
+	uncheckedError error
+	report         *Report
+	copies         []verifyapi.Copy
+	doneCount      uint64
 }
 
 // RunBackup verifies a backup in place and modifies nothing. It returns an error
@@ -47,9 +50,38 @@ func RunBackup(ctx context.Context, source *clonesource.Backup, options Options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", source, err)
 	}
-	if manifest.End.Ledger == 0 && options.To == 0 && len(options.TrustedHashes)+len(options.TrustedHashList) == 0 {
-		return &Report{DamagedRanges: []Damage{}, Problems: []protocol.Problem{}}, nil // the first run has published nothing yet
+	missing := chain.Range{First: manifest.End.Ledger + 1, Last: manifest.Target.Ledger}
+	if missing.Count() == 0 {
+		return checkBackup(ctx, source, manifest, options)
 	}
+	isRequired := options.excludeMissing(missing)
+	report := &Report{DamagedRanges: []Damage{}, Problems: []protocol.Problem{}, Watermark: manifest.End.Ledger}
+	if max(options.From, 1) < missing.First || !isRequired && options.From+options.To > 1 {
+		if report, err = checkBackup(ctx, source, manifest, options); err != nil {
+			return nil, err
+		}
+	}
+	if report.MissingRange = &missing; isRequired {
+		report.addDamage(missing, "they are missing, since the latest run of backup did not finish; run it again")
+	}
+	return report, nil
+}
+
+// excludeMissing limits o to the ledgers before those that an unfinished run has left
+// missing. It reports whether o had asked for any of them, by its range or a trusted hash.
+func (o *Options) excludeMissing(missing chain.Range) (isRequired bool) {
+	if o.To != 0 && !missing.Contains(o.To) {
+		return false
+	}
+	isMissing := func(anchor chain.Anchor) bool { return anchor.Ledger >= missing.First }
+	isRequired = o.To != 0 || missing.Contains(o.From) && o.From > 1 || slices.ContainsFunc(slices.Concat(o.TrustedHashes, o.TrustedHashList), isMissing)
+	o.TrustedHashes = slices.DeleteFunc(slices.Clone(o.TrustedHashes), isMissing)
+	o.TrustedHashList, o.To = slices.DeleteFunc(slices.Clone(o.TrustedHashList), isMissing), 0
+	return isRequired
+}
+
+// checkBackup checks the ledgers that manifest has published.
+func checkBackup(ctx context.Context, source *clonesource.Backup, manifest *clonesource.Manifest, options Options) (*Report, error) {
 	ledgers, anchors, err := options.selectLedgers(manifest.End.Ledger)
 	if err != nil {
 		return nil, err
@@ -81,6 +113,9 @@ func RunBackup(ctx context.Context, source *clonesource.Backup, options Options)
 			report.compareTrustedHashes(anchors, c.hashes)
 		}
 	}
+	if report.IsIntact() {
+		c.addFailure(c.uncheckedRange, c.uncheckedError)
+	}
 	slices.SortStableFunc(report.DamagedRanges, func(a, b Damage) int { return cmp.Compare(a.Range.First, b.Range.First) })
 	return report, nil
 }
@@ -100,7 +135,14 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 		return err
 	}
 	defer segments.Close()
-	if err := segments.CheckContent(ctx, c.manifest.Identity.Passphrase); err != nil {
+	err = segments.CheckContent(ctx, c.manifest.Identity, &clonesource.History{Readers: slices.Values([]clonesource.FileReader{c.source.ReadFile}), Shadows: &c.shadows})
+	if errors.Is(err, clonesource.ErrNoHistory) && errors.Is(err, fs.ErrNotExist) { // The earlier segment is the damaged one.
+		c.mutex.Lock()
+		c.uncheckedRange, c.uncheckedError = ledgers, err
+		c.mutex.Unlock()
+		err = segments.CheckContent(ctx, c.manifest.Identity, nil)
+	}
+	if err != nil {
 		return err
 	}
 	start, _ := slices.BinarySearchFunc(c.anchors, ledgers.First, func(anchor chain.Anchor, ledger chain.Sequence) int { return cmp.Compare(anchor.Ledger, ledger) })
@@ -149,10 +191,7 @@ func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesour
 		if file.Category == archive.CategoryHistory {
 			_, err = archive.VerifyState(stored, &checkpoint)
 		} else {
-			err = segment.DecodeFile(bytes.NewReader(stored), func(content io.Reader) error {
-				_, err := archive.ReadHeaders(content, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash})
-				return err
-			})
+			_, err = segment.DecodeHeaders(stored, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash})
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %s: %w", clonesource.ErrWrongData, file.Path(), err)

@@ -56,6 +56,8 @@ type Report struct {
 	// AnchoredAt is the ledger up to which the trusted hashes prove Range. It is 0 if any of them differs.
 	AnchoredAt    chain.Sequence `json:"anchored_at"`
 	DamagedRanges []Damage       `json:"damaged_ranges"`
+	// MissingRange is what the latest run of a backup has not finished, if anything.
+	MissingRange *chain.Range `json:"missing_range,omitempty"`
 	// Problems lists unreachable stores and damaged derived files.
 	Problems []protocol.Problem `json:"problems"`
 }

@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -33,6 +34,7 @@ type attempt struct {
 	store        string // that runs the present request, or empty
 	retryTime    time.Time
 	failureCount int
+	needsAnchors bool // see protocol.CloneResult
 	// replayTime, unless it is zero, is when replay stops waiting for the range.
 	replayTime time.Time
 }
@@ -94,6 +96,11 @@ func (p *Planner) getCovered(index int) chain.Sequence {
 // RejectRange leaves the aligned range of ledgers to replay, since its segment contradicted another.
 func (p *Planner) RejectRange(ledgers chain.Range) { p.rejected[p.size.Index(ledgers.First)] = true }
 
+// IsRejected reports whether RejectRange was called for the aligned range of ledgers.
+func (p *Planner) IsRejected(ledgers chain.Range) bool {
+	return p.rejected[p.size.Index(ledgers.First)]
+}
+
 // DisconnectStore offers the requests of a store again.
 func (p *Planner) DisconnectStore(name string) {
 	p.found.removeStore(name)
@@ -115,6 +122,12 @@ func (p *Planner) ApplyResult(now time.Time, store string, result *protocol.Clon
 	switch {
 	case len(result.Segments) > 0:
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
+		return
+	case result.NeedsAnchors:
+		if state.needsAnchors { // A store has not supplied a header file.
+			state.retryTime = now.Add(reportGrace)
+		}
+		state.needsAnchors = true
 		return
 	case p.found.remove(index, store):
 		return // another store or source may have it
@@ -223,7 +236,18 @@ func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.S
 		request.Hash, isAnchored = p.anchors.GetHash(last)
 	}
 	request.Range.Last = last
+	checkpoints := segment.ListHistoryCheckpoints(p.size.Range(index))
+	request.HistoryAnchors = p.anchors.Select(checkpoints)
+	if state := p.attempts[index]; state != nil && state.needsAnchors {
+		isAnchored = isAnchored && !slices.ContainsFunc(checkpoints, p.isUnproven)
+	}
 	return request, holder, isAnchored
+}
+
+// isUnproven reports whether checkpoint has no anchor and no stored segment.
+func (p *Planner) isUnproven(checkpoint chain.Sequence) bool {
+	_, isAnchored := p.anchors.GetHash(checkpoint)
+	return !isAnchored && p.getCovered(p.size.Index(checkpoint)) < checkpoint
 }
 
 // listCandidates returns the stores that would keep the range. After a failure, which may be the store's, it returns the next one.

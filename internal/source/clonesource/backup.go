@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 )
@@ -144,4 +145,25 @@ func (b *Backup) readRunningDigest(ctx context.Context, ledger chain.Sequence) (
 	}
 	defer segments.Close()
 	return segments.GetRunningDigest(ledger)
+}
+
+// ReadFile implements Origin.
+func (b *Backup) ReadFile(ctx context.Context, file archive.File) (content []byte, err error) {
+	if file.Category == archive.CategoryLedger {
+		if content, err = objectstore.ReadAll(ctx, b.Store, file.Path(), archive.MaxStateBytes); err == nil {
+			return content, nil
+		}
+	}
+	manifest := b.manifest.Load()
+	if manifest == nil {
+		if manifest, err = b.GetManifest(ctx); err != nil {
+			return nil, err
+		}
+	}
+	size := manifest.Identity.SegmentSize
+	stored := size.Range(size.Index(file.Checkpoint))
+	if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.Contains(file.Checkpoint) }); index >= 0 {
+		stored = manifest.ShortSegments[index]
+	}
+	return readSegmentFile(func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }, file)
 }

@@ -9,9 +9,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
+	"sync/atomic"
 
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 )
@@ -22,8 +25,12 @@ var objectID = regexp.MustCompile(`^\d{10}-[0-9a-f]{64}`)
 // Directory is the segment files and bucket objects below a directory, under any names but the objects' own.
 type Directory struct {
 	store *objectstore.Directory
-	// Receipts holds what the readable segments state about themselves.
-	Receipts []chain.Receipt
+	// OpenOtherObject, if not nil, supplies the objects that the directory lacks.
+	OpenOtherObject func(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error)
+	// deletedThrough is the last ledger of the files that DeleteThrough has deleted.
+	deletedThrough atomic.Uint32
+
+	receipts []chain.Receipt
 	segments map[chain.Sequence]listedSegment // the longest by first ledger
 	objects  map[segment.ObjectID]string      // keys
 	// files holds the segments and objects that DeleteThrough has not deleted, by ascending last ledger.
@@ -55,14 +62,19 @@ func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
 			d.files = append(d.files, listedSegment{key, receipt.Range.Last})
 			if receipt.Provenance = nil; receipt.Range.Last > d.segments[receipt.Range.First].last {
 				d.segments[receipt.Range.First] = listedSegment{key, receipt.Range.Last}
-				d.Receipts = append(d.Receipts, receipt)
+				d.receipts = append(d.receipts, receipt)
 			}
 		}
 	})
 	slices.SortFunc(d.files, func(a, b listedSegment) int { return cmp.Compare(a.last, b.last) })
-	d.Receipts = slices.DeleteFunc(d.Receipts, func(receipt chain.Receipt) bool { return d.segments[receipt.Range.First].last != receipt.Range.Last })
-	slices.SortFunc(d.Receipts, func(a, b chain.Receipt) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	d.receipts = slices.DeleteFunc(d.receipts, func(receipt chain.Receipt) bool { return d.segments[receipt.Range.First].last != receipt.Range.Last })
+	slices.SortFunc(d.receipts, func(a, b chain.Receipt) int { return cmp.Compare(a.Range.First, b.Range.First) })
 	return d, err
+}
+
+// ListReceipts returns what the readable segments that are not deleted state about themselves, in ascending order.
+func (d *Directory) ListReceipts() []chain.Receipt {
+	return slices.DeleteFunc(slices.Clone(d.receipts), func(receipt chain.Receipt) bool { return uint32(receipt.Range.Last) <= d.deletedThrough.Load() })
 }
 
 // DeleteThrough deletes the files that hold nothing above ledger. Calls must not overlap.
@@ -71,6 +83,7 @@ func (d *Directory) DeleteThrough(ctx context.Context, ledger chain.Sequence) er
 		if err := d.store.Delete(ctx, d.files[0].key); err != nil {
 			return err
 		}
+		d.deletedThrough.Store(uint32(d.files[0].last))
 	}
 	return nil
 }
@@ -88,5 +101,21 @@ func (d *Directory) OpenObject(ctx context.Context, id segment.ObjectID, offset 
 	if key, isListed := d.objects[id]; isListed {
 		return d.store.Get(ctx, key, offset)
 	}
+	if d.OpenOtherObject != nil {
+		return d.OpenOtherObject(ctx, id, offset)
+	}
 	return nil, 0, fmt.Errorf("bucket object %s: %w", id, fs.ErrNotExist)
+}
+
+// ReadFile implements Origin.
+func (d *Directory) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
+	index := sort.Search(len(d.receipts), func(index int) bool { return d.receipts[index].Range.First > file.Checkpoint })
+	for index--; index >= 0 && file.Checkpoint-d.receipts[index].Range.First < segment.MaxLedgerCount; index-- {
+		if ledgers := d.receipts[index].Range; ledgers.Contains(file.Checkpoint) {
+			return readSegmentFile(func(offset int64) (io.ReadCloser, int64, error) {
+				return d.store.Get(ctx, d.segments[ledgers.First].key, offset)
+			}, file)
+		}
+	}
+	return nil, fmt.Errorf("%s: %w", file.Path(), fs.ErrNotExist)
 }

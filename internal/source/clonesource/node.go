@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/nodeclient"
@@ -162,4 +163,16 @@ func (n *Node) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadClo
 func (n *Node) OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {
 	body, sizeBytes, err := n.open(ctx, fmt.Sprintf("%s?id=%s&offset=%d", ObjectsPath, id, offset))
 	return body, offset + sizeBytes, err
+}
+
+// ReadFile implements Origin.
+func (n *Node) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
+	relayed := *n
+	relayed.IsLocalOnly = false
+	body, _, err := relayed.open(ctx, "/archive/"+file.Path())
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return archive.ReadStateFile(body)
 }

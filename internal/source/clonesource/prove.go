@@ -13,15 +13,22 @@ import (
 
 // FetchProven returns the segments that hold the ledgers of request, once its
 // hash and digests have proven them. Their bucket objects are not checked yet.
+// With ErrUnanchored it returns them too, proven for ListAnchors only.
 // The last segments may extend beyond request.Range; that part is not proven.
-func FetchProven(ctx context.Context, files Files, identity protocol.Identity, request *protocol.CloneRequest, temporaryDirectory string) (Segments, error) {
+func FetchProven(ctx context.Context, files Files, identity protocol.Identity, request *protocol.CloneRequest, history History, temporaryDirectory string) (Segments, error) {
 	needed := request.Range
 	needed.Last = max(needed.Last, getLastDigestLedger(request))
 	segments, err := FetchSegments(ctx, files, needed, temporaryDirectory)
 	if err != nil {
 		return nil, err
 	}
-	if err := segments.prove(ctx, identity, request); err != nil {
+	history.Anchors = append([]chain.Anchor{}, request.HistoryAnchors...) // never nil
+	if err = segments.prove(ctx, identity, request, &history); errors.Is(err, ErrUnanchored) {
+		if err = segments.CheckContent(ctx, identity, nil); err == nil {
+			return segments, ErrUnanchored
+		}
+	}
+	if err != nil {
 		segments.Close()
 		return nil, err
 	}
@@ -36,7 +43,7 @@ func getLastDigestLedger(request *protocol.CloneRequest) chain.Sequence {
 }
 
 // prove compares the stated hashes first, since that is cheap, and then recomputes them.
-func (s Segments) prove(ctx context.Context, identity protocol.Identity, request *protocol.CloneRequest) error {
+func (s Segments) prove(ctx context.Context, identity protocol.Identity, request *protocol.CloneRequest, history *History) error {
 	if hash, err := s.GetHash(request.Range.Last); err != nil {
 		return err
 	} else if hash != request.Hash {
@@ -54,14 +61,13 @@ func (s Segments) prove(ctx context.Context, identity protocol.Identity, request
 			return newWrongDataError("segment %s has no meta", held.GetRange())
 		}
 	}
-	return s.checkChain(identity.Passphrase, func(held *Segment) error {
-		last := held.GetRange().Last
-		prefix, err := held.CheckForUpload(ctx, last <= getLastDigestLedger(request))
-		if last <= request.Range.Last {
-			held.UploadPrefix = prefix
+	err := s.checkChain(ctx, identity, history, true)
+	for _, held := range s {
+		if held.GetRange().Last > request.Range.Last {
+			held.UploadPrefix = nil
 		}
-		return err
-	})
+	}
+	return err
 }
 
 // ListAnchors returns the hashes of the ledger before proven ledgers and of their checkpoints.
@@ -83,6 +89,9 @@ func (s *Segment) GetProvenance(request *protocol.CloneRequest, sourceName strin
 	for _, stated := range s.Info().Receipt.Provenance {
 		for first, last := stated.Range.First, min(stated.Range.Last, request.Range.Last); first <= last; first = runs[len(runs)-1].Range.Last + 1 {
 			run := chain.Provenance{Range: chain.Range{First: first, Last: last}, Method: stated.Method, ClonedFrom: sourceName, ProvenBy: chain.ProofSourceOfTrust}
+			if s.HasUnprovenMerges {
+				run.PendingMergesProvenBy = chain.ProofTrustedFromSource
+			}
 			if s.Info().Capabilities.Has(chain.CapabilityMeta) {
 				if run.MetaProvenBy = chain.ProofTrustedFromSource; first <= digestLedger {
 					run.Range.Last, run.MetaProvenBy = min(last, digestLedger), chain.ProofContentDigest

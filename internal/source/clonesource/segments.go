@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -31,9 +32,9 @@ type Segment struct {
 	*segment.Reader
 	// File is its stored bytes. Use only ReadAt and Size.
 	File *io.SectionReader
-	// UploadPrefix is set by FetchProven, unless the segment extends beyond the request.
-	UploadPrefix []byte
-	release      func()
+	// CheckResult is set by a successful check. FetchProven sets its UploadPrefix, unless the segment extends beyond the request.
+	segment.CheckResult
+	release func()
 }
 
 // GetRange returns the ledgers of s.
@@ -128,19 +129,24 @@ func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, tempor
 	return segments, nil
 }
 
-// CheckContent recomputes every hash within the segments, which start a
-// checkpoint, and checks that each continues the one before.
-func (s Segments) CheckContent(ctx context.Context, passphrase string) error {
-	return s.checkChain(passphrase, func(held *Segment) error { return held.CheckContent(ctx) })
+// CheckContent recomputes every hash within the segments, which start a checkpoint, checks their
+// rows against history, which may be nil, and checks that each segment continues the one before.
+func (s Segments) CheckContent(ctx context.Context, identity protocol.Identity, history *History) error {
+	return s.checkChain(ctx, identity, history, false)
 }
 
-func (s Segments) checkChain(passphrase string, checkSegment func(*Segment) error) error {
+func (s Segments) checkChain(ctx context.Context, identity protocol.Identity, history *History, buildsIndex bool) (err error) {
+	options := segment.CheckOptions{BuildsIndex: buildsIndex}
+	if history != nil {
+		options.History = rangeHistory{history, s}
+	}
 	for index, held := range s {
 		receipt := &held.Info().Receipt
-		if held.Info().NetworkID != archive.ComputeNetworkID(passphrase) {
+		if held.Info().NetworkID != archive.ComputeNetworkID(identity.Passphrase) {
 			return newWrongDataError("segment %s is of another network", receipt.Range)
 		}
-		if err := checkSegment(held); err != nil {
+		options.IsFull = identity.SegmentSize.IsFull(receipt.Range)
+		if held.CheckResult, err = held.Check(ctx, options); err != nil {
 			return classifyError(err)
 		}
 		if index == 0 {

@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
@@ -35,9 +36,16 @@ type Files interface {
 	OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
 }
 
+// Origin is Files with the earlier files that their checks need.
+type Origin interface {
+	Files
+	// ReadFile is a FileReader.
+	ReadFile(ctx context.Context, file archive.File) ([]byte, error)
+}
+
 // Source is a node or a backup.
 type Source interface {
-	Files
+	Origin
 	// String returns the URL without credentials.
 	String() string
 	// GetArchiveURL returns the URL, with credentials, of a mirror that has at least the source's header files.

@@ -43,6 +43,9 @@ type Provenance struct {
 	// ledgers, and MetaProvenBy their meta, if they have any. Both are empty otherwise.
 	ProvenBy     Proof `json:"proven_by,omitempty"`
 	MetaProvenBy Proof `json:"meta_proven_by,omitempty"`
+	// PendingMergesProvenBy is ProofTrustedFromSource if the state files of cloned
+	// ledgers may name merges with shadows, which no hash covers, and otherwise empty.
+	PendingMergesProvenBy Proof `json:"pending_merges_proven_by,omitempty"`
 }
 
 // Proof is the evidence for part of a cloned ledger.
@@ -54,7 +57,7 @@ const (
 	ProofSourceOfTrust Proof = "source_of_trust"
 	// ProofContentDigest: the meta yields the configured content digest.
 	ProofContentDigest Proof = "content_digest"
-	// ProofTrustedFromSource: nothing proves the meta.
+	// ProofTrustedFromSource: nothing proves it.
 	ProofTrustedFromSource Proof = "trusted_from_source"
 )
 
@@ -63,7 +66,8 @@ const (
 func AppendProvenance(runs []Provenance, next Provenance) []Provenance {
 	if len(runs) > 0 {
 		last := &runs[len(runs)-1]
-		if last.Range.Last+1 == next.Range.First && last.Method == next.Method && last.ClonedFrom == next.ClonedFrom && last.MetaProvenBy == next.MetaProvenBy {
+		if last.Range.Last+1 == next.Range.First && last.Method == next.Method && last.ClonedFrom == next.ClonedFrom && last.MetaProvenBy == next.MetaProvenBy &&
+			last.PendingMergesProvenBy == next.PendingMergesProvenBy {
 			last.Range.Last = next.Range.Last
 			return runs
 		}

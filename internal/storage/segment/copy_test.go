@@ -25,15 +25,13 @@ func TestCopyOfAPrefixEqualsTheSegmentOfThatPrefix(t *testing.T) {
 	}
 }
 
-func TestCheckForUploadBuildsTheRunOfTheSegment(t *testing.T) {
+func TestCheckBuildsTheRunOfTheSegment(t *testing.T) {
 	reader := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 200, MaxTransactions: 2, BucketBytes: 500}).OpenSegment(t, chain.Range{First: 1, Last: 200})
 	expected, err := reader.BuildIndexRun()
 	segmenttest.RequireNoError(t, err)
-	for _, skipsDerivations := range []bool{false, true} {
-		prefix, err := reader.CheckForUpload(t.Context(), skipsDerivations)
-		segmenttest.RequireNoError(t, err)
-		if actual, _, err := segment.SplitUpload(bytes.NewReader(prefix)); err != nil || !bytes.Equal(expected, actual) {
-			t.Errorf("skipsDerivations=%v: expected a run of %d bytes, actual %d and error %v", skipsDerivations, len(expected), len(actual), err)
-		}
+	result, err := reader.Check(t.Context(), segment.CheckOptions{BuildsIndex: true})
+	segmenttest.RequireNoError(t, err)
+	if actual, _, err := segment.SplitUpload(bytes.NewReader(result.UploadPrefix)); err != nil || !bytes.Equal(expected, actual) {
+		t.Errorf("expected a run of %d bytes, actual %d and error %v", len(expected), len(actual), err)
 	}
 }

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,15 +11,24 @@ import (
 
 // deriveLedgerBucket returns the proven bucket of a row of kindLedgerBucket, as a MinLZ stream.
 func (r *Reader) deriveLedgerBucket(row *fileRow) ([]byte, error) {
+	content, err := r.deriveLedgerContent(row)
+	if err != nil {
+		return nil, err
+	}
+	stored := bytes.NewBuffer(make([]byte, 0, len(content)/2))
+	err = writeStream(stored, bytes.NewReader(content))
+	return stored.Bytes(), err
+}
+
+// deriveLedgerContent is deriveLedgerBucket without compression.
+func (r *Reader) deriveLedgerContent(row *fileRow) ([]byte, error) {
 	arena := arenaPool.Get().(*blockArena)
 	defer arena.release()
 	content, err := deriveFromSpans(arena.readLedgers(r, row.getLedgers(), false))
 	if err != nil {
 		return nil, fmt.Errorf("derive bucket %s: %w", row.hash, err)
 	}
-	stored := bytes.NewBuffer(make([]byte, 0, len(content)/2))
-	err = cmp.Or(checkLedgerBucket(row, content), writeStream(stored, bytes.NewReader(content)))
-	return stored.Bytes(), err
+	return content, checkLedgerBucket(row, content)
 }
 
 // deriveFromSpans returns the bucket of ledgers that form whole spans, as spanTracker computes it for the writer.

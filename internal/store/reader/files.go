@@ -191,15 +191,20 @@ func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoi
 // ReadSegmentState returns the state file of checkpoint from any segment,
 // stitched or not. It asks each store once and reports false if none supplied it.
 func (r *Reader) ReadSegmentState(ctx context.Context, checkpoint chain.Sequence) (state []byte, isFound bool) {
-	request := &readFileRequest{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, Checkpoint: checkpoint, MaxBytes: chunkBytes}
+	return r.ReadSegmentFile(ctx, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
+}
+
+// ReadSegmentFile is ReadSegmentState for a state file or a header file, in its stored encoding.
+func (r *Reader) ReadSegmentFile(ctx context.Context, file archive.File) (content []byte, isFound bool) {
+	request := &readFileRequest{File: file, Checkpoint: file.Checkpoint, MaxBytes: chunkBytes}
 	readFileOperation.poll(ctx, r, request, func(_ *peer, reply *readFileReply) chain.Range {
 		if isFound = reply.IsFound && reply.SizeBytes == int64(len(reply.Data)); isFound {
-			state = reply.Data
+			content = reply.Data
 			return noLedgers
 		}
 		return allLedgers
 	})
-	return state, isFound
+	return content, isFound
 }
 
 var (

@@ -133,9 +133,11 @@ func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
 
 		s = openTestStore(t, fileSystem.Reboot(nil), identity)
 		s.orphanTimeout = -1
-		for _, expectedBytes := range []int{len(file) + len(object), 0} {
-			s.ReconcileDirectory(t.Context())
-			s.ReconcileDirectory(t.Context())
+		// The object stays with its segment, and then until the node has replaced that.
+		for step, expectedBytes := range []int{len(file) + len(object), len(object), 0} {
+			getReplicatedLedger := func() chain.Sequence { return 63 - chain.Sequence(step%2) }
+			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
+			s.ReconcileDirectory(t.Context(), getReplicatedLedger)
 			if _, actual := s.GetUsage(); actual != int64(expectedBytes) || s.HoldsObject(id) != (expectedBytes > 0) {
 				t.Fatalf("stored bytes: expected %d, actual %d", expectedBytes, actual)
 			}

@@ -1,9 +1,17 @@
 package segmentstore
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"strings"
 	"testing"
 
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -26,4 +34,49 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 	if problem := <-problems; problem.Party != protocol.PartyLocalDisk || !strings.Contains(problem.Message, path) {
 		t.Errorf("expected a problem of the local disk with %s, actual %+v", path, problem)
 	}
+}
+
+func TestQuarantinedSegmentOutlastsTheAbsenceOfItsObject(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
+	fileSystem := memfs.New()
+	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
+	requireNoError(t, err)
+	defer s.Close()
+	for id, object := range objects {
+		requireNoError(t, s.PutTrustedObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.Put(bytes.NewReader(file), 0))
+		path := s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix))
+		requireNoError(t, fileSystem.Rename(path, path+".moved"))
+		s.ScrubSegments(t.Context(), io.Discard)
+		isReplaced := func(chain.Range) bool { return false }
+		if s.RecheckSuspects(t.Context(), isReplaced); s.Holds(source.GetRange()) {
+			t.Fatal("expected the segment in quarantine")
+		}
+		requireNoError(t, fileSystem.Rename(path+".moved", path))
+		testutil.WaitUntil(t, "the return of the segment", func() bool {
+			s.RecheckSuspects(t.Context(), isReplaced)
+			return s.Holds(source.GetRange())
+		})
+	}
+}
+
+// An unsynced move to the quarantine is undone by a power loss, after the replacement has arrived.
+func TestOfTwoFilesOfARangeTheIntactOneSurvives(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1})
+	file, fileSystem := source.WriteSegment(t, source.GetRange()), memfs.New()
+	options := Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}}
+	s, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
+	damaged, err := fileSystem.Create(s.getPath(&entry{id: s.listEntries()[0].id, sizeBytes: 1}))
+	requireNoError(t, err)
+	requireNoError(t, damaged.Close())
+	s, err = Open(options)
+	requireNoError(t, err)
+	defer s.Close()
+	testutil.WaitUntil(t, "the intact file", func() bool {
+		s.RecheckSuspects(t.Context(), func(chain.Range) bool { return false })
+		return s.Read(1, func(*segment.Reader) error { return nil }) == nil
+	})
 }

@@ -196,8 +196,9 @@ func (s *Store) HoldsObject(id segment.ObjectID) bool {
 }
 
 // removeOrphans deletes the objects that no held or quarantined segment contains, and
-// the parts of abandoned transfers, once they have been unused for orphanTimeout.
-func (s *Store) removeOrphans() {
+// the parts of abandoned transfers, once they have been unused for orphanTimeout. An object
+// above replicatedLedger stays, since its segment may return or be proven again.
+func (s *Store) removeOrphans(replicatedLedger chain.Sequence) {
 	names, _ := s.options.FS.List(s.getObjectPath("")) // The next call tries again.
 	t := &s.objects
 	isKept := map[segment.ObjectID]bool{}
@@ -211,7 +212,7 @@ func (s *Store) removeOrphans() {
 		t.mutex.Lock()
 		isMember := filepath.Ext(name) == objectSuffix && t.sizes[file.id] == file.sizeBytes
 		switch useTime, isKnown := t.useTimes[file.id]; {
-		case isMember && hasSegment:
+		case isMember && (hasSegment || file.id.Checkpoint > replicatedLedger):
 		case !isKnown || t.writing[file] != nil:
 			t.useTimes[file.id], isKept[file.id] = time.Now(), true
 		case time.Since(useTime) > s.orphanTimeout && s.options.FS.Remove(s.getObjectPath(name)) == nil && isMember:

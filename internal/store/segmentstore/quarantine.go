@@ -38,6 +38,7 @@ type suspects struct {
 type quarantinedFile struct {
 	*entry
 	since, nextCheck time.Time
+	damage           *damageError // nil if an earlier run has found it
 }
 
 // isDamage tells wrong or deleted content from a failed read, which may succeed later.
@@ -76,6 +77,7 @@ func (s *Store) getQuarantinePath(name string) string {
 }
 
 func (s *Store) quarantine(held *entry, cause error) error {
+	damage := &damageError{fmt.Sprintf("segment %s is damaged on the local disk and is being replaced: %s: %v", held.id.Range, s.getPath(held), cause)}
 	isRemoved := s.remove(held, func(path string) error {
 		name := held.getName()
 		err := s.options.FS.MkdirAll(s.getQuarantinePath(""))
@@ -85,16 +87,20 @@ func (s *Store) quarantine(held *entry, cause error) error {
 		if err == nil {
 			s.suspects.mutex.Lock()
 			defer s.suspects.mutex.Unlock()
-			s.suspects.quarantined[name] = &quarantinedFile{entry: held, since: time.Now()}
+			s.suspects.quarantined[name] = &quarantinedFile{entry: held, since: time.Now(), damage: damage}
 		}
 		return err
 	})
 	if !isRemoved {
+		s.suspects.mutex.Lock()
+		defer s.suspects.mutex.Unlock()
+		if file := s.suspects.quarantined[held.getName()]; file != nil && file.entry == held { // Another read was first.
+			return file.damage
+		}
 		return ErrNotHeld
 	}
-	err := &damageError{fmt.Sprintf("segment %s is damaged on the local disk and is being replaced: %s: %v", held.id.Range, s.getPath(held), cause)}
-	s.reportProblem(&held.id.Range, err)
-	return err
+	s.reportProblem(&held.id.Range, damage)
+	return damage
 }
 
 func (s *Store) loadQuarantine() error {
@@ -155,7 +161,7 @@ func (s *Store) recheckQuarantined(ctx context.Context, file *entry, isReplaced 
 	name, ledgers := file.getName(), file.id.Range
 	path := s.getQuarantinePath(name)
 	err := s.adoptFile(ctx, path, file)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !s.holdsIntactCopy(ledgers) && !isReplaced(ledgers) {
+	if err != nil && s.mayExist(path) && !s.holdsIntactCopy(ledgers) && !isReplaced(ledgers) {
 		return
 	}
 	rangeMutex := s.getRangeMutex(ledgers)
@@ -171,6 +177,14 @@ func (s *Store) recheckQuarantined(ctx context.Context, file *entry, isReplaced 
 	if isCurrent {
 		_ = s.options.FS.Remove(path) // otherwise the next Open lists it again
 	}
+}
+
+func (s *Store) mayExist(path string) bool {
+	file, err := s.options.FS.Open(path)
+	if err == nil {
+		_ = file.Close() // nothing was written
+	}
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) holdsIntactCopy(ledgers chain.Range) bool {

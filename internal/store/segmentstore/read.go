@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -82,7 +83,12 @@ func (h *handle) copyValidated(output io.Writer) error {
 func (s *Store) checkContent(ctx context.Context, source *segment.Reader) error {
 	objectResult := make(chan error, 1)
 	go func() { objectResult <- s.readObjects(source, segment.CheckObject) }()
-	return cmp.Or(source.CheckContent(ctx), <-objectResult)
+	options := segment.CheckOptions{History: s.options.History, IsFull: s.options.Identity.SegmentSize.IsFull(source.Info().Receipt.Range)}
+	_, err := source.Check(ctx, options)
+	if options.History = nil; errors.Is(err, ErrNoHistory) {
+		_, err = source.Check(ctx, options)
+	}
+	return cmp.Or(err, <-objectResult)
 }
 
 func (s *Store) acquireHandle(held *entry) (*handle, error) {

@@ -66,8 +66,9 @@ func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 }
 
 // ReconcileDirectory removes the segments whose files were deleted, and adds those
-// whose files have returned, as after a remount. It also deletes the objects without a segment.
-func (s *Store) ReconcileDirectory(ctx context.Context) {
+// whose files have returned, as after a remount. It also deletes the objects without a segment,
+// up to the ledger that getReplicatedLedger returns, through which the node has every replica.
+func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func() chain.Sequence) {
 	entries := s.listEntries()
 	names, err := s.options.FS.List(s.segmentDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -89,7 +90,7 @@ func (s *Store) ReconcileDirectory(ctx context.Context) {
 			_ = s.adoptFile(ctx, s.getPath(file), file) // The next call tries again.
 		}
 	}
-	s.removeOrphans()
+	s.removeOrphans(getReplicatedLedger())
 }
 
 // Check is the result of the deep check of one segment.

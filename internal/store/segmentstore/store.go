@@ -40,6 +40,9 @@ const (
 // ErrNotHeld reports that this store has no intact segment for a request.
 var ErrNotHeld = errors.New("this store holds no such segment")
 
+// ErrNoHistory reports that no store supplies an earlier file. A check then omits the rows that depend on it.
+var ErrNoHistory = errors.New("no store has the earlier segment")
+
 // Options configures a Store.
 type Options struct {
 	FS        vfs.FS
@@ -48,6 +51,8 @@ type Options struct {
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
 	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
+	// History, if not nil, lets a deep check cover the rows that depend on earlier segments. It may fail with ErrNoHistory.
+	History segment.History
 	// ReportProblem receives each fault of the local disk. It must not block.
 	ReportProblem func(protocol.Problem)
 }
@@ -185,7 +190,15 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 		case isSegment && s.findExact(parsed.id.Range) == nil:
 			s.insertEntry(parsed)
 			ids = append(ids, parsed.id)
-		case isSegment, strings.HasSuffix(name, vfs.TemporarySuffix): // an unsynced removal, an interrupted conversion or an unfinished upload
+		case isSegment: // An unsynced removal or an interrupted conversion has left two files, and either may be the good one.
+			path, target := filepath.Join(s.segmentDirectory, name), s.getQuarantinePath(name)
+			if s.findExact(parsed.id.Range).id != parsed.id {
+				target = s.getFoundPath(name)
+			}
+			if err := s.moveFile(path, target); err != nil {
+				return nil, err
+			}
+		case strings.HasSuffix(name, vfs.TemporarySuffix): // an unfinished upload
 			if err := s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)); err != nil {
 				return nil, err
 			}

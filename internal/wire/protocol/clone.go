@@ -18,7 +18,9 @@ type CloneRequest struct {
 	// Digests holds, in ascending order, the running digests that the configured content digest
 	// proves in the checkpoints of Range. The meta after the last of them is trusted from the source.
 	Digests []chain.Anchor
-	Sources []CloneSource
+	// HistoryAnchors holds the known hashes of segment.ListHistoryCheckpoints(Range).
+	HistoryAnchors []chain.Anchor
+	Sources        []CloneSource
 }
 
 // CloneResult reports the end of a CloneRequest.
@@ -31,4 +33,6 @@ type CloneResult struct {
 	Failures []string
 	// IsTransient is true if nothing was stored and some source did not answer definitely.
 	IsTransient bool
+	// NeedsAnchors is true if nothing was stored for lack of CloneRequest.HistoryAnchors. Anchors is set, and may lead to them.
+	NeedsAnchors bool
 }

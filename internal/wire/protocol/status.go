@@ -176,7 +176,7 @@ type RangeStatus struct {
 
 // Halt describes why the watermark cannot advance.
 type Halt struct {
-	// Cause is OutcomeNoGoodCopy, OutcomeUnsupported or OutcomeDiverged.
+	// Cause is OutcomeNoGoodCopy, OutcomeUnsupported, OutcomeDiverged or OutcomeOtherDigest.
 	Cause   Outcome      `json:"cause"`
 	Message string       `json:"message"`
 	File    *FileFailure `json:"file,omitempty"`

@@ -64,6 +64,14 @@ type StoreReport struct {
 	Copied []CopyResult
 	// Cloned reports each ended StoreCommand.Clone once.
 	Cloned []CloneResult
+	// RunningDigest answers StoreCommand.ReadDigest, if the store holds that ledger.
+	RunningDigest *RunningDigest
+}
+
+// RunningDigest is the running digest of one ledger of a segment.
+type RunningDigest struct {
+	Segment chain.Range
+	Digest  chain.Hash
 }
 
 // StoreWaits is the time that the store's incoming segments have spent since the process started.
@@ -110,6 +118,12 @@ type StoreCommand struct {
 	Clone []CloneRequest
 	// Delete removes the segments with exactly these ranges.
 	Delete []chain.Range
+	// Replicated is a ledger up to which every segment is stitched and has all its replicas on connected stores. It may fall.
+	Replicated chain.Sequence
+	// SetAside is Delete for segments without a replacement. Their files are kept until Replicated has passed them.
+	SetAside []chain.Range
+	// ReadDigest, unless it is 0, asks for the running digest of a ledger.
+	ReadDigest chain.Sequence
 	// Drained tells the store that it has left the membership and may be stopped.
 	Drained bool
 	// Waiting, if not empty, is why the store cannot join. It then receives only Settings, Digests and Publish.

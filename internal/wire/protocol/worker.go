@@ -130,6 +130,7 @@ const (
 	OutcomeBadSnapshot Outcome = "bad_snapshot" // the start snapshot or its header; File is set unless it is unsupported
 	OutcomeUnsupported Outcome = "unsupported"  // engine.UnsupportedError; Ledger is set
 	OutcomeDiverged    Outcome = "diverged"     // engine.DivergenceError with intact local files; Ledger is set
+	OutcomeOtherDigest Outcome = "other_digest" // only the cause of a Halt: the ledgers do not have the configured content digest
 	OutcomeLocalError  Outcome = "local_error"  // the worker's own disk, or any other fault of this worker
 )
 

@@ -48,6 +48,7 @@ function renderFigures(node) {
 function listRemedies(halt) {
   const addMeta = ["Give ", createCode("--meta-source"), " with a data lake or a Stellar RPC endpoint. The node then proves this ledger's meta and goes on."];
   if (halt.cause === "unsupported") return [addMeta, ["If the message asks for it, upgrade ledgersync. A new node with ", createCode("--engine none"), " needs no meta."]];
+  if (halt.cause === "other_digest") return [["Restart with the watermark and content digest of an audit report, or without ", createCode("--content-digest"), "."]];
   if (halt.cause === "diverged") {
     return [["Replay of proven input gave another hash than the network's, which another mirror cannot fix. Report it with the message above."], addMeta];
   }

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+)
+
+// rowForgeries changes the file table of the segment of ledgers 256..511, which no receipt covers.
+var rowForgeries = map[string]func([]segmenttest.FileRow) []segmenttest.FileRow{
+	"no buckets at the first checkpoint": func(rows []segmenttest.FileRow) []segmenttest.FileRow {
+		return slices.DeleteFunc(rows, func(row segmenttest.FileRow) bool { return row.Kind >= segmenttest.KindInline && row.Checkpoint == 319 })
+	},
+	"a wrong range of ledgers": func(rows []segmenttest.FileRow) []segmenttest.FileRow {
+		rows[slices.IndexFunc(rows, func(row segmenttest.FileRow) bool { return row.Kind == segmenttest.KindLedgers })].Offset--
+		return rows
+	},
+}
+
+func editSegmentRows(t *testing.T, path string, edit func([]segmenttest.FileRow) []segmenttest.FileRow) {
+	requireNoError(t, os.WriteFile(path, segmenttest.EditFileRows(t, []byte(readTextFile(t, path)), edit), 0o600))
+}
+
+func (f *cloneFixture) testForgedRows(t *testing.T) {
+	for name, edit := range rowForgeries {
+		t.Run(name, func(t *testing.T) {
+			forged := copyDirectory(t, f.backup)
+			editSegmentRows(t, filepath.Join(forged, clonesource.GetSegmentKey(chain.Range{First: 256, Last: 511})), edit)
+			startCommand(t, "verify", "--backup", forged).requireExit(t, exitFailure, "damaged: ledgers 256..511")
+			directory, arguments := t.TempDir(), []string{"--clone-from", forged, "--mirror", f.chain.ArchiveDirectory, f.trustedHash, f.contentDigest}
+			report, _ := syncToTarget(t, directory, f.status, arguments...)
+			requireProvenance(t, report, forged, "1..255 content_digest", "256..511 replayed", "512..1087 content_digest")
+
+			// An earlier release has stitched such a segment.
+			paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
+			requireNoError(t, err)
+			editSegmentRows(t, paths[0], edit)
+			node := startNodeIn(t, directory, "", arguments...)
+			node.waitForLedger(t, 1087)
+			startCommand(t, "verify", "--node", node.url).requireExit(t, exitFailure, "damaged: ledgers 256..511")
+			node.waitForLedger(t, 1087)
+		})
+	}
+}
