@@ -34,6 +34,7 @@ func DrawScenario(seed uint32) *scenario.Scenario {
 	}
 	d.drawProcessFaults()
 	d.Queries = &scenario.Queries{PerSecond: choose(d, 30.0, 60, 120), Zipf: 1.2}
+	d.drawLake() // last, so that the rest of a seed's scenario does not depend on it
 	return &d.Scenario
 }
 
@@ -106,6 +107,15 @@ func (d *drawer) drawMirrors() {
 		case variant == 5:
 			mirror.LagCheckpoints = 1 + d.IntN(20)
 		}
+	}
+}
+
+// drawLake makes execution fail at some ledgers, which are then closed from the mirrors' lakes.
+// A scenario that must halt has none, since a lake would supply the ledgers of the bad file.
+func (d *drawer) drawLake() {
+	if d.Cluster.Engine == engine.NameReplay && d.NoGoodCopy == nil && d.drawChance(0.3) {
+		d.Lake = &scenario.Lake{LedgersPerBatch: choose(d, 1, 10, 64, 64)}
+		d.Cluster.EngineFailureFraction = choose(d, 0.002, 0.02, 0.2, 1)
 	}
 }
 

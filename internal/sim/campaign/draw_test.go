@@ -24,13 +24,14 @@ func TestDrawnScenariosAreValidRepeatableAndVaried(t *testing.T) {
 			continue
 		}
 		seen[drawn.Trust], seen[drawn.Cluster.Engine], seen[drawn.Expected.Outcome] = true, true, true
+		seen["lake"] = seen["lake"] || drawn.Lake != nil && drawn.Cluster.EngineFailureFraction > 0
 		for _, fault := range drawn.ProcessFaults {
 			seen[fault.Action+" "+fault.Role], seen[fault.Stage], seen[fault.Direction] = true, true, true
 			seen["permanent"] = seen["permanent"] || fault.DurationMilliseconds == nil && fault.File == ""
 		}
 	}
 	expected := []string{
-		"checkpoints", "one_hash", "network", "replay", "none", "synced", "halted", "upload", "commit", "hand_off", "inbound", "outbound", "permanent",
+		"checkpoints", "one_hash", "network", "replay", "none", "synced", "halted", "upload", "commit", "hand_off", "inbound", "outbound", "permanent", "lake",
 		"wipe_disk store", "wipe_disk coordinator", "restore_old_disk store", "restore_old_disk coordinator", "flip_bit store", "delete_file store", "flip_bit worker",
 	}
 	for _, role := range []string{"worker", "follower", "store", "coordinator", "all"} {
