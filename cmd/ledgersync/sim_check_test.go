@@ -207,7 +207,7 @@ func TestCheckCatchesAWrongClaimOfEverySubject(t *testing.T) {
 			changed := *operation
 			changed.Claims = slices.Clone(operation.Claims)
 			changed.Claims[index].Digest[0] ^= 1
-			if violations := checkOperations(&changed); len(violations) != 1 || !strings.Contains(violations[0].Message, claim.Fact.String()) {
+			if violations := checkOperations(&changed); len(violations) != 1 || !strings.Contains(violations[0].Message, claim.String()) {
 				t.Errorf("%s: expected one violation for the %s, actual %v", operation, claim.Fact, violations)
 			}
 		}

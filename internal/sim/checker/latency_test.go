@@ -36,8 +36,8 @@ func TestSummarizeQueriesCountsReadinessApartFromData(t *testing.T) {
 }
 
 func TestSummarizeDataQueriesBySecondGroupsByInvocation(t *testing.T) {
-	newOperation := func(kind string, outcome Outcome, invokedMilliseconds, latencyMilliseconds time.Duration) *Operation {
-		return &Operation{Kind: kind, Outcome: outcome, Invoked: invokedMilliseconds * time.Millisecond, Returned: (invokedMilliseconds + latencyMilliseconds) * time.Millisecond}
+	newOperation := func(kind string, outcome Outcome, invokedMilliseconds, latencyMilliseconds int) *Operation {
+		return &Operation{Kind: kind, Outcome: outcome, Invoked: time.Duration(invokedMilliseconds) * time.Millisecond, Returned: time.Duration(invokedMilliseconds+latencyMilliseconds) * time.Millisecond}
 	}
 	history := []*Operation{
 		newOperation(kindLedger, OutcomeOK, 12_999, 2600), newOperation(kindLedger, OutcomeUnavailable, 12_000, 1), newOperation(kindLedger, OutcomeNoReply, 12_000, 9000),
