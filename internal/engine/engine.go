@@ -8,6 +8,8 @@ import (
 	"io"
 	"strings"
 
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -24,6 +26,9 @@ func ListNames() []string { return []string{NameReplay, NameMeta, NameNone} }
 // ComputesState reports whether the named engine keeps the bucket list. It then loads
 // snapshots, closes single ledgers and can follow the tip. Otherwise it copies whole checkpoints.
 func ComputesState(name string) bool { return name != NameNone }
+
+// Executes reports whether the named engine executes the transactions of the protocols that it supports.
+func Executes(name string) bool { return ComputesState(name) && !RequiresMetaSource(name) }
 
 // RequiresMetaSource reports whether the named engine closes every ledger from outside meta.
 func RequiresMetaSource(name string) bool { return name == NameMeta }
@@ -50,6 +55,14 @@ type Source interface {
 	// reader returns io.EOF only after the content matched hash; after any
 	// other read error consume discards its output and may be called again.
 	GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error
+}
+
+// DeepProvider is implemented by a Source that can stand in for the deep levels of a snapshot,
+// for an engine that can tell which entries a ledger will read. A session that uses it
+// fails with bucketlist.ErrDeepUnavailable where only one with a whole snapshot can go on.
+type DeepProvider interface {
+	// GetDeepOptions returns nil if the session from start, a verified state file, should hold every level.
+	GetDeepOptions(ctx context.Context, start *archive.State) (*bucketlist.DeepOptions, error)
 }
 
 // MetaSource supplies LedgerCloseMeta from outside. It retries and fails over by
@@ -134,6 +147,12 @@ type Prefetcher interface {
 	// or closed, so the caller may repeat announcements.
 	// The fetches carry the values of ctx, but only the session ends them.
 	Prefetch(ctx context.Context, input []chain.Ledger)
+}
+
+// Announcer is implemented by a Session that works ahead on its input, in any division.
+type Announcer interface {
+	// Announce is like Prefetcher.Prefetch, but the caller may close fewer ledgers at a time.
+	Announce(input []chain.Ledger)
 }
 
 const metaSourceAdvice = "; give --meta-source URL to prove its meta instead"

@@ -164,7 +164,9 @@ func (s *session) execute(ctx context.Context, inputs [][]chain.Ledger, horizon 
 	defer saved.close()
 	lastInput := inputs[len(inputs)-1]
 	last := &lastInput[len(lastInput)-1]
-	if !s.hasMeta(last) {
+	if saved.live.IsShallow() {
+		batches, err = advanceShallow(ctx, s.executor, inputs, horizon)
+	} else if !s.hasMeta(last) {
 		batches, err = s.executor.AdvanceGroup(ctx, inputs, horizon)
 	} else if batches, err = advanceRecovering(ctx, s.executor, inputs, horizon); err != nil && !isEnvironmentError(ctx, err) {
 		for _, batch := range batches {

@@ -12,6 +12,7 @@ import (
 type Session interface {
 	engine.Session
 	engine.GroupAdvancer
+	engine.Announcer
 	// CloneList returns the bucket list after the last closed ledger, which the caller must close.
 	CloneList() *bucketlist.List
 }

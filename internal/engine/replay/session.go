@@ -11,6 +11,7 @@ import (
 	"ledgersync/internal/engine/replay/envelope"
 	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -34,6 +35,7 @@ type session struct {
 	source engine.Source
 	// divergentResults is the computed results record of a ledger whose txSetResultHash has diverged.
 	divergentResults []byte
+	lookahead        lookahead
 }
 
 func (s *session) Close() { s.closer.close() }
@@ -68,6 +70,9 @@ func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, hor
 		first = last + 1
 	}
 	c.list.SetHorizon(horizon)
+	if err := s.fetchEntries(inputs); err != nil {
+		return nil, err
+	}
 	savedList, savedHeader, savedHash := c.list.Clone(), c.previous, c.lastHash
 	defer savedList.Close()
 	deferred := s.signatures.NewDeferred(transactionCount)
@@ -80,6 +85,9 @@ func (s *session) AdvanceGroup(ctx context.Context, inputs [][]chain.Ledger, hor
 
 	for _, batch := range batches {
 		batch.Snapshot.Release()
+	}
+	if errors.Is(err, bucketlist.ErrDeepUnavailable) {
+		return nil, err
 	}
 	c.replaceList(savedList.Clone(), &savedHeader, savedHash)
 	batches, err = s.replayInputs(ctx, inputs, signature.Exact{})
@@ -167,7 +175,7 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 	var envelopes []byte
 	expectedCount := countEnvelopes(record)
 	if expectedCount > 0 {
-		s.envelopes = append(s.envelopes[:0], record[envelopesOffset:len(record)-len(emptyExtension)]...)
+		s.envelopes = append(s.envelopes[:0], getEnvelopes(record)...)
 		envelopes = s.envelopes
 	}
 	if actual := archive.ComputeLegacySetHash(s.closer.lastHash, envelopes); actual != *expectedSetHash {
@@ -187,6 +195,14 @@ func (s *session) parseTransactions(record []byte, expectedSetHash *chain.Hash) 
 		return nil, fmt.Errorf("transactions record is not canonical: it states %d envelopes and holds %d", expectedCount, count)
 	}
 	return s.parsed[:count], nil
+}
+
+// getEnvelopes returns the concatenated envelopes of a legacy record, which may be nil.
+func getEnvelopes(record []byte) []byte {
+	if countEnvelopes(record) == 0 {
+		return nil
+	}
+	return record[envelopesOffset : len(record)-len(emptyExtension)]
 }
 
 // countEnvelopes returns the number of envelopes that a legacy record, which may be nil, states.

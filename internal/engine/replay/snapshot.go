@@ -19,7 +19,24 @@ func restoreList(ctx context.Context, directory *bucketlist.Directory, source en
 	if err != nil {
 		return nil, err
 	}
-	return bucketlist.RestoreState(ctx, directory, published, source)
+	var deep *bucketlist.DeepOptions
+	if provider, ok := source.(engine.DeepProvider); ok {
+		if deep, err = provider.GetDeepOptions(ctx, published); err != nil {
+			return nil, err
+		}
+	}
+	if deep == nil {
+		return bucketlist.RestoreState(ctx, directory, published, source)
+	}
+	list, err := bucketlist.RestoreShallow(ctx, directory, published, source, *deep)
+	if err != nil {
+		return nil, err
+	}
+	if err := pinOfferDependencies(list); err != nil {
+		list.Close()
+		return nil, err
+	}
+	return list, nil
 }
 
 // getSnapshot returns the snapshot of the last closed ledger, or nil if that is not a checkpoint ledger.

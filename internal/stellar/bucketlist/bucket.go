@@ -14,6 +14,8 @@ type bucket struct {
 	version uint32
 	data    []byte
 	index
+	// isStub marks a deep bucket of a shallow list, which has only its hash.
+	isStub bool
 
 	referenceCount atomic.Int32
 	buffer         []byte      // pooled backing of data and index, or nil

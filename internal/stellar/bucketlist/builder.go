@@ -130,6 +130,14 @@ func (b *bucket) seal() *bucket {
 	return b.sealWithHash(sha256.Sum256(b.data))
 }
 
+// sealWithoutHash is seal for a bucket that never enters a level.
+func (b *bucket) sealWithoutHash() *bucket {
+	if b == nil {
+		return nil
+	}
+	return b.sealWithHash(chain.Hash{})
+}
+
 func (b *bucket) sealWithHash(hash chain.Hash) *bucket {
 	b.hash = hash
 	count := b.getRecordCount()

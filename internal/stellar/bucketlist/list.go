@@ -3,11 +3,12 @@
 //
 // Buckets stay in their archive encoding and are never decoded. Small buckets
 // are held in memory. Large ones are memory-mapped files in a Directory that the
-// processes of one host share, so the state may exceed memory. The hot archive
-// of protocol 23 is a separate list, which this package does not maintain.
+// processes of one host share, so the state may exceed memory. A shallow list holds
+// only the small levels, and reads the others from a DeepSource.
 package bucketlist
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"runtime/debug"
@@ -31,6 +32,13 @@ type level struct {
 	next       *pendingMerge // the future curr; nil if no merge is pending
 }
 
+func (l *level) release() {
+	l.next.release()
+	l.curr.Release()
+	l.snap.Release()
+	*l = level{}
+}
+
 // List is the bucket list after one ledger. AddBatch, SetHorizon and Close need
 // exclusive access; the other methods may run concurrently. Clones are independent.
 type List struct {
@@ -38,6 +46,7 @@ type List struct {
 	ledger    chain.Sequence
 	horizon   chain.Sequence
 	levels    [LevelCount]level
+	deep      deepState
 	// previousHashes holds the buckets that the last checkpoint before ledger references.
 	previousHashes []chain.Hash
 
@@ -68,18 +77,18 @@ func (l *List) Clone() *List {
 		current.snap.retain()
 		current.next.retain()
 	}
+	l.deep.overlay.retain()
 	return &clone
 }
 
 // Close releases the list's buckets and cancels merges that no clone shares.
 // It is idempotent. Buckets returned by GetSnapshot remain valid.
 func (l *List) Close() {
-	for index, current := range l.levels {
-		current.next.release()
-		current.curr.Release()
-		current.snap.Release()
-		l.levels[index] = level{}
+	for index := range l.levels {
+		l.levels[index].release()
 	}
+	l.deep.overlay.Release()
+	l.deep = deepState{}
 }
 
 // SetHorizon sets the last ledger that the caller expects to add. Large merges
@@ -101,19 +110,26 @@ func (l *List) Get(destination, ledgerKey []byte) (entry []byte, found bool, err
 	}
 	defer recoverFault(debug.SetPanicOnFault(true), &err, l.Verify)
 	target := newProbe(parsed, parsed.computeTag())
-	for index := range l.levels {
-		newest := l.levels[index].curr.findRecord(&target)
-		if newest == nil {
-			newest = l.levels[index].snap.findRecord(&target)
-		}
-		if newest != nil {
-			if newest.getKind() == Dead {
-				break
+	newest, err := l.findRecord(&target)
+	if newest == nil || newest.getKind() == Dead {
+		return destination, false, err
+	}
+	return append(destination, newest.getPayload()...), true, nil
+}
+
+// findRecord returns the newest record of target, or nil.
+func (l *List) findRecord(target *probe) (record, error) {
+	for index := range cmp.Or(l.deep.FirstLevel, LevelCount) {
+		for _, source := range [...]*bucket{l.levels[index].curr, l.levels[index].snap} {
+			if found := source.findRecord(target); found != nil {
+				return found, nil
 			}
-			return append(destination, newest.getPayload()...), true, nil
 		}
 	}
-	return destination, false, nil
+	if found := l.deep.overlay.findRecord(target); found != nil || !l.IsShallow() {
+		return found, nil
+	}
+	return l.deep.remote.findRecord(target)
 }
 
 // AddBatch adds the changes of ledger, which must follow l.Ledger(). It must be
@@ -141,7 +157,14 @@ func (l *List) addBatch(ledger chain.Sequence, protocolVersion uint32, changes [
 	for deepest < LevelCount-1 && isSpillLedger(ledger, deepest) {
 		deepest++
 	}
-	for index := deepest; index > 0; index-- {
+	index := deepest
+	if l.IsShallow() && deepest >= l.deep.FirstLevel {
+		if err := l.spillIntoDeep(); err != nil {
+			return err
+		}
+		index = l.deep.FirstLevel - 1
+	}
+	for ; index > 0; index-- {
 		if err := l.spillInto(index); err != nil {
 			return fmt.Errorf("merge into level %d: %w", index, err)
 		}
@@ -246,7 +269,7 @@ func (l *List) updateHash(levelCount int, forced bool) {
 // divergence: a *DiskError means that the local disk is at fault. Damaged files
 // are removed from the directory, so a new Restore fetches them again.
 func (l *List) Verify() error {
-	var buckets []*bucket
+	buckets := []*bucket{l.deep.overlay}
 	for _, current := range l.levels {
 		buckets = append(buckets, current.curr, current.snap)
 	}

@@ -27,15 +27,26 @@ func (l *List) Scan(keyPrefix []byte, visit func(entry []byte)) (err error) {
 		return err
 	}
 	defer recoverFault(debug.SetPanicOnFault(true), &err, l.Verify)
-	var storage [2 * LevelCount]scanCursor
+	var storage [2*LevelCount + 2]scanCursor
 	cursors := storage[:0] // ordered so that the last holds the next record
-	for index, current := range l.levels {
-		for offset, source := range [...]*bucket{current.curr, current.snap} {
-			if cursor := source.openScanCursor(low, high, 2*index+offset); cursor.index < cursor.end {
-				cursors = append(cursors, cursor)
-				reorderLastCursor(cursors)
-			}
+	addCursor := func(source *bucket) {
+		if cursor := source.openScanCursor(low, high, len(cursors)); cursor.index < cursor.end {
+			cursors = append(cursors, cursor)
+			reorderLastCursor(cursors)
 		}
+	}
+	for _, current := range l.levels {
+		addCursor(current.curr)
+		addCursor(current.snap)
+	}
+	if l.IsShallow() {
+		remote, err := l.deep.remote.openRange(low, high)
+		if err != nil {
+			return err
+		}
+		defer remote.Release()
+		addCursor(l.deep.overlay)
+		addCursor(remote)
 	}
 	var previous record
 	previousPrefix := high

@@ -139,16 +139,19 @@ func (s bucketSet) release() {
 }
 
 func fetchIntoMemory(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*bucket, error) {
-	result := &bucket{hash: hash}
+	var content bytes.Buffer
 	err := fetch(ctx, hash, func(reader io.Reader) error {
-		var content bytes.Buffer
-		err := copyContent(&content, reader)
-		result.data = content.Bytes()
-		return err
+		content.Reset()
+		return copyContent(&content, reader)
 	})
 	if err != nil {
 		return nil, err
 	}
+	return indexInMemory(hash, content.Bytes())
+}
+
+func indexInMemory(hash chain.Hash, content []byte) (*bucket, error) {
+	result := &bucket{hash: hash, data: content}
 	if err := scanRecords(result.data, func(current slot) { result.slots = append(result.slots, current) }); err != nil {
 		return nil, err
 	}
@@ -169,7 +172,11 @@ func (l *List) GetSnapshot() (levels [LevelCount]Level, newBuckets []chain.Bucke
 		return levels, nil, fmt.Errorf("take the bucket list snapshot of ledger %d: %w", l.ledger, err)
 	}
 	for _, candidate := range referenced {
-		if !slices.Contains(l.previousHashes, candidate.hash) {
+		switch {
+		case slices.Contains(l.previousHashes, candidate.hash):
+		case candidate.isStub:
+			newBuckets = append(newBuckets, l.deep.Source.OpenBucket(l.ledger, candidate.hash, HasShadows(candidate.version)))
+		default:
 			newBuckets = append(newBuckets, candidate.retain())
 		}
 	}
@@ -201,6 +208,7 @@ func (l *List) getReferencedBuckets() (levels [LevelCount]Level, referenced []*b
 		}
 	}
 	referenced = slices.DeleteFunc(referenced, func(candidate *bucket) bool { return candidate == nil })
-	slices.SortFunc(referenced, func(a, b *bucket) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	// Among equal buckets the first stays, which is a stub only if all are.
+	slices.SortStableFunc(referenced, func(a, b *bucket) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	return levels, slices.CompactFunc(referenced, func(a, b *bucket) bool { return a.hash == b.hash }), nil
 }

@@ -31,6 +31,15 @@ type Bucket interface {
 	Release()
 }
 
+// RemoteBucket is a Bucket that another process holds, and that is fetched only if its content is needed.
+type RemoteBucket interface {
+	Bucket
+	// HasShadows reports whether it was merged with shadows, as before protocol 12.
+	HasShadows() bool
+	// Load waits until that process has proven it by its hash. SizeBytes is 0 before.
+	Load() error
+}
+
 // Snapshot is the state that the archive publishes for a checkpoint ledger.
 type Snapshot struct {
 	// State is the canonical history archive state file.

@@ -33,7 +33,7 @@ func (a *Applier) applyCreateClaimableBalance(op *envelope.Operation, source sta
 	}
 	isClawbackEnabled := funds.kind == holdingIssuer && source.Flags().IsAuthClawbackEnabled() ||
 		funds.kind == holdingLine && funds.line().Flags().IsClawbackEnabledFlag()
-	id := a.computeBalanceID(xdr.EnvelopeTypeEnvelopeTypeOpId, nil, nil)
+	id := computeBalanceID(a.tx, a.operationIndex, xdr.EnvelopeTypeEnvelopeTypeOpId, nil, nil)
 	balance := a.state.LoadClaimableBalance(&id)
 	require(!balance.Exists(), "the balance ID is new")
 	balance.Create(op.Claimants, op.Asset, op.Amount, isClawbackEnabled)
@@ -56,10 +56,10 @@ func areClaimantsValid(claimants envelope.Claimants) bool {
 	return len(destinations) > 0
 }
 
-// computeBalanceID hashes the HashIDPreimage of the open operation. poolID and asset are empty except for a revocation.
-func (a *Applier) computeBalanceID(kind xdr.EnvelopeType, poolID []byte, asset envelope.Asset) [32]byte {
-	preimage := appendAccountID(appendInt32(make([]byte, 0, 160), kind), a.tx.Source)
-	preimage = appendInt32(appendInt64(preimage, a.tx.Sequence), a.operationIndex)
+// computeBalanceID hashes the HashIDPreimage of an operation. poolID and asset are empty except for a revocation.
+func computeBalanceID(tx *envelope.Transaction, operationIndex int, kind xdr.EnvelopeType, poolID []byte, asset envelope.Asset) [32]byte {
+	preimage := appendAccountID(appendInt32(make([]byte, 0, 160), kind), tx.Source)
+	preimage = appendInt32(appendInt64(preimage, tx.Sequence), operationIndex)
 	return sha256.Sum256(append(append(preimage, poolID...), asset...))
 }
 

@@ -96,7 +96,7 @@ func (a *Applier) createRedeemedBalance(line state.TrustLine, asset envelope.Ass
 	}
 	claimants := appendInt32(appendInt32(nil, 1), xdr.ClaimantTypeClaimantTypeV0)
 	claimants = appendInt32(appendAccountID(claimants, line.Owner()), xdr.ClaimPredicateTypeClaimPredicateUnconditional)
-	id := a.computeBalanceID(xdr.EnvelopeTypeEnvelopeTypePoolRevokeOpId, line.PoolID()[:], asset)
+	id := computeBalanceID(a.tx, a.operationIndex, xdr.EnvelopeTypeEnvelopeTypePoolRevokeOpId, line.PoolID()[:], asset)
 	balance := a.state.LoadClaimableBalance(&id)
 	balance.Create(claimants, asset, amount, isClawbackEnabled)
 	balance.SetSponsor(sponsorID)

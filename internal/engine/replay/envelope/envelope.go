@@ -79,7 +79,7 @@ func (t *Transaction) CountFeeOperations() int64 {
 
 // Parse replaces t with the envelope at the start of data, reusing the slices
 // of t; len(t.Envelope) is the number of bytes consumed. The error wraps
-// ErrMalformed, or is an *engine.UnsupportedError whose Ledger is not set.
+// ErrMalformed, or is an *engine.UnsupportedError whose Ledger is not set. With a nil networkID the hashes are zero.
 func (t *Transaction) Parse(networkID *chain.Hash, data []byte) error {
 	r := reader{Cursor: data, data: data}
 	*t = Transaction{Operations: t.Operations[:0], Signatures: t.Signatures[:0]}
@@ -90,7 +90,9 @@ func (t *Transaction) Parse(networkID *chain.Hash, data []byte) error {
 	}
 	t.Envelope = r.GetConsumed(data)
 	t.HasMuxedAccount = r.hasMuxedAccount
-	t.FullHash = sha256.Sum256(t.Envelope)
+	if networkID != nil {
+		t.FullHash = sha256.Sum256(t.Envelope)
+	}
 	return nil
 }
 
@@ -187,6 +189,9 @@ func skipMemo(r *reader) {
 }
 
 func hashTransaction(networkID *chain.Hash, kind xdr.EnvelopeType, transaction []byte) chain.Hash {
+	if networkID == nil {
+		return chain.Hash{}
+	}
 	var buffer [768]byte
 	payload := append(buffer[:0], networkID[:]...)
 	payload = append(payload, 0, 0, 0, byte(kind))

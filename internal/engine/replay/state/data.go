@@ -12,7 +12,11 @@ type Data struct{ Entry }
 
 // LoadData returns the accessor of a data entry, which may not exist.
 func (s *State) LoadData(account *envelope.AccountID, name []byte) Data {
-	return Data{s.Load(appendOpaque(s.startKey(xdr.LedgerEntryTypeData, account), name))}
+	return Data{s.Load(s.getDataKey(account, name))}
+}
+
+func (s *State) getDataKey(account *envelope.AccountID, name []byte) []byte {
+	return appendOpaque(s.startKey(xdr.LedgerEntryTypeData, account), name)
 }
 
 // Create creates the entry with an empty value.

@@ -23,7 +23,11 @@ type TrustLine struct{ Entry }
 
 // LoadTrustLine returns the accessor of a trust line, which may not exist.
 func (s *State) LoadTrustLine(account *envelope.AccountID, asset envelope.Asset) TrustLine {
-	return TrustLine{s.Load(append(s.startKey(xdr.LedgerEntryTypeTrustline, account), asset...))}
+	return TrustLine{s.Load(s.getTrustLineKey(account, asset))}
+}
+
+func (s *State) getTrustLineKey(account *envelope.AccountID, asset envelope.Asset) []byte {
+	return append(s.startKey(xdr.LedgerEntryTypeTrustline, account), asset...)
 }
 
 // LoadPoolShareLine returns the accessor of a trust line for the shares of a pool, which may not exist.

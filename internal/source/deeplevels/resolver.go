@@ -1,0 +1,179 @@
+// Package deeplevels reads the deep levels of the bucket list from anchored state
+// files, for a replay that does not merge them. Nothing that it returns rests on a
+// field that no hash covers.
+package deeplevels
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+)
+
+// ErrNotAnchored reports a checkpoint that is needed and has no anchor, as one that the chain has not reached.
+var ErrNotAnchored = errors.New("is not anchored")
+
+// Source supplies proven files. It is safe for concurrent use.
+type Source interface {
+	// GetHeaders returns the headers of a checkpoint. The error may match ErrNotAnchored.
+	GetHeaders(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error)
+	// GetState returns a state file with the state hash of checkpoint.
+	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
+}
+
+// Levels is the buckets of a checkpoint.
+type Levels = [bucketlist.LevelCount]bucketlist.Level
+
+// Part is a bucket of bucketlist.ListDeepParts.
+type Part struct {
+	bucketlist.Position
+	Hash chain.Hash
+}
+
+// Resolver remembers what it has read, about 1 kB for each checkpoint. It is safe for concurrent use.
+type Resolver struct {
+	source     Source
+	firstLevel int
+	fetches    singleflight.Group
+	// states holds the *Levels of checkpoints, without pending merges, and hasShadows the result of HasShadows by ledger.
+	states, hasShadows sync.Map
+}
+
+// NewResolver returns a resolver of the levels from firstLevel on.
+func NewResolver(source Source, firstLevel int) *Resolver {
+	return &Resolver{source: source, firstLevel: firstLevel}
+}
+
+// fetchOnce returns the value of ledger in table. Concurrent callers share one call of fetch, and a failure is not kept.
+func fetchOnce[T any](r *Resolver, table *sync.Map, ledger chain.Sequence, fetch func() (T, error)) (T, error) {
+	value, err, _ := r.fetches.Do(fmt.Sprintf("%p %d", table, ledger), func() (any, error) {
+		if value, isKnown := table.Load(ledger); isKnown {
+			return value, nil
+		}
+		value, err := fetch()
+		if err == nil {
+			table.Store(ledger, value)
+		}
+		return value, err
+	})
+	return value.(T), err
+}
+
+// AddState spares the fetch of a state file that the caller has verified.
+func (r *Resolver) AddState(state *archive.State) {
+	r.states.Store(state.CurrentLedger, getProvenLevels(state))
+}
+
+func getProvenLevels(state *archive.State) *Levels {
+	levels := new(Levels)
+	for index := range levels {
+		levels[index] = bucketlist.Level{Curr: state.Levels[index].Curr, Snap: state.Levels[index].Snap}
+	}
+	return levels
+}
+
+func (r *Resolver) getState(ctx context.Context, checkpoint chain.Sequence) (*Levels, error) {
+	return fetchOnce(r, &r.states, checkpoint, func() (*Levels, error) {
+		headers, err := r.source.GetHeaders(ctx, checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		last := &headers[len(headers)-1]
+		data, err := r.source.GetState(ctx, last)
+		if err != nil {
+			return nil, err
+		}
+		state, err := archive.VerifyState(data, last)
+		if err != nil {
+			return nil, err
+		}
+		return getProvenLevels(state), nil
+	})
+}
+
+// HasShadows reports whether a merge with shadows is pending into a level after ledger.
+func (r *Resolver) HasShadows(ctx context.Context, ledger chain.Sequence, level int) (bool, error) {
+	decisive := bucketlist.GetMergeVersionLedger(ledger, level)
+	if decisive == 0 {
+		return false, nil
+	}
+	// The protocol never decreases, so the oldest bucket usually answers for all.
+	if level+1 < bucketlist.LevelCount && bucketlist.GetMergeVersionLedger(ledger, level+1) > 0 {
+		if hasShadows, err := r.HasShadows(ctx, ledger, level+1); err != nil || !hasShadows {
+			return false, err
+		}
+	}
+	return fetchOnce(r, &r.hasShadows, decisive, func() (bool, error) {
+		headers, err := r.source.GetHeaders(ctx, decisive.Checkpoint())
+		if err != nil {
+			return false, err
+		}
+		header, err := archive.ParseHeader(headers[decisive-headers[0].Sequence].Header)
+		return bucketlist.HasShadows(header.Version), err
+	})
+}
+
+// GetLevels returns the levels of a checkpoint as an archive publishes them, apart from the merges that are
+// pending into the levels above the first. The output of a merge with shadows is the curr after its commit.
+func (r *Resolver) GetLevels(ctx context.Context, checkpoint chain.Sequence) (*Levels, error) {
+	var pending, state *Levels = new(Levels), nil
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		state, err = r.getState(ctx, checkpoint)
+		return err
+	})
+	for level := r.firstLevel; level < bucketlist.LevelCount; level++ {
+		group.Go(func() error {
+			hasShadows, err := r.HasShadows(ctx, checkpoint, level)
+			if err != nil || !hasShadows {
+				return err
+			}
+			committed, err := r.getState(ctx, bucketlist.GetNextDeepChange(checkpoint, level))
+			if err == nil {
+				pending[level].Next, pending[level].HasNext = committed[level].Curr, true
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("read the deep levels of ledger %d: %w", checkpoint, err)
+	}
+	for level := range pending {
+		pending[level].Curr, pending[level].Snap = state[level].Curr, state[level].Snap
+	}
+	return pending, nil
+}
+
+// ListParts returns the distinct buckets of bucketlist.ListDeepParts that are not empty, newest first.
+func (r *Resolver) ListParts(ctx context.Context, checkpoint chain.Sequence) (parts []Part, _ error) {
+	positions := bucketlist.ListDeepParts(checkpoint, r.firstLevel)
+	states := make([]*Levels, len(positions))
+	var group errgroup.Group
+	for index, position := range positions {
+		group.Go(func() (err error) {
+			states[index], err = r.getState(ctx, position.Checkpoint)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("list the deep buckets of ledger %d: %w", checkpoint, err)
+	}
+	for index, position := range positions {
+		part := Part{Position: position, Hash: states[index][position.Level].Snap}
+		if position.IsCurr {
+			part.Hash = states[index][position.Level].Curr
+		}
+		if !part.Hash.IsZero() && !slices.ContainsFunc(parts, func(newer Part) bool { return newer.Hash == part.Hash }) {
+			parts = append(parts, part)
+		}
+	}
+	return parts, nil
+}

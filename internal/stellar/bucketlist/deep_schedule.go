@@ -1,0 +1,92 @@
+package bucketlist
+
+import (
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// MinDeepLevel is the smallest level from which a list may leave its buckets to a DeepSource.
+// From the level above it on, a bucket changes only in the first ledger of a checkpoint.
+const MinDeepLevel = FirstProvableLevel + 1
+
+// Position names a bucket by a state file that lists it.
+type Position struct {
+	Checkpoint chain.Sequence
+	BucketID
+}
+
+// GetCommitCheckpoint returns the checkpoint at which a merge without shadows gave the bucket, which is
+// not empty and at a level from FirstProvableLevel. A bucket keeps it while it moves between positions.
+func (p Position) GetCommitCheckpoint() chain.Sequence {
+	interval := getSpillInterval(p.Level - 1)
+	if !p.IsCurr {
+		return (max(getLastSpill(p.Checkpoint, p.Level), interval) - interval).Checkpoint()
+	}
+	commit := getLastSpill(p.Checkpoint, p.Level-1)
+	if commit > 0 && isSpillLedger(commit, p.Level) { // It is the snap of the level above, unchanged.
+		return Position{commit - 1, BucketID{Level: p.Level - 1}}.GetCommitCheckpoint()
+	}
+	return commit.Checkpoint()
+}
+
+// getLastSpill returns the newest ledger up to ledger at which a level spilled, or 0.
+func getLastSpill(ledger chain.Sequence, level int) chain.Sequence {
+	return ledger &^ (getSpillInterval(level) - 1)
+}
+
+// GetNextDeepChange returns the first checkpoint after checkpoint whose levels from firstLevel on differ by a commit.
+func GetNextDeepChange(checkpoint chain.Sequence, firstLevel int) chain.Sequence {
+	return getCommitLedger(checkpoint, firstLevel).Checkpoint()
+}
+
+// ListDeepParts returns, newest first, buckets that together hold every change that
+// precedes those in the curr of the level above firstLevel. Some may be empty.
+//
+// A curr is replaced by the snaps that were merged into it. A node stores those
+// snaps anyway, and all four successive currs of a level share them.
+func ListDeepParts(checkpoint chain.Sequence, firstLevel int) []Position {
+	parts := []Position{{checkpoint, BucketID{Level: firstLevel - 1}}}
+	for level := firstLevel; level < LevelCount-1; level++ {
+		for commit := getLastSpill(checkpoint, level-1); commit > 0; commit -= getSpillInterval(level - 1) {
+			if parts = append(parts, Position{commit - 1, BucketID{Level: level - 1}}); isSpillLedger(commit, level) {
+				break
+			}
+		}
+		parts = append(parts, Position{checkpoint, BucketID{Level: level}})
+	}
+	return append(parts, Position{checkpoint, BucketID{Level: LevelCount - 1, IsCurr: true}})
+}
+
+// GetMergeVersionLedger returns the ledger whose protocol decides whether the merge that is pending into a
+// level after ledger has shadows: the newest one in the snap of the level above. It returns 0 if no merge is pending.
+func GetMergeVersionLedger(ledger chain.Sequence, level int) chain.Sequence {
+	if !hasPendingMerge(ledger, level) {
+		return 0
+	}
+	// A spill reaches the snap of the next level two intervals later at the earliest.
+	last := getLastSpill(ledger, level-1) - 1
+	for upper := range level - 1 {
+		last -= 2 * getSpillInterval(upper)
+	}
+	return last
+}
+
+// HasShadows reports whether the merges of a protocol version omit shadowed entries.
+func HasShadows(protocolVersion uint32) bool { return protocolVersion < versionWithoutShadows }
+
+// ListDeepCheckpoints returns, in ascending order, the checkpoints whose headers or state
+// files a DeepSource may read while a list advances through ledgers, which follow a checkpoint.
+func ListDeepCheckpoints(ledgers chain.Range, firstLevel int) (checkpoints []chain.Sequence) {
+	start := ledgers.First - 1
+	for _, part := range ListDeepParts(start, firstLevel) {
+		checkpoints = append(checkpoints, part.Checkpoint)
+	}
+	for level := firstLevel; level < LevelCount; level++ {
+		for ledger := start; ledger <= ledgers.Last && ledger >= start; ledger = getCommitLedger(ledger, level) {
+			checkpoints = append(checkpoints, GetMergeVersionLedger(ledger, level).Checkpoint(), GetNextDeepChange(ledger, level))
+		}
+	}
+	slices.Sort(checkpoints)
+	return slices.Compact(checkpoints)
+}

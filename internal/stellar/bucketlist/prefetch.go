@@ -1,0 +1,86 @@
+package bucketlist
+
+import "slices"
+
+// Prefetch collects the reads that a shallow list is expected to make, and fetches their remote entries
+// in one request to each bucket. It never affects a result: a read that it lacks waits for a request of its own.
+// It belongs to one goroutine, which may run beside any method of the list.
+type Prefetch struct {
+	remote    *remoteState
+	isPinned  bool
+	selectors []selector
+}
+
+// NewPrefetch returns an empty Prefetch for l, which is shallow. With isPinned, its entries are kept until the list is rebased.
+func (l *List) NewPrefetch(isPinned bool) *Prefetch {
+	return &Prefetch{remote: l.deep.remote, isPinned: isPinned}
+}
+
+// AddKey announces a Get. It ignores a malformed ledgerKey.
+func (p *Prefetch) AddKey(ledgerKey []byte) {
+	if parsed, err := parseKey(ledgerKey); err == nil {
+		p.addSelector(selector(parsed.computeTag()))
+	}
+}
+
+// AddScan announces a Scan of one account's entries, and a Get of any of them.
+func (p *Prefetch) AddScan(keyPrefix []byte) {
+	if low, high, err := getScanRange(keyPrefix); err == nil && high == low+1 {
+		p.addSelector(newPrefixSelector(low))
+	}
+}
+
+func (p *Prefetch) addSelector(asked selector) {
+	// Most repetitions are among the few keys of one transaction.
+	const recentCount = 4
+	if !isResident(tag(asked).getPrefix()) && !slices.Contains(p.selectors[max(len(p.selectors)-recentCount, 0):], asked) {
+		p.selectors = append(p.selectors, asked)
+	}
+}
+
+// Fetch fetches what was added since the last call, as far as the list does not have it. It
+// calls visit, which may be nil and may add more, with each LedgerEntry that has arrived.
+func (p *Prefetch) Fetch(visit func(entry []byte)) error {
+	table := &p.remote.current
+	if p.isPinned {
+		table = &p.remote.pinned
+	}
+	missing := p.remote.removeCached(p.selectors, table)
+	if p.selectors = nil; len(missing) == 0 {
+		return nil
+	}
+	slices.Sort(missing)
+	found, err := p.remote.fetchRecords(slices.Compact(missing), table, false)
+	for index := 0; index < len(found) && visit != nil; index++ {
+		visitRecords(found[index], func(current record) bool {
+			visit(current.getPayload())
+			return true
+		})
+	}
+	return err
+}
+
+// removeCached returns the selectors whose answers r lacks. It keeps the others in table.
+func (r *remoteState) removeCached(selectors []selector, table *answerTable) (missing []selector) {
+	// The engine needs the mutex for each read.
+	const selectorsPerLock = 256
+	missing = selectors[:0]
+	for part := range slices.Chunk(selectors, selectorsPerLock) {
+		r.mutex.Lock()
+		for _, asked := range part {
+			if _, isKnown := table.offsets[asked]; isKnown {
+				continue
+			}
+			if _, isKnown := r.pinned.offsets[asked]; isKnown {
+				continue
+			}
+			if records, isKnown := r.previous.find(asked); isKnown {
+				table.add(asked, records)
+			} else {
+				missing = append(missing, asked)
+			}
+		}
+		r.mutex.Unlock()
+	}
+	return missing
+}

@@ -1,0 +1,230 @@
+package bucketlist
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// RemoteParts is buckets that other processes hold. It is safe for concurrent use.
+type RemoteParts interface {
+	// Query returns what ServedBucket.WriteAnswer gives for each bucket, newest first.
+	// isMiss is true if the list is waiting for the answer, because nobody prefetched it.
+	Query(query []byte, isMiss bool) (answers [][]byte, err error)
+}
+
+// residentTypes is the entry types that a shallow list fetches whole. Any transaction
+// that trades may read any offer or pool, and both are a small part of the state.
+const residentTypes = 1<<xdr.LedgerEntryTypeOffer | 1<<xdr.LedgerEntryTypeLiquidityPool
+
+func isResident(prefix uint64) bool { return residentTypes&(1<<(prefix>>tagFieldBits)) != 0 }
+
+// remoteState reads the entries of immutable remote buckets, and caches them. It is safe for concurrent use.
+type remoteState struct {
+	parts RemoteParts
+	// resident holds the entries of residentTypes. The collector frees it.
+	resident      *bucket
+	maxCacheBytes int
+
+	mutex sync.Mutex
+	// Once current has half of maxCacheBytes, it replaces previous. An answer that is prefetched again moves to current.
+	pinned, current, previous answerTable
+}
+
+// answerTable holds the live records of each selector that was asked for.
+type answerTable struct {
+	offsets map[selector]uint32
+	// records holds, at each offset, a 32-bit size and that many bytes of records. It is only appended to.
+	records []byte
+}
+
+// answerOverheadBytes is the memory of an element of answerTable.offsets, at a typical load.
+const answerOverheadBytes = 28
+
+func (t *answerTable) find(asked selector) (records []byte, isKnown bool) {
+	offset, isKnown := t.offsets[asked]
+	if offset == 0 {
+		return nil, isKnown
+	}
+	return t.records[offset+4:][:binary.NativeEndian.Uint32(t.records[offset:])], true
+}
+
+func (t *answerTable) add(asked selector, records []byte) {
+	if t.offsets == nil {
+		t.offsets, t.records = map[selector]uint32{}, make([]byte, 4) // Offset 0 stands for no record.
+	}
+	if len(records) == 0 {
+		t.offsets[asked] = 0
+		return
+	}
+	t.offsets[asked] = uint32(len(t.records))
+	t.records = append(binary.NativeEndian.AppendUint32(t.records, uint32(len(records))), records...)
+}
+
+func (t *answerTable) getSizeBytes() int { return answerOverheadBytes*len(t.offsets) + cap(t.records) }
+
+func openRemoteState(checkpoint chain.Sequence, options *DeepOptions) (*remoteState, error) {
+	parts, err := options.Source.OpenParts(checkpoint)
+	var answers [][]byte
+	if err == nil {
+		answers, err = parts.Query(encodeQuery(residentTypes, nil), false)
+	}
+	if err != nil {
+		return nil, wrapDeepError(err)
+	}
+	var inputs []io.Reader
+	var merged bytes.Buffer
+	sizeBytes := 0
+	for _, answer := range slices.Backward(answers) {
+		inputs, sizeBytes = append(inputs, bytes.NewReader(answer)), sizeBytes+len(answer)
+	}
+	merged.Grow(sizeBytes)
+	r := &remoteState{parts: parts, maxCacheBytes: options.MaxCacheBytes}
+	if err = MergeStreams(&merged, inputs); err == nil {
+		r.resident, err = indexInMemory(chain.Hash{}, merged.Bytes())
+	}
+	if err != nil {
+		return nil, wrapDeepError(err)
+	}
+	return r, nil
+}
+
+// findCached returns the records of a selector, or of its whole prefix.
+func (r *remoteState) findCached(asked selector) (records []byte, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, candidate := range [...]selector{asked, newPrefixSelector(tag(asked).getPrefix())} {
+		for _, table := range [...]*answerTable{&r.current, &r.pinned, &r.previous} {
+			if records, isKnown = table.find(candidate); isKnown {
+				return records, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// getRecords returns live records that include those of a selector. It waits for them if they were not prefetched.
+func (r *remoteState) getRecords(asked selector) ([]byte, error) {
+	if records, isKnown := r.findCached(asked); isKnown {
+		return records, nil
+	}
+	found, err := r.fetchRecords([]selector{asked}, &r.current, true)
+	return found[0], err
+}
+
+// findRecord returns the record of target, or nil.
+func (r *remoteState) findRecord(target *probe) (record, error) {
+	if isResident(target.tag.getPrefix()) {
+		return r.resident.findRecord(target), nil
+	}
+	records, err := r.getRecords(selector(target.tag))
+	return findAmongRecords(records, target.key), err
+}
+
+// visitRecords visits consecutive records, which have been parsed before, until visit returns false.
+func visitRecords(records []byte, visit func(record) bool) {
+	for len(records) > 0 {
+		current, _ := readRecord(records)
+		if records = records[len(current):]; !visit(current) {
+			return
+		}
+	}
+}
+
+func findAmongRecords(records []byte, target key) (found record) {
+	visitRecords(records, func(current record) bool {
+		if current.getKey().compare(target) == 0 {
+			found = current
+		}
+		return found == nil
+	})
+	return found
+}
+
+// openRange returns a bucket with at least the entries whose prefixes are in [low, high), which the caller releases.
+func (r *remoteState) openRange(low, high uint64) (*bucket, error) {
+	switch {
+	case isResident(low):
+		return r.resident.retain(), nil
+	case high > low+1:
+		return nil, wrapDeepError(fmt.Errorf("all entries of type %d are needed", low>>tagFieldBits))
+	}
+	records, err := r.getRecords(newPrefixSelector(low))
+	if err != nil {
+		return nil, err
+	}
+	var changes []Change
+	visitRecords(records, func(current record) bool {
+		changes = append(changes, Change{Kind: Live, Data: current.getPayload()})
+		return true
+	})
+	fresh, err := buildFreshBucket(versionWithoutShadows, changes)
+	return fresh.sealWithoutHash(), err
+}
+
+// fetchRecords asks for selectors, which are distinct and ascending. It adds the live records of each to table, and returns them.
+func (r *remoteState) fetchRecords(selectors []selector, table *answerTable, isMiss bool) ([][]byte, error) {
+	found := make([][]byte, len(selectors))
+	answers, err := r.parts.Query(encodeQuery(0, selectors), isMiss)
+	for index := 0; index < len(answers) && err == nil; index++ {
+		err = addNewestRecords(found, selectors, answers[index])
+	}
+	if err != nil {
+		return make([][]byte, len(selectors)), wrapDeepError(err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current.getSizeBytes() > r.maxCacheBytes/2 {
+		r.previous, r.current = r.current, answerTable{}
+	}
+	for index, asked := range selectors {
+		found[index] = removeTombstones(found[index])
+		table.add(asked, found[index])
+	}
+	return found, nil
+}
+
+// addNewestRecords adds each record of answer to the elements of found whose selectors it matches, unless they have its key.
+func addNewestRecords(found [][]byte, selectors []selector, answer []byte) error {
+	for len(answer) > 0 {
+		current, err := readRecord(answer)
+		if err != nil || len(current) < recordHeaderSizeBytes {
+			return fmt.Errorf("the answer ends with %d bytes that are no record", len(answer))
+		}
+		parsed, err := parsePayloadKey(current.getKind(), current.getPayload())
+		if err != nil {
+			return err
+		}
+		keyTag := parsed.computeTag()
+		for _, asked := range [...]selector{selector(keyTag), newPrefixSelector(keyTag.getPrefix())} {
+			switch index, isAsked := slices.BinarySearch(selectors, asked); {
+			case !isAsked:
+			case found[index] == nil:
+				found[index] = slices.Clip([]byte(current))
+			case findAmongRecords(found[index], parsed) == nil:
+				found[index] = append(found[index], current...)
+			}
+		}
+		answer = answer[len(current):]
+	}
+	return nil
+}
+
+func removeTombstones(records []byte) (live []byte) {
+	visitRecords(records, func(current record) bool {
+		if isLive := current.getKind() != Dead; isLive && live == nil {
+			live = slices.Clip([]byte(current))
+		} else if isLive {
+			live = append(live, current...)
+		}
+		return true
+	})
+	return live
+}
