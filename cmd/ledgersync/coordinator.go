@@ -100,7 +100,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
-			ReadThrough: options.readThrough, ReplacesSettings: options.replacesSettings,
+			ReadThrough: options.readThrough, RemoteLevel: node.RemoteLevel, ReplacesSettings: options.replacesSettings,
 		})
 		if _, isMisconfigured := errors.AsType[*coordinator.ConfigurationError](err); isMisconfigured {
 			return newUsageError("%w", err)

@@ -51,7 +51,7 @@ and one with a known name and an empty disk is refilled from the others.`,
 		"`HOST:PORT` to bind for workers and other stores (default: port %d on every interface, or on loopback if the coordinators are there)", config.DefaultStorePort))
 	flags.StringVar(&options.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
 	flags.Uint32Var(&options.cacheMB, "cache-mb", store.DefaultCacheBytes>>20, "memory for decompressed ledgers, in `MiB`")
-	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", store.DefaultBucketCacheBytes>>20, "disk space for snapshot buckets from the mirrors, in `MiB`")
+	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", 0, "disk space for the buckets that workers query or load, in `MiB` (default: an eighth of the free space, and at least 32 GiB)")
 	flags.Uint32Var(&options.scrubMB, "scrub-mb-s", store.DefaultScrubBytesPerSecond>>20, "read rate of the background scrub, in `MiB` a second")
 	command.AddCommand(newStoreDrainCommand())
 	return makeConfigurable(command)

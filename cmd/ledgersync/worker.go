@@ -1,12 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
-	"log/slog"
-	"net"
 	"os"
 	"strings"
 
@@ -16,7 +13,6 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/worker"
 )
 
@@ -24,10 +20,9 @@ func init() { rootCommands = append(rootCommands, newWorkerCommand) }
 
 type workerOptions struct {
 	roleOptions
-	name, bucketDirectory     string
-	internalListen, advertise string
-	memoryMB, bucketCacheMB   uint32
-	exitWhenIdle              bool
+	name, bucketDirectory   string
+	memoryMB, bucketCacheMB uint32
+	exitWhenIdle            bool
 }
 
 func newWorkerCommand() *cobra.Command {
@@ -49,8 +44,6 @@ func (o *workerOptions) addWorkerFlags(flags *pflag.FlagSet) {
 	o.addFlags(flags, "`directory` for spooled segments and buckets (default: a temporary directory, removed on exit)", "127.0.0.1:7712")
 	flags.StringVar(&o.name, "name", "", "`name` that is unique among the workers (default: the host name and a random suffix)")
 	flags.StringVar(&o.bucketDirectory, "bucket-directory", "", "`directory` of bucket files that the workers of this machine share (default: inside --data)")
-	flags.StringVar(&o.internalListen, "internal-listen", "", "`HOST:PORT` at which other workers take snapshot buckets (default: a free port on every interface, or on loopback if the coordinators are there)")
-	flags.StringVar(&o.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
 	flags.Uint32Var(&o.bucketCacheMB, "bucket-cache-mb", 0, "disk space for bucket files that no worker uses, in `MiB` (default: a quarter of the free space)")
 	flags.BoolVar(&o.exitWhenIdle, "exit-when-idle", false, "exit when the coordinator has no work left for this worker, during a halt too")
 	addWorkerMemoryFlag(flags, &o.memoryMB)
@@ -94,38 +87,12 @@ func runWorker(ctx context.Context, options *workerOptions, wrapEngine func(engi
 		return err
 	}
 	defer lock.Close()
-	listener, err := options.openPeerListener()
-	if err != nil {
-		return err
-	}
-	if listener != nil {
-		defer listener.Close()
-	}
 	return options.run(ctx, func(ctx context.Context) error {
 		return worker.Run(ctx, worker.Options{
 			Name: options.name, Directory: options.directory, BucketDirectory: options.bucketDirectory,
 			MaxBucketCacheBytes: int64(options.bucketCacheMB) << 20, MemoryBytes: int64(options.memoryMB) << 20,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, ExitWhenIdle: options.exitWhenIdle,
-			Listener: listener, Address: options.advertise, Registerer: prometheus.DefaultRegisterer, WrapEngine: wrapEngine,
+			Registerer: prometheus.DefaultRegisterer, WrapEngine: wrapEngine,
 		})
 	})
-}
-
-// openPeerListener opens the endpoint for other workers and sets its advertised address. It
-// returns nil if that address is unknown: the worker then takes its buckets from the stores alone.
-func (o *workerOptions) openPeerListener() (net.Listener, error) {
-	if err := endpoint.CheckAddress(cmp.Or(o.advertise, o.CoordinatorAddresses[0])); err != nil {
-		return nil, newUsageError("--advertise: %w", err)
-	}
-	host, _, _ := net.SplitHostPort(o.CoordinatorAddresses[0])
-	address := cmp.Or(o.advertise, net.JoinHostPort(host, "0"))
-	listener, err := openListener("--internal-listen", cmp.Or(o.internalListen, endpoint.DeriveListenAddress(address)), "")
-	if err != nil || o.advertise != "" {
-		return listener, err
-	}
-	if o.advertise, err = endpoint.DeriveAdvertisedAddress(listener, o.CoordinatorAddresses); err != nil {
-		slog.Warn("this worker passes no buckets to others; set --advertise", "error", err)
-		return nil, listener.Close()
-	}
-	return listener, nil
 }

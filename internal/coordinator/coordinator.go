@@ -5,6 +5,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -54,6 +57,8 @@ type Options struct {
 	TrustedHashes []chain.Anchor // in ascending order
 	NetworkURLs   []string
 	ReadThrough   bool
+	// RemoteLevel is as in config.Node. It has no effect without ReadThrough.
+	RemoteLevel int
 
 	// CloneSources holds the URLs of nodes and backups. ContentDigest, unless it is zero, must prove their meta.
 	CloneSources  []string
@@ -199,4 +204,15 @@ func (s *server) getProcessName() string { return "coordinator " + s.options.Nam
 
 func newRefusal(format string, arguments ...any) error {
 	return &transport.RefusedError{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// defaultRemoteLevel balances the workers' starts against the stores' cores; see journal/deep-levels.md.
+const defaultRemoteLevel = 7
+
+// getRemoteLevel returns protocol.Settings.RemoteLevel. Only an engine that executes knows ahead which entries a ledger reads.
+func (o *Options) getRemoteLevel() int {
+	if !o.ReadThrough || !engine.Executes(o.Engine) || o.RemoteLevel == bucketlist.LevelCount {
+		return 0
+	}
+	return cmp.Or(o.RemoteLevel, defaultRemoteLevel)
 }

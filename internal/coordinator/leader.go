@@ -82,7 +82,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.startTime = time.Now()
 	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
-	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers)
+	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers, l.options.getRemoteLevel())
 	l.writer = &catalogWriter{term: term, wake: wait.NewSignal(), saved: stored, savedReceiptCount: len(l.prefix.stitcher.GetReceipts())}
 	return l, nil
 }
@@ -283,7 +283,7 @@ func (l *leader) updateSettings() {
 	node := &l.nodeSettings
 	settings := &protocol.Settings{
 		Identity: l.identity, Replicas: node.Replicas, Mirrors: l.selectMirrors(listMirrors(node)), MetaSources: listMetaSources(node), NetworkURLs: node.NetworkURLs,
-		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough,
+		TransientTimeout: node.TransientTimeout, ReadThrough: l.options.ReadThrough, RemoteLevel: l.options.getRemoteLevel(),
 	}
 	fetcherCount := max(1, len(l.workers.sessions))
 	if l.options.ReadThrough {

@@ -14,7 +14,7 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	for _, file := range []protocol.FileFailure{
 		{Path: archive.GetCheckpointPath(archive.CategoryLedger, 127), Range: chain.Range{First: 64, Last: 127}}, {Path: archive.GetBucketPath(chain.Hash{1})},
 	} {
-		workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0), time.Now()
+		workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
 		(&workerSession{workers: workers}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
 		now = now.Add(minProblemDuration)

@@ -111,7 +111,7 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 		s.applySamples(append(samples, s.fetchSamples(ctx, s.estimate.DivideWork(highest.LastCheckpoint(), chunkCount))...))
 	}
 	sizing.Wait()
-	s.estimate = s.estimate.WithSnapshots(snapshots).WithSpills()
+	s.estimate = s.estimate.WithSnapshots(snapshots, s.findShallowRange()).WithSpills()
 	slog.Debug("chain surveyed", "header_count", len(samples), "snapshots", snapshots)
 }
 

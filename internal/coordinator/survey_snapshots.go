@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -38,7 +41,7 @@ func (s *surveyor) sampleSnapshots(ctx context.Context, estimate scheduler.Estim
 	for i := 0; i < len(boundaries); i += 2 {
 		pendingCount++
 		go func() {
-			results <- scheduler.SnapshotSample{Ledger: boundaries[i], SizeBytes: s.measureSnapshot(ctx, boundaries[i])}
+			results <- s.measureSnapshot(ctx, boundaries[i])
 		}()
 	}
 	var samples []scheduler.SnapshotSample
@@ -52,8 +55,8 @@ func (s *surveyor) sampleSnapshots(ctx context.Context, estimate scheduler.Estim
 	return samples
 }
 
-// measureSnapshot returns the unproven size of the snapshot of checkpoint, or 0 after an error.
-func (s *surveyor) measureSnapshot(ctx context.Context, checkpoint chain.Sequence) float64 {
+// measureSnapshot returns the unproven size of the snapshot of checkpoint, or the zero value after an error.
+func (s *surveyor) measureSnapshot(ctx context.Context, checkpoint chain.Sequence) scheduler.SnapshotSample {
 	var state *archive.State
 	request := mirror.Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, IsOptional: true}
 	_, err := s.pool.Fetch(ctx, request, func(content io.Reader) error {
@@ -64,23 +67,42 @@ func (s *surveyor) measureSnapshot(ctx context.Context, checkpoint chain.Sequenc
 		return err
 	})
 	if err != nil {
-		return 0
+		return scheduler.SnapshotSample{}
 	}
-	var totalBytes atomic.Int64
+	var totalBytes, shallowBytes atomic.Int64
 	var group errgroup.Group
-	for _, level := range state.Levels[firstSizedLevel:] {
-		for _, hash := range []chain.Hash{level.Curr, level.Snap} {
+	for level := firstSizedLevel; level < len(state.Levels); level++ {
+		for offset, hash := range []chain.Hash{state.Levels[level].Curr, state.Levels[level].Snap} {
 			if !hash.IsZero() {
 				group.Go(func() error {
 					sizeBytes, err := s.pool.GetSize(ctx, archive.File{Category: archive.CategoryBucket, Bucket: hash})
-					totalBytes.Add(max(sizeBytes, 0))
+					if totalBytes.Add(max(sizeBytes, 0)); level+offset < s.options.getRemoteLevel() {
+						shallowBytes.Add(max(sizeBytes, 0))
+					}
 					return err
 				})
 			}
 		}
 	}
 	if group.Wait() != nil {
-		return 0
+		return scheduler.SnapshotSample{}
 	}
-	return float64(totalBytes.Load())
+	return scheduler.SnapshotSample{Ledger: checkpoint, SizeBytes: float64(totalBytes.Load()), ShallowBytes: float64(shallowBytes.Load())}
+}
+
+// findShallowRange returns about the ledgers after which a chunk can leave the deep levels to the stores.
+func (s *surveyor) findShallowRange() (shallow chain.Range) {
+	level := s.options.getRemoteLevel()
+	for index, sample := range s.samples {
+		if level == 0 || bucketlist.HasShadows(sample.Version) || !replay.IsProtocolSupported(sample.Version) {
+			continue
+		}
+		if shallow.Last = sample.Sequence; index == len(s.samples)-1 {
+			shallow.Last = math.MaxUint32
+		}
+		if shallow.First == 0 { // The local levels lose their shadows with the second spill into the first deep one.
+			shallow.First = bucketlist.GetNextDeepChange(bucketlist.GetNextDeepChange(sample.Sequence, level), level)
+		}
+	}
+	return shallow
 }

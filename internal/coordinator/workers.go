@@ -47,10 +47,10 @@ type workerSession struct {
 	waits      protocol.WorkerWaits // as last reported
 }
 
-func newWorkerSet(h *hub, stitched *prefix, expectedCount int) *workerSet {
+func newWorkerSet(h *hub, stitched *prefix, expectedCount, remoteLevel int) *workerSet {
 	return &workerSet{hub: h, prefix: stitched, sessions: map[string]*workerSession{}, expectedCount: expectedCount, scheduler: scheduler.New(scheduler.Config{
 		SegmentSize: h.identity.SegmentSize, FirstLeaseID: protocol.LeaseID(rand.Uint64() >> 1), ExpectedWorkers: expectedCount,
-		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: stitched.anchors,
+		WholeCheckpoints: !engine.ComputesState(h.identity.Engine), Anchors: stitched.anchors, RemoteLevel: remoteLevel,
 	})}
 }
 

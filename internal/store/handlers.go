@@ -9,9 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
@@ -21,6 +19,9 @@ const (
 	// identityTimeout is how long an upload waits for a new store to hear from the leader.
 	identityTimeout = 2 * time.Second
 )
+
+// errResponseStarted marks the error of a handler that has sent a part of its body.
+var errResponseStarted = errors.New("the response has started")
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -40,11 +41,14 @@ func (s *server) newHandler() http.Handler {
 		"GET " + storeclient.ObjectsPath + "/{id}/" + storeclient.OffsetParameter:            s.handleObjectOffset,
 		"GET " + storeclient.BucketsPath + "/{hash}":                                         s.handleBucket,
 		"GET " + storeclient.MetaPath + "/{first}/{last}":                                    s.handleStitchedMeta,
-		"GET " + storeclient.PiecesPath + "/{hash}":                                          s.handlePiece,
+		"POST " + storeclient.BucketsPath + "/{hash}":                                        s.handleBucketQuery,
+		"POST " + storeclient.ObjectsPath + "/{id}":                                          s.handleObjectProduction,
 		"GET " + storeclient.StatesPath + "/{checkpoint}":                                    s.handleState,
 	} {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
-			if err := handle(response, request); err != nil {
+			if err := handle(response, request); errors.Is(err, errResponseStarted) {
+				panic(http.ErrAbortHandler)
+			} else if err != nil {
 				storeclient.WriteError(response, err)
 			}
 		})
@@ -93,7 +97,7 @@ func (s *server) handlePutError(err error) error {
 		s.problems.addConflict(conflict.Range)
 		s.requestReport()
 	} else if errors.Is(err, storeclient.ErrDiskFull) {
-		s.bucketCache.Purge()
+		s.bucketCache.EvictIdle(0)
 		s.requestReport()
 	}
 	return err
@@ -126,19 +130,15 @@ func (s *server) handleSegment(response http.ResponseWriter, request *http.Reque
 
 // sendBulkFile responds with what write produces after it has called start with the size.
 func sendBulkFile(response http.ResponseWriter, request *http.Request, name string, write func(output io.Writer, start func(sizeBytes int64)) error) error {
-	var isStarted bool
-	err := write(transport.NewDownloadResponse(response, request), func(sizeBytes int64) {
-		isStarted = true
+	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+	err := write(output, func(sizeBytes int64) {
+		output.isStarted = true
 		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
 	})
-	switch {
-	case err == nil:
-		return nil
-	case isStarted:
-		panic(http.ErrAbortHandler)
-	default:
-		return fmt.Errorf("%s is %w: %w", name, storeclient.ErrNotFound, err)
+	if err != nil {
+		err = fmt.Errorf("%s is %w: %w", name, storeclient.ErrNotFound, err)
 	}
+	return output.finish(err)
 }
 
 func (s *server) handleState(response http.ResponseWriter, request *http.Request) error {
@@ -152,84 +152,4 @@ func (s *server) handleState(response http.ResponseWriter, request *http.Request
 	}
 	_, _ = response.Write(state) // fails only if the client is gone
 	return nil
-}
-
-// handleBucket supplies a bucket from the cache, a local segment, a peer's
-// segment by redirect, or the mirrors, in this order.
-func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
-	hash, err := chain.ParseHash(request.PathValue("hash"))
-	if err != nil {
-		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
-	}
-	if text := request.URL.Query().Get(storeclient.CheckpointParameter); text != "" {
-		checkpoint, err := parseSequence(text)
-		if err != nil {
-			return err
-		}
-		return s.serveSegmentBucket(response, request, hash, checkpoint)
-	}
-	if s.shouldSearchSegments() && !s.bucketCache.Contains(hash) {
-		switch location, isFound := s.reader.LocateBucket(request.Context(), hash); {
-		case isFound && location.Address == "":
-			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
-		case isFound:
-			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, storeclient.CheckpointParameter, location.Checkpoint)
-			http.Redirect(response, request, target, http.StatusTemporaryRedirect)
-			return nil
-		case !s.mirrors.isEnabled():
-			return fmt.Errorf("bucket %s is %w", hash, storeclient.ErrNotFound)
-		}
-	}
-	return s.serveCachedBucket(response, request, hash)
-}
-
-func isCompleteOnly(request *http.Request) bool {
-	return request.URL.Query().Has(storeclient.CompleteParameter) || request.Header.Get("Range") != ""
-}
-
-// serveCachedBucket sends a bucket that is still arriving without a length, and
-// ends that response properly only once the bucket is verified.
-func (s *server) serveCachedBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash) (err error) {
-	var stream *bucketcache.Stream
-	var cached *bucketcache.File
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // the cache abandons a fetch that stalls
-	if !isCompleteOnly(request) {
-		stream, err = s.bucketCache.OpenStream(request.Context(), hash)
-	}
-	if stream == nil && err == nil {
-		cached, err = s.bucketCache.Open(request.Context(), hash)
-	}
-	keepAlive.Stop()
-	if stream != nil {
-		response.Header().Set("Content-Type", "application/octet-stream")
-		// The header tells the client that an abort is worth a second request.
-		if http.NewResponseController(response).Flush() != nil || stream.Copy(request.Context(), transport.NewDownloadResponse(response, request)) != nil {
-			panic(http.ErrAbortHandler)
-		}
-		return nil
-	}
-	if err != nil {
-		// The worker asks the mirrors itself, and reports their answers.
-		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
-	}
-	defer cached.Close()
-	serveBucket(response, request, "cache-"+cached.ContentTag, cached)
-	return nil
-}
-
-func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each read of a derivation is bounded.
-	file, err := s.reader.OpenSegmentFile(request.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, checkpoint)
-	if keepAlive.Stop(); err != nil {
-		// Every store would fail alike, so the worker asks the mirrors.
-		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
-	}
-	serveBucket(response, request, fmt.Sprint("segment-", file.SizeBytes), file)
-	return nil
-}
-
-func serveBucket(response http.ResponseWriter, request *http.Request, entityTag string, content io.ReadSeeker) {
-	response.Header().Set("Content-Type", "application/octet-stream")
-	response.Header().Set("ETag", strconv.Quote(entityTag))
-	http.ServeContent(transport.NewDownloadResponse(response, request), request, "", time.Time{}, content)
 }

@@ -20,11 +20,12 @@ const (
 )
 
 type metrics struct {
-	puts        *prometheus.CounterVec
-	putBytes    prometheus.Counter
-	putDuration prometheus.Histogram
-	scrubPasses prometheus.Counter
-	waits       waitMeter
+	puts          *prometheus.CounterVec
+	putBytes      prometheus.Counter
+	putDuration   prometheus.Histogram
+	scrubPasses   prometheus.Counter
+	bucketQueries prometheus.Counter
+	waits         waitMeter
 }
 
 func registerMetrics(s *server) (*metrics, error) {
@@ -37,7 +38,8 @@ func registerMetrics(s *server) (*metrics, error) {
 			Name: metricPrefix + "receive_duration_seconds", Help: "Time from the first byte of a segment until it is durable and searchable.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
 		}),
-		scrubPasses: prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "scrub_passes_total", Help: "Passes of the background scrub."}),
+		bucketQueries: prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "bucket_queries_total", Help: "Batches of lookups in deep buckets that workers have sent."}),
+		scrubPasses:   prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "scrub_passes_total", Help: "Passes of the background scrub."}),
 	}
 	if s.options.Registerer == nil {
 		return m, nil
@@ -51,7 +53,8 @@ func registerMetrics(s *server) (*metrics, error) {
 		})
 	}
 	for _, collector := range []prometheus.Collector{
-		m.puts, m.putBytes, m.putDuration, m.scrubPasses,
+		m.puts, m.putBytes, m.putDuration, m.scrubPasses, m.bucketQueries,
+		newGauge("bucket_cache_bytes", "Bytes of the buckets that the store holds for workers.", func(*segmentstore.Store) float64 { return float64(s.bucketCache.GetSizeBytes()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "disk_problems_total", Help: "Damaged files and failed writes on the local disk."},
 			func() float64 { return float64(s.problemCount.Load()) }),
 		newGauge("reported_ledger", "Highest ledger that the store knows to be stitched.", func(*segmentstore.Store) float64 {

@@ -1,18 +1,17 @@
 package store
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/transport"
 )
 
 // mirrorSource fetches buckets for the read-through cache.
@@ -51,39 +50,19 @@ func (m *mirrorSource) close() {
 	}
 }
 
-// fetchBucket has the contract of bucketcache.Options.Fetch. It is called only
-// after isEnabled has reported true. It replaces the mirror's gzip, which
-// every worker would have to inflate, by an encoding that is faster to read.
-func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
-	request := mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}
-	_, err := m.pool.Load().Fetch(ctx, request, func(content io.Reader) error {
-		return segment.EncodeFile(restart(), archive.NewBucketReader(yieldingReader{content}, hash))
-	})
-	return err
-}
-
-// shouldSearchSegments is false before the first watermark, when asking every store for every bucket of every worker finds nothing.
-func (s *server) shouldSearchSegments() bool {
-	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
-}
-
-// fetchBucket implements bucketcache.Options.Fetch. It prefers any store's segment to the mirrors.
-func (s *server) fetchBucket(ctx context.Context, hash chain.Hash, restart func() io.Writer) error {
-	defer s.credits.takePriorityCredit()() // many workers may wait for it
-	if s.shouldSearchSegments() {
-		if location, isFound := s.reader.LocateBucket(ctx, hash); isFound {
-			err := s.client.FetchSegmentBucket(ctx, cmp.Or(location.Address, s.options.Address), hash, location.Checkpoint, func(compressed io.Reader) error {
-				_, err := transport.CopyBulk(restart(), compressed)
-				return err
-			})
-			if err == nil {
-				return nil
-			}
-			s.logger.Debug("a segment did not supply a bucket", "hash", hash, "error", err)
-		}
-	}
-	if !s.mirrors.isEnabled() {
+// fetchBucket calls consume with the content of one mirror's copy after another, until it has verified the hash.
+func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, consume func(content io.Reader) error) error {
+	if !m.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}
-	return s.mirrors.fetchBucket(ctx, hash, restart)
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	_, err := m.pool.Load().Fetch(ctx, mirror.Request{File: archive.File{Category: archive.CategoryBucket, Bucket: hash}}, func(content io.Reader) error {
+		err := consume(content)
+		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
+			abort(err) // so that the mirror is not blamed
+		}
+		return err
+	})
+	return err
 }

@@ -95,7 +95,7 @@ func TestDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 	state, err := archive.ParseState(source.Snapshots[447].State)
 	requireNoError(t, err)
 	merged := state.Levels[4].Curr
-	requireNoError(t, c.client.FetchBucket(t.Context(), listStores(stores[0]), merged, func(stored io.Reader) error {
+	requireNoError(t, c.client.FetchBucket(t.Context(), storeclient.ListBucketRoutes(listStores(stores[0]), 0), merged, storeclient.ScopeMirrors, func(stored io.Reader) error {
 		return segment.DecodeFile(stored, func(content io.Reader) error {
 			return segment.CopyBlocks(io.Discard, archive.NewBucketReader(content, merged))
 		})

@@ -3,25 +3,30 @@ package store_test
 import (
 	"bytes"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
-	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
 // fetchBucket returns nil only if the stores supplied content with the hash.
 func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
-	return c.client.FetchBucket(c.t.Context(), listStores(stores...), hash, func(compressed io.Reader) error {
+	return c.client.FetchBucket(c.t.Context(), storeclient.ListBucketRoutes(listStores(stores...), 0), hash, storeclient.ScopeMirrors, func(compressed io.Reader) error {
 		return segment.DecodeFile(compressed, func(content io.Reader) error {
 			_, err := io.Copy(io.Discard, archive.NewBucketReader(content, hash))
 			return err
@@ -51,8 +56,15 @@ func TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
 
 func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 	t.Parallel()
-	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 2 << 20})
-	path, content := findLargestFile(source.WriteArchive(t))
+	source := generatortest.Generate(t, 255, 100)
+	buckets := map[string][]byte{}
+	paths, err := fs.Glob(os.DirFS(source.ArchiveDirectory), "bucket/*/*/*/*")
+	for _, path := range paths {
+		buckets[path], err = os.ReadFile(filepath.Join(source.ArchiveDirectory, path))
+		requireNoError(t, err)
+	}
+	requireNoError(t, err)
+	path, content := findLargestFile(buckets)
 	file, _ := archive.ParsePath(path)
 	for _, contentEncoding := range []string{"identity", "gzip"} {
 		var requestCount atomic.Int64
@@ -74,7 +86,7 @@ func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 		c.mutex.Lock()
 		c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: truncatingMirror.URL}, {URL: goodMirror.URL}}
 		c.mutex.Unlock()
-		s := c.startStore(newMemoryOptions("store"))
+		s := c.startStore(store.Options{Name: "store", Directory: t.TempDir(), FS: vfs.OS{}}) // The cache maps its files.
 
 		var group sync.WaitGroup
 		for range 8 {
@@ -95,7 +107,7 @@ func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 
 		flipBit(t, s.options.FS, s.listFiles("bucket-cache")[0], int64(len(content)/2))
 		requireNoError(t, retryOnce(func() error { return c.fetchBucket(file.Bucket, s) }))
-		s.waitForDiskProblem("checksum mismatch")
+		s.waitForDiskProblem("checksum of bytes")
 		requireError(t, c.fetchBucket(absentHash, s), storeclient.ErrNotFound)
 		if files := s.listFiles("bucket-cache"); len(files) != 1 || requestCount.Load() == firstCount {
 			t.Fatalf("expected one file from a second fetch, actual %q", files)
@@ -103,7 +115,7 @@ func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 	}
 }
 
-// retryOnce allows for a resumed transfer that finds a copy with other bytes.
+// retryOnce allows for the transfer that finds the damage.
 func retryOnce(attempt func() error) error {
 	if attempt() == nil {
 		return nil

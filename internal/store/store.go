@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
@@ -37,7 +38,6 @@ import (
 // Defaults of Options.
 const (
 	DefaultCacheBytes          = 512 << 20
-	DefaultBucketCacheBytes    = 32 << 30
 	DefaultScrubBytesPerSecond = 32 << 20
 	DefaultScrubInterval       = 20 * time.Second
 )
@@ -70,7 +70,7 @@ type Options struct {
 	FS vfs.FS
 
 	CacheBytes          int64 // of decompressed ledgers in memory
-	BucketCacheBytes    int64 // of snapshot buckets from the mirrors, on disk
+	BucketCacheBytes    int64 // of the buckets that workers query or load, on disk
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
 }
@@ -109,7 +109,7 @@ type server struct {
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
 	credits      creditPool
-	peers        peerTable
+	productions  singleflight.Group // of objects, by ID
 	problems     problemList
 	problemCount atomic.Uint64
 	replicaCount atomic.Int32 // 0 until the first settings
@@ -140,7 +140,6 @@ func Run(ctx context.Context, options Options) error {
 	defer options.Listener.Close()
 	options.Address = cmp.Or(options.Address, options.Listener.Addr().String())
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	options.BucketCacheBytes = cmp.Or(options.BucketCacheBytes, DefaultBucketCacheBytes)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, DefaultScrubInterval)
 	if options.FS == nil {
@@ -206,8 +205,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 		return nil, err
 	}
 	s.bucketCache = bucketcache.New(bucketcache.Options{
-		FS: options.FS, Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: options.BucketCacheBytes,
-		Fetch: s.fetchBucket, ReportDamage: s.reportDiskError,
+		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
 		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,

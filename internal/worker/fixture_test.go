@@ -131,7 +131,7 @@ func newFixture(t *testing.T, ledgers chain.Sequence) *fixture {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	requireNoError(t, err)
 	f := &fixture{
-		t: t, chain: generatortest.Generate(t, ledgers, 2), memory: newMemoryPlan(MinMemoryBytes), fs: vfs.OS{},
+		t: t, chain: generatortest.Generate(t, ledgers, 2), memory: newMemoryPlan(MinMemoryBytes, 1), fs: vfs.OS{},
 		options:  Options{Name: "worker-0", Directory: t.TempDir(), Credentials: credentials},
 		commands: make(chan *protocol.WorkerCommand, 16),
 	}

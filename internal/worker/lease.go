@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"ledgersync/internal/engine"
@@ -32,12 +33,24 @@ type lease struct {
 	stage                    atomic.Int32
 	// sampledLedgerCount is worker.closedLedgerCount at the last report.
 	sampledLedgerCount atomic.Uint64
+
+	// remoteLevel is the first level that a new session leaves to the stores, or 0 for a whole snapshot.
+	remoteLevel int
+	// assignedFirst is the coordinator's Range.First, after which a fallback may start.
+	assignedFirst   chain.Sequence
+	hasUnusualStart atomic.Bool
+	// homes holds the bucketHome of each bucket of the start snapshot, by hash.
+	homes sync.Map
 }
 
 type leaseKey struct{}
 
+// newLease requires w.mutex.
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
-	l := &lease{Lease: assignment, worker: w, node: w.node}
+	l := &lease{Lease: assignment, worker: w, node: w.node, assignedFirst: assignment.Range.First}
+	if assignment.Kind == protocol.LeaseReplay { // A follower has no state file to read the deep levels from.
+		l.remoteLevel = w.remoteLevel
+	}
 	l.ctx, l.abort = context.WithCancelCause(activity.WithObserver(context.WithValue(ctx, leaseKey{}, l), l.noteActivity))
 	l.last.Store(uint32(assignment.Range.Last))
 	l.replayed.Store(uint32(assignment.Range.First - 1))
@@ -48,6 +61,13 @@ func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease 
 
 // getLease returns the lease whose work ctx belongs to.
 func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
+
+func (l *lease) getUploaded() chain.Sequence { return chain.Sequence(l.uploaded.Load()) }
+
+// getBackgroundContext returns the context of work that the lease does not wait for, and that is therefore not its progress.
+func (l *lease) getBackgroundContext() context.Context {
+	return activity.WithObserver(l.ctx, func() {})
+}
 
 // noteActivity counts progress other than that of an upload. A follower with an unfinished
 // upload advances only by that, although it goes on closing ledgers.
@@ -64,14 +84,14 @@ func (l *lease) sampleProgress() protocol.LeaseProgress {
 	}
 	return protocol.LeaseProgress{
 		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
-		Loading: l.isLoading.Load(), Activity: l.activity.Load(),
-		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: chain.Sequence(l.uploaded.Load()),
+		Loading: l.isLoading.Load(), HasUnusualStart: l.hasUnusualStart.Load(), Activity: l.activity.Load(),
+		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: l.getUploaded(),
 	}
 }
 
-// run does the work of the lease. It returns the result, and the replayer if a later lease can continue it.
-func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
-	err := l.checkAssignment()
+// run does the work of the lease. It returns the result, the replayer if a later lease can continue it, and the failure.
+func (l *lease) run() (result protocol.LeaseResult, reusable *replayer, err error) {
+	err = l.checkAssignment()
 	switch {
 	case err != nil:
 	case l.Kind == protocol.LeaseReplay:
@@ -90,7 +110,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer) {
 	if err != nil {
 		l.classifyFailure(err, &result)
 	}
-	return result, reusable
+	return result, reusable, err
 }
 
 func (l *lease) checkAssignment() error {

@@ -20,7 +20,7 @@ const (
 	MinMemoryBytes = 64 << 20
 
 	minDefaultMemoryBytes = 256 << 20
-	maxDefaultMemoryBytes = 4 << 30
+	maxDefaultMemoryBytes = 4 << 30 // for each four cores
 	// unmanagedBytes is the anonymous memory that the collector's limit does not count, and its overshoot.
 	unmanagedBytes = 32 << 20
 	// bucketFetchBytes is the memory of one arriving bucket: pieces of the file and their decompression.
@@ -29,15 +29,21 @@ const (
 	minHeapBytes = 512 << 20
 	// garbagePercent trades memory for fewer collections, up to the memory limit.
 	garbagePercent = 100
+	// coresPerChunk is what one chunk uses at least: one core executes, and others verify signatures and write segments.
+	coresPerChunk = 2
 )
 
 // memoryPlan divides the budget. What the parts leave is for compressors and garbage.
 type memoryPlan struct {
+	// chunkSlots is the number of chunks that run at once. The sizes apply to each, and the budgets to all.
+	chunkSlots int
 	// heapBytes is the budget less arenaBytes.
 	heapBytes         int64
 	entryCacheBytes   int64
 	keyCacheBytes     int64
 	memoryBucketBytes int
+	// answerCacheBytes bounds the entries that a chunk keeps of the deep buckets, and overlayBytes its own spills, mostly on disk.
+	answerCacheBytes, overlayBytes int
 	// arenaBytes holds the larger merge outputs, outside the Go heap.
 	arenaBytes int64
 	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
@@ -55,20 +61,29 @@ type memoryPlan struct {
 	followerBatches *byteBudget
 }
 
-func newMemoryPlan(budgetBytes int64) *memoryPlan {
-	arenaBytes := max(budgetBytes-minHeapBytes, 0) / 4 * 3
+// countChunkSlots returns how many chunks fill the cores of a worker. One that shares its bucket directory shares its machine too.
+func countChunkSlots(options *Options, coreCount int, budgetBytes int64) int {
+	if options.BucketDirectory != "" {
+		return 1
+	}
+	return max(1, min((coreCount+coresPerChunk-1)/coresPerChunk, int(budgetBytes/minHeapBytes)))
+}
+
+func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
+	arenaBytes := max(budgetBytes-minHeapBytes*int64(chunkSlots), 0) / 4 * 3
 	budgetBytes -= arenaBytes
+	chunkBytes := budgetBytes / int64(chunkSlots)
 	return &memoryPlan{
-		heapBytes: budgetBytes, arenaBytes: arenaBytes,
-		entryCacheBytes: budgetBytes / 32,
+		chunkSlots: chunkSlots, heapBytes: budgetBytes, arenaBytes: arenaBytes,
+		entryCacheBytes: chunkBytes / 32, answerCacheBytes: int(min(chunkBytes/12, 256<<20)), overlayBytes: 256 << 20,
 		// More of these two saves no CPU time, and costs page faults; see journal/time-to-synced.md.
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
-		memoryBucketBytes:  int(min(budgetBytes/128, 4<<20)),
+		memoryBucketBytes:  int(min(chunkBytes/128, 4<<20)),
 		fetchedBucketBytes: budgetBytes / 8,
-		advanceBytes:       min(budgetBytes/256, 4<<20),
+		advanceBytes:       min(chunkBytes/256, 4<<20),
 		bucketFetches:      newByteBudget(budgetBytes / 4),
 		input:              newByteBudget(budgetBytes / 16),
-		batches:            newByteBudget(min(budgetBytes/16, 128<<20)),
+		batches:            newByteBudget(min(budgetBytes/16, 128<<20*int64(chunkSlots))),
 		spool:              newByteBudget(budgetBytes / 16),
 		workingSets:        newByteBudget(budgetBytes / 3),
 		followerInput:      newByteBudget(budgetBytes / 32),
@@ -86,7 +101,7 @@ func resolveMemoryBudget(configuredBytes int64) (int64, error) {
 		return configuredBytes, nil
 	}
 	availableBytes := machine.GetMemoryShareBytes(runtime.GOMAXPROCS(0))
-	return min(max(availableBytes/2, minDefaultMemoryBytes), maxDefaultMemoryBytes), nil
+	return min(max(availableBytes/2, minDefaultMemoryBytes), maxDefaultMemoryBytes*int64(max(1, runtime.GOMAXPROCS(0)/4))), nil
 }
 
 // configureCollector keeps the process within budgetBytes, unless GOMEMLIMIT or GOGC says otherwise.

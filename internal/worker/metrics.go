@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -13,6 +15,9 @@ type metrics struct {
 	snapshotSeconds prometheus.Histogram
 	runningLeases   prometheus.Gauge
 	endedLeases     *prometheus.CounterVec
+	lookupSeconds   *prometheus.SummaryVec
+	lookupBytes     *prometheus.CounterVec
+	fallbacks       prometheus.Counter
 }
 
 // newMetrics registers the worker's metrics, unless registerer is nil.
@@ -30,9 +35,27 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		snapshotSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "snapshot_load_seconds", Help: "Time to load a start snapshot.", Buckets: prometheus.ExponentialBuckets(0.01, 4, 10),
 		}),
+		lookupSeconds: factory.NewSummaryVec(prometheus.SummaryOpts{
+			Name: prefix + "lookup_seconds", Help: "Time of each round of requests to the deep buckets. The engine waits for a miss.",
+		}, []string{"kind"}),
+		lookupBytes:   factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "lookup_bytes_total", Help: "Bytes of those requests and their answers."}, []string{"direction"}),
+		fallbacks:     newCounter("whole_snapshot_fallbacks_total", "Chunks that started again from a whole snapshot."),
 		runningLeases: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "leases_running", Help: "Leases that the worker holds."}),
 		endedLeases: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "leases_ended_total", Help: "Leases that ended with a result.",
 		}, []string{"kind", "outcome"}),
+	}
+}
+
+// recordLookup counts a round of requests that began at startTime.
+func (m *metrics) recordLookup(startTime time.Time, isMiss bool, query []byte, answers [][]byte) {
+	kind := "prefetch"
+	if isMiss {
+		kind = "miss"
+	}
+	m.lookupSeconds.WithLabelValues(kind).Observe(time.Since(startTime).Seconds())
+	for _, answer := range answers {
+		m.lookupBytes.WithLabelValues("sent").Add(float64(len(query)))
+		m.lookupBytes.WithLabelValues("received").Add(float64(len(answer)))
 	}
 }

@@ -4,8 +4,6 @@
 package worker
 
 import (
-	"net"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/engine"
@@ -25,9 +23,6 @@ type Options struct {
 	// MemoryBytes is the budget for anonymous memory, at least MinMemoryBytes; 0
 	// selects a share of the machine. Run configures the garbage collector for it.
 	MemoryBytes int64
-	// Listener, if not nil, serves snapshot buckets to other workers, which reach it at Address. Run closes it.
-	Listener net.Listener
-	Address  string
 	// Coordinators lists the host:port of every coordinator.
 	Coordinators []string
 	Credentials  *transport.Credentials

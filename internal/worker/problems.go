@@ -23,6 +23,7 @@ var (
 	problemDiskFull = problemKind{"disk is full", protocol.PartyLocalDisk, time.Minute}
 	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
 	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
+	problemLookup   = problemKind{"no store answers for a deep bucket", protocol.PartyCluster, time.Minute}
 	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
 )
 

@@ -17,13 +17,16 @@ import (
 
 // provisionalStart is a start snapshot below protocol 12, some of whose pending merges come from a mirror's state file.
 type provisionalStart struct {
-	resolver     *pendingmerge.Resolver
-	opener       engine.Engine
-	ledger       *chain.Ledger
-	noteActivity func()
+	resolver *pendingmerge.Resolver
+	opener   engine.Engine
+	ledger   *chain.Ledger
+	replayer *replayer
 }
 
-type resolverKey struct{}
+type (
+	resolverKey struct{}
+	replayerKey struct{}
+)
 
 var _ bucketlist.MergeResolver = (*source)(nil)
 
@@ -47,7 +50,7 @@ func (s *source) GetMergeBucket(ctx context.Context, hash chain.Hash, consume fu
 // openSession loads the snapshot of start, which is nil before genesis.
 func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err error) {
 	l := r.lease.Load()
-	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, l.MergeAnchors), opener: opener, ledger: start, noteActivity: r.noteActivity}
+	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, l.MergeAnchors), opener: opener, ledger: start, replayer: r}
 	if r.session, err = p.openSession(l.ctx); err == nil && p.resolver.IsProvisional() {
 		r.provisional = p
 	}
@@ -56,7 +59,7 @@ func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err e
 
 // openSession tries the state file of one mirror after another, since a false one may name a bucket that does not exist.
 func (p *provisionalStart) openSession(ctx context.Context) (engine.Session, error) {
-	ctx = activity.WithObserver(ctx, p.noteActivity)
+	ctx = activity.WithObserver(context.WithValue(ctx, replayerKey{}, p.replayer), p.replayer.noteActivity)
 	for {
 		session, err := p.opener.Open(context.WithValue(ctx, resolverKey{}, p.resolver), p.ledger)
 		if !p.isSuspected(ctx, err) || errors.Is(err, pendingmerge.ErrUnproven) {

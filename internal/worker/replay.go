@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type replayer struct {
 	lease atomic.Pointer[lease]
 	// provisional is set while the session's snapshot has pending merges that are not checked.
 	provisional *provisionalStart
+	// deep is nil if the session holds every level.
+	deep *deepSource
 	// isAboveWatermark is set once a store has lacked a ledger of the session.
 	isAboveWatermark bool
 }
@@ -51,6 +54,11 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 		return nil, snapshotError{err}
 	}
 	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
+	if r.deep != nil {
+		slog.Info("snapshot loaded", "range", l.Range, "remote_level", r.deep.firstLevel, "duration", time.Since(startTime))
+	} else if start != nil {
+		slog.Info("snapshot loaded", "range", l.Range, "duration", time.Since(startTime))
+	}
 	return r, nil
 }
 
@@ -146,13 +154,20 @@ func (r *replayer) takeGroup(next []chain.Ledger, input *prefetcher, last, end c
 	return group
 }
 
-// announceInput tells an engine that fetches files of its own about next and the input that is ready after it.
+// announceInput tells an engine that works ahead about next and the input that is ready after it.
 func (r *replayer) announceInput(next []chain.Ledger, input *prefetcher) {
-	if session, ok := r.session.(engine.Prefetcher); ok {
-		session.Prefetch(input.lease.ctx, next)
-		for ledgers := range input.iterateReady {
-			session.Prefetch(input.lease.ctx, ledgers)
-		}
+	var announce func([]chain.Ledger)
+	switch session := r.session.(type) {
+	case engine.Prefetcher:
+		announce = func(ledgers []chain.Ledger) { session.Prefetch(input.lease.ctx, ledgers) }
+	case engine.Announcer:
+		announce = session.Announce
+	default:
+		return
+	}
+	announce(next)
+	for ledgers := range input.iterateReady {
+		announce(ledgers)
 	}
 }
 
@@ -169,14 +184,16 @@ func (l *lease) replayChunk() (*replayer, error) {
 	}
 	input := startPrefetcher(l, anchors, l.worker.memory.input)
 	defer input.stop()
-	r := l.worker.takeRetainedReplayer(start)
+	r := l.worker.takeRetainedReplayer(start, l.remoteLevel > 0)
 	if r == nil {
 		if r, err = l.openAnchoredReplayer(start); err != nil {
 			return nil, err
 		}
 	}
 	r.lease.Store(l)
-	l.isLoading.Store(false)
+	if l.isLoading.Store(false); r.deep != nil {
+		r.deep.prepareChanges(r.ledger)
+	}
 
 	sink := startSink(l, l.worker.memory.batches, r.boundary)
 	for r.ledger < l.getEnd(r.ledger) && err == nil {

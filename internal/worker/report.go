@@ -62,7 +62,7 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 
 func (r *reporter) makeReport() *protocol.WorkerReport {
 	w := r.worker
-	report := &protocol.WorkerReport{Problems: w.problems.listProblems(), Warnings: w.problems.takeWarnings(), Leaving: w.leaseContext.Err() != nil, ExitsWhenIdle: w.options.ExitWhenIdle}
+	report := &protocol.WorkerReport{Problems: w.problems.listProblems(), Warnings: w.problems.takeWarnings(), Leaving: w.leaseContext.Err() != nil, ExitsWhenIdle: w.options.ExitWhenIdle, ChunkSlots: w.memory.chunkSlots}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.node == nil {

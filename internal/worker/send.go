@@ -5,6 +5,11 @@ import "context"
 // sendSegment makes one attempt to store content on the store at address. It
 // passes onGranted, which is idempotent, to each upload of storeclient.
 func (l *lease) sendSegment(ctx context.Context, address string, content *spool, onGranted func()) error {
+	for _, bucket := range content.remoteObjects {
+		if err := bucket.produceObject(ctx, l.worker.storeClient, address); err != nil {
+			return err
+		}
+	}
 	for id, object := range content.objects {
 		if err := l.worker.storeClient.UploadObject(ctx, address, id.String(), object, object.sizeBytes, onGranted); err != nil {
 			return err

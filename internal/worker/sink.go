@@ -192,6 +192,9 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, optio
 		content := l.worker.spooler.newSpool(l.ctx)
 		options.Engine, options.NetworkID, options.First = l.node.identity.Engine, l.node.networkID, batch.Ledgers[0].Sequence
 		options.CreateObject = func(id segment.ObjectID) (io.Writer, error) { return activityWriter{content.addObject(id), l}, nil }
+		options.ReferenceObject = func(bucket chain.RemoteBucket) {
+			content.remoteObjects = append(content.remoteObjects, bucket.(*remoteBucket))
+		}
 		writer, err := segment.NewWriter(activityWriter{content, l}, options)
 		if err != nil {
 			content.release()

@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"sync/atomic"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/storeclient"
 )
 
 // source supplies archive data to leases, and implements engine.Source for
@@ -69,52 +65,37 @@ func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) erro
 }
 
 // GetState implements engine.Source.
-func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error) {
-	if getLease(ctx).isLoading.Load() {
-		stores, _, _ := s.worker.getStores()
-		if data, err := s.worker.storeClient.FetchState(ctx, stores, checkpoint.Sequence); err == nil {
-			if _, err := archive.VerifyState(data, checkpoint); err == nil {
-				return data, nil
-			}
+func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data []byte, err error) {
+	l := getLease(ctx)
+	if !l.isLoading.Load() {
+		return s.pool.GetState(ctx, checkpoint)
+	}
+	if data = s.fetchStoredState(ctx, checkpoint); data == nil {
+		if data, err = s.pool.GetState(ctx, checkpoint); err != nil {
+			return nil, err
 		}
 	}
-	return s.pool.GetState(ctx, checkpoint)
+	state, err := archive.ParseState(data)
+	if err == nil {
+		l.recordHomes(state)
+	}
+	return data, err
+}
+
+// fetchStoredState returns the verified state file of checkpoint from a segment, or nil.
+func (s *source) fetchStoredState(ctx context.Context, checkpoint *chain.Ledger) []byte {
+	stores, _, _ := s.worker.getStores()
+	data, err := s.worker.storeClient.FetchState(ctx, stores, checkpoint.Sequence)
+	if err == nil {
+		_, err = archive.VerifyState(data, checkpoint)
+	}
+	if err != nil {
+		return nil
+	}
+	return data
 }
 
 // GetResults implements engine.Source.
 func (s *source) GetResults(ctx context.Context, ledgers []chain.Ledger) error {
 	return s.pool.GetResults(ctx, ledgers)
-}
-
-// GetBucket implements engine.Source.
-func (s *source) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-	if getLease(ctx).isLoading.Load() {
-		budget := s.worker.memory.bucketFetches
-		defer budget.releaseBytes(budget.reserveBytes(ctx, bucketFetchBytes))
-		err := s.fetchFromCluster(ctx, hash, func(compressed io.Reader) error {
-			return segment.DecodeFile(compressed, func(content io.Reader) error {
-				return consume(archive.NewBucketReader(content, hash))
-			})
-		})
-		if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); err == nil || isDiskError {
-			return err
-		}
-		if !errors.Is(err, storeclient.ErrNotFound) && ctx.Err() == nil {
-			slog.Debug("the stores did not supply a bucket", "hash", hash, "error", err)
-		}
-	}
-	return s.pool.GetBucket(ctx, hash, consume)
-}
-
-// fetchFromCluster takes a bucket by way of other workers, and if that fails from the stores alone.
-func (s *source) fetchFromCluster(ctx context.Context, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	if sharer := s.worker.getSharer(); sharer != nil {
-		err := sharer.readBucket(ctx, hash, consume)
-		if err == nil || errors.Is(err, storeclient.ErrNotFound) || ctx.Err() != nil {
-			return err
-		}
-		slog.Debug("other workers did not supply a bucket", "hash", hash, "error", err)
-	}
-	stores, _, _ := s.worker.getStores()
-	return s.worker.storeClient.FetchBucket(ctx, stores, hash, consume)
 }

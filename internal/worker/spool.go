@@ -50,6 +50,8 @@ type spool struct {
 	prefix []byte
 	// objects holds the large buckets of a segment, which a store needs first.
 	objects map[segment.ObjectID]*spool
+	// remoteObjects holds those that a store makes itself.
+	remoteObjects []*remoteBucket
 }
 
 // newSpool returns an empty spool. ctx bounds the wait for disk space.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/chain"
@@ -17,11 +16,7 @@ import (
 const (
 	// maxUploadBytes bounds the segments of one lease that wait for a store.
 	// Each counts as between 1/32 and 1/2 of it.
-	maxUploadBytes   = 128 << 20
-	minUploadBackoff = 25 * time.Millisecond
-	maxUploadBackoff = time.Second
-	// problemDelay is how long a failure lasts before it is reported as a problem.
-	problemDelay = 2 * time.Second
+	maxUploadBytes = 128 << 20
 )
 
 var errNoWritableStore = errors.New("no store is writable")
@@ -75,14 +70,14 @@ func (q *uploadQueue) waitForUploads() { <-q.previousDone }
 
 // uploadSegment returns nil once at least one store has the segment.
 func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content *spool) error {
-	w, startTime := l.worker, time.Now()
-	for backoff := minUploadBackoff; ; backoff = min(2*backoff, maxUploadBackoff) {
+	w := l.worker
+	for retries := w.startRetries(problemUpload); ; {
 		stores, replicaCount, storesChanged := w.getStores()
-		ranked := protocol.RankStores(stores, uint64(l.node.identity.SegmentSize.Index(ledgers.First)))
+		ranked := protocol.RankStores(stores, l.getPlacementKey(ledgers.First))
 		isStored, err := l.uploadReplicas(ctx, ranked, max(replicaCount, 1), content)
 		switch {
 		case isStored:
-			w.problems.clearProblem(problemUpload)
+			retries.clearProblem()
 			w.metrics.segments.Inc()
 			w.metrics.segmentBytes.Add(float64(content.sizeBytes))
 			return nil
@@ -91,21 +86,14 @@ func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content 
 		case errors.Is(err, storeclient.ErrInvalidSegment):
 			w.problems.raiseProblem(problemDamage, fmt.Errorf("spooled segment %s: %w", ledgers, err))
 			return err
-		case errors.Is(err, storeclient.ErrConflict):
+		case errors.Is(err, storeclient.ErrConflict) || needsWholeSnapshot(err):
 			return err
 		case err == nil:
 			err = errNoWritableStore
 		default:
-			ctx = activity.WithObserver(l.ctx, func() {}) // a repeated attempt is not progress
+			ctx = l.getBackgroundContext() // a repeated attempt is not progress
 		}
-		if time.Since(startTime) > problemDelay {
-			w.problems.raiseProblem(problemUpload, fmt.Errorf("segment %s: %w", ledgers, err))
-		}
-		select {
-		case <-storesChanged:
-		case <-time.After(backoff):
-		case <-ctx.Done():
-		}
+		retries.waitAfter(ctx, storesChanged, fmt.Errorf("segment %s: %w", ledgers, err))
 	}
 }
 
@@ -113,7 +101,8 @@ func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content 
 // It returns the errors of the failed stores.
 func (l *lease) uploadReplicas(ctx context.Context, ranked []protocol.Member, replicaCount int, content *spool) (isStored bool, _ error) {
 	candidates := slices.Clone(ranked) // guarded by the mutex of creditRequests
-	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes
+	// The first stores have made the remote objects, so no other is preferred for being free.
+	needsCredit := content.sizeBytes >= storeclient.LargeUploadBytes && len(content.remoteObjects) == 0
 	var mutex sync.Mutex
 	var failures []error
 	var group sync.WaitGroup

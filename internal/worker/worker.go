@@ -33,7 +33,6 @@ type worker struct {
 	memory      *memoryPlan
 	buckets     *bucketlist.Directory
 	spooler     *spooler
-	sharer      *bucketSharer // nil without Options.Listener
 	storeClient *storeclient.Client
 	problems    problemSet
 	metrics     *metrics
@@ -50,7 +49,7 @@ type worker struct {
 	mutex         sync.Mutex
 	node          *node // nil until the first settings
 	replicaCount  int
-	hasOtherHosts bool // Settings.ReadThrough
+	remoteLevel   int
 	stores        []protocol.StoreInfo
 	storesChanged chan struct{} // closed and replaced when stores changes
 	leases        map[protocol.LeaseID]*lease
@@ -70,11 +69,12 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	chunkSlots := countChunkSlots(&options, runtime.GOMAXPROCS(0), budgetBytes)
 	// A page fault in a bucket file blocks its thread without the runtime starting another.
 	if runtime.GOMAXPROCS(0) == 1 {
 		runtime.GOMAXPROCS(2)
 	}
-	memory := newMemoryPlan(budgetBytes)
+	memory := newMemoryPlan(budgetBytes, chunkSlots)
 	configureCollector(memory.heapBytes)
 	w, err := newWorker(options, memory, vfs.OS{})
 	if err != nil {
@@ -96,9 +96,6 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 	cacheBytes := options.MaxBucketCacheBytes
 	if cacheBytes == 0 {
 		cacheBytes = getDefaultBucketCacheBytes(fs, cmp.Or(options.BucketDirectory, options.Directory))
-	}
-	if options.Listener != nil {
-		w.sharer = newBucketSharer(w, fs, cacheBytes)
 	}
 	var err error
 	w.buckets, err = bucketlist.OpenDirectory(cmp.Or(options.BucketDirectory, filepath.Join(options.Directory, "buckets")), bucketlist.DirectoryOptions{
@@ -125,9 +122,6 @@ func (w *worker) run(ctx context.Context) error {
 		}
 		endSessions()
 	})
-	if w.sharer != nil {
-		w.leaseGroup.Go(func() { w.sharer.serve(w.leaseContext) })
-	}
 	client := transport.NewLeaderClient(w.options.Credentials, w.options.Coordinators)
 	defer client.Close()
 	err := transport.RunSessions(sessionContext, client, protocol.WorkerSessionProcedure, func() transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand] {
@@ -196,7 +190,7 @@ func (w *worker) applySettings(settings *protocol.Settings) error {
 		}
 		w.node = created
 	}
-	w.replicaCount, w.hasOtherHosts = settings.Replicas, settings.ReadThrough
+	w.replicaCount, w.remoteLevel = settings.Replicas, settings.RemoteLevel
 	return w.node.applySettings(settings)
 }
 
@@ -207,19 +201,30 @@ func (w *worker) startLease(assignment protocol.Lease) {
 	w.metrics.runningLeases.Set(float64(len(w.leases)))
 	slog.Debug("lease started", "id", l.ID, "kind", l.Kind, "range", l.Range)
 	w.leaseGroup.Go(func() {
-		result, unused := l.run()
-		l.abort(errCancelled)
-		w.mutex.Lock()
-		if w.leases[l.ID] == l && w.leaseContext.Err() == nil {
-			w.removeLease(l.ID)
-			w.recordResult(result)
-			if unused != nil {
-				w.retained, unused = unused, w.retained
-			}
+		for running := l; running != nil; {
+			running = w.runLease(running)
 		}
-		w.mutex.Unlock()
-		unused.close()
 	})
+}
+
+// runLease runs l to its end. It returns the lease that takes its place, or nil.
+func (w *worker) runLease(l *lease) (fallback *lease) {
+	result, unused, err := l.run()
+	l.abort(errCancelled)
+	defer func() { unused.close() }()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.leases[l.ID] != l || w.leaseContext.Err() != nil {
+		return nil
+	}
+	if fallback = w.replaceWithFallback(l, err); fallback == nil {
+		w.removeLease(l.ID)
+		w.recordResult(result)
+		if unused != nil {
+			w.retained, unused = unused, w.retained
+		}
+	}
+	return fallback
 }
 
 // removeLease requires w.mutex.
@@ -248,13 +253,14 @@ func (w *worker) recordResult(result protocol.LeaseResult) {
 	}
 }
 
-// takeRetainedReplayer returns the retained replayer if it stands at start. Any other is closed to free its memory.
-func (w *worker) takeRetainedReplayer(start chain.Anchor) *replayer {
+// takeRetainedReplayer returns the retained replayer if it stands at start, and holds
+// every level unless mayBeShallow. Any other is closed to free its memory.
+func (w *worker) takeRetainedReplayer(start chain.Anchor, mayBeShallow bool) *replayer {
 	w.mutex.Lock()
 	r := w.retained
 	w.retained = nil
 	w.mutex.Unlock()
-	if r != nil && r.ledger == start.Ledger && r.boundary.HeaderHash == start.Hash {
+	if r != nil && r.ledger == start.Ledger && r.boundary.HeaderHash == start.Hash && (mayBeShallow || r.deep == nil) {
 		return r
 	}
 	r.close()
@@ -266,14 +272,4 @@ func (w *worker) getStores() ([]protocol.StoreInfo, int, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.stores, w.replicaCount, w.storesChanged
-}
-
-// getSharer returns nil unless this worker passes buckets to workers on other hosts.
-func (w *worker) getSharer() *bucketSharer {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !w.hasOtherHosts {
-		return nil
-	}
-	return w.sharer
 }

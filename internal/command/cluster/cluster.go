@@ -20,6 +20,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/audit"
 	"ledgersync/internal/wire/protocol"
@@ -258,10 +259,12 @@ func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []
 	if len(c.spec.Anchors) > 0 {
 		node.TrustedHashesFile = c.directory.getPath(trustedHashesFileName)
 	}
+	// The workers share one bucket directory, so the stores fetch buckets only to answer their queries.
+	readThrough := fmt.Sprint("--read-through=", node.RemoteLevel != 0 && node.RemoteLevel < bucketlist.LevelCount)
 	count := len(peerAddresses)
 	direct, advertised, advertisedPeers := make([]string, count), make([]string, count), make([]string, count)
 	for index, peerAddress := range peerAddresses {
-		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, "--read-through=false", "--replace-settings")
+		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, readThrough, "--replace-settings")
 		if err != nil {
 			return nil, nil, err
 		}

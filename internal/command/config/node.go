@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
@@ -35,6 +36,8 @@ type Node struct {
 	Engine, Passphrase        string
 	SegmentLedgers            int
 	Stores, Workers, Replicas int
+	// RemoteLevel is the first level of the bucket list that chunks leave to the stores, or bucketlist.LevelCount for none.
+	RemoteLevel int
 
 	TransientTimeout, PublishGrace, StoreTimeout time.Duration
 }
@@ -55,6 +58,7 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores: no more can join, and a cold start waits for as many (default 1)")
 	flags.IntVar(&n.Workers, "workers", n.Workers, "number of workers (default: to suit this machine for sync, unknown for a coordinator)")
 	flags.IntVar(&n.Replicas, "replicas", n.Replicas, "copies of each segment (default min(2, stores))")
+	flags.IntVar(&n.RemoteLevel, "remote-level", n.RemoteLevel, "first `level` of the bucket list that workers query at the stores instead of loading it: 5 to 10, or 11 for none (default 7, and 11 for sync)")
 	flags.DurationVar(&n.TransientTimeout, "transient-timeout", n.TransientTimeout, "how long a file may fail without a definite answer before the sync halts (default 5m)")
 	flags.DurationVar(&n.PublishGrace, "publish-grace", n.PublishGrace, "how long a trusted checkpoint may be absent from the mirrors before it counts as missing (default 5m)")
 	flags.DurationVar(&n.StoreTimeout, "store-timeout", n.StoreTimeout, "how long a store may be away before its segments are replaced (default: as long as a copy of them takes, from 1m to 1h)")
@@ -147,6 +151,8 @@ func (n *Node) ResolveCounts() error {
 		return fmt.Errorf("--workers is %d, expected 1 to %d", n.Workers, MaxProcesses)
 	case n.Replicas < 0 || n.Replicas > n.Stores:
 		return fmt.Errorf("--replicas is %d, expected 1 to --stores, which is %d", n.Replicas, n.Stores)
+	case n.RemoteLevel != 0 && (n.RemoteLevel < bucketlist.MinDeepLevel || n.RemoteLevel > bucketlist.LevelCount):
+		return fmt.Errorf("--remote-level is %d, expected %d to %d", n.RemoteLevel, bucketlist.MinDeepLevel, bucketlist.LevelCount)
 	case n.TransientTimeout < 0 || n.PublishGrace < 0 || n.StoreTimeout < 0:
 		return fmt.Errorf("--transient-timeout, --publish-grace and --store-timeout are %v, %v and %v, expected no negative duration",
 			n.TransientTimeout, n.PublishGrace, n.StoreTimeout)

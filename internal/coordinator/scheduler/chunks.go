@@ -32,13 +32,13 @@ func (s *Scheduler) assignChunks(now time.Time) {
 		s.assignOrphans(now, runs)
 		return
 	}
-	addedCount := len(idle) + s.countJoiningWorkers(now)
+	addedCount := len(idle) + s.countJoiningSlots(now)
 	candidates := s.listRunCandidates(runs)
 	var floorSeconds float64
 	if addedCount <= len(idle) || len(runs) == 0 { // joining workers get the rest of the waiting runs
 		// Loads were measured while every worker loaded or uploaded. They are several
 		// times faster once most workers are idle, and a slow one is taken over.
-		loadShare := min(max(2*(1-float64(len(idle))/float64(len(s.workers))), minLoadShare), 1)
+		loadShare := min(max(2*(1-float64(len(idle))/float64(s.countSlots())), minLoadShare), 1)
 		for _, c := range s.listLeaseCandidates(now, loadShare) {
 			floorSeconds = max(floorSeconds, criticalShare*s.getKeptSeconds(c, c.first))
 			candidates = append(candidates, c)
@@ -116,42 +116,58 @@ func (s *Scheduler) listRunCandidates(runs []run) []*candidate {
 	return candidates
 }
 
-// listLeaseCandidates returns the longest running chunk of each worker.
+// listLeaseCandidates returns the running chunks. Those of a worker that has more than its slots count as one.
 func (s *Scheduler) listLeaseCandidates(now time.Time, loadShare float64) []*candidate {
 	var candidates []*candidate
 	minGain := s.getMinSplitGain(now)
 	for _, w := range s.workers {
-		c := candidate{loadShare: loadShare, minGainSeconds: minGain}
-		var longest float64
-		for _, l := range w.leases {
-			if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry {
-				continue
-			}
-			// The lease has advanced since its last report.
-			work := max(0, s.estimate.GetWork(l.getRemaining())-l.rate*min(now.Sub(l.activityTime), protocol.HeartbeatInterval).Seconds())
-			c.work, c.rate = c.work+work, c.rate+l.rate
-			if work > longest {
-				c.lease, longest = l, work
-			}
-		}
-		l := c.lease
-		if l == nil || !w.connected {
+		if !w.connected {
 			continue
 		}
-		if l.rate == 0 {
-			c.rate = max(c.rate, s.workRate)
+		groupSize := 1
+		if w.countChunks() > w.slotCount {
+			groupSize = len(w.leases)
 		}
-		if l.Loading && l.loadsSnapshot {
-			c.delaySeconds = max(0, s.getLoadSeconds(s.size.Index(l.Range.First))-now.Sub(l.startTime).Seconds())
+		for leases := range slices.Chunk(w.leases, groupSize) {
+			if c := s.newLeaseCandidate(now, leases, loadShare, minGain); c != nil {
+				candidates = append(candidates, c)
+			}
 		}
-		c.first, c.last = s.size.Index(l.Replayed+1)+1, s.size.Index(l.Range.Last)
-		for c.first <= c.last && s.estimate.GetWork(s.getLedgers(c.first, c.last)) >= longest {
-			c.first++
-		}
-		c.meanLoadSeconds = loadShare * s.getLoadSeconds(c.last)
-		candidates = append(candidates, &c)
 	}
 	return candidates
+}
+
+// newLeaseCandidate returns the candidate of the longest among leases, which share their cores, or nil if none can be cut.
+func (s *Scheduler) newLeaseCandidate(now time.Time, leases []*lease, loadShare, minGain float64) *candidate {
+	c := &candidate{loadShare: loadShare, minGainSeconds: minGain}
+	var longest float64
+	for _, l := range leases {
+		if l.Kind != protocol.LeaseReplay || l.isStalled(now) || l.isRetry {
+			continue
+		}
+		// The lease has advanced since its last report.
+		work := max(0, s.estimate.GetWork(l.getRemaining())-l.rate*min(now.Sub(l.activityTime), protocol.HeartbeatInterval).Seconds())
+		c.work, c.rate = c.work+work, c.rate+l.rate
+		if work > longest {
+			c.lease, longest = l, work
+		}
+	}
+	l := c.lease
+	if l == nil {
+		return nil
+	}
+	if l.rate == 0 {
+		c.rate = max(c.rate, s.workRate)
+	}
+	if l.Loading && l.loadsSnapshot {
+		c.delaySeconds = max(0, s.getLoadSeconds(s.size.Index(l.Range.First))-now.Sub(l.startTime).Seconds())
+	}
+	c.first, c.last = s.size.Index(l.Replayed+1)+1, s.size.Index(l.Range.Last)
+	for c.first <= c.last && s.estimate.GetWork(s.getLedgers(c.first, c.last)) >= longest {
+		c.first++
+	}
+	c.meanLoadSeconds = loadShare * s.getLoadSeconds(c.last)
+	return c
 }
 
 // distributeWorkers adds workers, one at a time, to the candidate that finishes last.
@@ -263,7 +279,7 @@ func (s *Scheduler) findLeastBusyWorker(now time.Time) *worker {
 	leastWork := math.Inf(1)
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
 		work := s.estimate.GetWork(l.getRemaining())
-		if l.worker.isAvailable(now) && l.worker.countChunks() == 1 && !l.isStalled(now) && work < leastWork {
+		if l.worker.isAvailable(now) && l.worker.countChunks() == l.worker.slotCount && !l.isStalled(now) && work < leastWork {
 			least, leastWork = l.worker, work
 		}
 	}

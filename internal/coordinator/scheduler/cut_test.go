@@ -24,14 +24,14 @@ func TestFirstDivisionGivesEveryWorkerAnEqualTime(t *testing.T) {
 	estimate := NewEstimate([]LoadSample{{Ledger: target, Operations: 10e6}})
 	for name, estimate := range map[string]Estimate{
 		"without snapshot sizes": estimate,
-		"with growing snapshots": estimate.WithSnapshots([]SnapshotSample{{Ledger: target, SizeBytes: 100e6}}),
+		"with growing snapshots": estimate.WithSnapshots([]SnapshotSample{{Ledger: target, SizeBytes: 100e6}}, chain.Range{}),
 	} {
 		h := newHarness(target, workerCount)
 		h.SetEstimate(estimate)
 		h.step()
 		chunks, shortest, longest := h.listChunks(), math.Inf(1), 0.0
 		for _, chunk := range chunks[1:] { // the first has the remainder
-			seconds := estimate.GetWork(chunk)/initialWorkRate + 25e-9*estimate.getSnapshotBytes(chunk.First-1)
+			seconds := estimate.GetWork(chunk)/initialWorkRate + 25e-9*estimate.getSnapshotSize(chunk.First-1).sizeBytes
 			shortest, longest = min(shortest, seconds), max(longest, seconds)
 		}
 		if len(chunks) < workerCount*98/100 || longest > 1.03*shortest {
@@ -52,9 +52,9 @@ func TestNoChunkIsCutFarShorterThanAnIndivisibleOne(t *testing.T) {
 }
 
 func TestSnapshotSizesAreInterpolatedAndNeverShrink(t *testing.T) {
-	estimate := Estimate{}.WithSnapshots([]SnapshotSample{{Ledger: 3000, SizeBytes: 50}, {Ledger: 1000, SizeBytes: 100}, {Ledger: 4000, SizeBytes: 300}})
+	estimate := Estimate{}.WithSnapshots([]SnapshotSample{{Ledger: 3000, SizeBytes: 50}, {Ledger: 1000, SizeBytes: 100}, {Ledger: 4000, SizeBytes: 300}}, chain.Range{})
 	for ledger, expected := range map[chain.Sequence]float64{0: 0, 500: 50, 2000: 100, 3500: 200, 9000: 300} {
-		if actual := estimate.getSnapshotBytes(ledger); actual != expected {
+		if actual := estimate.getSnapshotSize(ledger).sizeBytes; actual != expected {
 			t.Errorf("ledger %d: expected %v bytes, actual %v", ledger, expected, actual)
 		}
 	}
@@ -63,7 +63,7 @@ func TestSnapshotSizesAreInterpolatedAndNeverShrink(t *testing.T) {
 func TestChunkWithADeepSpillIsShorter(t *testing.T) {
 	const target, spill = 1_999_999, 15 * 16 * deepSpillLedgers
 	h := newHarness(target, 175)
-	h.SetEstimate(NewEstimate([]LoadSample{{Ledger: target, Operations: 500e6}}).WithSnapshots([]SnapshotSample{{Ledger: target, SizeBytes: 3e9}}).WithSpills())
+	h.SetEstimate(NewEstimate([]LoadSample{{Ledger: target, Operations: 500e6}}).WithSnapshots([]SnapshotSample{{Ledger: target, SizeBytes: 3e9}}, chain.Range{}).WithSpills())
 	h.step()
 	chunks := h.listChunks()
 	index := slices.IndexFunc(chunks, func(chunk chain.Range) bool { return chunk.Contains(spill) })

@@ -24,6 +24,7 @@ type Estimate struct {
 	ledgers    []chain.Sequence
 	cumulative []float64 // operations through each element of ledgers
 	snapshots  []snapshotSize
+	shallow    chain.Range
 	// spillWork[i] is the work of the deep spills through ledger i*deepSpillLedgers.
 	spillWork []float64
 }

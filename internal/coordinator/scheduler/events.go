@@ -21,7 +21,7 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	}
 	w := s.workers[index]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
-	w.exitsWhenIdle = report.ExitsWhenIdle
+	w.exitsWhenIdle, w.slotCount = report.ExitsWhenIdle, max(1, report.ChunkSlots)
 	for i := range report.Results {
 		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
 			return err
@@ -76,7 +76,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		l.activityTime = now
 	}
 	if l.Loading && !progress.Loading {
-		if l.loadsSnapshot {
+		if l.loadsSnapshot && !progress.HasUnusualStart {
 			s.recordLoadTime(s.size.Index(l.Range.First), now.Sub(l.startTime).Seconds())
 		}
 		l.rateLedger, l.rateTime = progress.Replayed, now
@@ -97,7 +97,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		}
 		l.rate += (rate - l.rate) * weight
 		l.rateLedger, l.rateTime = l.Replayed, now
-		s.workRate += (l.rate*float64(l.worker.countChunks()) - s.workRate) / 8
+		s.workRate += (l.rate*max(1, float64(l.worker.countChunks())/float64(l.worker.slotCount)) - s.workRate) / 8
 	}
 }
 

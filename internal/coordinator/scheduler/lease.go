@@ -74,7 +74,11 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 		message.Anchors = s.config.Anchors.List(message.Range)
 	}
 	if message.Kind != protocol.LeaseWalk {
-		message.MergeAnchors = s.config.Anchors.Select(bucketlist.ListProofCheckpoints(message.Range.First - 1))
+		checkpoints := bucketlist.ListProofCheckpoints(message.Range.First - 1)
+		if message.Kind == protocol.LeaseReplay && s.config.RemoteLevel > 0 && message.Range.First > 1 {
+			checkpoints = append(checkpoints, bucketlist.ListDeepCheckpoints(message.Range, s.config.RemoteLevel)...)
+		}
+		message.MergeAnchors = s.config.Anchors.Select(checkpoints)
 	}
 	before := message.Range.First - 1
 	l := w.addLease(now, protocol.LeaseProgress{

@@ -24,17 +24,20 @@ const (
 type SnapshotSample struct {
 	Ledger    chain.Sequence
 	SizeBytes float64
+	// ShallowBytes is the part that a chunk loads if it leaves the deep levels to the stores.
+	ShallowBytes float64
 }
 
 // snapshotSize is the size of the snapshot that follows the given cumulative work.
-type snapshotSize struct{ work, sizeBytes float64 }
+type snapshotSize struct{ work, sizeBytes, shallowBytes float64 }
 
 // WithSnapshots returns e with snapshot sizes that are interpolated, by work, between samples.
-func (e Estimate) WithSnapshots(samples []SnapshotSample) Estimate {
-	e.snapshots = []snapshotSize{{}}
+// The chunks that start within shallow leave the deep levels to the stores.
+func (e Estimate) WithSnapshots(samples []SnapshotSample, shallow chain.Range) Estimate {
+	e.snapshots, e.shallow = []snapshotSize{{}}, shallow
 	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b SnapshotSample) int { return cmp.Compare(a.Ledger, b.Ledger) }) {
 		if work, previous := e.getReplayWorkThrough(sample.Ledger), e.snapshots[len(e.snapshots)-1]; work > previous.work {
-			e.snapshots = append(e.snapshots, snapshotSize{work, max(sample.SizeBytes, previous.sizeBytes)})
+			e.snapshots = append(e.snapshots, snapshotSize{work, max(sample.SizeBytes, previous.sizeBytes), sample.ShallowBytes})
 		}
 	}
 	return e
@@ -45,33 +48,39 @@ func (e Estimate) WithSpills() Estimate {
 	e.spillWork = []float64{0}
 	for ledger := chain.Sequence(deepSpillLedgers); len(e.ledgers) > 0 && ledger <= e.ledgers[len(e.ledgers)-1]; ledger += deepSpillLedgers {
 		var work float64
-		for interval := chain.Sequence(deepSpillLedgers); interval <= 64*deepSpillLedgers && ledger%interval == 0; interval *= 4 {
+		for interval := chain.Sequence(deepSpillLedgers); interval <= 64*deepSpillLedgers && ledger%interval == 0 && !e.shallow.Contains(ledger); interval *= 4 {
 			work += spillWorkShare * (e.getReplayWorkThrough(ledger) - e.getReplayWorkThrough(ledger-interval))
 		}
-		e.spillWork = append(e.spillWork, e.spillWork[len(e.spillWork)-1]+min(work, spillWorkPerByte*e.getSnapshotBytes(ledger)))
+		e.spillWork = append(e.spillWork, e.spillWork[len(e.spillWork)-1]+min(work, spillWorkPerByte*e.getSnapshotSize(ledger).sizeBytes))
 	}
 	return e
 }
 
-// getSnapshotBytes returns the size of the snapshot of ledger, or 0 without samples.
-func (e Estimate) getSnapshotBytes(ledger chain.Sequence) float64 {
+// getSnapshotSize returns the size of the snapshot of ledger, or zeros without samples.
+func (e Estimate) getSnapshotSize(ledger chain.Sequence) snapshotSize {
 	if len(e.snapshots) == 0 {
-		return 0
+		return snapshotSize{}
 	}
 	work := e.getReplayWorkThrough(ledger)
 	for i, upper := range e.snapshots[1:] {
 		if lower := e.snapshots[i]; work < upper.work {
-			return lower.sizeBytes + (upper.sizeBytes-lower.sizeBytes)*(work-lower.work)/(upper.work-lower.work)
+			share := (work - lower.work) / (upper.work - lower.work)
+			return snapshotSize{work, lower.sizeBytes + (upper.sizeBytes-lower.sizeBytes)*share, lower.shallowBytes + (upper.shallowBytes-lower.shallowBytes)*share}
 		}
 	}
-	return e.snapshots[len(e.snapshots)-1].sizeBytes
+	return e.snapshots[len(e.snapshots)-1]
 }
 
 // loadAverage is the smoothed time and size of recent snapshot loads. Their ratio weighs a load by its size.
 type loadAverage struct{ seconds, sizeBytes float64 }
 
 func (s *Scheduler) getLoadBytes(index int) float64 {
-	return loadOverheadBytes + s.estimate.getSnapshotBytes(s.size.Range(index).First-1)
+	start := s.size.Range(index).First - 1
+	size := s.estimate.getSnapshotSize(start)
+	if s.estimate.shallow.Contains(start) {
+		return loadOverheadBytes + size.shallowBytes
+	}
+	return loadOverheadBytes + size.sizeBytes
 }
 
 // getLoadSeconds returns the time to load the snapshot before the aligned range with the given index.

@@ -34,7 +34,9 @@ type Config struct {
 	ExpectedWorkers int
 	// WholeCheckpoints is true if the engine closes only whole checkpoints.
 	WholeCheckpoints bool
-	Anchors          *trust.Anchors
+	// RemoteLevel is protocol.Settings.RemoteLevel.
+	RemoteLevel int
+	Anchors     *trust.Anchors
 }
 
 // Action is a message for one worker: Lease starts or shortens a lease, unless Cancel is set.
@@ -58,6 +60,7 @@ type worker struct {
 	exitsWhenIdle  bool
 	disconnectTime time.Time
 	leases         []*lease
+	slotCount      int // of the chunks that it runs at full speed
 	retainedLedger chain.Sequence
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
 	failureCount   int            // consecutive local errors
@@ -226,31 +229,52 @@ func (w *worker) isAvailable(now time.Time) bool {
 
 // countChunks returns the number of the worker's leases that do not follow the tip.
 func (w *worker) countChunks() int {
-	count := 0
-	for _, lease := range w.leases {
-		if !lease.Kind.IsOpenEnded() {
+	return w.countLeases(func(l *lease) bool { return !l.Kind.IsOpenEnded() })
+}
+
+func (w *worker) countLeases(matches func(*lease) bool) (count int) {
+	for _, l := range w.leases {
+		if matches(l) {
 			count++
 		}
 	}
 	return count
 }
 
-// listIdleWorkers returns the workers that can take a chunk, the follower last.
+// countFreeSlots returns how many more chunks the cores of w can run. A follower that loads its
+// snapshot takes a slot if others can do the work, since the node is not synced without it.
+func (s *Scheduler) countFreeSlots(now time.Time, w *worker) int {
+	return w.slotCount - w.countLeases(func(l *lease) bool {
+		return !l.Kind.IsOpenEnded() || l.Loading && !l.isStalled(now) && len(s.workers) > followerCount && s.estimate.getSnapshotSize(l.Range.First).sizeBytes > loadOverheadBytes
+	})
+}
+
+// listIdleWorkers returns each worker as often as it has free slots, the busiest ones and the follower last.
 func (s *Scheduler) listIdleWorkers(now time.Time) []*worker {
 	var idle []*worker
 	for _, w := range s.workers {
-		if w.isAvailable(now) && w.countChunks() == 0 {
-			idle = append(idle, w)
+		for range s.countFreeSlots(now, w) {
+			if w.isAvailable(now) {
+				idle = append(idle, w)
+			}
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b *worker) int { return len(a.leases) - len(b.leases) })
 	return idle
 }
 
-// countJoiningWorkers returns how many expected workers may still connect.
-func (s *Scheduler) countJoiningWorkers(now time.Time) int {
+// countSlots returns the number of chunks that all workers run at full speed.
+func (s *Scheduler) countSlots() (count int) {
+	for _, w := range s.workers {
+		count += w.slotCount
+	}
+	return count
+}
+
+// countJoiningSlots returns the slots of the expected workers that may still connect, if they are like the others.
+func (s *Scheduler) countJoiningSlots(now time.Time) int {
 	if now.Sub(s.startTime) > joinTimeout {
 		return 0
 	}
-	return max(0, s.config.ExpectedWorkers-len(s.workers))
+	return max(0, s.config.ExpectedWorkers-len(s.workers)) * max(1, s.countSlots()/max(1, len(s.workers)))
 }

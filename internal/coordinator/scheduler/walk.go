@@ -32,7 +32,7 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 		for lowest > 0 && s.starts[lowest] != nil {
 			lowest--
 		}
-		workerCount := len(s.workers) + s.countJoiningWorkers(now)
+		workerCount := s.countSlots() + s.countJoiningSlots(now)
 		for index, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
 			s.startLease(now, idle[index], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
 			running = append(running, walk.Range)

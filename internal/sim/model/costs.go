@@ -219,5 +219,5 @@ func (c *costs) newEstimate(sampleCount int) scheduler.Estimate {
 	for i, sample := range samples {
 		snapshots[i] = scheduler.SnapshotSample{Ledger: sample.Ledger, SizeBytes: c.getSnapshotBytes(sample.Ledger)}
 	}
-	return scheduler.NewEstimate(samples).WithSnapshots(snapshots)
+	return scheduler.NewEstimate(samples).WithSnapshots(snapshots, chain.Range{})
 }

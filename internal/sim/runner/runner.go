@@ -127,6 +127,7 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
 	spec.Node.Engine, spec.Node.SegmentLedgers = cmp.Or(r.Node.Engine, counts.Engine), cmp.Or(r.Node.SegmentLedgers, counts.SegmentLedgers)
 	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
+	spec.Node.RemoteLevel = cmp.Or(r.Node.RemoteLevel, counts.RemoteLevel)
 	spec.Node.Mirrors = r.environment.mirrors.urls
 	if networkURL := r.environment.reference.NetworkURL; networkURL != "" {
 		spec.Node.NetworkURLs = []string{networkURL}

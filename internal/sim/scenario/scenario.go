@@ -118,6 +118,7 @@ type Cluster struct {
 	// The zero value of each of these selects the node's default.
 	Engine                   string `json:"engine,omitempty"`
 	SegmentLedgers           int    `json:"segment_ledgers,omitempty"`
+	RemoteLevel              int    `json:"remote_level,omitempty"`
 	StoreTimeoutMilliseconds int    `json:"store_timeout_ms,omitempty"`
 }
 

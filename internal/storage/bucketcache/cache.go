@@ -1,8 +1,6 @@
-// Package bucketcache is a read-through cache of compressed snapshot buckets. On a store it lets
-// a bucket that many workers need leave the mirrors once, and on a worker it passes buckets to others.
-//
-// The cache lasts as long as the process: its checksums are in memory, so its
-// files need no sync and a crash cannot leave a damaged one in use.
+// Package bucketcache holds the buckets that a store supplies to workers, whole or as
+// answers to queries. A bucket that many workers need thus leaves the mirrors once, and
+// is inflated, proven and indexed once. The cache lasts as long as the process.
 package bucketcache
 
 import (
@@ -10,56 +8,54 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"maps"
-	"path/filepath"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/vfs"
 )
 
 const (
 	// defaultStallTimeout abandons a fetch, so that the workers ask the mirrors
 	// themselves and report which of them fail.
 	defaultStallTimeout = 20 * time.Second
+	// useTimeout is how long after its last use a bucket is safe from eviction by another.
+	// Evicting one that a running chunk queries would load it again for each request.
+	useTimeout = time.Minute
+)
+
+// Errors of Open.
+var (
+	ErrNotCached = errors.New("the bucket is not cached")
+	// ErrNoSpace also covers a disk that fails.
+	ErrNoSpace = errors.New("the bucket cache cannot hold the bucket")
 )
 
 // Options configures a Cache.
 type Options struct {
-	FS vfs.FS
 	// Directory holds only the files of the cache.
 	Directory     string
 	CapacityBytes int64
 	// StallTimeout ends a fetch that makes no progress for that long, unless
 	// others do, behind which it may be queued. Zero means 20 s.
 	StallTimeout time.Duration
-	// Fetch writes the compressed file of a bucket and returns nil only if it has
-	// verified the hash. It calls restart for the output of each attempt. A
-	// write never fails: an error of the disk ends ctx instead. It calls
-	// activity.Note for data that it does not write yet.
-	Fetch func(ctx context.Context, hash chain.Hash, restart func() io.Writer) error
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }
 
-// entry is a bucket that is cached or being fetched.
+// entry is a bucket that is cached or being fetched. Cache.mutex guards its fields.
 type entry struct {
-	hash   chain.Hash
-	path   string
-	cancel context.CancelFunc // ends the fetch
-	done   chan struct{}      // closed when content or err is set
-	content
-	err      error
-	progress atomic.Pointer[progress]
-
-	// Guarded by Cache.mutex.
-	isComplete bool
-	usedAt     time.Time
+	done   chan struct{} // closed when bucket or err is set
+	bucket *bucketlist.ServedBucket
+	err    error
+	usedAt time.Time
 }
 
 // Cache is safe for concurrent use.
@@ -76,7 +72,6 @@ type Cache struct {
 	mutex     sync.Mutex
 	entries   map[chain.Hash]*entry
 	sizeBytes int64 // of the complete entries
-	fileCount int
 }
 
 // New returns an empty cache. It does not touch the disk.
@@ -86,12 +81,7 @@ func New(options Options) *Cache {
 	}
 	c := &Cache{options: options, entries: map[chain.Hash]*entry{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.removeLeftovers = sync.OnceFunc(func() {
-		names, _ := options.FS.List(options.Directory) // the directory may be absent
-		for _, name := range names {
-			c.removeFile(filepath.Join(options.Directory, name))
-		}
-	})
+	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is verified before any use.
 	return c
 }
 
@@ -111,140 +101,185 @@ func (c *Cache) Contains(hash chain.Hash) bool {
 	return c.entries[hash] != nil
 }
 
-// Open returns the file of a bucket, after fetching it if need be.
-// Concurrent callers share one fetch, which continues if ctx ends.
-func (c *Cache) Open(ctx context.Context, hash chain.Hash) (*File, error) {
-	file, err := c.openOnce(ctx, hash)
-	if errors.Is(err, errLost) {
-		return c.openOnce(ctx, hash)
-	}
-	return file, err
-}
-
-func (c *Cache) openOnce(ctx context.Context, hash chain.Hash) (*File, error) {
-	cached, err := c.findOrFetch(hash)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-cached.done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if cached.err != nil {
-		return nil, cached.err
-	}
-	return c.openFile(cached)
-}
-
-func (c *Cache) findOrFetch(hash chain.Hash) (*entry, error) {
+// GetSizeBytes returns the size of the cached buckets.
+func (c *Cache) GetSizeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.ctx.Err(); err != nil {
-		return nil, err
+	return c.sizeBytes
+}
+
+// Use calls use with a bucket, and discards the bucket if use finds it damaged. Concurrent callers
+// share one call of fetch, which continues if ctx ends. With a nil fetch, a bucket that is not complete gives ErrNotCached.
+func (c *Cache) Use(ctx context.Context, hash chain.Hash, fetch bucketlist.FetchFunc, use func(*bucketlist.ServedBucket) error) error {
+	for {
+		cached, err := c.findOrFetch(hash, fetch)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-cached.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if cached.err != nil {
+			return cached.err
+		}
+		if isHeld, err := c.useEntry(cached, use); isHeld {
+			return err
+		}
 	}
+}
+
+// useEntry reports false if the complete entry has been evicted.
+func (c *Cache) useEntry(cached *entry, use func(*bucketlist.ServedBucket) error) (isHeld bool, _ error) {
+	c.mutex.Lock()
+	bucket := cached.bucket
+	if bucket != nil {
+		bucket.Retain()
+	}
+	c.mutex.Unlock()
+	if bucket == nil {
+		return false, nil
+	}
+	defer bucket.Release()
+	err := use(bucket)
+	if _, isDamage := errors.AsType[*bucketlist.DiskError](err); isDamage && c.evict(func(other *entry) bool { return other == cached }) > 0 {
+		c.options.ReportDamage(err)
+	}
+	return true, err
+}
+
+func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc) (*entry, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	cached := c.entries[hash]
-	if cached == nil {
-		c.fileCount++
-		cached = &entry{hash: hash, done: make(chan struct{}), path: filepath.Join(c.options.Directory, fmt.Sprintf("%s-%d", hash, c.fileCount))}
-		cached.progress.Store(&progress{changed: make(chan struct{})})
+	switch {
+	case c.ctx.Err() != nil:
+		return nil, c.ctx.Err()
+	case fetch == nil && (cached == nil || cached.bucket == nil):
+		return nil, ErrNotCached
+	case cached == nil:
+		cached = &entry{done: make(chan struct{})}
 		c.entries[hash] = cached
-		ctx, cancel := context.WithCancel(c.ctx)
-		cached.cancel = cancel
-		c.fetches.Go(func() { c.fillEntry(ctx, cached) })
+		c.fetches.Go(func() { c.fillEntry(cached, hash, fetch) })
 	}
 	cached.usedAt = time.Now()
 	return cached, nil
 }
 
-func (c *Cache) fillEntry(ctx context.Context, added *entry) {
-	defer added.cancel()
-	defer close(added.done)
-	c.removeLeftovers()
+func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) {
 	startTime := time.Now()
-	if added.content, added.err = c.fetch(ctx, added); added.err != nil {
-		c.removeFile(added.path)
+	bucket, err := c.loadBucket(hash, fetch)
+	if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
+		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
-	slog.Debug("bucket fetched", "hash", added.hash, "bytes", added.sizeBytes, "duration", time.Since(startTime), "error", added.err)
 	c.mutex.Lock()
-	if added.err != nil {
-		delete(c.entries, added.hash)
-	} else {
-		added.isComplete, added.usedAt = true, time.Now()
-		c.sizeBytes += added.sizeBytes
+	defer c.mutex.Unlock()
+	defer close(added.done)
+	if added.bucket, added.err, added.usedAt = bucket, err, time.Now(); err != nil {
+		delete(c.entries, hash)
+		slog.Debug("bucket not loaded", "hash", hash, "error", err)
+		return
 	}
-	c.mutex.Unlock()
-	c.evict(func(cached *entry) bool { return cached != added && c.sizeBytes > c.options.CapacityBytes })
+	c.sizeBytes += bucket.SizeBytes()
+	slog.Debug("bucket loaded", "hash", hash, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime))
+}
+
+func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
+	c.removeLeftovers()
+	// The directory deletes a file as soon as it is released.
+	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1, ReportDamage: c.options.ReportDamage})
+	if err != nil {
+		return nil, err
+	}
+	ctx, abort := context.WithCancelCause(activity.WithObserver(c.ctx, func() { c.progressCount.Add(1) }))
+	defer abort(nil)
+	go c.watchFetches(ctx, abort)
+	return directory.OpenServed(ctx, hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		err := fetch(ctx, hash, func(content io.Reader) error {
+			return consume(&admittedReader{cache: c, content: content, abort: abort})
+		})
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return err
+	})
+}
+
+// admittedReader makes room for the content of a bucket as it arrives, and aborts its fetch if there is none.
+type admittedReader struct {
+	cache     *Cache
+	content   io.Reader
+	abort     context.CancelCauseFunc
+	sizeBytes int64
+}
+
+func (r *admittedReader) Read(buffer []byte) (int, error) {
+	c := r.cache
+	count, err := r.content.Read(buffer)
+	r.sizeBytes += int64(count)
+	c.progressCount.Add(1)
+	if freeBytes := c.options.CapacityBytes - r.sizeBytes; c.GetSizeBytes() > freeBytes {
+		c.evict(func(cached *entry) bool { return c.sizeBytes > freeBytes && time.Since(cached.usedAt) > useTimeout })
+		if c.GetSizeBytes() > freeBytes {
+			err = fmt.Errorf("%w: the buckets in use exceed its capacity of %d bytes", ErrNoSpace, c.options.CapacityBytes)
+			r.abort(err)
+		}
+	}
+	return count, err
+}
+
+// watchFetches calls abort once no fetch has advanced for the stall timeout.
+func (c *Cache) watchFetches(ctx context.Context, abort context.CancelCauseFunc) {
+	const pollsPerTimeout = 10
+	lastCount, idlePollCount := c.progressCount.Load(), 0
+	for wait.Sleep(ctx, c.options.StallTimeout/pollsPerTimeout) {
+		if count := c.progressCount.Load(); count != lastCount {
+			lastCount, idlePollCount = count, 0
+		} else if idlePollCount++; idlePollCount == pollsPerTimeout {
+			abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout))
+		}
+	}
 }
 
 // evict visits the complete entries under the mutex, least recently used first,
-// removes those that shouldEvict selects, and returns their number. Open files stay readable.
+// removes those that shouldEvict selects, and returns their number. A bucket in use stays readable.
 func (c *Cache) evict(shouldEvict func(*entry) bool) int {
-	var paths []string
+	var evicted []*bucketlist.ServedBucket
 	c.mutex.Lock()
 	for _, cached := range slices.SortedFunc(maps.Values(c.entries), func(a, b *entry) int { return a.usedAt.Compare(b.usedAt) }) {
-		if cached.isComplete && shouldEvict(cached) {
-			delete(c.entries, cached.hash)
-			c.sizeBytes -= cached.sizeBytes
-			paths = append(paths, cached.path)
+		if cached.bucket != nil && shouldEvict(cached) {
+			delete(c.entries, cached.bucket.Hash())
+			c.sizeBytes -= cached.bucket.SizeBytes()
+			evicted, cached.bucket = append(evicted, cached.bucket), nil
 		}
 	}
 	c.mutex.Unlock()
-	for _, path := range paths {
-		c.removeFile(path)
+	for _, bucket := range evicted {
+		bucket.Release()
 	}
-	return len(paths)
-}
-
-func (c *Cache) removeFile(path string) {
-	if err := c.options.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.options.ReportDamage(fmt.Errorf("delete cached bucket: %w", err))
-	}
+	return len(evicted)
 }
 
 // EvictIdle deletes the buckets that have not been used for idleTimeout.
 func (c *Cache) EvictIdle(idleTimeout time.Duration) {
 	c.removeLeftovers()
-	c.evict(func(cached *entry) bool { return time.Since(cached.usedAt) > idleTimeout })
-}
-
-// Remove ends the fetch of a bucket, and deletes its file.
-func (c *Cache) Remove(hash chain.Hash) {
-	c.mutex.Lock()
-	removed := c.entries[hash]
-	c.mutex.Unlock()
-	if removed != nil {
-		removed.cancel()
-		<-removed.done
-		c.evict(func(cached *entry) bool { return cached == removed })
-	}
-}
-
-// Purge deletes every cached bucket, to make room for segments.
-func (c *Cache) Purge() {
-	c.removeLeftovers()
-	c.evict(func(*entry) bool { return true })
+	c.evict(func(cached *entry) bool { return time.Since(cached.usedAt) >= idleTimeout })
 }
 
 // Scrub rereads every file, discards the damaged ones and returns their errors. It
 // writes what it has read to sink, which sets the pace.
 func (c *Cache) Scrub(ctx context.Context, sink io.Writer) error {
 	c.mutex.Lock()
-	entries := slices.DeleteFunc(slices.Collect(maps.Values(c.entries)), func(cached *entry) bool { return !cached.isComplete })
+	entries := slices.Collect(maps.Values(c.entries))
 	c.mutex.Unlock()
 	var failures []error
 	for _, cached := range entries {
+		_, err := c.useEntry(cached, func(bucket *bucketlist.ServedBucket) error { return bucket.Verify(sink) })
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		file, err := c.openFile(cached)
-		if err == nil {
-			_, err = io.Copy(sink, file)
-			_ = file.Close() // read-only
-		}
-		if errors.Is(err, errDamaged) {
-			failures = append(failures, err)
-		}
+		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
 }

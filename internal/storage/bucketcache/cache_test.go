@@ -3,115 +3,152 @@ package bucketcache_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
-	"ledgersync/internal/storage/segment/segmenttest"
-	"ledgersync/internal/storage/vfs"
-	"ledgersync/internal/storage/vfs/memfs"
 )
 
-const bucketBytes = 600_000
-
-var requireNoError = segmenttest.RequireNoError
-
+// fixture is a cache whose fetches come from memory.
 type fixture struct {
 	*bucketcache.Cache
-	fileSystem              *memfs.FS
-	fetchCount, damageCount atomic.Int64
+	t                       *testing.T
+	directory               string
+	contents                map[chain.Hash][]byte
+	fetchCount, damageCount atomic.Int32
 }
 
-func getContent(hash chain.Hash) []byte { return bytes.Repeat(hash[:3], bucketBytes/3) }
-
 func newFixture(t *testing.T, capacityBytes int64) *fixture {
-	f := &fixture{fileSystem: memfs.New()}
-	requireNoError(t, f.fileSystem.MkdirAll("/cache"))
-	requireNoError(t, vfs.WriteFile(f.fileSystem, "/cache/leftover", []byte("of an earlier process")))
+	t.Parallel()
+	f := &fixture{t: t, directory: t.TempDir(), contents: map[chain.Hash][]byte{}}
 	f.Cache = bucketcache.New(bucketcache.Options{
-		FS: f.fileSystem, Directory: "/cache", CapacityBytes: capacityBytes,
-		ReportDamage: func(error) { f.damageCount.Add(1) },
-		Fetch: func(_ context.Context, hash chain.Hash, restart func() io.Writer) error {
-			f.fetchCount.Add(1)
-			_, _ = restart().Write([]byte("a rejected attempt"))
-			_, err := io.CopyBuffer(restart(), io.MultiReader(bytes.NewReader(getContent(hash))), make([]byte, 7001))
-			return err
-		},
+		Directory: f.directory, CapacityBytes: capacityBytes, StallTimeout: 2 * time.Second, ReportDamage: func(error) { f.damageCount.Add(1) },
 	})
 	t.Cleanup(f.Close)
 	return f
 }
 
-func (f *fixture) requireBucket(t *testing.T, hash chain.Hash) {
-	t.Helper()
-	file, err := f.Open(t.Context(), hash)
-	requireNoError(t, err)
-	defer file.Close()
-	if actual, err := io.ReadAll(file); err != nil || !bytes.Equal(actual, getContent(hash)) {
-		t.Fatalf("bucket %s: read %d of %d bytes, %v", hash, len(actual), bucketBytes, err)
+// addBucket returns the hash of a bucket of 48 bytes for each of 1,000 removed accounts.
+func (f *fixture) addBucket() chain.Hash {
+	var content []byte
+	for account := range uint32(1000) {
+		content = append(content, 0x80, 0, 0, 44, 0, 0, 0, byte(bucketlist.Dead), 0, 0, 0, 0, 0, 0, 0, 0)
+		content = append(binary.BigEndian.AppendUint32(content, account), bytes.Repeat([]byte{byte(len(f.contents))}, 28)...)
+	}
+	f.contents[sha256.Sum256(content)] = content
+	return sha256.Sum256(content)
+}
+
+func (f *fixture) fetch(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	f.fetchCount.Add(1)
+	return consume(bytes.NewReader(f.contents[hash]))
+}
+
+func (f *fixture) readBucket(hash chain.Hash, fetch bucketlist.FetchFunc) error {
+	return f.Use(f.t.Context(), hash, fetch, func(bucket *bucketlist.ServedBucket) error {
+		var actual bytes.Buffer
+		_, err := bucket.WriteTo(&actual)
+		if err == nil && !bytes.Equal(f.contents[hash], actual.Bytes()) {
+			f.t.Errorf("bucket %s has other content", hash)
+		}
+		return err
+	})
+}
+
+func (f *fixture) requireResult(hash chain.Hash, fetch bucketlist.FetchFunc, expected error) {
+	f.t.Helper()
+	if err := f.readBucket(hash, fetch); !errors.Is(err, expected) {
+		f.t.Fatalf("expected error %v, actual %v", expected, err)
 	}
 }
 
-func (f *fixture) listFiles(t *testing.T) []string {
-	names, err := f.fileSystem.List("/cache")
-	requireNoError(t, err)
-	return names
+func (f *fixture) requireFiles(expectedCount int) []string {
+	f.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(f.directory, "*"))
+	if err != nil || len(paths) != expectedCount {
+		f.t.Fatalf("expected %d files, actual %q, error %v", expectedCount, paths, err)
+	}
+	return paths
 }
 
-func TestLeastRecentlyUsedBucketIsEvicted(t *testing.T) {
-	f := newFixture(t, 2*bucketBytes)
-	for _, id := range []byte{1, 2, 1, 3, 1} {
-		f.requireBucket(t, chain.Hash{id})
+func TestConcurrentCallersShareOneFetch(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	hash := f.addBucket()
+	f.requireResult(hash, nil, bucketcache.ErrNotCached)
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() {
+			if err := f.readBucket(hash, f.fetch); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	if names := f.listFiles(t); f.fetchCount.Load() != 3 || f.Contains(chain.Hash{2}) || len(names) != 2 {
-		t.Fatalf("expected 3 fetches and buckets 1 and 3, actual %d and %q", f.fetchCount.Load(), names)
+	group.Wait()
+	if f.requireResult(hash, nil, nil); f.fetchCount.Load() != 1 {
+		t.Fatalf("expected 1 fetch, actual %d", f.fetchCount.Load())
 	}
-	if f.Purge(); len(f.listFiles(t)) != 0 || f.fileSystem.GetOpenFileCount() != 0 {
-		t.Fatalf("files remain after Purge: %q", f.listFiles(t))
-	}
+}
+
+func TestBucketsInUseAreNotEvictedForAnother(t *testing.T) {
+	f := newFixture(t, 100_000)
+	first, second, third := f.addBucket(), f.addBucket(), f.addBucket()
+	f.requireResult(first, f.fetch, nil)
+	f.requireResult(second, f.fetch, nil)
+	f.requireResult(third, f.fetch, bucketcache.ErrNoSpace)
+	f.requireResult(first, nil, nil)
+	f.requireFiles(2)
+	f.EvictIdle(0)
+	f.requireFiles(0)
+	f.requireResult(third, f.fetch, nil)
 }
 
 func TestFailedFetchLeavesNoFile(t *testing.T) {
-	oversized, fullDisk := newFixture(t, bucketBytes-1), newFixture(t, bucketBytes)
-	fullDisk.fileSystem.SetCapacity(1000)
-	for expected, f := range map[string]*fixture{"capacity": oversized, "no space": fullDisk} {
-		if _, err := f.Open(t.Context(), chain.Hash{1}); err == nil || !strings.Contains(err.Error(), expected) || len(f.listFiles(t)) != 0 {
-			t.Fatalf("expected an error with %q and no file, actual %v and %q", expected, err, f.listFiles(t))
-		}
-	}
+	f := newFixture(t, 1<<20)
+	hash, failure := f.addBucket(), errors.New("no good copy")
+	f.requireResult(hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		return errors.Join(f.fetch(ctx, hash, consume), failure)
+	}, failure)
+	f.requireFiles(0)
+	f.requireResult(hash, f.fetch, nil)
 }
 
 func TestScrubDiscardsDamagedFiles(t *testing.T) {
-	hash := chain.Hash{1, 2}
-	for name, replacement := range map[string][]byte{"deleted": nil, "truncated": getContent(hash)[:300_000], "changed": getContent(chain.Hash{2})} {
-		f := newFixture(t, bucketBytes)
-		f.requireBucket(t, hash)
-		requireNoError(t, f.Scrub(t.Context(), io.Discard))
-		path := "/cache/" + f.listFiles(t)[0]
-		if requireNoError(t, f.fileSystem.Remove(path)); replacement != nil {
-			requireNoError(t, vfs.WriteFile(f.fileSystem, path, replacement))
-		}
-		if f.Scrub(t.Context(), io.Discard) == nil || f.damageCount.Load() != 1 {
-			t.Fatalf("%s: the damage was not reported", name)
-		}
-		f.requireBucket(t, hash)
+	f := newFixture(t, 1<<20)
+	hash := f.addBucket()
+	f.requireResult(hash, f.fetch, nil)
+	file, err := os.OpenFile(f.requireFiles(1)[0], os.O_WRONLY, 0)
+	if err == nil {
+		_, err = file.WriteAt([]byte{0xff}, 5000)
 	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.Scrub(t.Context(), io.Discard); !errors.Is(err, bucketlist.ErrDamaged) || f.damageCount.Load() != 1 {
+		t.Fatalf("expected one report of damage, actual %d and error %v", f.damageCount.Load(), err)
+	}
+	f.requireResult(hash, nil, bucketcache.ErrNotCached)
+	f.requireResult(hash, f.fetch, nil)
 }
 
 func TestStalledFetchIsAbandoned(t *testing.T) {
-	cache := bucketcache.New(bucketcache.Options{
-		FS: memfs.New(), Directory: "/cache", StallTimeout: time.Millisecond,
-		Fetch: func(ctx context.Context, _ chain.Hash, _ func() io.Writer) error {
-			<-ctx.Done()
-			return ctx.Err()
-		},
+	f := newFixture(t, 1<<20)
+	err := f.readBucket(f.addBucket(), func(ctx context.Context, _ chain.Hash, _ func(io.Reader) error) error {
+		<-ctx.Done()
+		return ctx.Err()
 	})
-	defer cache.Close()
-	if _, err := cache.Open(t.Context(), chain.Hash{1}); err == nil || !strings.Contains(err.Error(), "no mirror sent data") {
-		t.Fatalf("expected a stall, actual %v", err)
+	if err == nil || !strings.Contains(err.Error(), "no mirror sent data") {
+		t.Fatalf("expected the stall as the error, actual %v", err)
 	}
+	f.requireFiles(0)
 }

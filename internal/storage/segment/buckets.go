@@ -55,6 +55,11 @@ func getCommitIndex(level int, checkpoint chain.Sequence) int {
 	return int(checkpoint >> (2*level - 1) % 4)
 }
 
+// IsStoredMerge reports whether a full segment stores the curr that a level has received by a merge without shadows as of checkpoint.
+func IsStoredMerge(level int, checkpoint chain.Sequence) bool {
+	return level > maxMergedLevel || level >= minStoredSnapLevel && getCommitIndex(level, checkpoint) == 3
+}
+
 // ListMergeInputs returns the non-empty inputs of a bucket with StorageMerge, oldest first.
 // previous is the state of the checkpoint before b.Checkpoint.
 func (b *BucketInfo) ListMergeInputs(previous *archive.State) []chain.Hash {
@@ -99,6 +104,9 @@ func (w *prefixWriter) Write(content []byte) (int, error) {
 
 // hasNoShadows reports false if bucket cannot be read, which storing it then reports.
 func hasNoShadows(bucket chain.Bucket) bool {
+	if remote, isRemote := bucket.(chain.RemoteBucket); isRemote {
+		return !remote.HasShadows()
+	}
 	var start prefixWriter
 	_, _ = bucket.WriteTo(&start)
 	return bucketlist.HasNoShadows(start.prefix)

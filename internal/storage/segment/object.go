@@ -125,7 +125,9 @@ func CheckObject(id ObjectID, object io.Reader) error {
 		copyResult <- err
 	}()
 	err := DecodeFile(file, func(content io.Reader) error {
-		return copyConcurrently(io.Discard, content, func(content io.Reader) io.Reader { return archive.NewBucketReader(content, id.Hash) })
+		return ReadConcurrently(content, func(content io.Reader) error {
+			return CopyBlocks(io.Discard, archive.NewBucketReader(content, id.Hash))
+		})
 	})
 	_ = file.Close() // never fails
 	if copyError := <-copyResult; copyError != nil && !errors.Is(copyError, io.ErrClosedPipe) {
@@ -140,15 +142,15 @@ func CheckObject(id ObjectID, object io.Reader) error {
 	return nil
 }
 
-// copyConcurrently copies filter(source) to destination, and reads source on another goroutine.
-func copyConcurrently(destination io.Writer, source io.Reader, filter func(io.Reader) io.Reader) error {
+// ReadConcurrently calls consume with the content of source, which it reads ahead on another goroutine.
+func ReadConcurrently(source io.Reader, consume func(io.Reader) error) error {
 	input, pipe := io.Pipe()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		pipe.CloseWithError(CopyBlocks(pipe, source))
 	}()
-	err := CopyBlocks(destination, filter(input))
+	err := consume(input)
 	_ = input.Close() // never fails
 	<-done
 	return err

@@ -106,6 +106,9 @@ func EncodeFile(output io.Writer, content io.Reader) error {
 	return writeStream(output, bufio.NewReaderSize(content, streamBlockBytes/4))
 }
 
+// EncodeBucket is EncodeFile for a bucket.
+func EncodeBucket(output io.Writer, bucket chain.Bucket) error { return writeStream(output, bucket) }
+
 // ConvertFile writes the gzip file of a stored file.
 func ConvertFile(output io.Writer, stored io.Reader) error {
 	return DecodeFile(stored, func(content io.Reader) error {

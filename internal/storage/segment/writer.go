@@ -38,6 +38,9 @@ type WriterOptions struct {
 	// CreateObject returns the output of a large bucket's object, which is complete when the calling
 	// Append returns. If CreateObject is nil, such a bucket is stored within the segment.
 	CreateObject func(ObjectID) (io.Writer, error)
+	// ReferenceObject is called instead for a chain.RemoteBucket, whose object the caller
+	// has another process make. It may be nil if no such bucket is appended.
+	ReferenceObject func(chain.RemoteBucket)
 	// IsTemporary marks a segment at the tip, which a full one will replace. It stores no bucket
 	// that is a merge of others, so a large bucket does not delay its ledgers.
 	IsTemporary bool

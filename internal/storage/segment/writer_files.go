@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -50,7 +51,8 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 			continue
 		}
 		var provenState *archive.State
-		if w.isStateProven() && bucket.SizeBytes() > maxTrivialBucketBytes {
+		remote, isRemote := bucket.(chain.RemoteBucket)
+		if w.isStateProven() {
 			if state == nil {
 				var err error
 				if state, err = archive.ParseState(snapshot.State); err != nil {
@@ -58,10 +60,22 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 				}
 			}
 			if level := w.findMergedLevel(state, bucket); level > 0 {
-				row.kind, row.extent = kindMergedBucket, extent{offset: int64(level), sizeBytes: bucket.SizeBytes()}
+				row.kind, row.extent = kindMergedBucket, extent{offset: int64(level)}
 				continue
 			}
-			provenState = state
+			if bucket.SizeBytes() > maxTrivialBucketBytes {
+				provenState = state
+			}
+		}
+		if isRemote {
+			if err := remote.Load(); err != nil {
+				return nil, fmt.Errorf("bucket %s: %w", row.hash, err)
+			}
+			if NeedsObject(remote.SizeBytes()) {
+				row.kind, row.sizeBytes = kindObject, remote.SizeBytes()
+				w.options.ReferenceObject(remote)
+				continue
+			}
 		}
 		write, err := w.prepareBucket(row, bucket, provenState)
 		if err != nil {
@@ -81,19 +95,23 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 func (w *Writer) isStateProven() bool { return w.lastUnproven < w.footer.Last.CheckpointRange().First }
 
 // findMergedLevel returns the level at which bucket need not be stored because it is a merge, or 0.
+// From bucketlist.MinDeepLevel on that does not depend on its size, which a writer may not know.
 func (w *Writer) findMergedLevel(state *archive.State, bucket chain.Bucket) int {
 	level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })
-	isStoredSnap := level >= minStoredSnapLevel && getCommitIndex(level, state.CurrentLedger) == 3
-	if !isMergeOfPrevious(state, level) || (isStoredSnap && !w.options.IsTemporary) || !hasNoShadows(bucket) {
+	isTrivial := level < bucketlist.MinDeepLevel && bucket.SizeBytes() <= maxTrivialBucketBytes
+	if !isMergeOfPrevious(state, level) || isTrivial || (IsStoredMerge(level, state.CurrentLedger) && !w.options.IsTemporary) || !hasNoShadows(bucket) {
 		return 0
 	}
 	return level
 }
 
+// NeedsObject reports whether a stored bucket of sizeBytes has a file of its own.
+func NeedsObject(sizeBytes int64) bool { return sizeBytes > maxDeferredBytes }
+
 // prepareBucket returns the write function of the task that completes row. The bucket is
 // left to its ledgers only if they give its hash, so no defect of the meta can lose it. With a nil state it is stored.
 func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive.State) (func(io.Writer) error, error) {
-	if bucket.SizeBytes() > maxDeferredBytes && w.options.CreateObject != nil {
+	if NeedsObject(bucket.SizeBytes()) && w.options.CreateObject != nil {
 		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
 		row.kind, row.sizeBytes = kindObject, bucket.SizeBytes()
 		file, err := w.options.CreateObject(id)

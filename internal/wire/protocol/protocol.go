@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version is the version of these messages. Processes must agree on it.
-	Version = 2
+	Version = 3
 	// FormatVersion is the version of the on-disk format.
 	FormatVersion = 2
 
@@ -94,6 +94,8 @@ type Settings struct {
 	// ReadThrough makes stores fetch the snapshot buckets that no segment holds.
 	// It is false when all workers share one host and its bucket directory.
 	ReadThrough bool
+	// RemoteLevel, unless it is 0, is the first level of the bucket list that a chunk leaves to the stores. It requires ReadThrough.
+	RemoteLevel int
 }
 
 // Member is a store of the cluster.

@@ -9,7 +9,7 @@ import (
 // LeaseKind is the job that a lease assigns.
 type LeaseKind string
 
-// A worker runs all its leases at once: at most one LeaseFollow, and two others.
+// A worker runs all its leases at once: at most one LeaseFollow, its WorkerReport.ChunkSlots, and one more.
 const (
 	// LeaseReplay closes Range and uploads its segments. Range.First starts an
 	// aligned range. If Range.Last does not end one, the last segment is short. A
@@ -40,7 +40,7 @@ type Lease struct {
 	// LeaseWalk it holds Range.Last if that hash is known, and is otherwise
 	// empty. Only the message that starts the lease has anchors.
 	Anchors []chain.Anchor
-	// MergeAnchors holds the anchored ledgers among bucketlist.ListProofCheckpoints(Range.First-1).
+	// MergeAnchors holds the anchored ledgers among bucketlist.ListProofCheckpoints(Range.First-1) and bucketlist.ListDeepCheckpoints.
 	MergeAnchors []chain.Anchor
 	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
 	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
@@ -89,6 +89,8 @@ type WorkerReport struct {
 	// Warnings lists events since the last report that the worker has overcome, such as a ledger that it could not execute.
 	Warnings []Problem
 	Waits    WorkerWaits
+	// ChunkSlots is the number of chunks that fill the cores of the worker. 0 counts as 1.
+	ChunkSlots int
 	// Leaving is true after SIGTERM: the worker takes no more leases.
 	Leaving bool
 	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.
@@ -110,6 +112,9 @@ type LeaseProgress struct {
 	Range chain.Range
 	// Loading is true until the start snapshot is loaded.
 	Loading bool
+	// HasUnusualStart is true if the time of the load says nothing about that of another: the
+	// stores first had to fetch their buckets, or the lease started again from a whole snapshot.
+	HasUnusualStart bool
 	// Replayed is the last closed ledger and Uploaded the last one up to which
 	// every segment of the lease is on a store. Both start at Range.First-1.
 	Replayed chain.Sequence

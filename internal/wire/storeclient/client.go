@@ -1,5 +1,5 @@
 // Package storeclient is the client side of a store's bulk endpoints: segment
-// uploads, segment copies and snapshot files.
+// uploads, segment copies, snapshot files and queries of buckets.
 //
 // No request has a deadline. A request fails with ErrStalled when the store
 // neither moves bytes nor sends "102 Processing" for the stall timeout, so a
@@ -28,12 +28,6 @@ import (
 const (
 	// SegmentsPath takes a PUT of a segment, and a GET of SegmentsPath+"/FIRST/LAST".
 	SegmentsPath = "/store/segments"
-	// BucketsPath takes a GET of BucketsPath+"/HASH".
-	BucketsPath = "/store/buckets"
-	// CheckpointParameter, in such a GET, names the checkpoint of a segment of that store which has the bucket.
-	CheckpointParameter = "checkpoint"
-	// CompleteParameter, in such a GET, delays the response until the store has verified the bucket.
-	CompleteParameter = "complete"
 	// StatesPath takes a GET of StatesPath+"/CHECKPOINT".
 	StatesPath = "/store/states"
 )

@@ -1,13 +1,12 @@
 package storeclient
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 
 	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/platform/httpclient"
@@ -15,27 +14,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
-
-// FetchBucket calls consume with a bucket for segment.DecodeFile, from the first of
-// stores in rendezvous order that answers. That store finds the bucket in any
-// store's segment or, with Settings.ReadThrough, fetches it from the mirrors.
-// A broken transfer is resumed with a Range request.
-//
-// consume must verify the hash. If it fails, it is called again with the copy
-// of the next store, so it must start from nothing each time. After any error,
-// ErrNotFound included, the caller falls back to the mirrors.
-func (c *Client) FetchBucket(ctx context.Context, stores []protocol.StoreInfo, hash chain.Hash, consume func(compressed io.Reader) error) error {
-	return c.fetchFromAny(ctx, stores, GetBucketKey(hash), BucketsPath+"/"+hash.String(), consume)
-}
-
-// GetBucketKey returns the key of a bucket for protocol.RankStores.
-func GetBucketKey(hash chain.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
-
-// FetchSegmentBucket is FetchBucket from the segment of checkpoint on the store at address.
-func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash chain.Hash, checkpoint chain.Sequence, consume func(compressed io.Reader) error) error {
-	path := fmt.Sprintf("%s/%s?%s=%d", BucketsPath, hash, CheckpointParameter, checkpoint)
-	return c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
-}
 
 // FetchState returns the state file of checkpoint from a segment of any store,
 // stitched or not, or ErrNotFound. The caller verifies it against the header.
@@ -84,15 +62,6 @@ func (c *Client) fetch(ctx context.Context, address, path string, consume func(*
 	if err == nil {
 		err = consume(transfer)
 	}
-	// A response without a length passes on a mirror's copy before it is verified.
-	// If it fails, the same store soon has a better one.
-	if err != nil && transfer.sizeBytes < 0 && strings.HasPrefix(path, BucketsPath) && !strings.Contains(path, "?") && ctx.Err() == nil {
-		transfer.close()
-		*transfer = download{ctx: ctx, client: c, url: transfer.url + "?" + CompleteParameter}
-		if err = transfer.open(); err == nil {
-			err = consume(transfer)
-		}
-	}
 	if err != nil {
 		return fmt.Errorf("fetch %s from store %s: %w", path, address, err)
 	}
@@ -105,6 +74,9 @@ type download struct {
 	ctx    context.Context
 	client *Client
 	url    string
+	// isPost makes the request an idempotent POST of requestBody. Its response has no entity tag.
+	isPost      bool
+	requestBody []byte
 
 	entityTag           string
 	offset, startOffset int64
@@ -119,10 +91,15 @@ func (d *download) open() error {
 	d.close()
 	d.startOffset = d.offset
 	d.requestContext, d.stall = d.client.startStallTimer(d.ctx)
-	request, err := http.NewRequestWithContext(d.requestContext, http.MethodGet, d.url, nil)
+	method := http.MethodGet
+	if d.isPost {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(d.requestContext, method, d.url, bytes.NewReader(d.requestBody))
 	if err != nil {
 		return err
 	}
+	request.Header["Idempotency-Key"] = nil // lets net/http repeat a POST if an idle connection was closed
 	if d.offset > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
 		request.Header.Set("If-Range", d.entityTag)

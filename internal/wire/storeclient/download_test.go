@@ -54,7 +54,7 @@ func TestInterruptedDownload(t *testing.T) {
 			}
 			var actual []byte
 			stores := []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}
-			err = client.FetchBucket(context.Background(), stores, chain.Hash{1}, func(content io.Reader) (err error) {
+			err = client.FetchBucket(context.Background(), storeclient.ListBucketRoutes(stores, 0), chain.Hash{1}, storeclient.ScopeNode, func(content io.Reader) (err error) {
 				actual, err = io.ReadAll(content)
 				return err
 			})
@@ -62,33 +62,5 @@ func TestInterruptedDownload(t *testing.T) {
 				t.Fatalf("read %d of %d bytes, error %v", len(actual), len(expected), err)
 			}
 		})
-	}
-}
-
-func TestAbortedStreamIsRepeatedOnTheSameStore(t *testing.T) {
-	expected := bytes.Repeat([]byte("0123456789"), 100_000)
-	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	segmenttest.RequireNoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	segmenttest.RequireNoError(t, err)
-	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Has(storeclient.CompleteParameter) {
-			http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(expected))
-			return
-		}
-		_, _ = response.Write(make([]byte, len(expected)))
-		panic(http.ErrAbortHandler)
-	})
-	go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
-	client := storeclient.New(credentials)
-	defer client.Close()
-	client.StallTimeout = time.Minute
-	var actual []byte
-	err = client.FetchBucket(t.Context(), []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}, chain.Hash{1}, func(content io.Reader) (err error) {
-		actual, err = io.ReadAll(content)
-		return err
-	})
-	if err != nil || !bytes.Equal(actual, expected) {
-		t.Fatalf("expected the complete copy, actual %d bytes, error %v", len(actual), err)
 	}
 }

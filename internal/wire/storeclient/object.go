@@ -14,6 +14,7 @@ import (
 // An object is a large bucket that belongs to a segment, and that a store must have before it accepts the segment.
 const (
 	// ObjectsPath takes a PUT and a GET of ObjectsPath+"/ID", each from the byte at OffsetParameter.
+	// A POST of it, with PeerParameter, makes the store produce the object from the bucket.
 	// A GET of ObjectsPath+"/ID/offset" with SizeParameter gives the offset at which a PUT can
 	// resume, which equals the size if the store has the object.
 	ObjectsPath     = "/store/objects"

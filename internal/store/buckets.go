@@ -1,0 +1,231 @@
+package store
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/bucketcache"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+// bufferedAnswerBytes is the size up to which the answer to a query is sent in one write.
+const bufferedAnswerBytes = 256 << 10
+
+// getBucketCacheBytes returns the capacity of the bucket cache. The buckets that running chunks query grow with the node, as the disk must.
+func getBucketCacheBytes(options *Options) int64 {
+	const minDefaultBytes, diskDivisor = 32 << 30, 8
+	freeBytes, _ := options.FS.GetFreeBytes(options.Directory) // The minimum applies if it is unknown.
+	return cmp.Or(options.BucketCacheBytes, max(minDefaultBytes, int64(freeBytes/diskDivisor)))
+}
+
+// shouldSearchSegments is false before the first watermark, when asking every store for every bucket of every worker finds nothing.
+func (s *server) shouldSearchSegments() bool {
+	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
+}
+
+// newBucketFetch returns how the cache gets a bucket: from the cache of the peer that request names, from any store's segment, or from the mirrors.
+func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
+	peer := storeclient.BucketRoute{Address: request.URL.Query().Get(storeclient.PeerParameter)}
+	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		var consumeErr error
+		consumeContent := func(content io.Reader) error {
+			consumeErr = segment.ReadConcurrently(yieldingReader{content}, func(content io.Reader) error { return consume(archive.NewBucketReader(content, hash)) })
+			return consumeErr
+		}
+		consumeFile := func(compressed io.Reader) error { return segment.DecodeFile(compressed, consumeContent) }
+		isFinal := func(err error) bool {
+			_, isDiskError := errors.AsType[*bucketlist.DiskError](consumeErr)
+			return err == nil || isDiskError || ctx.Err() != nil
+		}
+		if peer.Address != "" {
+			if err := s.client.FetchBucket(ctx, []storeclient.BucketRoute{peer}, hash, storeclient.ScopeCache, consumeFile); isFinal(err) {
+				return err
+			}
+		}
+		if s.shouldSearchSegments() {
+			if location, isFound := s.reader.LocateBucket(ctx, hash); isFound {
+				err := s.client.FetchSegmentBucket(ctx, cmp.Or(location.Address, s.options.Address), hash, location.Checkpoint, consumeFile)
+				if isFinal(err) {
+					return err
+				}
+				s.logger.Debug("a segment did not supply a bucket", "hash", hash, "error", err)
+			}
+		}
+		return s.mirrors.fetchBucket(ctx, hash, consumeContent)
+	}
+}
+
+// useBucket calls use with a bucket of the cache, and sends keep-alives until it has that. It maps the errors of the fetch to those of storeclient.
+func (s *server) useBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, fetch bucketlist.FetchFunc, use func(*bucketlist.ServedBucket) error) error {
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // The cache abandons a fetch that stalls.
+	defer keepAlive.Stop()
+	var isLoaded bool
+	err := s.bucketCache.Use(request.Context(), hash, fetch, func(bucket *bucketlist.ServedBucket) error {
+		keepAlive.Stop()
+		isLoaded = true
+		return use(bucket)
+	})
+	switch {
+	case isLoaded || s.ctx.Err() != nil:
+		return err
+	case errors.Is(err, bucketcache.ErrNoSpace):
+		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)
+	}
+	// The worker asks the mirrors itself, and reports their answers.
+	return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
+}
+
+// handleBucket supplies a whole bucket. One that a segment has does not enter the cache.
+func (s *server) handleBucket(response http.ResponseWriter, request *http.Request) error {
+	hash, err := chain.ParseHash(request.PathValue("hash"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+	}
+	if text := request.URL.Query().Get(storeclient.CheckpointParameter); text != "" {
+		checkpoint, err := parseSequence(text)
+		if err != nil {
+			return err
+		}
+		return s.serveSegmentBucket(response, request, hash, checkpoint)
+	}
+	scope := storeclient.BucketScope(request.URL.Query().Get(storeclient.ScopeParameter))
+	isCached := s.bucketCache.Contains(hash)
+	if scope != storeclient.ScopeCache && !isCached && s.shouldSearchSegments() {
+		if location, isFound := s.reader.LocateBucket(request.Context(), hash); isFound && location.Address == "" {
+			return s.serveSegmentBucket(response, request, hash, location.Checkpoint)
+		} else if isFound {
+			target := fmt.Sprintf("https://%s%s?%s=%d", location.Address, request.URL.Path, storeclient.CheckpointParameter, location.Checkpoint)
+			http.Redirect(response, request, target, http.StatusTemporaryRedirect)
+			return nil
+		}
+	}
+	var fetch bucketlist.FetchFunc
+	if scope == storeclient.ScopeMirrors && s.mirrors.isEnabled() {
+		fetch = s.newBucketFetch(request)
+	}
+	return s.useBucket(response, request, hash, fetch, func(bucket *bucketlist.ServedBucket) error {
+		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+		return output.finish(segment.EncodeBucket(output, bucket))
+	})
+}
+
+// handleBucketQuery answers the query of a shallow bucket list.
+func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.Request) error {
+	hash, err := chain.ParseHash(request.PathValue("hash"))
+	if err != nil {
+		return fmt.Errorf("%w: %w", storeclient.ErrNotFound, err)
+	}
+	query, err := io.ReadAll(http.MaxBytesReader(response, request.Body, storeclient.MaxQueryBytes))
+	if err != nil {
+		return err
+	}
+	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) (err error) {
+		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+		buffered := answerWriterPool.Get().(*bufio.Writer)
+		defer answerWriterPool.Put(buffered)
+		defer buffered.Reset(nil)
+		buffered.Reset(output)
+		_, _ = buffered.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes())) // Flush returns the error.
+		if len(query) > 0 {
+			s.metrics.bucketQueries.Inc()
+			err = bucket.WriteAnswer(buffered, query)
+		}
+		if err == nil && !output.isStarted {
+			response.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
+		}
+		if err == nil {
+			err = buffered.Flush()
+		}
+		return output.finish(err)
+	})
+}
+
+var answerWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferedAnswerBytes) }}
+
+// startedWriter is the body of a response that may fail after it has begun.
+type startedWriter struct {
+	io.Writer
+	isStarted bool
+}
+
+func (w *startedWriter) Write(data []byte) (int, error) {
+	w.isStarted = true
+	return w.Writer.Write(data)
+}
+
+// finish returns err, marked with errResponseStarted if the response must be aborted.
+func (w *startedWriter) finish(err error) error {
+	if err != nil && w.isStarted {
+		return errors.Join(errResponseStarted, err)
+	}
+	return err
+}
+
+// handleObjectProduction makes the object of a bucket that no worker has computed. The
+// mirror's file would not do, since /archive/ must not depend on how a mirror compresses.
+func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
+	id, err := segment.ParseObjectID(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	segments, err := s.waitForSegments(request.Context())
+	if err != nil {
+		return err
+	}
+	// The disk's watchdog reports a write that hangs.
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true })
+	isHeld := segments.HoldsObject(id)
+	if keepAlive.Stop(); isHeld {
+		return nil
+	}
+	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+		defer transport.StartKeepAlive(response, func() bool { return true }).Stop()
+		_, err, _ := s.productions.Do(id.String(), func() (any, error) {
+			startTime := time.Now()
+			err := segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(contextWriter{s.ctx, file}, bucket) })
+			s.logger.Debug("object produced", "id", id, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime), "error", err)
+			return nil, err
+		})
+		return s.handlePutError(err)
+	})
+}
+
+// contextWriter fails once ctx has ended, and lets other goroutines run before each write.
+type contextWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w contextWriter) Write(data []byte) (int, error) {
+	if runtime.Gosched(); w.ctx.Err() != nil {
+		return 0, w.ctx.Err()
+	}
+	return w.output.Write(data)
+}
+
+func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each read of a derivation is bounded.
+	file, err := s.reader.OpenSegmentFile(request.Context(), archive.File{Category: archive.CategoryBucket, Bucket: hash}, checkpoint)
+	if keepAlive.Stop(); err != nil {
+		// Every store would fail alike, so the worker asks the mirrors.
+		return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)
+	}
+	response.Header().Set("Content-Type", "application/octet-stream")
+	response.Header().Set("ETag", strconv.Quote(fmt.Sprint("segment-", file.SizeBytes)))
+	http.ServeContent(transport.NewDownloadResponse(response, request), request, "", time.Time{}, file)
+	return nil
+}

@@ -1,0 +1,43 @@
+package segmentstore
+
+import (
+	"io"
+
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
+)
+
+// CreateObject stores the object whose bucket file write produces from a proven bucket, and returns nil
+// once it is durable. It returns an error of write as it is. Other errors match those of package storeclient.
+func (s *Store) CreateObject(id segment.ObjectID, write func(file io.Writer) error) error {
+	if err := s.checkSpace(0); err != nil {
+		return err
+	}
+	path := s.getObjectPath(s.getTemporaryName())
+	sizeBytes, err := s.writeObjectFile(path, id, write)
+	if err == nil {
+		err = s.publishObject(path, objectFile{id, sizeBytes})
+	}
+	if err != nil {
+		_ = s.options.FS.Remove(path) // otherwise the next Open removes it
+	}
+	return s.classifyPutError(err, sizeBytes)
+}
+
+func (s *Store) writeObjectFile(path string, id segment.ObjectID, write func(file io.Writer) error) (sizeBytes int64, _ error) {
+	file, err := s.openObjectFile(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close() // Sync has reported any write error
+	if err := segment.WriteObject(diskWriter{vfs.NewUncachedWriter(file)}, id, write); err != nil {
+		return 0, err
+	}
+	if err = file.Sync(); err == nil {
+		sizeBytes, err = file.Size()
+	}
+	if err != nil {
+		return 0, diskError{err}
+	}
+	return sizeBytes, nil
+}

@@ -1,0 +1,124 @@
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// A store supplies a bucket from its cache, from a peer's cache, from any store's segment or from the mirrors, in this order.
+const (
+	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
+	// The reply to that is the hash, the bucket's size as a little-endian 64-bit number, and the answer.
+	BucketsPath = "/store/buckets"
+	// ScopeParameter, in a GET, is a BucketScope.
+	ScopeParameter = "scope"
+	// PeerParameter is the address of a store that may have the bucket in its cache.
+	PeerParameter = "peer"
+	// CheckpointParameter, in a GET, names the checkpoint of a segment of that store which has the bucket.
+	CheckpointParameter = "checkpoint"
+
+	// MaxQueryBytes bounds the body of a POST.
+	MaxQueryBytes     = 256 << 20
+	answerHeaderBytes = len(chain.Hash{}) + 8
+)
+
+// BucketScope is how far a store looks for a bucket.
+type BucketScope string
+
+// Scopes of a GET.
+const (
+	// ScopeCache gives only a bucket that is complete in the store's cache, so that no two stores wait for each other.
+	ScopeCache BucketScope = "cache"
+	// ScopeNode excludes the mirrors, for a bucket that no other worker needs.
+	ScopeNode BucketScope = "node"
+	// ScopeMirrors adds the bucket to the cache if no segment has it.
+	ScopeMirrors BucketScope = "mirrors"
+)
+
+// BucketRoute is the store to ask for a bucket, and another that may have it.
+type BucketRoute struct{ Address, PeerAddress string }
+
+// ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
+// The first two hold the bucket for each other, and the others take it from the first.
+func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketRoute) {
+	ranked := rankReadableStores(stores, key)
+	for index, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
+		route := BucketRoute{Address: store.Address}
+		if len(ranked) > 1 {
+			route.PeerAddress = ranked[1-min(index, 1)].Address
+		}
+		routes = append(routes, route)
+	}
+	return routes
+}
+
+func (r BucketRoute) encodePeer() string { return url.Values{PeerParameter: {r.PeerAddress}}.Encode() }
+
+// FetchBucket calls consume with a bucket for segment.DecodeFile, from the first of routes that answers.
+//
+// consume must verify the hash. If it fails, it is called again with the copy
+// of the next store, so it must start from nothing each time.
+func (c *Client) FetchBucket(ctx context.Context, routes []BucketRoute, hash chain.Hash, scope BucketScope, consume func(compressed io.Reader) error) error {
+	err := fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
+	for _, route := range routes {
+		path := fmt.Sprintf("%s/%s?%s=%s&%s", BucketsPath, hash, ScopeParameter, scope, route.encodePeer())
+		if err = c.fetch(ctx, route.Address, path, func(transfer *download) error { return consume(transfer) }); err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// FetchSegmentBucket is FetchBucket from the segment of checkpoint on the store at address. A broken transfer is resumed.
+func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash chain.Hash, checkpoint chain.Sequence, consume func(compressed io.Reader) error) error {
+	path := fmt.Sprintf("%s/%s?%s=%d", BucketsPath, hash, CheckpointParameter, checkpoint)
+	return c.fetch(ctx, address, path, func(transfer *download) error { return consume(transfer) })
+}
+
+// AppendAnswerHeader appends what precedes the answer to a query.
+func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64) []byte {
+	return binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
+}
+
+// QueryBucket returns the answer of a bucket to query, and the bucket's size, once the store has loaded it. An empty query only loads
+// it. ErrNotFound means that it has no good copy, and ErrDiskFull that this store cannot hold it. No error stands for an empty answer.
+func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (answer []byte, bucketBytes int64, _ error) {
+	reply, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
+		return nil, 0, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
+	}
+	return reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), nil
+}
+
+// ProduceObject returns nil once the store has the object with id, which it compresses from the bucket. Errors are as for QueryBucket.
+func (c *Client) ProduceObject(ctx context.Context, route BucketRoute, id string) error {
+	_, err := c.post(ctx, route, ObjectsPath+"/"+id, nil)
+	return err
+}
+
+// post returns the whole reply to an idempotent POST.
+func (c *Client) post(ctx context.Context, route BucketRoute, path string, body []byte) ([]byte, error) {
+	transfer := &download{ctx: ctx, client: c, url: "https://" + route.Address + path + "?" + route.encodePeer(), isPost: true, requestBody: body}
+	defer transfer.close()
+	var reply bytes.Buffer
+	err := transfer.open()
+	if err == nil {
+		reply.Grow(int(max(transfer.sizeBytes, 0)) + bytes.MinRead)
+		_, err = reply.ReadFrom(transfer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("post to %s on store %s: %w", path, route.Address, err)
+	}
+	return reply.Bytes(), nil
+}

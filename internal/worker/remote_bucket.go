@@ -1,0 +1,196 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
+//
+// The stores of the segment in which the bucket is new answer for it. They need
+// it anyway, to make its object, so it reaches no other store.
+type remoteBucket struct {
+	replayer   *replayer
+	id         segment.ObjectID
+	hasShadows bool
+	sizeBytes  atomic.Int64
+	// lastAddress is the store that answered last. A store that returns after a failure would have to load the bucket again.
+	lastAddress atomic.Pointer[string]
+	// producers holds the address of each store that has made the object, until an upload relies on it.
+	producers sync.Map
+}
+
+func newRemoteBucket(r *replayer, id segment.ObjectID) *remoteBucket {
+	return &remoteBucket{replayer: r, id: id}
+}
+
+func (b *remoteBucket) Hash() chain.Hash { return b.id.Hash }
+func (b *remoteBucket) SizeBytes() int64 { return b.sizeBytes.Load() }
+func (b *remoteBucket) HasShadows() bool { return b.hasShadows }
+func (b *remoteBucket) Release()         {}
+
+// Load implements chain.RemoteBucket.
+func (b *remoteBucket) Load() error {
+	if b.SizeBytes() > 0 {
+		return nil
+	}
+	if _, err := b.query(b.replayer.lease.Load(), nil); err != nil {
+		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
+	}
+	return nil
+}
+
+// WriteTo is called only for a bucket that is too small for an object.
+func (b *remoteBucket) WriteTo(output io.Writer) (int64, error) {
+	l := b.replayer.lease.Load()
+	var content []byte
+	err := l.node.source.fetchBucket(l.ctx, b.id.Hash, bucketHome{key: l.getPlacementKey(b.id.Checkpoint), isShared: true}, true, func(reader io.Reader) (err error) {
+		content, err = io.ReadAll(reader)
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
+	}
+	count, err := output.Write(content)
+	return int64(count), err
+}
+
+// getPlacementKey returns the key for protocol.RankStores of the segment that contains ledger.
+func (l *lease) getPlacementKey(ledger chain.Sequence) uint64 {
+	return uint64(l.node.identity.SegmentSize.Index(ledger))
+}
+
+// query returns the bucket's answer. It retries until the bucket is found to have no good copy, or no store can hold it.
+func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
+	w := l.worker
+	for retries := w.startRetries(problemLookup); ; {
+		stores, _, storesChanged := w.getStores()
+		routes := storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint))
+		if index := slices.IndexFunc(routes, b.isLastRoute); index > 0 {
+			routes[0], routes[index] = routes[index], routes[0]
+		}
+		failure, fullCount := errNoConnectedStore, 0
+		for _, route := range routes {
+			answer, sizeBytes, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
+			if errors.Is(err, storeclient.ErrDiskFull) {
+				fullCount++
+			}
+			switch failure = err; {
+			case err == nil:
+				b.sizeBytes.Store(sizeBytes)
+				b.lastAddress.Store(&route.Address)
+				retries.clearProblem()
+				return answer, nil
+			case errors.Is(err, storeclient.ErrNotFound) || fullCount == len(routes):
+				return nil, err
+			}
+		}
+		if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
+			return nil, context.Cause(l.ctx)
+		}
+	}
+}
+
+var errNoConnectedStore = errors.New("no store is connected")
+
+func (b *remoteBucket) isLastRoute(route storeclient.BucketRoute) bool {
+	address := b.lastAddress.Load()
+	return address != nil && *address == route.Address
+}
+
+// loadStandby makes a second store load the bucket from the one that has answered, so that the loss of that one costs no time.
+func (b *remoteBucket) loadStandby(l *lease) {
+	stores, _, _ := l.worker.getStores()
+	routes := slices.DeleteFunc(storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint)), b.isLastRoute)
+	if len(routes) > 0 {
+		_, _, _ = l.worker.storeClient.QueryBucket(l.getBackgroundContext(), b.getRouteTo(routes[0].Address), b.id.Hash, nil) // It would load it on a failover.
+	}
+}
+
+// getRouteTo returns the route by which the store at address takes the bucket from the one that has answered.
+func (b *remoteBucket) getRouteTo(address string) storeclient.BucketRoute {
+	route := storeclient.BucketRoute{Address: address}
+	if last := b.lastAddress.Load(); last != nil && *last != address {
+		route.PeerAddress = *last
+	}
+	return route
+}
+
+// prepareObject makes the stores that should receive the bucket's segment produce its object ahead of the upload.
+func (b *remoteBucket) prepareObject(l *lease) {
+	if _, err := b.query(l, nil); err != nil || !segment.NeedsObject(b.SizeBytes()) {
+		return
+	}
+	stores, replicaCount, _ := l.worker.getStores()
+	ranked := protocol.RankStores(stores, l.getPlacementKey(b.id.Checkpoint))
+	var group sync.WaitGroup
+	for _, store := range ranked[:min(len(ranked), max(replicaCount, 1))] {
+		group.Go(func() {
+			if l.worker.storeClient.ProduceObject(l.getBackgroundContext(), b.getRouteTo(store.Address), b.id.String()) == nil {
+				b.producers.Store(store.Address, nil)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// produceObject returns nil once the store at address has the bucket's object.
+func (b *remoteBucket) produceObject(ctx context.Context, client *storeclient.Client, address string) error {
+	if _, isProduced := b.producers.LoadAndDelete(address); isProduced {
+		return nil
+	}
+	err := client.ProduceObject(ctx, b.getRouteTo(address), b.id.String())
+	if errors.Is(err, storeclient.ErrNotFound) || errors.Is(err, storeclient.ErrDiskFull) {
+		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
+	}
+	return err
+}
+
+// remoteParts implements bucketlist.RemoteParts.
+type remoteParts []*remoteBucket
+
+// load returns once the stores can answer for every part.
+func (p remoteParts) load(l *lease) error {
+	startTime := time.Now()
+	if _, err := p.Query(nil, false); err != nil {
+		return err
+	}
+	if time.Since(startTime) > storeclient.KeepAliveInterval {
+		l.hasUnusualStart.Store(true)
+	}
+	for _, part := range p {
+		l.worker.leaseGroup.Go(func() { part.loadStandby(l) })
+	}
+	return nil
+}
+
+// Query implements bucketlist.RemoteParts.
+func (p remoteParts) Query(query []byte, isMiss bool) ([][]byte, error) {
+	answers := make([][]byte, len(p))
+	var group errgroup.Group
+	for index, part := range p {
+		l := part.replayer.lease.Load()
+		if index == 0 {
+			defer l.worker.metrics.recordLookup(time.Now(), isMiss, query, answers)
+		}
+		group.Go(func() (err error) {
+			answers[index], err = part.query(l, query)
+			return err
+		})
+	}
+	return answers, group.Wait()
+}

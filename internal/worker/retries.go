@@ -1,0 +1,41 @@
+package worker
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	minStoreBackoff = 25 * time.Millisecond
+	maxStoreBackoff = time.Second
+	// problemDelay is how long a failure lasts before it is reported as a problem.
+	problemDelay = 2 * time.Second
+)
+
+// retries paces the attempts of one request to the stores, and shows why it waits.
+type retries struct {
+	problems  *problemSet
+	kind      problemKind
+	startTime time.Time
+	backoff   time.Duration
+}
+
+func (w *worker) startRetries(kind problemKind) *retries {
+	return &retries{problems: &w.problems, kind: kind, startTime: time.Now(), backoff: minStoreBackoff}
+}
+
+// waitAfter waits, after a failure, for the backoff or for a change of the stores. It reports whether ctx is still active.
+func (r *retries) waitAfter(ctx context.Context, storesChanged <-chan struct{}, failure error) bool {
+	if time.Since(r.startTime) > problemDelay && ctx.Err() == nil {
+		r.problems.raiseProblem(r.kind, failure)
+	}
+	select {
+	case <-storesChanged:
+	case <-time.After(r.backoff):
+	case <-ctx.Done():
+	}
+	r.backoff = min(2*r.backoff, maxStoreBackoff)
+	return ctx.Err() == nil
+}
+
+func (r *retries) clearProblem() { r.problems.clearProblem(r.kind) }
