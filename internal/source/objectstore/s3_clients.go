@@ -131,9 +131,9 @@ func addContentMD5(stack *middleware.Stack) error {
 }
 
 // getResponse returns the HTTP response that err reports, or nil. Its body is closed.
-func getResponse(err error) *http.Response {
+func getResponse(err error) *smithyhttp.Response {
 	if reply, isReply := errors.AsType[*smithyhttp.ResponseError](err); isReply && reply.Response != nil && reply.Response.Response != nil && reply.Response.StatusCode != 0 {
-		return reply.Response.Response
+		return reply.Response
 	}
 	return nil
 }

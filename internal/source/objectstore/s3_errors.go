@@ -46,7 +46,7 @@ func getErrorCode(err error) string {
 // describeReply replaces an error of the SDK that has an error reply with a *ReplyError.
 func describeReply(err error) error {
 	if response, code := getResponse(err), getErrorCode(err); response != nil && (code != "" || response.StatusCode >= http.StatusMultipleChoices) {
-		return &ReplyError{Response: response, Code: code}
+		return &ReplyError{Response: response.Response, Code: code}
 	}
 	return err
 }
