@@ -18,3 +18,6 @@ against a limit of 20, ignored `Retry-After`, and sent 18 requests a second whil
   7 polls a close, with a mean delay below 0.1 s at steady 5 s closes and below 0.3 s at closes of 4.5 to 6.5 s. The price is that delay: it was about 0.01 s.
 - **Several endpoints.** Round robin would put a dead endpoint's 5 s stall into every other poll, so the follower stays with one until it
   fails or shows no new ledger for 10 s. The coordinator asks all at once and takes the highest, so a lagging endpoint cannot make the node look current.
+- **A slow endpoint.** Measured once each on a loaded machine, behind a proxy that takes 0.5 s for each ledger of a page. Following 1 s closes, the lag was 113 ledgers after 90 s
+  and growing; with the rule above it was 1 from 50 s on. As the meta source of 255 ledgers, the sync had not ended after 120 s, and now takes 23 s. If the proxy serves one
+  ledger at a time over all requests, concurrent pages of one ledger time out too, so that timeout also lowers the pool's concurrency: 199 s, against a floor of 127.

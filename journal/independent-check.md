@@ -62,7 +62,7 @@ Not checked: protocol 20 and later; S3; `#trusted=true`; meta against an indepen
 | A catalog from between a drain and its replacement can lower the watermark | **Open**, and documented. The stores that recorded the replacement must be rolled back too, and that state equals a finished drain, after which status is required. Without this exclusion the model passed 20,000 histories in each mode |
 | A wrong `--content-digest` at a ledger that is neither a checkpoint nor the target lists an error, replays everything and exits 0 | **Open**, and documented. Nothing is recorded as proven by it |
 | With two of three workers on links of 64 kbit/s, a sync took 108 s, and the second follower was still loading 20 s later | **Open.** Any arriving byte is progress. It costs time only |
-| With `--engine meta`, a static lake and a network that retains 256 ledgers, restarting every process at ledger 20,476 halted the sync. The follower starts at its segment's first ledger, 20,224, and the network's window began at 20,233 | **Open**, now documented. The halt is explicit, but came after 63 s. The stores had that meta; `preferStitchedMeta` reads it only after a source has answered, and should also stand in for one |
+| With `--engine meta`, a static lake and a network that retains 256 ledgers, restarting every process at ledger 20,476 halted the sync. The follower starts at its segment's first ledger, 20,224, and the network's window began at 20,233 | The halt was explicit, but came after 63 s. The stores had that meta, which `preferStitchedMeta` read only after a source had answered. Fixed later: `fetchMeta` lets the stores stand in for a source |
 | A first backup that is killed within a second holds no ledger | As designed: `backup.json` names only complete ledgers |
 
 ### Changes to tests

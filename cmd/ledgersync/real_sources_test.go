@@ -3,13 +3,17 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/lake"
+	"ledgersync/internal/sim/network"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -73,4 +77,41 @@ func TestLayoutOptionsOfALakeAreKeptInAConfiguration(t *testing.T) {
 	}
 	startCommand(t, "check", "--config", path).requireExit(t, exitSuccess, "the meta sources have")
 	n.startSync(t, "--exit-when-synced", "--meta-source", n.lakeDirectory+"#ledgers_per_batch=1").requireExit(t, exitSuccess)
+}
+
+func TestRestartedFollowerTakesStitchedMetaFromTheStores(t *testing.T) {
+	t.Parallel()
+	source, lakeDirectory, directory := generatortest.Generate(t, 255, 1), t.TempDir(), t.TempDir()
+	requireNoError(t, lake.Generate(t.Context(), source.Manifest, lakeDirectory, 64, nil))
+	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 64})
+	requireNoError(t, err)
+	t.Cleanup(func() { live.Close() })
+	server := httptest.NewServer(live)
+	t.Cleanup(server.Close)
+	arguments := []string{"--data", directory, "--mirror", server.URL + "/archive", "--network", server.URL, "--engine", "meta", "--meta-source", lakeDirectory}
+	node := &followingNode{startNode(t, "", arguments...), live}
+	node.waitForLedger(t, 255)
+	for range 5 {
+		node.closeLedgers(t, 15)
+	}
+	requireNoError(t, node.Process.Signal(syscall.SIGTERM))
+	<-node.exited
+	// The segment starts at ledger 256, the lake ends at 255, and the network's window starts at 267.
+	node.runningNode = startNode(t, "", arguments...)
+	node.closeLedgers(t, 1)
+}
+
+func TestShortSegmentIsExtendedAfterTheLakeHasDroppedItsLedgers(t *testing.T) {
+	t.Parallel()
+	n, directory := buildRecordedNetwork(t, "standalone-protocol-22"), t.TempDir()
+	syncTo := func(last chain.Sequence) {
+		startCommand(t, listSyncArguments(directory, []string{
+			"--mirror", n.archiveDirectory, "--trusted-hash", formatAnchor(last, n.Ledgers[last-2].Hash), "--engine", "meta", "--meta-source", n.lakeDirectory, "--exit-when-synced",
+		})...).requireExit(t, exitSuccess)
+	}
+	syncTo(100)
+	for ledger := sep54.FirstLedger; ledger <= 100; ledger++ {
+		requireNoError(t, os.Remove(filepath.Join(n.lakeDirectory, lake.NewConfig("", 1).GetPath(ledger))))
+	}
+	syncTo(recordedLastLedger)
 }

@@ -139,7 +139,7 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	}
 	if prover, ok := l.node.engine.(*meta.Engine); ok && prover.NeedsMeta(ledgers) {
 		reserve(metaSizeFactor * estimateInputBytes(ledgers))
-		return ledgers, l.node.meta.GetMeta(ctx, ledgers)
+		return ledgers, l.fetchMeta(ctx, ledgers)
 	}
 	reserve(estimateInputBytes(ledgers))
 	return ledgers, l.node.source.pool.GetTransactions(ctx, ledgers)

@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"context"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
+	"ledgersync/internal/wire/protocol"
+)
+
+// fetchMeta sets Meta in ledgers, which are anchored and within one checkpoint. A lease that extends a short segment
+// starts below the watermark, where no source may have the ledgers any more. A follower usually does, so it asks the stores first.
+func (l *lease) fetchMeta(ctx context.Context, ledgers []chain.Ledger) (err error) {
+	if l.Kind != protocol.LeaseFollow {
+		if err = l.node.meta.GetMeta(ctx, ledgers); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	switch count := l.fillStitchedMeta(ctx, ledgers); {
+	case count == len(ledgers):
+		return nil
+	case count == 0 && err != nil:
+		return err
+	default:
+		return l.node.meta.GetMeta(ctx, ledgers[count:])
+	}
+}
+
+// fillStitchedMeta sets Meta in the leading ledgers that the stores serve, and returns their number.
+func (l *lease) fillStitchedMeta(ctx context.Context, ledgers []chain.Ledger) int {
+	stores, _, _ := l.worker.getStores()
+	records, _ := l.worker.storeClient.FetchStitchedMeta(ctx, stores, chain.Range{First: ledgers[0].Sequence, Last: ledgers[len(ledgers)-1].Sequence})
+	for index, record := range records {
+		if hash, err := ledgermeta.GetLedgerHash(record); err != nil || hash != ledgers[index].Hash {
+			return index
+		}
+		ledgers[index].Meta = record
+	}
+	return len(records)
+}
