@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"reflect"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -122,10 +121,7 @@ func (k key) compare(other key) int {
 			return bytes.Compare(k.getDataName(), other.getDataName())
 		}
 	case xdr.LedgerEntryTypeContractData:
-		var first, second xdr.LedgerKeyContractData
-		if first.UnmarshalBinary(k.fields) == nil && second.UnmarshalBinary(other.fields) == nil {
-			return compareValues(reflect.ValueOf(first), reflect.ValueOf(second))
-		}
+		return compareContractData(k.fields, other.fields)
 	}
 	return order
 }
@@ -133,50 +129,6 @@ func (k key) compare(other key) int {
 func (k key) getDataName() []byte {
 	name := k.fields[accountIDSizeBytes:]
 	return name[4 : 4+binary.BigEndian.Uint32(name)]
-}
-
-// compareValues orders two decoded XDR values of one type as stellar-core's XDR
-// library does: field by field, lexicographically, and absent before present.
-func compareValues(a, b reflect.Value) int {
-	switch a.Kind() {
-	case reflect.Struct:
-		for index := range a.NumField() {
-			if order := compareValues(a.Field(index), b.Field(index)); order != 0 {
-				return order
-			}
-		}
-		return 0
-	case reflect.Slice, reflect.Array:
-		for index := range min(a.Len(), b.Len()) {
-			if order := compareValues(a.Index(index), b.Index(index)); order != 0 {
-				return order
-			}
-		}
-		return cmp.Compare(a.Len(), b.Len())
-	case reflect.Pointer:
-		if a.IsNil() || b.IsNil() {
-			return compareBooleans(!a.IsNil(), !b.IsNil())
-		}
-		return compareValues(a.Elem(), b.Elem())
-	case reflect.Bool:
-		return compareBooleans(a.Bool(), b.Bool())
-	case reflect.String:
-		return cmp.Compare(a.String(), b.String())
-	case reflect.Int32, reflect.Int64:
-		return cmp.Compare(a.Int(), b.Int())
-	default:
-		return cmp.Compare(a.Uint(), b.Uint())
-	}
-}
-
-func compareBooleans(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case b:
-		return -1
-	}
-	return 1
 }
 
 // tag is a fixed-size summary of a key. From the most significant bit it holds
