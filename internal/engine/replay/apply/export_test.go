@@ -1,8 +1,11 @@
 package apply
 
-// SetLimits lowers the limits on subentries and crossed offers until the protocol changes, as stellar-core's tests do.
+import "cmp"
+
+// SetLimits lowers the limits on subentries and crossed offers, where the protocol
+// has them, as stellar-core's tests do. A value of 0 selects the protocol's limit.
 func (a *Applier) SetLimits(maxSubentries int64, maxCrossedOffers int) {
-	if a.rules.maxCrossedOffers <= 1000 {
-		a.rules.maxSubentries, a.rules.maxCrossedOffers = maxSubentries, maxCrossedOffers
+	if a.rules = getRules(a.rules.version); a.rules.version >= 11 {
+		a.rules.maxSubentries, a.rules.maxCrossedOffers = cmp.Or(maxSubentries, a.rules.maxSubentries), cmp.Or(maxCrossedOffers, a.rules.maxCrossedOffers)
 	}
 }

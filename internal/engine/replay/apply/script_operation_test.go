@@ -7,11 +7,13 @@ import (
 	"encoding/hex"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/stellar/go-stellar-sdk/network"
+	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
 )
 
@@ -28,7 +30,7 @@ func encode(value encoding.BinaryMarshaler) []byte { return must(value.MarshalBi
 
 var privateKeys sync.Map
 
-// derivePrivateKey follows stellar-core's tests: the seed is the name, padded with dots.
+// derivePrivateKey follows stellar-core's tests: the seed is the name, padded with dots. A G... address stands for itself.
 func derivePrivateKey(name string) ed25519.PrivateKey {
 	if key, isCached := privateKeys.Load(name); isCached {
 		return key.(ed25519.PrivateKey)
@@ -38,6 +40,9 @@ func derivePrivateKey(name string) ed25519.PrivateKey {
 		seed = network.ID(unitTestPassphrase)
 	}
 	key := ed25519.NewKeyFromSeed(seed[:])
+	if publicKey, err := strkey.Decode(strkey.VersionByteAccountID, name); err == nil {
+		key = ed25519.PrivateKey(slices.Concat(key.Seed(), publicKey)) // Only the hint of its signatures is right.
+	}
 	privateKeys.Store(name, key)
 	return key
 }

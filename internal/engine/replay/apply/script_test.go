@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"strings"
@@ -54,7 +55,7 @@ type testNetwork struct {
 	state                           *state.State
 	ledger                          apply.Ledger
 	applier                         *apply.Applier
-	maxSubentries, maxCrossedOffers int
+	maxSubentries, maxCrossedOffers int // 0 for the protocol's limit
 }
 
 // outcome is what a command's last transaction gave.
@@ -77,7 +78,7 @@ func (o *outcome) formatCodes() []string {
 func newTestNetwork(version uint32) *testNetwork {
 	n := &testNetwork{
 		entries: entryMap{}, ledger: apply.Ledger{Sequence: 1, Version: version, BaseFee: 100, BaseReserve: 100_000_000},
-		applier: apply.NewApplier(true), maxSubentries: 1000, maxCrossedOffers: 1000,
+		applier: apply.NewApplier(true),
 	}
 	n.state = state.New(n.entries, 1<<20)
 	n.state.TotalCoins = 1e18
@@ -180,7 +181,11 @@ func (n *testNetwork) applyTransactions(texts []string, chargesFees bool) (last 
 }
 
 // describeEntry formats the amounts of "account NAME", "line NAME ASSET" or "offer NAME ID".
+// After "written", it reports whether the last ledger wrote that entry.
 func (n *testNetwork) describeEntry(words []string) string {
+	if words[0] == "written" {
+		return fmt.Sprint(binary.BigEndian.Uint32(n.entries[string(encode(parseRevocation(words[1:]).LedgerKey))]) == n.ledger.Sequence)
+	}
 	entry := n.state.Load(encode(parseRevocation(words).LedgerKey))
 	switch {
 	case !entry.Exists():
@@ -205,6 +210,10 @@ func (n *testNetwork) runCommand(command string) (result outcome) {
 	case "!close":
 		n.ledger.Sequence, n.ledger.CloseTime = n.ledger.Sequence+1, uint64(parseInteger(words[0]))
 		return n.applyTransactions(strings.Split(rest, " | ")[1:], true)
+	case "!repeat":
+		for range parseInteger(words[0]) {
+			result = n.runCommand(strings.Join(words[1:], " "))
+		}
 	case "!vote":
 		n.loadAccount(words[0]).SetInflationDestination((*envelope.AccountID)(parseAccount(words[1]).Ed25519))
 	case "!limits":
