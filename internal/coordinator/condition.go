@@ -115,9 +115,10 @@ func (c *condition) getHalt(reported chain.Sequence) *protocol.Halt {
 		return nil
 	}
 	block := &c.dueBlocks[0]
+	isRepairBlocked := c.state == protocol.StateRepairing && block.Boundary < reported
 	return &protocol.Halt{
 		Cause: block.Cause, Message: block.Message, File: block.File, Boundary: max(block.Boundary, reported),
-		Settled: c.state == protocol.StateHalted && reported >= block.Boundary && !c.hasWork,
+		Settled: (c.state == protocol.StateHalted && reported >= block.Boundary || isRepairBlocked) && !c.hasWork,
 	}
 }
 

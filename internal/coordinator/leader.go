@@ -210,7 +210,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.raiseFloor(l.machine.GetState().Record.Watermark); err != nil {
 		return err
 	}
-	if err := l.prefix.stitchSegments(now, l.workers.scheduler.SetCoverage); err != nil {
+	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
 	if err := l.checkContentDigest(now); err != nil {

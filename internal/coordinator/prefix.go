@@ -3,12 +3,14 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
@@ -33,6 +35,8 @@ type prefix struct {
 	// replicatedLedger is that of protocol.StoreCommand.Replicated.
 	replicatedLedger chain.Sequence
 	digestCheck      digestCheck
+	// rejected holds the aligned ranges whose segments were deleted as wrong since the last stitchSegments.
+	rejected []int
 }
 
 func newPrefix(size chain.SegmentSize, problems *problemLog) *prefix {
@@ -72,12 +76,16 @@ func (p *prefix) updateAvailability(index int) {
 	}
 }
 
-// stitchSegments passes the table's changes to setCoverage, and extends the prefix.
-func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, covered chain.Sequence, isFull bool)) error {
+// stitchSegments passes the table's changes to replays, and extends the prefix.
+func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) error {
+	for _, index := range p.rejected {
+		replays.RejectRange(now, index)
+	}
+	p.rejected = nil
 	changed := p.table.TakeChanged()
 	for _, index := range changed {
 		covered, isFull := p.table.GetCoverage(int(index), inventory.Existing)
-		setCoverage(int(index), covered, isFull)
+		replays.SetCoverage(int(index), covered, isFull)
 		p.clones.SetCoverage(int(index), covered)
 		p.updateAvailability(int(index))
 		p.replicatedLedger = min(p.replicatedLedger, p.size.Range(int(index)).First-1)
@@ -92,7 +100,7 @@ func (p *prefix) stitchSegments(now time.Time, setCoverage func(index int, cover
 		}
 		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.Extend(path...)); failed {
 			p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: failure.Error() + "; it is replayed again"}, failure.Range)
-			p.table.DeleteSegment(failure.Range)
+			p.rejectSegment(failure.Range)
 			p.clones.RejectRange(failure.Range)
 		}
 		if stitched := p.stitcher.GetWatermark(); stitched.Ledger == p.floor.Ledger && stitched != p.floor {
@@ -141,9 +149,17 @@ func (p *prefix) resolveConflict(now time.Time, source string, ledgers chain.Ran
 	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. Meta sources can differ in what no hash covers", ledgers)
 	if ledgers.First > p.getStitchedLedger() {
 		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)
-		p.table.DeleteSegment(ledgers)
+		p.rejectSegment(ledgers)
 	}
 	p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Source: source, Message: message}, ledgers)
+}
+
+// rejectSegment deletes every copy of a segment that is not stitched, so that its range is replayed again.
+func (p *prefix) rejectSegment(ledgers chain.Range) {
+	p.table.DeleteSegment(ledgers)
+	if index := p.size.Index(ledgers.First); !slices.Contains(p.rejected, index) {
+		p.rejected = append(p.rejected, index)
+	}
 }
 
 // addProblem lists a problem that starts at ledgers until those are stitched, and every stitched segment can be read.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -32,6 +33,10 @@ type Block struct {
 	retryTime time.Time
 	// highestAnchor is the highest anchored ledger at Since.
 	highestAnchor chain.Sequence
+	// checkpoint has the input that failed. It is below Boundary if that input is committed, but must be replayed again to get past Boundary.
+	checkpoint chain.Sequence
+	// isPassed is true if short segments hold the whole aligned range, so that only their replacement by a full one fails.
+	isPassed bool
 }
 
 // badStart marks a segment boundary at which no chunk should start.
@@ -40,27 +45,118 @@ type badStart struct {
 	span  int
 }
 
+// retryState is what keeps failing work from being leased again at once, beside the blocks.
+type retryState struct {
+	queue trust.RetryQueue
+	// failedStarts holds the aligned ranges whose own snapshot has failed, until they are committed.
+	failedStarts map[int]bool
+	// rejectionCounts holds how often the segment of an aligned range was deleted as wrong.
+	rejectionCounts map[int]int
+	// isSourceRepaired is true from the end of a block until the others are due.
+	isSourceRepaired bool
+}
+
+func newRetryState() retryState {
+	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}}
+}
+
 func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
-	index := s.size.Index(result.Uploaded + 1)
-	s.growSegments(index)
-	block := &Block{Cause: result.Outcome, Boundary: result.Uploaded, Message: result.Message, File: result.File, Since: now, highestAnchor: s.config.Anchors.GetHighest()}
-	if result.File != nil && result.File.Range.First > 0 && s.size.Index(result.File.Range.First) == index {
-		block.Boundary = max(block.Boundary, result.File.Range.First-1) // a retry fails before it uploads
+	failed := result.Uploaded + 1
+	if result.File != nil && result.File.Range.First > 0 {
+		failed = max(failed, result.File.Range.First) // a retry fails before it uploads
 	}
-	if s.segments[index].covered > block.Boundary {
-		return // another worker passed it
+	s.growSegments(s.size.Index(failed))
+	index, isBlocked := s.findBlockedRange(now, failed)
+	if !isBlocked {
+		return
 	}
+	block := &Block{
+		Cause: result.Outcome, Boundary: max(failed-1, s.segments[index].covered), Message: result.Message, File: result.File, Since: now,
+		retryTime: now.Add(engineRetryInterval), highestAnchor: s.config.Anchors.GetHighest(), checkpoint: failed.Checkpoint(),
+	}
+	block.isPassed = block.Boundary == s.size.Range(index).Last
 	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
 		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
 	}
-	block.retryTime = now.Add(engineRetryInterval)
-	if block.Cause == protocol.OutcomeNoGoodCopy {
-		block.retryTime = now.Add(trust.RetryInterval)
-	}
 	s.blocks[index] = block
+	if block.Cause == protocol.OutcomeNoGoodCopy {
+		block.retryTime = s.retries.queue.ReserveTime(now, index == s.findLowestBlock())
+	}
 	if file := block.File; file != nil && !file.HasAnswer(protocol.AnswerTransient) && file.VerifiedCheckpoint <= file.Range.Last && file.Range.Last < s.verifiedCheckpoint {
 		// Only the next attempt can show that the file is due, so it must not wait for an idle worker.
 		s.orphans = append(s.orphans, hold{first: index, last: index, until: block.retryTime.Add(orphanDelay)})
+	}
+}
+
+// findBlockedRange returns the index of the aligned range that cannot be completed while replay fails at
+// the ledger failed. If that ledger is committed, it is the next range to be replayed, unless there is another way into it.
+func (s *Scheduler) findBlockedRange(now time.Time, failed chain.Sequence) (index int, isBlocked bool) {
+	index = s.size.Index(failed)
+	if s.segments[index].covered < failed {
+		return index, true
+	}
+	if s.segments[index].full {
+		for index < len(s.segments) && s.segments[index].full {
+			index++
+		}
+		if index == len(s.segments) || !s.retries.failedStarts[index] {
+			delete(s.starts, index) // it was only near a bad snapshot, so its own is tried next
+			return index, false
+		}
+	}
+	for _, w := range s.workers {
+		for _, l := range w.leases {
+			if l.Kind != protocol.LeaseWalk && !l.Loading && !l.isStalled(now) && l.Replayed >= failed && s.size.Index(l.Uploaded+1) <= index && s.size.Index(l.Replayed+1) >= index {
+				return index, false // another worker has passed it
+			}
+		}
+	}
+	return index, true
+}
+
+// findLowestBlock returns the index of the first aligned range that the watermark cannot pass.
+func (s *Scheduler) findLowestBlock() int {
+	lowest := len(s.segments)
+	for index, block := range s.blocks {
+		if !block.isPassed {
+			lowest = min(lowest, index)
+		}
+	}
+	return lowest
+}
+
+// endBlock forgets the failures in the aligned range with the given index that the stores have now passed.
+func (s *Scheduler) endBlock(index int) {
+	state := s.segments[index]
+	if state.full {
+		delete(s.retries.failedStarts, index)
+	}
+	if block := s.blocks[index]; block != nil && (state.covered > block.Boundary || state.full) {
+		delete(s.blocks, index)
+		s.retries.isSourceRepaired = s.retries.isSourceRepaired || block.Cause == protocol.OutcomeNoGoodCopy
+	}
+}
+
+// advanceRetries lets no block wait in the queue once a source was repaired, since the repair rarely concerns one file.
+func (s *Scheduler) advanceRetries(now time.Time) {
+	if !s.retries.isSourceRepaired {
+		return
+	}
+	s.retries.isSourceRepaired, s.retries.queue = false, trust.RetryQueue{}
+	for _, block := range s.blocks {
+		if limit := now.Add(trust.RetryInterval); block.Cause == protocol.OutcomeNoGoodCopy && block.retryTime.After(limit) {
+			block.retryTime = limit
+		}
+	}
+}
+
+// RejectRange records that the segment of the aligned range with the given index was deleted because it
+// contradicts another. The first replay starts at once, and each further one after a longer backoff.
+func (s *Scheduler) RejectRange(now time.Time, index int) {
+	count := s.retries.rejectionCounts[index]
+	if s.retries.rejectionCounts[index]++; count > 0 {
+		until := now.Add(wait.ComputeBackoff(time.Second, engineRetryInterval, count))
+		s.holds = append(s.holds, hold{first: index, last: index, until: until, uploaded: s.size.Range(index).Last})
 	}
 }
 
@@ -76,7 +172,9 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 func (s *Scheduler) ListBlocks() []Block {
 	var blocks []Block
 	for _, block := range s.blocks {
-		blocks = append(blocks, *block)
+		if !block.isPassed {
+			blocks = append(blocks, *block)
+		}
 	}
 	for _, failure := range s.walker.ListFailures() {
 		// The ledgers below the file are proven only up to the next trusted hash.
@@ -99,7 +197,7 @@ func (s *Scheduler) ListBlocks() []Block {
 func (s *Scheduler) getStopIndex() int {
 	stop := len(s.segments)
 	for index, block := range s.blocks {
-		if block.Cause != protocol.OutcomeNoGoodCopy {
+		if block.Cause != protocol.OutcomeNoGoodCopy && !block.isPassed {
 			stop = min(stop, index)
 		}
 	}
@@ -110,6 +208,7 @@ func (s *Scheduler) getStopIndex() int {
 // index. A deep bucket belongs to many snapshots, so each failure next to an
 // earlier one rules out twice as many neighbours.
 func (s *Scheduler) markBadStart(now time.Time, index int) {
+	s.retries.failedStarts[index] = true
 	span := 1
 	for _, neighbour := range []int{index - 1, index + 1} {
 		if start := s.starts[neighbour]; start != nil {

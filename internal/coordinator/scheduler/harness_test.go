@@ -194,7 +194,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		return nil
 	case l.Kind == protocol.LeaseWalk:
 		return h.walkHeaders(l)
-	case h.badInput[l.retryCheckpoint]:
+	case h.badInput[l.retryCheckpoint] && l.retryCheckpoint >= l.Range.First:
 		return newFileFailure(l.retryCheckpoint)
 	case l.Loading && l.Range.First > 1 && h.isBadStart(l.Range.First):
 		return &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot}

@@ -163,6 +163,7 @@ func (s *Scheduler) expireState(now time.Time) {
 	})
 	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) || s.isReported(h) })
 	s.expireBadStarts(now)
+	s.advanceRetries(now)
 }
 
 // isReported reports whether the stores hold everything that the lease of h uploaded.

@@ -94,6 +94,7 @@ type Scheduler struct {
 	orphans []hold // ranges of lost leases; until is when a busy worker takes them
 	blocks  map[int]*Block
 	starts  map[int]*badStart
+	retries retryState
 
 	followStart        int // first index that the followers own; beyond all segments without any
 	isNetworkDown      bool
@@ -122,6 +123,7 @@ func New(config Config) *Scheduler {
 		walker:   trust.NewWalker(config.Anchors),
 		blocks:   map[int]*Block{},
 		starts:   map[int]*badStart{},
+		retries:  newRetryState(),
 		workRate: initialWorkRate,
 		loads:    loadAverage{seconds: initialLoadSeconds, sizeBytes: loadOverheadBytes},
 	}
@@ -138,9 +140,7 @@ func (s *Scheduler) SetCoverage(index int, covered chain.Sequence, full bool) {
 	if !full {
 		s.firstNeeded = min(s.firstNeeded, index)
 	}
-	if block := s.blocks[index]; block != nil && covered > block.Boundary {
-		delete(s.blocks, index)
-	}
+	s.endBlock(index)
 }
 
 // SetEstimate sets the work of the chain.

@@ -63,7 +63,7 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			if s.segments[index].covered < block.Boundary && now.Sub(block.Since) > reportGrace {
 				delete(s.blocks, index) // the ledgers before it were lost; an ordinary lease uploads them again
 			} else if !now.Before(block.retryTime) {
-				runs = append(runs, run{first: index, last: index, retryCheckpoint: (block.Boundary + 1).Checkpoint()})
+				runs = append(runs, run{first: index, last: index, retryCheckpoint: block.checkpoint})
 			}
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -12,8 +13,6 @@ import (
 const (
 	minWalkFiles = 16
 	maxWalkFiles = 2048
-	// RetryInterval is the time between two attempts at a file without a good copy.
-	RetryInterval = 5 * time.Second
 )
 
 // Walk is a run of header files for one worker.
@@ -41,6 +40,10 @@ type Walker struct {
 	failed    map[chain.Sequence]*FailedWalk
 	refuted   map[string]bool // mirrors that served a refuted chain
 	proven    [][]chain.Anchor
+	retries   RetryQueue
+	// After failureCount consecutive walks without a good file, none starts without an anchor before unanchoredTime.
+	failureCount   int
+	unanchoredTime time.Time
 }
 
 // NewWalker returns a Walker that adds to anchors.
@@ -88,14 +91,17 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 		}
 	}
 	walkFiles := min(max((unknownCount+workerCount-1)/max(workerCount, 1), minWalkFiles), maxWalkFiles)
+	avoidedMirrors := slices.Sorted(maps.Keys(w.refuted))
 	var walks []Walk
 	for file := top; file >= bottom && len(walks) < limit; file-- {
 		if taken[file] || !w.isFileUseful(file) {
 			continue
 		}
-		walk := Walk{Range: getFileRange(file), AvoidMirrors: slices.Sorted(maps.Keys(w.refuted))}
+		walk := Walk{Range: getFileRange(file), AvoidMirrors: avoidedMirrors}
 		if anchor, found := w.anchors.GetHighestInCheckpoint(walk.Range.Last); found {
 			walk.Range.Last, walk.Anchors = anchor.Ledger, []chain.Anchor{anchor}
+		} else if now.Before(w.unanchoredTime) {
+			continue
 		}
 		for count := 1; count < walkFiles && file > bottom && !taken[file-1] && w.isFileUseful(file-1); count++ {
 			if _, anchored := w.anchors.GetHighestInCheckpoint(getFileRange(file - 1).Last); anchored {
@@ -126,7 +132,10 @@ func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error 
 	failedLast := result.Range.Last
 	if walk := result.Walk; walk != nil && len(walk.Hashes) > 0 {
 		w.unproven[result.Range.Last] = walk
-		failedLast = walk.First - 1
+		failedLast, w.failureCount, w.unanchoredTime = walk.First-1, 0, time.Time{}
+	} else if result.Outcome == protocol.OutcomeNoGoodCopy {
+		w.failureCount++
+		w.unanchoredTime = now.Add(wait.ComputeBackoff(retrySpacing/16, RetryInterval, w.failureCount))
 	}
 	err := w.linkResults()
 	if result.Outcome == protocol.OutcomeNoGoodCopy && result.File != nil {
@@ -138,6 +147,7 @@ func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error 
 				failure.Since = previous.Since
 			}
 			w.failed[failedLast] = failure
+			w.retryTime[failedLast] = w.retries.ReserveTime(now, failedLast == slices.Min(slices.Collect(maps.Keys(w.failed))))
 		}
 	}
 	return err
@@ -165,7 +175,8 @@ func (w *Walker) linkResults() error {
 	for last := range w.failed {
 		if !w.isFileUseful(last.CheckpointIndex()) {
 			delete(w.failed, last)
-			delete(w.retryTime, last)
+			clear(w.retryTime) // a source was repaired, so the other files may be good too
+			w.retries = RetryQueue{}
 		}
 	}
 	return nil
