@@ -75,6 +75,7 @@ func (l *leader) updateCondition(now time.Time) {
 	if c.update(now, &input); c.state != previous || l.progress.isDue(now) {
 		c.hasWork = search.block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
 		workers.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
+		l.updateAbsences(now)
 		l.measureProgress(now, l.getTarget())
 	}
 	if l.isReportable {

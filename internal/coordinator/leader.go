@@ -43,6 +43,7 @@ type leader struct {
 	// nodeSettings is the machine's settings with what this coordinator's configuration adds.
 	nodeSettings protocol.NodeSettings
 	tip          tipView
+	absences     absenceSet
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
 	isReportable bool

@@ -17,6 +17,9 @@ const maxListedFiles = 2 * protocol.MaxRejectedFiles
 // outageDelay is how long every mirror fails before status reports that none answers.
 const outageDelay = 3 * time.Second
 
+// minFailingErrors is how many errors without a completed file mark a mirror that still sends bytes.
+const minFailingErrors = 3
+
 // mirrorUse sums the statistics that processes report. The zero value is empty.
 type mirrorUse struct {
 	totals map[string]*mirrorTotal // by URL
@@ -31,8 +34,22 @@ type statsKey [2]string
 type mirrorTotal struct {
 	protocol.MirrorStatus
 	measuredBytes uint64 // BytesFetched when BytesPerSecond was last updated
-	// failingSince is the time of the first transient error after the last received byte, or zero.
+	// failingSince is the time of the first transient error after the last success, or zero.
 	failingSince time.Time
+	// atLastFile is the statistics when the mirror last completed a file.
+	atLastFile protocol.MirrorStats
+}
+
+// updateCondition takes a completed file for a success. Received bytes are one only while few requests
+// fail, as in a long download that was resumed, since a mirror may break off every reply.
+func (t *mirrorTotal) updateCondition(hasFile, hasBytes bool) {
+	if hasFile {
+		t.atLastFile = t.MirrorStats
+	}
+	errorCount, requestCount := t.TransientErrors-t.atLastFile.TransientErrors, t.Requests-t.atLastFile.Requests
+	if hasFile || hasBytes && errorCount < max(minFailingErrors, requestCount/2) {
+		t.failingSince = time.Time{}
+	}
 }
 
 func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
@@ -64,9 +81,7 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 			total.LastError = cmp.Or(stats.LastError, total.LastError)
 			total.failingSince = cmp.Or(total.failingSince, time.Now())
 		}
-		if stats.FilesVerified > last.FilesVerified || stats.BytesFetched > last.BytesFetched {
-			total.failingSince = time.Time{}
-		}
+		total.updateCondition(stats.FilesVerified > last.FilesVerified, stats.BytesFetched > last.BytesFetched)
 		newCount := min(uint64(len(stats.RejectedFiles)), stats.RejectedCount-last.RejectedCount)
 		for _, file := range stats.RejectedFiles[len(stats.RejectedFiles)-int(newCount):] {
 			if !slices.Contains(total.RejectedFiles, file) {
@@ -106,7 +121,7 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 	maps.Copy(u.last, last)
 	for _, stats := range totals {
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
-		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched}
+		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched, atLastFile: stats}
 	}
 }
 

@@ -10,6 +10,18 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+func TestAbsenceOfEveryWorkerIsAnErrorUntilOneConnects(t *testing.T) {
+	node, _ := newTestNode(t, 1)
+	worker := node.startWorker("worker", nil)
+	node.waitForStatus("the worker is connected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
+	_ = worker.stop()
+	if progress := node.waitForProblem(protocol.PartyCluster, "no worker is connected").Progress; progress.Limit != "" || progress.SecondsLeft != 0 {
+		t.Errorf("expected no limit and no time left, actual %+v", progress)
+	}
+	node.startWorker("worker", nil)
+	node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+}
+
 func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	for _, file := range []protocol.FileFailure{
 		{Path: archive.GetCheckpointPath(archive.CategoryLedger, 127), Range: chain.Range{First: 64, Last: 127}}, {Path: archive.GetBucketPath(chain.Hash{1})},

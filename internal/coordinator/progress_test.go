@@ -73,6 +73,27 @@ func TestOutageNeedsEveryMirrorAndEndsWithTheNextByte(t *testing.T) {
 	}
 }
 
+func TestMirrorThatBreaksOffEveryReplyIsFailing(t *testing.T) {
+	mirrors := []protocol.MirrorConfig{{URL: "https://a.example"}}
+	var use mirrorUse
+	for _, step := range []struct {
+		stats    protocol.MirrorStats
+		expected bool
+	}{
+		{protocol.MirrorStats{Requests: 30, TransientErrors: 4, BytesFetched: 1000}, false}, // long downloads, of which a few were resumed
+		{protocol.MirrorStats{Requests: 900, TransientErrors: 4, BytesFetched: 2000, FilesVerified: 890}, false},
+		{protocol.MirrorStats{Requests: 910, TransientErrors: 14, BytesFetched: 3000, FilesVerified: 890}, true},
+		{protocol.MirrorStats{Requests: 911, TransientErrors: 14, BytesFetched: 4000, FilesVerified: 890}, true},
+		{protocol.MirrorStats{Requests: 911, TransientErrors: 14, BytesFetched: 5000, FilesVerified: 891}, false},
+	} {
+		step.stats.URL = getMirrorName(mirrors[0].URL)
+		use.applyStats("worker", []protocol.MirrorStats{step.stats})
+		if actual := use.listStatus(mirrors)[0].FailingSince; actual.IsZero() == step.expected {
+			t.Fatalf("after %+v: expected failing %t, actual since %v", step.stats, step.expected, actual)
+		}
+	}
+}
+
 func TestErrorIsResolvedOnceItsCauseIsGone(t *testing.T) {
 	var log problemLog
 	now, isRepaired := time.Now(), false

@@ -155,7 +155,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 		add(protocol.PartyCluster, l.startTime, message)
 	}
 	logged, resolved := l.problems.list(now)
-	present = slices.Concat(present, l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems(), logged)
+	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems(), logged)
 	return present[:min(len(present), 4*maxProblems)], resolved
 }
 

@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// absenceDelay is how long a process is absent before that is an error. It outlasts a restart.
+const absenceDelay = 5 * time.Second
+
+// absenceSet holds, by the message of its error, when each present absence began.
+type absenceSet map[string]time.Time
+
+// updateAbsences records which processes the node lacks. The stores' set reports its own.
+func (l *leader) updateAbsences(now time.Time) {
+	var messages []string
+	needsWorker := l.network != nil || l.condition.state != protocol.StateSynced && !l.clone.isActive
+	if needsWorker && len(l.workers.sessions) == 0 {
+		messages = append(messages, "no worker is connected, so no ledger is replayed or followed; start one")
+	}
+	for _, peer := range l.term.ListPeers() {
+		if !peer.HasAnswered {
+			messages = append(messages, "coordinator "+peer.Name+" does not answer; restart it, since the node has no watermark without a majority of coordinators")
+		}
+	}
+	previous := l.absences
+	l.absences = absenceSet{}
+	for _, message := range messages {
+		if l.absences[message] = previous[message]; previous[message].IsZero() {
+			l.absences[message] = now
+		}
+	}
+}
+
+func (s absenceSet) listProblems(now time.Time) (problems []protocol.Problem) {
+	for _, message := range slices.Sorted(maps.Keys(s)) {
+		if now.Sub(s[message]) >= absenceDelay {
+			problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Message: message, Time: s[message]})
+		}
+	}
+	return problems
+}
