@@ -3,13 +3,15 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/statustext"
 	"ledgersync/internal/platform/jsonreply"
+	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -19,65 +21,124 @@ func init() { rootCommands = append(rootCommands, newStatusCommand) }
 // statusRetryTimeout outlasts a coordinator failover.
 const statusRetryTimeout = 4 * time.Second
 
+type statusFlags struct {
+	node              nodeFlags
+	asJSON, isWaiting bool
+	timeout           time.Duration
+}
+
 func newStatusCommand() *cobra.Command {
-	var node nodeFlags
-	var asJSON bool
+	var flags statusFlags
 	command := &cobra.Command{
-		Use:     "status (--node URL | --config FILE)",
-		Short:   "Show a node's progress, mirrors, workers and errors",
-		Example: "  ledgersync status --node http://127.0.0.1:8000\n  ledgersync status --config ledgersync.toml",
+		Use:   "status (--node URL | --config FILE)",
+		Short: "Show a node's progress, mirrors, workers and errors",
+		Long: `Status shows a node's progress, mirrors, workers and errors. With --wait it first waits
+until the node is synced and every segment has all its replicas, also while the node
+is down or starting.
+
+Exit codes: 0 success, 1 failure or timeout, 2 usage, 3 the node halted (with --wait).`,
+		Example: "  ledgersync status --node http://127.0.0.1:8000\n  ledgersync status --config ledgersync.toml --wait --timeout 8h",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := fetchStatus(command.Context(), &node)
-			if err != nil {
-				return err
-			}
-			if !asJSON {
-				return statustext.WriteStatus(command.OutOrStdout(), status)
-			}
-			return jsonreply.WriteIndented(command.OutOrStdout(), status)
-		},
+		RunE:    func(command *cobra.Command, _ []string) error { return runStatus(command, &flags) },
 	}
-	node.register(command)
-	command.Flags().BoolVar(&asJSON, "json", false, "print the status as JSON, like GET /v1/status")
+	flags.node.register(command)
+	command.Flags().BoolVar(&flags.asJSON, "json", false, "print the status as JSON, like GET /v1/status")
+	command.Flags().BoolVar(&flags.isWaiting, "wait", false, "wait until the node is synced and every segment has all its replicas, or the node halts")
+	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "`duration` after which --wait fails, such as 90s or 8h (default: none)")
 	return command
 }
 
-// fetchStatus asks the query endpoint. With --config alone it first asks the
-// coordinators, since this machine may run no store.
-func fetchStatus(ctx context.Context, node *nodeFlags) (*protocol.Status, error) {
-	settings, err := node.readConfiguration()
+func runStatus(command *cobra.Command, flags *statusFlags) error {
+	ctx := command.Context()
+	if command.Flag("timeout").Changed {
+		if !flags.isWaiting || flags.timeout <= 0 {
+			return newUsageError("--timeout is %v, expected a positive duration together with --wait", flags.timeout)
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, flags.timeout, fmt.Errorf("timeout after %v", flags.timeout))
+		defer cancel()
+	}
+	source, err := openStatusSource(&flags.node)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	defer source.close()
+	var status *protocol.Status
+	if flags.isWaiting {
+		if source.node != nil {
+			source.node.RetryTimeout = 0 // each poll is a retry
+		}
+		status, err = statustext.WaitUntilSynced(ctx, source.fetchStatus, command.ErrOrStderr())
+	} else {
+		status, err = source.fetchStatus(ctx)
+	}
+	if errors.Is(err, statustext.ErrHalted) {
+		err = &exitError{exitNoGoodCopy, err}
+	}
+	if status == nil {
+		return err
+	}
+	return errors.Join(writeStatus(command.OutOrStdout(), status, flags.asJSON), err)
+}
+
+func writeStatus(output io.Writer, status *protocol.Status, asJSON bool) error {
+	if !asJSON {
+		return statustext.WriteStatus(output, status)
+	}
+	return jsonreply.WriteIndented(output, status)
+}
+
+// statusSource asks the query endpoint. With --config alone it first asks the
+// coordinators, since this machine may run no store. One of its clients may be nil.
+type statusSource struct {
+	leader *transport.LeaderClient
+	node   *nodeclient.Client
+}
+
+func openStatusSource(flags *nodeFlags) (source statusSource, err error) {
+	settings, err := flags.readConfiguration()
+	if err != nil {
+		return source, err
 	}
 	var leaderError error
-	if node.url == "" && len(settings.CoordinatorAddresses) > 0 {
-		var status *protocol.Status
-		if status, leaderError = fetchLeaderStatus(ctx, settings.Membership); leaderError == nil {
-			return status, nil
+	if flags.url == "" && len(settings.CoordinatorAddresses) > 0 {
+		credentials, err := settings.Resolve()
+		if leaderError = err; err == nil {
+			source.leader = transport.NewLeaderClient(credentials, settings.CoordinatorAddresses)
 		}
 	}
-	client, err := node.newClient()
-	if err != nil {
-		return nil, errors.Join(leaderError, err)
+	if source.node, err = flags.newClient(); err == nil {
+		source.node.RetryTimeout, source.node.StallTimeout = statusRetryTimeout, 2*statusRetryTimeout
+	} else if source.leader == nil {
+		return source, errors.Join(leaderError, err)
 	}
-	defer client.Close()
-	client.RetryTimeout, client.StallTimeout = statusRetryTimeout, 2*statusRetryTimeout
-	status, err := client.GetStatus(ctx)
+	return source, nil
+}
+
+func (s statusSource) close() {
+	if s.leader != nil {
+		s.leader.Close()
+	}
+	if s.node != nil {
+		s.node.Close()
+	}
+}
+
+func (s statusSource) fetchStatus(ctx context.Context) (*protocol.Status, error) {
+	var leaderError error
+	if s.leader != nil {
+		ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
+		defer cancel()
+		status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, s.leader, protocol.GetStatusProcedure, &protocol.Empty{})
+		if leaderError = err; err == nil {
+			return status, nil
+		} else if s.node == nil {
+			return nil, err
+		}
+	}
+	status, err := s.node.GetStatus(ctx)
 	if err != nil {
 		return nil, errors.Join(leaderError, err)
 	}
 	return status, nil
-}
-
-func fetchLeaderStatus(ctx context.Context, membership config.Membership) (*protocol.Status, error) {
-	credentials, err := membership.Resolve()
-	if err != nil {
-		return nil, err
-	}
-	leader := transport.NewLeaderClient(credentials, membership.CoordinatorAddresses)
-	defer leader.Close()
-	ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
-	defer cancel()
-	return transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
 }

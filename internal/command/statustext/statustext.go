@@ -40,6 +40,9 @@ func GetProgress(status *protocol.Status) progress.State {
 	if anchored := status.Progress.LedgersAnchored; anchored < status.Target.LastCheckpoint() {
 		detail += ", " + formatCount(anchored) + " anchored"
 	}
+	if count := status.Progress.SegmentsUnderReplicated; count > 0 && status.State == protocol.StateSynced {
+		detail += ", " + formatCount(count) + " segments under-replicated"
+	}
 	return progress.State{
 		Done: status.Progress.LedgersCommitted, Total: uint64(status.Target), Fraction: status.Progress.Fraction, Detail: detail + formatLimit(status.Progress.Limit),
 		Estimate: &progress.Estimate{PerSecond: status.Progress.LedgersPerSecond, SecondsLeft: status.Progress.SecondsLeft},
@@ -180,6 +183,9 @@ func (t table) addSummary(status *protocol.Status) {
 			formatCount(mirror.Requests), formatCount(mirror.TransientErrors), formatCount(mirror.RejectedCount))
 	}
 	for _, mirror := range status.Mirrors {
+		if !mirror.FailingSince.IsZero() {
+			t.addRow(fmt.Sprintf("failing %s since %s: %s", mirror.URL, formatTime(mirror.FailingSince), mirror.LastError))
+		}
 		for _, file := range mirror.RejectedFiles[max(0, len(mirror.RejectedFiles)-maxListedFiles):] {
 			t.addRow(fmt.Sprintf("rejected %s/%s: %s", strings.TrimSuffix(mirror.URL, "/"), file.Path, file.Reason))
 		}

@@ -1,0 +1,59 @@
+package statustext
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"ledgersync/internal/command/progress"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
+)
+
+const waitPollInterval = 500 * time.Millisecond
+
+// ErrHalted reports a node that cannot become synced without a repair.
+var ErrHalted = errors.New("the node is halted")
+
+// WaitUntilSynced polls until the node is synced and every segment has all its replicas. A node that
+// is down or has no status yet is asked again. It shows its progress on diagnostics, and returns the
+// status of the last poll, which is nil if that failed. When ctx ends, the error says what is missing.
+func WaitUntilSynced(ctx context.Context, fetchStatus func(context.Context) (*protocol.Status, error), diagnostics io.Writer) (latest *protocol.Status, err error) {
+	reporter := progress.Start(diagnostics, "waiting", "ledgers")
+	defer reporter.Finish()
+	obstacle := "the node has not answered"
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, waitPollInterval) {
+		status, err := fetchStatus(ctx)
+		if err != nil && ctx.Err() != nil {
+			break
+		}
+		switch latest = status; {
+		case isPermanent(err):
+			return nil, err
+		case err != nil:
+			obstacle = Sanitize(err.Error())
+			reporter.Update(progress.State{Detail: obstacle, Estimate: &progress.Estimate{}})
+			continue
+		case status.State == protocol.StateHalted, status.State == protocol.StateRepairing && status.Halt != nil:
+			return status, ErrHalted
+		case status.State != protocol.StateSynced:
+			obstacle = fmt.Sprintf("the state is %s, at ledger %d of %d", Sanitize(string(status.State)), status.Watermark, status.Target)
+		case status.Progress.SegmentsUnderReplicated > 0:
+			obstacle = fmt.Sprintf("%d segments have fewer than %d replicas", status.Progress.SegmentsUnderReplicated, status.Replicas)
+		default:
+			return status, nil
+		}
+		reporter.Update(GetProgress(status))
+	}
+	return latest, fmt.Errorf("%w: %s", context.Cause(ctx), obstacle)
+}
+
+// isPermanent reports whether err is a refusal of the request itself, as for a wrong token or path.
+func isPermanent(err error) bool {
+	failure, isReply := errors.AsType[*nodeclient.StatusError](err)
+	return isReply && failure.StatusCode < http.StatusInternalServerError && failure.StatusCode != http.StatusTooManyRequests
+}
