@@ -105,7 +105,11 @@ With --memo, or a muxed M... address, it writes only the matching movements.`,
 				return newUsageError("ACCOUNT: %w, or a muxed M... address", report.CheckAccount(account))
 			}
 			return flags.run(command, func(client *nodeclient.Client, parameters url.Values, output io.Writer) error {
-				return report.WriteStatement(command.Context(), client, account, parameters, output)
+				hasRows, err := report.WriteStatement(command.Context(), client, account, parameters, output)
+				if err == nil && !hasRows {
+					fmt.Fprintln(command.ErrOrStderr(), "No movement matches.")
+				}
+				return err
 			})
 		},
 	}

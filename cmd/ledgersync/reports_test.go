@@ -52,6 +52,7 @@ func TestAuditorCommands(t *testing.T) {
 			t.Fatalf("expected the %d bytes of the node's statement, actual %d, error %v", len(expected), len(actual), err)
 		}
 		run("statement", account, "--from-time", "yesterday").requireExit(t, exitUsage, "from_time")
+		run("statement", account, "--memo", "no such memo").requireExit(t, exitSuccess, "No movement matches.")
 		balances := run("balances", "--accounts", writeTestFile(t, "accounts.csv", "\ufeffaccount,name\r\n"+account+",A\r\n")).requireExit(t, exitSuccess, "1215,"+account+",XLM,")
 		lines := strings.Split(strings.TrimSpace(balances), "\r\n")
 		run("holders", strings.Split(lines[len(lines)-1], ",")[2], "--ledger", "1215").requireExit(t, exitSuccess, lines[len(lines)-1])

@@ -44,11 +44,9 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 		t.Errorf("expected every value to be defined and no halt, actual:\n%s", text)
 	}
 
-	// The replacement shows the download instead of saving it.
-	browser.Evaluate[bool](page, `!!(URL.createObjectURL = (blob) => { blob.text().then((text) => document.body.append(text)); return "#"; }) &&
-		!!(HTMLAnchorElement.prototype.click = () => {})`)
+	page.ShowDownloads()
 	page.Click("#audit-button")
-	page.WaitForText("body", `"boundaries_through": 1023`)
+	page.WaitForText("body", `"boundaries_through": 1023`, "ledgersync-audit.json")
 
 	page.Submit("#lookup-input", "1,023")
 	page.WaitForText("#lookup", source.Manifest.TipHash.String())
@@ -60,14 +58,16 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 	status, err := client.GetStatus(t.Context())
 	requireNoError(t, err)
 	page.Submit("#lookup-input", keypair.Root(status.Identity.Passphrase).Address())
-	page.WaitForText("#lookup", "Balances after ledger 1023", "XLM", "Payment", "Next page")
+	page.WaitForText("#lookup", "Balances after ledger 1023", "XLM", "payment", "Next page")
 	page.Submit("#at-form input", "500")
 	page.WaitForText("#lookup", "Balances after ledger 500")
 	page.SaveScreenshot("lookup")
 	page.Submit("#statement-form [name=to]", "2030-13-45")
 	page.WaitForText("#lookup .failure", "2030-13-45")
 	page.Submit("#statement-form [name=to]", "500")
-	page.WaitForText("body", "closing_balance")
+	page.WaitForText(".results", "Opening balance")
+	page.Click(`#statement-form [value="Download CSV"]`)
+	page.WaitForText("body", "closing_balance", "-2-500.csv")
 	page.Click("#lookup td[data-label=Transaction] a")
 	page.WaitForText("#lookup", "Fee", "Operation 1", "Source account")
 	page.Submit("#lookup-input", "1000")

@@ -37,6 +37,7 @@ func (h *Handler) addAuditRoutes() {
 	h.handleJSON("POST /v1/balances", costOfBulkReads, h.getBalances)
 	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders)
 	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance)
+	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool)
 	h.handleAdmitted("GET /v1/accounts/{id}/statement", costOfRows, h.serveStatement)
 }
 

@@ -29,11 +29,12 @@ const incompleteHistoryWarning = "this history may be incomplete: the node has n
 	"that name the account, and not those that changed its balance through an offer, inflation or a nested contract call"
 
 type historyRequest struct {
-	account  [32]byte
-	from, to ledgerBound
-	order    index.Order
-	limit    int
-	cursor   toid.ID // zero if absent
+	account      [32]byte
+	from, to     ledgerBound
+	order        index.Order
+	limit        int
+	cursor       toid.ID // zero if absent
+	hasMovements bool
 }
 
 // formatCursor returns the SEP-35 identifier that Stellar RPC uses as a cursor. applicationOrder starts at 1.
@@ -50,7 +51,7 @@ func parseCursor(text string) (toid.ID, error) {
 }
 
 func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
-	parameters, err := parseParameters(request, "from", "to", "from_time", "to_time", "order", "limit", "cursor")
+	parameters, err := parseParameters(request, "from", "to", "from_time", "to_time", "order", "limit", "cursor", "movements")
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +68,10 @@ func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
 		parsed.order = index.Descending
 	default:
 		return nil, newArgumentError("order is %.40q, expected asc or desc", order)
+	}
+	movements := parameters.Get("movements")
+	if parsed.hasMovements = movements == "true"; !slices.Contains([]string{"", "true", "false"}, movements) {
+		return nil, newArgumentError("movements is %.40q, expected true or false", movements)
 	}
 	if parsed.limit, err = parseLimit(parameters, defaultPageSize, maxPageSize); err != nil {
 		return nil, err
@@ -106,6 +111,9 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	}
 
 	page := transactionPage{handler: h, limit: pageLimit{request.limit, h.options.MaxPageBytes}, Transactions: reply.Transactions}
+	if request.hasMovements {
+		page.account = &request.account
+	}
 	var ledgerCount int
 	// It reads as many ledgers at once as the page is likely to need.
 	getWindow := func() int { return page.limit.itemCount * ledgerCount / max(len(page.Transactions), 1) }

@@ -35,7 +35,7 @@ func TestTimeForms(t *testing.T) {
 	node := startNode(t, nodeOptions{})
 	path := "/v1/accounts/" + node.getRootAddress()
 	closeTime := time.Unix(node.getCloseTime(t, 128), 0).In(time.FixedZone("", 2*3600)).Format(time.RFC3339)
-	for text, expected := range map[string]int{closeTime: 128, strings.Replace(closeTime, "T", "%20", 1): 128} {
+	for text, expected := range map[string]int{closeTime: 128, time.Unix(node.getCloseTime(t, 127), 0).UTC().Format("2006-01-02+15:04:05+UTC"): 127, strings.Replace(closeTime, "T", "%20", 1): 128} {
 		var actual accountReply
 		if node.getJSON(path+"?at="+text, &actual); int(actual.Ledger) != expected {
 			t.Errorf("at=%s: expected ledger %d, actual %d", text, expected, actual.Ledger)

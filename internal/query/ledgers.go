@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"ledgersync/internal/query/decoded"
+	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -70,22 +71,28 @@ type transactionReply struct {
 	ApplicationOrder int            `json:"application_order"`
 	Successful       bool           `json:"successful"`
 	*decoded.Transaction
-	Envelope   []byte `json:"envelope_xdr"`
-	Result     []byte `json:"result_xdr"`
-	FeeChanges []byte `json:"fee_changes_xdr"`
-	Meta       []byte `json:"meta_xdr"`
+	// Movements is those of one account, or nil if none was named or the node has no meta.
+	Movements  []statement.Movement `json:"movements,omitzero"`
+	Envelope   []byte               `json:"envelope_xdr"`
+	Result     []byte               `json:"result_xdr"`
+	FeeChanges []byte               `json:"fee_changes_xdr"`
+	Meta       []byte               `json:"meta_xdr"`
 }
 
-// newTransactionReply copies the XDR, so that a page does not retain its ledgers.
-func (h *Handler) newTransactionReply(transaction *reader.Transaction) (transactionReply, error) {
+// newTransactionReply copies the XDR, so that a page does not retain its ledgers. account may be nil.
+func (h *Handler) newTransactionReply(transaction *reader.Transaction, account *[32]byte) (transactionReply, error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return transactionReply{}, err
 	}
 	described, err := decoded.DecodeTransaction(&transaction.Transaction, networkID)
+	var movements []statement.Movement
+	if err == nil && account != nil && transaction.Meta != nil {
+		movements, err = statement.ListMovements(*account, transaction.Transaction, networkID)
+	}
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
-		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described,
+		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described, Movements: movements,
 		Envelope: bytes.Clone(transaction.Envelope), Result: bytes.Clone(transaction.Result),
 		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(transaction.Meta),
 	}, err
@@ -96,11 +103,18 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	if err != nil {
 		return nil, newArgumentError("transaction %v", err)
 	}
+	var account *[32]byte
+	if parameters := request.URL.Query(); parameters.Has("account") {
+		account = new([32]byte)
+		if *account, err = parseAccountID(parameters.Get("account")); err != nil {
+			return nil, err
+		}
+	}
 	transaction, err := h.backend.FindTransaction(ctx, hash)
 	if err != nil {
 		return nil, err
 	}
-	return h.newTransactionReply(transaction)
+	return h.newTransactionReply(transaction, account)
 }
 
 // readTransactions returns a ledger and its transactions, which the caller must not modify.
@@ -121,12 +135,13 @@ func (h *Handler) readTransactions(ctx context.Context, sequence chain.Sequence)
 type transactionPage struct {
 	handler      *Handler
 	limit        pageLimit
+	account      *[32]byte          // whose movements are listed, or nil
 	Transactions []transactionReply `json:"transactions"`
 	NextCursor   *string            `json:"next_cursor"`
 }
 
 func (p *transactionPage) addTransaction(transaction *reader.Transaction) error {
-	described, err := p.handler.newTransactionReply(transaction)
+	described, err := p.handler.newTransactionReply(transaction, p.account)
 	p.Transactions = append(p.Transactions, described)
 	if p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta); p.limit.isReached() {
 		p.NextCursor = new(formatCursor(described.Ledger, described.ApplicationOrder))

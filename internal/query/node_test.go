@@ -181,7 +181,7 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 		return &protocol.WatermarkReply{}, errors.New("no quorum")
 	}
 	var digests []chain.Hash
-	for checkpoint := chain.Sequence(63); checkpoint <= min(n.GetRange().Last, storedLedgers); checkpoint += chain.CheckpointLedgers {
+	for checkpoint := chain.Sequence(63); checkpoint <= min(n.GetRange().Last, publicWatermark); checkpoint += chain.CheckpointLedgers {
 		digests = append(digests, n.ComputeContentDigest(checkpoint))
 	}
 	mux := http.NewServeMux()

@@ -69,6 +69,8 @@ func TestEveryDescribedPathIsServed(t *testing.T) {
 			node.getJSON(path+"?at="+formatTime(node.getCloseTime(t, 100), 0), new(map[string]any))
 		case strings.HasPrefix(path, "/v1/contracts/"): // The chain has no contract.
 			node.requireError(strings.NewReplacer("{id}", strkey.MustEncode(strkey.VersionByteContract, make([]byte, 32)), "{asset}", "XLM").Replace(path), http.StatusNotFound, "has no balance")
+		case strings.HasPrefix(path, "/v1/liquidity_pools/"): // Nor has it a pool.
+			node.requireError(strings.ReplaceAll(path, "{id}", strings.Repeat("0", 64)), http.StatusNotFound, "does not exist")
 		case item.Post != nil:
 			node.postBalances(map[string]any{"accounts": []string{node.getRootAddress()}})
 		default:

@@ -113,7 +113,7 @@ func parseTime(name, text string) (time.Time, error) {
 		}
 		return date.Add(24*time.Hour - time.Second), nil
 	}
-	normalized := []byte(strings.ToUpper(text))
+	normalized := []byte(strings.Replace(strings.ToUpper(text), " UTC", "Z", 1)) // as status and its page print a time
 	if separator := len(time.DateOnly); len(normalized) > separator && normalized[separator] == ' ' {
 		normalized[separator] = 'T'
 	}

@@ -65,7 +65,7 @@ func TestStatementIsNeverSilentlyShort(t *testing.T) {
 	requireNoError(t, err)
 	defer client.Close()
 	var resumed bytes.Buffer
-	if err := report.WriteStatement(t.Context(), client, account, url.Values{}, &resumed); err != nil || !bytes.Equal(resumed.Bytes(), expected) {
+	if _, err := report.WriteStatement(t.Context(), client, account, url.Values{}, &resumed); err != nil || !bytes.Equal(resumed.Bytes(), expected) {
 		t.Fatalf("expected the command to resume to %d bytes, actual %d, error %v", len(expected), resumed.Len(), err)
 	}
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/strkey"
 
 	"ledgersync/internal/platform/spreadsheet"
+	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -22,13 +23,14 @@ import (
 const maxBatchSize = 10_000
 
 // WriteStatement writes the statement of account. parameters are those of the HTTP request.
-func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values, output io.Writer) error {
+// It reports whether there is a row below the header, which a filter may not leave.
+func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values, output io.Writer) (hasRows bool, err error) {
 	path := "/v1/accounts/" + url.PathEscape(account) + "/statement?"
 	var resolved struct {
 		To chain.Sequence `json:"to"`
 	}
 	if err := client.GetJSON(ctx, path+parameters.Encode()+"&limit=1", &resolved); err != nil {
-		return err
+		return false, err
 	}
 	// With a fixed end each attempt gives the same bytes, so one that breaks off is resumed.
 	parameters = maps.Clone(parameters)
@@ -36,7 +38,7 @@ func WriteStatement(ctx context.Context, client *nodeclient.Client, account stri
 		parameters.Set("to", fmt.Sprint(resolved.To))
 	}
 	var writtenBytes int64
-	return client.Get(ctx, path+parameters.Encode()+"&format=csv", func(body io.Reader) error {
+	err = client.Get(ctx, path+parameters.Encode()+"&format=csv", func(body io.Reader) error {
 		if _, err := io.CopyN(io.Discard, body, writtenBytes); err != nil {
 			return err
 		}
@@ -44,6 +46,7 @@ func WriteStatement(ctx context.Context, client *nodeclient.Client, account stri
 		writtenBytes += count
 		return err
 	})
+	return writtenBytes > int64(len(statement.AppendCSVHeader(nil))), err
 }
 
 // balance is an element of the balances or holders of a reply.

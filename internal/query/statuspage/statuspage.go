@@ -17,7 +17,9 @@ import (
 var assets embed.FS
 
 // scriptNames lists the scripts in the order of their dependencies. They share one global scope.
-var scriptNames = []string{"elements.js", "api.js", "graphics.js", "transactions.js", "lookup.js", "status.js", "page.js"}
+var scriptNames = []string{
+	"elements.js", "api.js", "graphics.js", "input.js", "values.js", "transactions.js", "paging.js", "account.js", "lookup.js", "status.js", "page.js",
+}
 
 // WritePage sends the page with statusCode. Its content security policy allows
 // only its own style and scripts, and requests to its own origin.

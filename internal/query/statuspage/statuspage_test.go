@@ -1,6 +1,7 @@
 package statuspage_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -23,11 +24,15 @@ const markup = `</td><img id="injected" src="/injected" onerror="document.title=
 
 var accountID, otherAccountID = keypair.Root("first").Address(), keypair.Root("second").Address()
 
+var feeBumpHash, innerHash = strings.Repeat("1e", 32), strings.Repeat("2f", 32)
+
 // fakeNode serves the page under a path prefix, as a proxy would.
 type fakeNode struct {
 	url      string
 	status   atomic.Pointer[protocol.Status] // nil without a quorum
 	isPaused atomic.Bool
+	// A download hangs until abortsDownloads is set.
+	abortsDownloads atomic.Bool
 }
 
 func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
@@ -35,8 +40,12 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 	node.status.Store(status)
 	handleJSON := func(path string, getReply func() any) {
 		mux.HandleFunc("GET /prefix/v1/"+path, func(writer http.ResponseWriter, request *http.Request) {
-			for node.isPaused.Load() && request.Context().Err() == nil {
+			isDownload := request.FormValue("format") == "csv"
+			for (node.isPaused.Load() || isDownload && !node.abortsDownloads.Load()) && request.Context().Err() == nil {
 				time.Sleep(10 * time.Millisecond)
+			}
+			if isDownload {
+				panic(http.ErrAbortHandler)
 			}
 			reply := getReply()
 			if node.status.Load() == nil {
@@ -63,13 +72,28 @@ func startFakeNode(t *testing.T, status *protocol.Status) *fakeNode {
 		"hash": strings.Repeat("ab", 32), "ledger": 5, "closed_at": "2024-12-31T10:00:00Z", "source_account": markup, "fee_account": markup, "fee_charged": "200",
 		"memo": "memo" + markup, "memo_type": "text", "result_code": "tx_failed", "operations": []map[string]any{
 			{"type": "manage_data", "result_code": "op_success", "name": "name" + markup},
-			{"type": "payment", "result_code": "op_underfunded", "amount": "12.5000000", "asset_type": "credit_alphanum4", "asset_code": "USD", "to": accountID},
+			{"type": "payment", "result_code": "op_underfunded", "amount": "12.5000000", "asset_type": "credit_alphanum4", "asset_code": "USD", "asset_issuer": otherAccountID, "to": accountID},
 			{"type": "account_merge", "result_code": "op_success", "account": accountID, "into": otherAccountID},
 		},
 	}
 	handleJSON("accounts/{id}", func() any {
-		return map[string]any{"id": markup, "ledger": 5, "balances": []map[string]string{{"asset_type": "credit_alphanum4", "asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5"}}}
+		return map[string]any{"id": markup, "ledger": 5, "balances": []map[string]any{
+			{"asset_type": "credit_alphanum4", "asset_code": "code" + markup, "asset_issuer": markup, "balance": "1.5", "is_authorized": false},
+			{"asset_type": "liquidity_pool_shares", "liquidity_pool_id": strings.Repeat("cd", 32), "balance": "2.5", "is_authorized": false},
+		}}
 	})
+	handleJSON("liquidity_pools/{id}", func() any {
+		return map[string]any{"reserves": []map[string]string{{"asset": "native"}, {"asset": "pool" + markup + ":"}}}
+	})
+	handleJSON("transactions/"+feeBumpHash, func() any {
+		return map[string]any{
+			"hash": feeBumpHash, "inner_hash": innerHash, "ledger": 5, "closed_at": "2024-12-31T10:00:00Z", "successful": true, "source_account": accountID,
+			"fee_account": otherAccountID, "fee_charged": "400", "memo": bytes.Repeat([]byte{0xfb}, 32), "memo_type": "hash", "operations": []map[string]any{
+				{"type": "manage_data", "name": "greeting", "value": []byte("Grüße")}, {"type": "manage_data", "name": "key", "value": []byte{0, 0xff, 0x41}},
+			},
+		}
+	})
+	handleJSON("accounts/{id}/statement", func() any { return map[string]any{"movements": []any{struct{}{}}} })
 	handleJSON("accounts/{id}/transactions", func() any { return map[string]any{"transactions": []any{transaction}} })
 	handleJSON("transactions/{hash}", func() any { return transaction })
 	server := httptest.NewServer(mux)
@@ -117,13 +141,6 @@ func newLargeStatus() *protocol.Status {
 	return status
 }
 
-func requireNoHorizontalOverflow(t *testing.T, page *browser.Page) {
-	t.Helper()
-	if actual := browser.Evaluate[int](page, "document.documentElement.scrollWidth - innerWidth"); actual > 0 {
-		t.Errorf("expected the page to fit the window, actual %d pixels more", actual)
-	}
-}
-
 func TestPageIsReadableAtFullScale(t *testing.T) {
 	t.Parallel()
 	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url)
@@ -135,21 +152,17 @@ func TestPageIsReadableAtFullScale(t *testing.T) {
 			t.Errorf("%s: expected %d elements, actual %d", selector, expected, actual)
 		}
 	}
-	for _, condition := range []string{
+	page.Require(
 		`document.querySelector("#map .blocked").getBoundingClientRect().width >= 5`,
 		`[...document.querySelectorAll("#map rect")].every((shape) => shape.width.baseVal.value >= 1)`,
 		`document.getElementById("worker-grid").scrollHeight <= document.getElementById("worker-grid").clientHeight`,
 		`document.documentElement.scrollHeight < 1600`,
-	} {
-		if !browser.Evaluate[bool](page, condition) {
-			t.Errorf("expected %s", condition)
-		}
-	}
+	)
 	page.Click("#map .blocked")
 	page.WaitForText("#map-readout", "Ledgers 28,159,744 to 28,159,999: blocked")
-	requireNoHorizontalOverflow(t, page)
+	page.RequireNoHorizontalOverflow()
 	page.Resize(390, 800)
-	requireNoHorizontalOverflow(t, page)
+	page.RequireNoHorizontalOverflow()
 }
 
 func TestOutsideTextStaysText(t *testing.T) {
@@ -181,11 +194,11 @@ func TestOutsideTextStaysText(t *testing.T) {
 	page.Submit("#lookup-input", `<b id="injected">`)
 	page.WaitForText("#lookup", `<b id="injected">" is not a ledger number`)
 	page.Submit("#lookup-input", accountID)
-	page.WaitForText("#lookup", "code"+markup, "memo"+markup)
+	page.WaitForText("#lookup", "code"+markup, "memo"+markup, "pool"+markup)
 	page.Click("#lookup td[data-label=Transaction] a")
 	page.WaitForText("#lookup", "name"+markup, "0.0000200 XLM", "Failed: underfunded in operation 2", "12.5000000", "USD")
 	page.SaveScreenshot("markup")
-	requireNoHorizontalOverflow(t, page)
+	page.RequireNoHorizontalOverflow()
 
 	node.status.Store(nil)
 	page.WaitForText("#connection", "no quorum "+markup)
@@ -250,18 +263,14 @@ func TestLookupsHaveLinksAndFitANarrowWindow(t *testing.T) {
 	page.Click("#lookup td[data-label=Transaction] a")
 	page.WaitForText("#lookup", "Operation 2: Payment")
 	page.SaveScreenshot("narrow")
-	requireNoHorizontalOverflow(t, page)
-	for _, condition := range []string{
+	page.RequireNoHorizontalOverflow()
+	page.Require(
 		`((top) => top >= 0 && top < innerHeight / 2)(document.getElementById("lookup").getBoundingClientRect().top)`,
 		`document.querySelector("#mirrors .warning").getBoundingClientRect().right <= innerWidth`,
 		// WCAG's contrast ratio against the white card, with the sRGB curve as a power.
 		`1.05 / (0.05 + getComputedStyle(document.querySelector("#lookup a")).color.match(/\d+/g)
 			.reduce((sum, value, index) => sum + [0.2126, 0.7152, 0.0722][index] * ((value / 255 + 0.055) / 1.055) ** 2.4, 0)) >= 4.5`,
-	} {
-		if !browser.Evaluate[bool](page, condition) {
-			t.Errorf("expected %s", condition)
-		}
-	}
+	)
 	browser.Evaluate[bool](page, "!history.back()")
 	page.WaitForText("#lookup", "Balances after ledger")
 }

@@ -101,6 +101,35 @@ func (p *Page) Submit(selector, text string) {
 	runAction(p, chromedp.SendKeys(chromedp.CSS(selector), text+"\r"))
 }
 
+// PressKeys sends keys, such as "\t" or "\r", to the element that has the focus.
+func (p *Page) PressKeys(keys string) { runAction(p, chromedp.KeyEvent(keys)) }
+
+// Require fails the test unless each JavaScript condition holds.
+func (p *Page) Require(conditions ...string) {
+	p.t.Helper()
+	for _, condition := range conditions {
+		if !Evaluate[bool](p, "!!("+condition+")") {
+			p.t.Errorf("expected %s", condition)
+		}
+	}
+}
+
+// RequireNoHorizontalOverflow fails the test if the page, or a part of it, scrolls sideways.
+func (p *Page) RequireNoHorizontalOverflow() {
+	p.t.Helper()
+	const listOverflows = `[document.documentElement, ...document.querySelectorAll(".scroll, .card")]
+		.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.tagName + "#" + element.id).join()`
+	if actual := Evaluate[string](p, listOverflows); actual != "" {
+		p.t.Errorf("expected the page to fit the window, actual overflow in %s", actual)
+	}
+}
+
+// ShowDownloads appends the name and the content of each download to the page, instead of saving it.
+func (p *Page) ShowDownloads() {
+	p.Require(`URL.createObjectURL = (blob) => { blob.text().then((text) => document.body.append(text)); return "#"; }`,
+		`HTMLAnchorElement.prototype.click = function () { document.body.append(this.download); }`)
+}
+
 // WaitForText waits until the first element that selector matches is rendered and shows each text.
 func (p *Page) WaitForText(selector string, expectedTexts ...string) {
 	p.t.Helper()

@@ -21,6 +21,7 @@
  *   workers: WorkerStatus[], stores: StoreStatus[], identity: {engine: string, network_passphrase: string, segment_ledgers: number},
  *   replicas: number, leader: string, epoch: number, following: boolean, progress: Progress, ranges: RangeStatus[], halt?: Halt,
  *   lag_ledgers: number | null, tip_evidence_age_seconds: number | null, lost_leases: LostLease[] | null,
+ *   coordinators: {name: string, version: string, connected: boolean}[] | null,
  *   provenance: {range: LedgerRange, method: string, cloned_from?: string}[] | null}} NodeStatus
  * @typedef {{time: string, watermark: number, target: number, ledgers_committed: number, ledgers_per_second: number}} Sample
  */
@@ -63,25 +64,44 @@ async function sendRequest(path, readBody, signal) {
   }
 }
 
-/** @param {string} path */
-function fetchJSON(path) {
-  return sendRequest(path, (response) => response.json(), AbortSignal.timeout(requestTimeoutMs));
+/**
+ * @param {string} path
+ * @param {AbortSignal} [signal] ends a request whose reply is no longer needed
+ */
+function fetchJSON(path, signal) {
+  return sendRequest(path, (response) => response.json(), AbortSignal.any([AbortSignal.timeout(requestTimeoutMs), ...(signal ? [signal] : [])]));
+}
+
+/** @param {BeforeUnloadEvent} event */
+function confirmUnload(event) {
+  if (getElement("downloads").querySelector(".running")) event.preventDefault();
 }
 
 /**
- * Saves a reply once all of it has arrived. A plain link could not send the token.
- * @param {HTMLElement} outcome shows the progress, or the failure until the next attempt
- * @param {string} fileName
- * @param {string} path
+ * Saves a reply under the server's file name once all of it has arrived. A plain link could not send the token.
+ * The progress, and a failure until it is dismissed, stay in view whatever else the page shows.
+ * @param {string} description
+ * @param {() => Promise<{path: string, notes: Content[]}>} prepareRequest its notes are shown after a success
+ * @param {string} [defaultName] for a reply without a file name
  */
-async function downloadFile(outcome, fileName, path) {
-  outcome.replaceChildren(createElement("p", "muted", "Downloading…"));
+async function downloadFile(description, prepareRequest, defaultName = "") {
+  const notice = getElement("downloads").appendChild(createElement("div", "card running", `${description} is downloading…`));
+  /** @type {(className: string, outcome: string, details: Content[]) => void} */
+  const showOutcome = (className, outcome, details) => {
+    const dismissal = createElement("button", "", "Dismiss");
+    dismissal.addEventListener("click", () => dismissal.parentElement?.remove());
+    notice.replaceWith(createElement("div", `card ${className}`, createElement("p", "", `${description} ${outcome}.`), ...details, dismissal));
+  };
   try {
-    const href = URL.createObjectURL(await sendRequest(path, (response) => response.blob()));
-    Object.assign(document.createElement("a"), { href, download: fileName }).click();
+    const { path, notes } = await prepareRequest();
+    const [content, disposition] = await sendRequest(path,
+      async (response) => /** @type {const} */ ([await response.blob(), response.headers.get("Content-Disposition") ?? ""]));
+    const href = URL.createObjectURL(content);
+    Object.assign(document.createElement("a"), { href, download: /filename="([^"]+)"/.exec(disposition)?.[1] ?? defaultName }).click();
     URL.revokeObjectURL(href);
-    outcome.replaceChildren();
+    if (notes.length > 0) showOutcome("warning", "was downloaded", notes);
+    else notice.remove();
   } catch (error) {
-    outcome.replaceChildren(createFailure(error));
+    showOutcome("failure", "was not downloaded", [createFailure(error)]);
   }
 }

@@ -66,17 +66,20 @@ function updateChildren(element, template) {
 
 /**
  * @param {string} id
- * @param {string} buttonLabel
- * @param {[name: string, label: string, placeholder: string, value?: string][]} fields
- * @param {(values: Record<string, string>) => unknown} handleValues
+ * @param {Record<string, string | undefined>} values by the name of their field
+ * @param {[name: string, label: string, placeholder: string][]} fields
+ * @param {Record<string, (values: Record<string, string>) => unknown>} actions by the label of their button. Enter selects the first.
  */
-function createForm(id, buttonLabel, fields, handleValues) {
-  const inputs = fields.map(([name, , placeholder, value = ""]) => Object.assign(document.createElement("input"), { name, placeholder, value, spellcheck: false }));
-  const form = createElement("form", "", ...inputs.map((input, index) => createElement("label", "", fields[index][1], input)), createElement("button", "", buttonLabel));
+function createForm(id, values, fields, actions) {
+  const inputs = fields.map(([name, , placeholder]) => Object.assign(document.createElement("input"), { name, placeholder, defaultValue: values[name] ?? "", spellcheck: false }));
+  const buttons = Object.keys(actions).map((label) => Object.assign(document.createElement("button"), { value: label, textContent: label }));
+  for (const control of [...inputs, ...buttons]) control.dataset.focus = control.name || control.value;
+  const form = createElement("form", "", ...inputs.map((input, index) => createElement("label", "", fields[index][1], input)), ...buttons);
   form.id = id;
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    handleValues(Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
+    for (const input of inputs) input.defaultValue = input.value;
+    actions[(buttons.find((button) => button === event.submitter) ?? buttons[0]).value](Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
   });
   return form;
 }
@@ -153,12 +156,17 @@ function formatClockTime(time) {
   return new Date(time).toLocaleTimeString("en-GB");
 }
 
-/** @param {string} time in RFC 3339 and UTC */
+/** @param {string} time in RFC 3339 */
 function formatUTCTime(time) {
-  return time.replace("T", " ").replace("Z", " UTC");
+  return new Date(time).toJSON()?.replace("T", " ").replace(/\.\d+Z/, " UTC") ?? time;
 }
 
 /** @param {unknown} error */
 function formatError(error) {
   return error instanceof Error ? error.message : String(error);
+}
+
+/** @param {unknown} error */
+function createFailure(error) {
+  return createElement("p", "colored failure", `${formatClockTime(Date.now())}: ${formatError(error)}`);
 }

@@ -1,158 +1,105 @@
 // Looks up a ledger, a transaction or an account. The URL's fragment holds the
 // lookup, so that it can be shared and the browser's Back button returns to the one before.
 
-const accountPattern = /^(G[A-Z2-7]{55}|M[A-Z2-7]{68})$/;
-const datePattern = /^\d{4}-\d\d-\d\d/;
-const lookupPageSize = 20;
-// Only the reply to the newest lookup is shown.
-let lookupCount = 0;
+// A new lookup aborts the one before.
+let lookupController = new AbortController();
+/** @type {string | undefined} The key of the lookup that is shown. */
+let shownKey;
 
-/** @param {Record<string, string | undefined>} parameters those without a value are left out */
-function formatQuery(parameters) {
-  return new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : []))).toString();
-}
-
-/** @param {Record<string, string | undefined>} parameters */
-function openLookup(parameters) {
-  const fragment = `#${formatQuery(parameters)}`;
-  if (location.hash === fragment) showLookup();
+/** @param {Lookup} lookup */
+function openLookup(lookup) {
+  const fragment = `#${formatQuery(lookup)}`;
+  // A secret key must stay out of the browser's history.
+  if (location.hash === fragment || isSecretKey(lookup.q ?? "")) showLookup(lookup);
   else location.hash = fragment;
 }
 
 /**
- * @param {Content} label
- * @param {Record<string, string | undefined>} parameters
+ * Returns the ledger that text selects. On a synced node, a later time such as the end of today selects the watermark, with a note.
+ * @param {string} [text] a ledger number, a date, a time, "latest" or nothing
+ * @returns {Promise<{ledger: number, notes: HTMLElement[]}>}
  */
-function createLink(label, parameters) {
-  const link = createElement("a", "", label);
-  link.setAttribute("href", `#${formatQuery(parameters)}`);
-  return link;
+async function resolveLedger(text = "") {
+  if (isLedgerNumber(text)) return { ledger: Number(text.replaceAll(",", "")), notes: [] };
+  let notSynced;
+  if (!/^(latest)?$/i.test(text)) {
+    try {
+      return { ledger: (await fetchJSON(`v1/ledgers?${formatQuery({ at: text })}`)).sequence, notes: [] };
+    } catch (error) {
+      if (!(error instanceof ReplyError && error.statusCode === 409)) throw error;
+      notSynced = error;
+    }
+  }
+  const { watermark, state } = await fetchJSON("v1/status");
+  if (watermark === 0 || (notSynced && state !== "synced")) throw notSynced ?? new Error("No ledger is synced yet.");
+  const note = `The node's history does not reach ${text}, so this is as of its latest ledger, ${formatCount(watermark)}.`;
+  return { ledger: watermark, notes: notSynced ? [createElement("p", "colored warning", note)] : [] };
 }
 
 /**
- * @param {string | number} key
- * @param {boolean} [isShortened]
+ * @param {string} key see resolveLedger
+ * @param {Lookup} lookup
  */
-function createLookupLink(key, isShortened = false) {
-  const text = String(key);
-  return createLink(isShortened ? createElement("code", "short", `${text.slice(0, 6)}…${text.slice(-6)}`) : createCode(text), { q: text });
-}
-
-/** @param {unknown} error */
-function createFailure(error) {
-  return createElement("p", "colored failure", `${formatClockTime(Date.now())}: ${formatError(error)}`);
-}
-
-/**
- * Names a bound as the API does.
- * @param {string} text a ledger number, a date or a time, or empty
- * @param {string} ledgerName
- * @param {string} timeName
- */
-function parseBound(text, ledgerName, timeName) {
-  return /^[\d,]*$/.test(text) ? { [ledgerName]: text.replaceAll(",", "") } : { [timeName]: text };
-}
-
-/**
- * @param {string} path of a paged list of transactions
- * @param {Record<string, string>} filters
- * @param {Record<string, string | undefined>} lookup
- * @returns {Promise<Content[]>}
- */
-async function describeTransactionPage(path, filters, lookup) {
-  /** @type {{transactions: Transaction[], next_cursor: string | null, warning?: string}} */
-  const page = await fetchJSON(`${path}?${formatQuery({ ...filters, limit: String(lookupPageSize), cursor: lookup.cursor })}`);
+async function describeLedger(key, lookup) {
+  const { ledger: sequence, notes } = await resolveLedger(key);
+  const [ledger, transactions] = await Promise.all([
+    fetchJSON(`v1/ledgers/${sequence}`), describeTransactionPage(`v1/ledgers/${sequence}/transactions`, {}, { ...lookup, q: String(sequence) }),
+  ]);
+  const links = [...(sequence > 1 ? [createLink("Previous ledger", { q: String(sequence - 1) })] : []), createLink("Next ledger", { q: String(sequence + 1) })];
+  for (const link of links) link.dataset.focus = link.innerText;
   return [
-    createElement("h3", "", "Transactions"), ...(page.warning ? [createElement("p", "colored warning", formatLabel(page.warning))] : []),
-    page.transactions.length > 0 ? createTransactionTable(page.transactions) : createElement("p", "muted", lookup.cursor ? "No more." : "None."),
-    createElement("nav", "", ...(lookup.cursor ? [createLink("First page", { ...lookup, cursor: "" })] : []),
-      ...(page.next_cursor ? [createLink("Next page", { ...lookup, cursor: page.next_cursor })] : [])),
-  ];
-}
-
-/**
- * @param {string} id
- * @param {string} at
- * @returns {Promise<Content[]>}
- */
-async function describeBalances(id, at) {
-  /** @type {{ledger: number, balances: (Record<string, unknown> & {balance: string})[]}} */
-  const account = await fetchJSON(`v1/accounts/${id}?${formatQuery(parseBound(at, "ledger", "at"))}`);
-  return [
-    createElement("h3", "", "Balances after ledger ", createLookupLink(account.ledger)),
-    createTable(["Asset", ">Balance"], account.balances.map((line) => [createAsset(line, "asset"), line.balance])),
-  ];
-}
-
-/** @param {string} id */
-function createStatementForm(id) {
-  const bound = "ledger or 2024-12-31";
-  const outcome = createElement("div", "");
-  const form = createForm("statement-form", "Download CSV", [["from", "From", bound], ["to", "To", bound], ["asset", "Asset", "XLM or CODE:ISSUER"], ["memo", "Memo", ""]],
-    ({ from, to, asset, memo }) => downloadFile(outcome, `statement-${id}.csv`,
-      `v1/accounts/${id}/statement?${formatQuery({ format: "csv", ...parseBound(from, "from", "from_time"), ...parseBound(to, "to", "to_time"), asset, memo })}`));
-  return [createElement("h3", "", "Statement"), form, outcome];
-}
-
-/**
- * @param {string} id
- * @param {Record<string, string>} lookup
- */
-async function describeAccount(id, lookup) {
-  if (id.startsWith("M")) return [createCode(id), ...createStatementForm(id)]; // a muxed address has no state of its own
-  const at = lookup.at ?? "";
-  // An account that was merged, or a node without meta, has a history but no state.
-  const [balances, history] = await Promise.all([
-    describeBalances(id, at), describeTransactionPage(`v1/accounts/${id}/transactions`, { order: "desc", ...parseBound(at, "to", "to_time") }, lookup),
-  ].map((section) => section.catch((error) => [createFailure(error)])));
-  const form = createForm("at-form", "Show", [["at", "As of", "latest, a ledger or 2024-12-31", at]], (values) => openLookup({ q: id, at: values.at }));
-  return [createCode(id), form, ...balances, ...createStatementForm(id), ...history];
-}
-
-/**
- * @param {string} path
- * @param {Record<string, string>} lookup
- */
-async function describeLedger(path, lookup) {
-  const ledger = await fetchJSON(path);
-  return [
-    createFieldList([
-      ["Sequence", formatCount(ledger.sequence)], ["Hash", createCode(ledger.hash)], ["Closed", formatUTCTime(ledger.closed_at)],
+    ...notes, createFieldList([
+      ["Sequence", formatCount(sequence)], ["Hash", createCode(ledger.hash)], ["Closed", formatCloseTime(ledger.closed_at, sequence)],
       ["Transactions", formatCount(ledger.transaction_count)], ["Content digest", createCode(ledger.content_digest)],
     ]),
-    createElement("nav", "", ...(ledger.sequence > 1 ? [createLink("Previous ledger", { q: String(ledger.sequence - 1) })] : []),
-      createLink("Next ledger", { q: String(ledger.sequence + 1) })),
-    ...(await describeTransactionPage(`v1/ledgers/${ledger.sequence}/transactions`, {}, lookup)), createXDRDetails(ledger),
+    createElement("nav", "", ...links), createElement("div", "results", ...transactions), createXDRDetails(ledger),
   ];
 }
 
 /**
- * @param {Record<string, string>} lookup
+ * @param {Lookup} lookup
  * @returns {Promise<[string, Content[]]>} the heading and the content
  */
 async function describeLookup(lookup) {
-  const key = lookup.q;
-  if (/^[0-9a-f]{64}$/i.test(key)) return ["Transaction", describeTransaction(await fetchJSON(`v1/transactions/${key}`))];
-  if (/^\d[\d,]*$/.test(key)) return ["Ledger", await describeLedger(`v1/ledgers/${key.replaceAll(",", "")}`, lookup)];
-  if (datePattern.test(key)) return ["Ledger", await describeLedger(`v1/ledgers?${formatQuery({ at: key })}`, lookup)];
-  if (accountPattern.test(key.toUpperCase())) return ["Account", await describeAccount(key.toUpperCase(), lookup)];
-  throw new Error(`"${key.slice(0, 80)}" is not a ledger number, a date, a transaction hash of 64 hex digits or an account ID that starts with G or M`);
+  const { kind, key } = parseLookupKey(lookup.q ?? "");
+  if (kind === "ledger") return ["Ledger", await describeLedger(key, lookup)];
+  if (kind === "account") return ["Account", await describeAccount(key, lookup)];
+  return ["Transaction", describeTransaction(await fetchJSON(`v1/transactions/${key}?${formatQuery({ account: lookup.account })}`), lookup.account)];
 }
 
-/** Shows the lookup of the URL's fragment, or none. */
-async function showLookup() {
-  const number = ++lookupCount;
-  const lookup = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  const card = getElement("lookup");
+/**
+ * Replaces the lookup's card. The focus passes to the first control with the same data-focus, or else to the heading.
+ * @param {string} heading
+ * @param {Content[]} content
+ * @param {string} [focusName] the data-focus of the control that opened the lookup, which the card may no longer have
+ */
+function renderLookup(heading, content, focusName) {
+  const [card, previous] = [getElement("lookup"), document.activeElement];
+  const hadFocus = card.contains(previous);
+  const title = Object.assign(createElement("h2", "", heading, createLink("Close", {})), { tabIndex: -1 });
+  card.replaceChildren(title, createElement("div", "", ...content));
+  const control = hadFocus ? card.querySelector(`[data-focus="${previous?.getAttribute("data-focus") ?? focusName}"]`) : null;
+  if (hadFocus) (control instanceof HTMLElement ? control : title).focus({ preventScroll: true });
+  // The user may have gone on typing.
+  if (previous instanceof HTMLInputElement && control instanceof HTMLInputElement && previous.value !== previous.defaultValue) control.value = previous.value;
+  const target = control?.closest(".results, #statement-form") ?? card;
+  target.scrollIntoView({ block: target !== card || card.getBoundingClientRect().top < 0 ? "start" : "nearest" });
+}
+
+/** @param {Lookup} lookup by default that of the URL's fragment, which may have none */
+async function showLookup(lookup = Object.fromEntries(new URLSearchParams(location.hash.slice(1)))) {
+  lookupController.abort();
+  const { signal } = (lookupController = new AbortController());
+  const [card, focusName] = [getElement("lookup"), document.activeElement?.getAttribute("data-focus") ?? undefined];
   /** @type {HTMLInputElement} */ (getElement("lookup-input")).value = lookup.q ?? "";
   card.hidden = !lookup.q;
+  // Another page of the same lookup replaces the last only when it has arrived.
+  if (lookup.q !== shownKey) renderLookup("Lookup", ["Searching…"]);
+  shownKey = lookup.q;
   if (card.hidden) return;
-  /** @type {(heading: string, content: Content[]) => void} */
-  const showResult = (heading, content) => {
-    if (number !== lookupCount) return;
-    card.replaceChildren(createElement("h2", "", heading, createLink("Close", {})), createElement("div", "", ...content));
-    card.scrollIntoView({ block: card.getBoundingClientRect().top < 0 ? "start" : "nearest" });
-  };
-  showResult("Lookup", ["Searching…"]);
-  await describeLookup(lookup).then((result) => showResult(...result), (error) => showResult("Lookup", [createFailure(error)]));
+  card.ariaBusy = "true";
+  const [heading, content] = await describeLookup(lookup).catch((error) => /** @type {[string, Content[]]} */ (["Lookup", [createFailure(error)]]));
+  if (signal.aborted) return;
+  card.ariaBusy = "false";
+  renderLookup(heading, content, focusName);
 }

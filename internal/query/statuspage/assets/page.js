@@ -60,13 +60,14 @@ handleSubmit("token", (token) => {
   sessionStorage.setItem(tokenKey, token.replace(/[^\x20-\x7e]/g, "?"));
   return Promise.all([refreshPage(), showLookup()]);
 });
-getElement("audit-button").addEventListener("click", () => downloadFile(getElement("audit-outcome"), "ledgersync-audit.json", "v1/audit"));
+getElement("audit-button").addEventListener("click", () => downloadFile("The audit report", async () => ({ path: "v1/audit", notes: [] }), "ledgersync-audit.json"));
 for (const eventType of ["pointermove", "pointerdown"]) {
   getElement("map").addEventListener(eventType, ({ target }) => {
     if (target instanceof SVGElement && target.dataset.description) setContent("map-readout", target.dataset.description);
   });
 }
-addEventListener("hashchange", showLookup);
+addEventListener("hashchange", () => showLookup());
+addEventListener("beforeunload", confirmUnload);
 setInterval(renderConnection, pollIntervalMs / 4);
 showLookup();
 pollStatus();

@@ -64,8 +64,8 @@ function listRemedies(halt) {
 
 /** @param {NodeStatus} node */
 function renderAlerts({ halt, unavailable_ranges: unavailable, errors }) {
-  // An error without a process concerns the whole node, such as mirrors or a network that do not answer.
-  const alerts = errors.filter(({ party, source, range, message }) => ["mirror", "trust_source"].includes(party) && !source && !range && message !== halt?.message);
+  // An error without a process concerns the whole node, such as mirrors, a network or a coordinator that do not answer.
+  const alerts = errors.filter(({ party, source, range, message }) => ["mirror", "trust_source", "cluster"].includes(party) && !source && !range && message !== halt?.message);
   getElement("alerts").hidden = alerts.length === 0;
   setContent("alerts", ...alerts.map(({ time, message }) => createElement("p", "", createElement("strong", "", `Since ${formatClockTime(time)}: `), message)));
   getElement("halt").hidden = !halt;
@@ -74,7 +74,7 @@ function renderAlerts({ halt, unavailable_ranges: unavailable, errors }) {
     setContent("halt", createElement("h2", "", `The watermark cannot pass ledger ${formatCount(halt.boundary)}`),
       ...(file ? [
         createElement("p", "", "No mirror has a good copy of ", createCode(file.path), file.range.first > 0 ? ` (ledgers ${formatRange(file.range)}).` : "."),
-        createElement("div", "scroll", createTable(["Mirror", "Answer", "Reason"], (file.mirrors ?? []).map(({ url, kind, reason }) => [url, kind, reason]))),
+        createTable(["Mirror", "Answer", "Reason"], (file.mirrors ?? []).map(({ url, kind, reason }) => [url, kind, reason])),
       ] : [createElement("p", "", halt.message)]),
       createElement("h3", "", "What to do"), createElement("ol", "", ...listRemedies(halt).map((step) => createElement("li", "", ...step))));
   }
@@ -132,7 +132,7 @@ function renderWorkers({ workers, lost_leases: lost }) {
   renderLegend("worker-legend", counts);
   getElement("lost-details").hidden = !lost?.length;
   setContent("lost", createTable(["Time", "Worker", "Lease", "Ledgers"], (lost ?? []).toReversed().map(({ time, worker, kind, range }) =>
-    [new Date(time).toLocaleString("en-GB"), worker, kind, formatRange(range)])));
+    [formatUTCTime(time), worker, kind, formatRange(range)])));
   setContent("leases", createTable(["Worker", "Lease", "Ledgers", ">Last ledger"], workers.flatMap(({ name, leases }) =>
     (leases.length === 0 ? [[name, "idle", "", ""]] : leases.map((lease) => [name, ...describeLease(lease)])))));
 }
@@ -147,6 +147,12 @@ function renderStores({ stores, replicas, progress }) {
       : store.disk_blocked ? ["failure", "disk blocked"] : store.disk_full ? ["failure", "disk full"] : ["ok", "ok"];
     return [store.name, createElement("span", `colored ${className}`, condition), formatCount(store.segments), formatBytes(store.stored_bytes), formatBytes(store.free_bytes)];
   })));
+}
+
+/** @param {NodeStatus} node */
+function renderCoordinators({ coordinators, leader }) {
+  setContent("coordinators", ...(coordinators ?? []).map(({ name, connected }) =>
+    createElement("span", connected ? "ok" : "colored failure", `${name} ${name === leader ? "leading" : connected ? "ok" : "disconnected"}`)));
 }
 
 /**
@@ -187,6 +193,7 @@ function renderNode(node, samples) {
   renderMirrors(node);
   renderWorkers(node);
   renderStores(node);
+  renderCoordinators(node);
   const problems = node.errors.filter((problem) => problem.message !== node.halt?.message);
   getElement("errors-card").hidden = problems.length === 0;
   setContent("errors", createTable(["Time", "Party", "Process", "Message"], problems.map((problem) => [

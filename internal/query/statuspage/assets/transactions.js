@@ -1,67 +1,46 @@
-// Shows decoded transactions and their operations.
+// Shows decoded transactions, their operations, and what they moved for one account.
 
 /**
- * @typedef {Record<string, unknown> & {type: string, source_account: string, result_code?: string}} Operation
+ * @typedef {Record<string, unknown> & {seller?: string, liquidity_pool_id?: string, offer_id?: string, sold_amount: string, bought_amount: string}} Trade
+ * @typedef {Record<string, unknown> & {type: string, source_account: string, result_code?: string, trades?: Trade[]}} Operation
+ * @typedef {{operation_index: number | null, type: string, asset: string, amount: string | null, counterparty: string | null, muxed_id: string | null}} Movement
  * @typedef {{hash: string, inner_hash?: string, ledger: number, closed_at: string, successful: boolean, source_account: string,
- *   fee_account: string, fee_charged: string, memo: string | null, memo_type: string, result_code: string, inner_result_code?: string,
- *   operations: Operation[]} & Record<string, unknown>} Transaction
+ *   fee_account: string, fee_charged: string, memo: string | null, memo_type: string, memo_bytes?: string, result_code: string, inner_result_code?: string,
+ *   operations: Operation[], movements?: Movement[]} & Record<string, unknown>} Transaction
  */
 
-const stroopDigits = 7;
-
-/** @param {string} stroops a decimal integer, which may exceed the precision of a number */
-function formatLumens(stroops) {
-  const digits = stroops.padStart(stroopDigits + 1, "0");
-  return `${digits.slice(0, -stroopDigits)}.${digits.slice(-stroopDigits)} XLM`;
-}
-
-/** @param {string} name in snake case, such as a field name or a result code */
-function formatLabel(name) {
-  const words = name.replace(/^(tx|op)_/, "").replaceAll("_", " ");
-  return words.charAt(0).toUpperCase() + words.slice(1);
-}
+// A row of a list shows this many lines of a transaction.
+const maxSummaryLines = 4;
 
 /**
  * Shows any decoded value, with accounts as links.
  * @param {unknown} value
+ * @param {number} ledger
  * @returns {Content}
  */
-function createValue(value) {
-  if (Array.isArray(value)) return createElement("ol", "", ...value.map((element) => createElement("li", "", createValue(element))));
-  if (value !== null && typeof value === "object") return createFieldList(listFields(value));
+function createValue(value, ledger) {
+  if (Array.isArray(value)) return createElement("ol", "", ...value.map((element) => createElement("li", "", createValue(element, ledger))));
+  if (value !== null && typeof value === "object") return createFieldList(listFields(value, ledger));
   return accountPattern.test(String(value)) ? createLookupLink(String(value)) : String(value);
 }
 
 /**
  * Lists the fields that have a value. The three fields of an asset become one.
  * @param {object} object
+ * @param {number} ledger
  * @returns {[string, Content][]}
  */
-function listFields(object) {
+function listFields(object, ledger) {
   const values = /** @type {Record<string, unknown>} */ (object);
   return Object.entries(values).flatMap(([name, value]) => {
     if (value === null || value === "" || (Array.isArray(value) && value.length === 0) || /asset_(code|issuer)$|^type_i$|_r$/.test(name)) return [];
-    const prefix = /^(.*asset)_type$/.exec(name)?.[1];
-    return [prefix ? [formatLabel(prefix), createAsset(values, prefix)] : [formatLabel(name), createValue(value)]];
+    const prefix = /^(.*asset)(_type)?$/.exec(name)?.[1];
+    if (prefix) return [[formatLabel(prefix), createAsset(getAsset(values, prefix), ledger)]];
+    if (name === "liquidity_pool_id") return [["Pool", createPoolName(String(value), ledger)]];
+    if (name === "value" && "decoded" in values) return [["XDR in base64", createCode(String(value))]]; // of a contract's parameter
+    if (name === "value" && "name" in values) return [["Value", createBytes(String(value))]]; // of a data entry
+    return [[formatLabel(name), createValue(value, ledger)]];
   });
-}
-
-/**
- * @param {Record<string, unknown>} values
- * @param {string} prefix of the fields of the asset's type, code and issuer
- */
-function getAssetCode(values, prefix) {
-  const type = values[`${prefix}_type`];
-  return String(values[`${prefix}_code`] ?? (type === undefined || type === "native" ? "XLM" : "pool shares"));
-}
-
-/**
- * @param {Record<string, unknown>} values
- * @param {string} prefix see getAssetCode
- */
-function createAsset(values, prefix) {
-  const issuer = values[`${prefix}_issuer`];
-  return createElement("span", "", getAssetCode(values, prefix), ...(issuer ? [" from ", createLookupLink(String(issuer))] : []));
 }
 
 /** @param {Transaction} transaction */
@@ -82,47 +61,133 @@ function createOperationResult(code, isApplied) {
   return createElement("span", "colored failure", code && code !== "op_success" ? `Failed: ${formatLabel(code).toLowerCase()} (${code})` : "Not applied, because the transaction failed");
 }
 
-/** @param {Operation} operation */
-function summarizeOperation(operation) {
-  const amount = operation.amount ?? operation.starting_balance;
-  const prefix = operation.type === "manage_buy_offer" ? "buying_asset" : "selling_asset_type" in operation ? "selling_asset" : "asset";
-  const asset = typeof operation.asset === "string" ? operation.asset.split(":")[0].replace(/^native$/, "XLM") : getAssetCode(operation, prefix);
+/**
+ * @param {Operation} operation
+ * @param {boolean} isApplied
+ */
+function summarizeOperation(operation, isApplied) {
+  // A strict send names what it sends. What it delivers is known only if it succeeds.
+  const isSent = operation.type === "path_payment_strict_send" && !isApplied;
+  const amount = isSent ? operation.source_amount : operation.amount ?? operation.starting_balance;
+  const prefix = isSent ? "source_asset" : operation.type === "manage_buy_offer" ? "buying_asset" : "selling_asset_type" in operation ? "selling_asset" : "asset";
   const recipient = operation.to ?? operation.into ?? operation.account;
-  return createElement("div", "", formatLabel(operation.type), amount ? ` ${amount} ${asset}` : "", ...(recipient ? [" to ", createLookupLink(String(recipient), true)] : []));
+  return createElement("div", isApplied ? "" : "muted", isApplied ? "" : "Not applied: ", formatLabel(operation.type),
+    amount ? ` ${amount} ${getAssetCode(getAsset(operation, prefix))}` : "", ...(recipient ? [" to ", createParty(String(recipient))] : []));
 }
 
-/** @param {Transaction[]} transactions */
-function createTransactionTable(transactions) {
-  const shownCount = 3;
-  return createTable(["Transaction", "Ledger", "Closed", "Source", "Operations", "Memo", "Result"], transactions.map((transaction) => [
-    createLookupLink(transaction.hash, true), createLookupLink(transaction.ledger), formatUTCTime(transaction.closed_at),
-    createLookupLink(transaction.source_account, true),
-    createElement("div", "", ...transaction.operations.slice(0, shownCount).map(summarizeOperation),
-      transaction.operations.length > shownCount ? `and ${transaction.operations.length - shownCount} more` : ""),
-    transaction.memo ?? "", createResult(transaction),
-  ]));
+/** @param {string | null} amount with its sign if it is negative */
+function createAmount(amount) {
+  if (amount === null) return "";
+  return amount.startsWith("-") ? createElement("strong", "", amount) : createElement("strong", "colored ok", `+${amount}`);
+}
+
+/**
+ * @param {Movement} movement
+ * @param {number} ledger
+ */
+function summarizeMovement({ type, asset, amount, counterparty, muxed_id: muxedID }, ledger) {
+  const preposition = type === "trade" ? " with " : amount?.startsWith("-") ? " to " : " from ";
+  return createElement("div", "", createAmount(amount), " ", createAsset(asset, ledger), `, ${formatLabel(type).toLowerCase()}`,
+    ...(counterparty ? [preposition, createParty(counterparty)] : []), muxedID ? `, muxed ID ${muxedID}` : "");
+}
+
+/**
+ * Reports whether a decoded value names account, other than as the issuer of an asset.
+ * @param {unknown} value
+ * @param {string} account
+ * @returns {boolean}
+ */
+function hasParty(value, account) {
+  if (value === null || typeof value !== "object") return value === account;
+  return Object.entries(value).some(([name, field]) => !name.endsWith("issuer") && hasParty(field, account));
+}
+
+/**
+ * Returns the lines of a transaction. For an account, what it gained or lost comes first, then
+ * the operations that name it and moved nothing, and then its fee. Other operations are left out.
+ * @param {Transaction} transaction
+ * @param {string} [account]
+ */
+function summarizeTransaction({ operations, movements = [], successful, ledger }, account) {
+  const moved = movements.filter((movement) => movement.operation_index !== null);
+  /** @type {(operation: Operation, index: number) => boolean} */
+  const isShown = (operation, index) => !account || (hasParty(operation, account) && !moved.some((movement) => movement.operation_index === index));
+  const lines = [
+    ...moved.map((movement) => summarizeMovement(movement, ledger)), ...operations.filter(isShown).map((operation) => summarizeOperation(operation, successful)),
+    ...movements.filter((movement) => movement.operation_index === null).map((movement) => summarizeMovement(movement, ledger)),
+  ];
+  return lines.length > 0 ? lines : operations.map((operation) => summarizeOperation(operation, successful));
+}
+
+/**
+ * @param {string} hash
+ * @param {string} [account] whose movements the transaction's page shows first
+ */
+function createTransactionLink(hash, account) {
+  return createLink(createShortCode(hash), { q: hash, account });
+}
+
+/**
+ * @param {Transaction[]} transactions
+ * @param {string} [account]
+ */
+function createTransactionTable(transactions, account) {
+  return createTable(["Transaction", "Ledger", "Closed", "Source", account ? "For this account" : "Operations", "Memo", "Result"], transactions.map((transaction) => {
+    const lines = summarizeTransaction(transaction, account);
+    return [
+      createElement("div", "", createTransactionLink(transaction.hash, account),
+        ...(transaction.inner_hash ? [createElement("p", "muted", "fee bump of ", createShortCode(transaction.inner_hash))] : [])),
+      createLookupLink(transaction.ledger), formatUTCTime(transaction.closed_at), createParty(transaction.source_account),
+      createElement("div", "", ...lines.slice(0, maxSummaryLines), lines.length > maxSummaryLines ? `and ${lines.length - maxSummaryLines} more` : ""),
+      createMemo(transaction), createResult(transaction),
+    ];
+  }));
+}
+
+/**
+ * Shows a trade from the side of account if that owns the offer, and else from that of the operation's source.
+ * The API gives it from the side of the offer or pool.
+ * @param {Trade} trade
+ * @param {string} source
+ * @param {number} ledger
+ * @param {string} [account]
+ */
+function describeTrade(trade, source, ledger, account) {
+  const isOwner = account !== undefined && trade.seller === account;
+  /** @type {(side: string) => Content[]} */
+  const describeSide = (side) => [`${trade[`${side}_amount`]} `, createAsset(getAsset(trade, `${side}_asset`), ledger)];
+  const other = trade.seller ? [createParty(isOwner ? source : trade.seller), ` (offer ${trade.offer_id})`] : [createPoolName(String(trade.liquidity_pool_id), ledger)];
+  return createElement("li", "", createParty(isOwner ? account : source), " sold ", ...describeSide(isOwner ? "sold" : "bought"),
+    " and bought ", ...describeSide(isOwner ? "bought" : "sold"), ", with ", ...other);
 }
 
 /** @param {Record<string, unknown>} reply */
 function createXDRDetails(reply) {
-  return createElement("details", "", createElement("summary", "", "XDR"), createFieldList(Object.entries(reply)
+  return createElement("details", "", createElement("summary", "", "XDR in base64"), createFieldList(Object.entries(reply)
     .filter(([name, value]) => name.endsWith("_xdr") && value).map(([name, value]) => [formatLabel(name.slice(0, -4)), createElement("code", "xdr", String(value))])));
 }
 
-/** @param {Transaction} transaction */
-function describeTransaction(transaction) {
-  const { memo, fee_account: feeAccount, source_account: source } = transaction;
+/**
+ * @param {Transaction} transaction
+ * @param {string} [account] whose movements transaction has
+ */
+function describeTransaction(transaction, account) {
+  const { hash, inner_hash: innerHash, ledger, fee_account: feeAccount, source_account: source, movements = [] } = transaction;
+  /** @type {[string, Content][]} */
+  const hashes = innerHash ? [["Kind", "A fee bump: an outer transaction that pays the fee of an inner one. Either hash finds it."],
+    ["Fee bump hash", createCode(hash)], ["Inner hash", createCode(innerHash)]] : [["Hash", createCode(hash)]];
   return [
     createFieldList([
-      ["Hash", createCode(transaction.hash)], ["Result", createResult(transaction)], ["Ledger", createLookupLink(transaction.ledger)],
-      ["Closed", formatUTCTime(transaction.closed_at)], ["Source", createLookupLink(source)],
+      ...hashes, ["Result", createResult(transaction)], ["Ledger", createLookupLink(ledger)], ["Closed", formatUTCTime(transaction.closed_at)], ["Source", createLookupLink(source)],
       ["Fee", createElement("span", "", formatLumens(transaction.fee_charged), ...(feeAccount === source ? [] : [", paid by ", createLookupLink(feeAccount)]))],
-      ["Memo", memo === null ? "none" : `${memo} (${transaction.memo_type})`],
+      ["Memo", createMemo(transaction) || "none"],
     ]),
-    ...transaction.operations.flatMap(({ type, result_code: code, ...fields }, index) => [
-      createElement("h3", "", `Operation ${index + 1}: ${formatLabel(type)}`),
-      createFieldList([["Result", createOperationResult(code, transaction.successful)], ...listFields(fields)]),
-    ]),
+    ...(account && movements.length > 0 ? [createElement("h3", "", "Movements of ", createParty(account)), ...movements.map((movement) => summarizeMovement(movement, ledger))] : []),
+    ...transaction.operations.flatMap(({ type, result_code: code, trades = [], ...fields }, index) => {
+      const rows = listFields(fields, ledger);
+      if (trades.length > 0) rows.push(["Trades", createElement("ol", "", ...trades.map((trade) => describeTrade(trade, fields.source_account, ledger, account)))]);
+      return [createElement("h3", "", `Operation ${index + 1}: ${formatLabel(type)}`), createFieldList([["Result", createOperationResult(code, transaction.successful)], ...rows])];
+    }),
     createXDRDetails(transaction),
   ];
 }

@@ -1,0 +1,119 @@
+// Shows an account: its balances, and its history or the movements that match a search.
+
+/**
+ * @typedef {Record<string, unknown> & {asset_type: string, balance: string, is_authorized?: boolean}} Balance
+ * @typedef {Movement & {ledger: number, closed_at: string, transaction_hash: string | null, balance: string, memo: string | null}} StatementRow
+ */
+
+// A lookup with one of these parameters lists movements in place of transactions.
+const searchParameters = ["memo", "muxed_id", "asset", "from", "to", "movements"];
+
+/**
+ * @param {Balance[]} balances
+ * @param {number} ledger
+ */
+function describeBalances(balances, ledger) {
+  return [
+    createElement("h3", "", "Balances after ledger ", createLookupLink(ledger), balances.length > 1 ? `, in ${formatCount(balances.length)} assets` : ""),
+    createElement("div", "scroll balances", createTable(["Asset", ">Balance"], balances.map((line) => {
+      // The trust line of a pool has no flags of its own.
+      const isFrozen = line.is_authorized === false && line.asset_type !== "liquidity_pool_shares";
+      return [createElement("span", "", createAsset(getAsset(line, "asset"), ledger),
+        ...(isFrozen ? [" ", createElement("span", "colored failure", "frozen: not authorized by the issuer")] : [])), line.balance];
+    }))),
+  ];
+}
+
+/**
+ * Converts a search to a request for a statement.
+ * @param {string} account
+ * @param {Lookup} search
+ * @param {string[]} heldAssets see parseAsset
+ */
+async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }, heldAssets) {
+  const { ledger, notes } = await resolveLedger(to || at);
+  const start = /^latest$/i.test(from) ? { from: String(ledger) } : isLedgerNumber(from) ? { from: from.replaceAll(",", "") } : { from_time: from };
+  return {
+    path: `v1/accounts/${muxedID ? formatMuxedAddress(account, muxedID) : account}/statement`, notes,
+    filters: { memo: memo?.replace(/ \((text|id|hex|\w+, hex)\)$/, ""), asset: parseAsset(asset, heldAssets), ...start, to: String(ledger) },
+  };
+}
+
+/**
+ * @param {string} account
+ * @param {Lookup} lookup
+ * @param {string[]} heldAssets
+ */
+async function describeMovements(account, lookup, heldAssets) {
+  const { path, filters, notes } = await resolveSearch(account, lookup, heldAssets);
+  // A cursor has the end of its statement, which the watermark may have passed since.
+  const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "" } : filters, lookup);
+  const list = items.length === 0 ? createElement("p", "colored warning", lookup.pages ? "No more." : `No match up to ledger ${formatCount(Number(filters.to))}.`)
+    : createTable(["Transaction", "Ledger", "Closed", "Type", ">Amount", "Asset", "Counterparty", "Memo", "Muxed ID", ">Balance"], items.map((/** @type {StatementRow} */ row) => [
+      row.transaction_hash ? createTransactionLink(row.transaction_hash, account) : "", createLookupLink(row.ledger), formatCloseTime(row.closed_at, row.ledger),
+      formatLabel(row.type), createAmount(row.amount), createAsset(row.asset, row.ledger), row.counterparty ? createParty(row.counterparty) : "",
+      createMemo(row), row.muxed_id ?? "", row.balance,
+    ]));
+  return [
+    createElement("h3", "", "Movements, oldest first. ", createLink("Show the transactions", { q: account, at: lookup.at })),
+    ...(lookup.to ? notes : []), ...addPageLinks(list, lookup, nextCursor),
+  ];
+}
+
+/**
+ * @param {string} account
+ * @param {Lookup} search
+ * @param {string[]} heldAssets
+ */
+function downloadStatement(account, search, heldAssets) {
+  return downloadFile(`The statement of ${account}`, async () => {
+    const { path, filters, notes } = await resolveSearch(account, search, heldAssets);
+    const first = await fetchJSON(`${path}?${formatQuery({ ...filters, limit: "1" })}`);
+    if (first.movements.length === 0 && !first.next_cursor) throw new Error("No match, so no file was saved.");
+    return { path: `${path}?${formatQuery({ ...filters, format: "csv" })}`, notes };
+  });
+}
+
+/**
+ * @param {string} account
+ * @param {Lookup} lookup
+ * @param {string[]} heldAssets
+ */
+function createSearchForm(account, lookup, heldAssets) {
+  const bound = "ledger or 2024-12-31";
+  return createForm("statement-form", lookup, [
+    ["memo", "Memo", "text, ID or hash"], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
+  ], {
+    Find: (search) => openLookup({ q: account, at: lookup.at, ...search, movements: Object.values(search).some(Boolean) ? "" : "all" }),
+    "Download CSV": (search) => downloadStatement(account, { at: lookup.at, ...search }, heldAssets),
+  });
+}
+
+/**
+ * A muxed address opens its account, with a search for its ID.
+ * @param {string} address
+ * @param {Lookup} requested
+ */
+async function describeAccount(address, requested) {
+  const { account, muxedID } = parseAddress(address);
+  /** @type {Lookup} */
+  const lookup = { ...requested, muxed_id: muxedID || requested.muxed_id };
+  const heading = [
+    ...(muxedID ? [createElement("p", "", createCode(address), ` is muxed ID ${muxedID} of`)] : []), createElement("p", "", createCode(account)),
+    createForm("at-form", lookup, [["at", "As of", "latest, a ledger or 2024-12-31"]], { Show: ({ at }) => openLookup({ ...lookup, at, pages: "" }) }),
+  ];
+  const resolved = await resolveLedger(lookup.at).catch(createFailure);
+  if (resolved instanceof HTMLElement) return [...heading, resolved];
+  const { ledger, notes } = resolved;
+  // An account that was merged, or a node without meta, has a history but no balances.
+  /** @type {{balances: Balance[]} | HTMLElement} */
+  const state = await fetchJSON(`v1/accounts/${account}?ledger=${ledger}`).catch(createFailure);
+  const heldAssets = state instanceof HTMLElement ? [] : state.balances.map((line) => getAsset(line, "asset"));
+  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup, heldAssets)
+    : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
+  return [
+    ...heading, ...notes, ...(state instanceof HTMLElement ? [state] : describeBalances(state.balances, ledger)),
+    createElement("h3", "", "Find a deposit, or make a statement"), createSearchForm(account, lookup, heldAssets),
+    createElement("div", "results", ...(await list.catch((error) => [createFailure(error)]))),
+  ];
+}

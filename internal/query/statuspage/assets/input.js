@@ -1,0 +1,120 @@
+// Reads what the user has typed or pasted. Each error says what is wrong with the text.
+
+const base32Digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
+const accountPattern = /^(G[A-Z2-7]{55}|M[A-Z2-7]{68})$/;
+const [keyBytes, accountVersionByte, muxedVersionByte] = [32, 6 << 3, 12 << 3];
+
+/**
+ * Regroups digits of one size in bits into digits of another. The last is padded with zeros.
+ * @param {number[]} digits
+ * @param {number} fromBits
+ * @param {number} toBits
+ */
+function regroupBits(digits, fromBits, toBits) {
+  const bits = digits.map((digit) => digit.toString(2).padStart(fromBits, "0")).join("");
+  return (bits.match(new RegExp(`.{1,${toBits}}`, "g")) ?? []).map((group) => parseInt(group.padEnd(toBits, "0"), 2));
+}
+
+/**
+ * Returns the address of SEP-23: the bytes and their CRC-16/XMODEM, in base32.
+ * @param {number[]} bytes a version byte and its payload
+ */
+function encodeAddress(bytes) {
+  let checksum = 0;
+  for (const byte of bytes) {
+    checksum ^= byte << 8;
+    for (let bit = 0; bit < 8; bit++) checksum = ((checksum << 1) ^ (checksum & 0x8000 ? 0x1021 : 0)) & 0xffff;
+  }
+  return regroupBits([...bytes, checksum & 0xff, checksum >> 8], 8, 5).map((digit) => base32Digits[digit]).join("");
+}
+
+/**
+ * Returns the version byte and the payload, without checking them.
+ * @param {string} address
+ */
+function decodeAddress(address) {
+  return regroupBits([...address].map((digit) => base32Digits.indexOf(digit)), 5, 8).slice(0, Math.floor((5 * address.length) / 8) - 2);
+}
+
+/**
+ * @param {string} name of what text should be
+ * @param {string} text
+ * @param {number} length
+ * @param {RegExp} invalidCharacter
+ * @param {string} alphabet describes the valid characters
+ */
+function checkCharacters(name, text, length, invalidCharacter, alphabet) {
+  const invalid = invalidCharacter.exec(text);
+  if (invalid) throw new Error(`Character ${invalid.index + 1} is "${invalid[0]}", but ${name} has only ${alphabet}.`);
+  if (text.length !== length) throw new Error(`This has ${text.length} characters, but ${name} has ${length}.`);
+}
+
+/**
+ * @param {string} address in upper case, which starts with G or M
+ * @returns {{account: string, muxedID: string}} muxedID is empty for a G address
+ */
+function parseAddress(address) {
+  const isMuxed = address.startsWith("M");
+  checkCharacters(isMuxed ? "a muxed address" : "an account ID", address, isMuxed ? 69 : 56, /[^A-Z2-7]/u, "letters and the digits 2 to 7");
+  const payload = decodeAddress(address).slice(1);
+  if (encodeAddress([isMuxed ? muxedVersionByte : accountVersionByte, ...payload]) !== address) {
+    throw new Error(`The checksum of this ${isMuxed ? "muxed address" : "account ID"} is wrong, so at least one character is mistyped.`);
+  }
+  return {
+    account: encodeAddress([accountVersionByte, ...payload.slice(0, keyBytes)]),
+    muxedID: isMuxed ? String(new DataView(Uint8Array.from(payload.slice(keyBytes)).buffer).getBigUint64(0)) : "",
+  };
+}
+
+/**
+ * @param {string} account a valid G address
+ * @param {string} muxedID
+ */
+function formatMuxedAddress(account, muxedID) {
+  if (!/^\d+$/.test(muxedID) || BigInt(muxedID) >= 2n ** 64n) throw new Error(`The muxed ID is "${muxedID.slice(0, 80)}", expected a whole number below 2^64.`);
+  const id = new DataView(new ArrayBuffer(8));
+  id.setBigUint64(0, BigInt(muxedID));
+  return encodeAddress([muxedVersionByte, ...decodeAddress(account).slice(1), ...new Uint8Array(id.buffer)]);
+}
+
+/** @param {string} text */
+function isSecretKey(text) {
+  return /\bS[A-D][A-Z2-7]{50}/i.test(text);
+}
+
+/** @param {string} text */
+function isLedgerNumber(text) {
+  return /^\d[\d,]{0,19}$/.test(text);
+}
+
+/**
+ * Tells by its form what the text of the search field names.
+ * @param {string} text
+ * @returns {{kind: "ledger" | "transaction" | "account", key: string}}
+ */
+function parseLookupKey(text) {
+  if (isSecretKey(text)) throw new Error("This is a secret key. It was not sent anywhere; look up the account ID, which starts with G.");
+  if (isLedgerNumber(text) || /^(latest$|\d{4}-\d\d?-\d)/i.test(text)) return { kind: "ledger", key: text };
+  const key = text.replace(/^0x|\s/g, ""); // a key may have been copied across a line break
+  if (/^[GM][A-Z0-9]{15}/i.test(key)) return { kind: "account", key: key.toUpperCase() };
+  if ((key.match(/[0-9a-f]/gi) ?? []).length >= Math.max(16, 0.9 * key.length)) {
+    checkCharacters("a transaction hash", key, 64, /[^0-9a-f]/iu, "the digits 0 to 9 and a to f");
+    return { kind: "transaction", key };
+  }
+  throw new Error(`"${text.slice(0, 80)}" is not a ledger number, "latest", a date such as 2024-12-31, a transaction hash or an address that starts with G or M. `
+    + "To find a deposit by its memo or muxed ID, first look up the account that received it.");
+}
+
+/**
+ * Converts an asset as the page prints it to the form of the API. Other text is left for the node to judge.
+ * @param {string} text
+ * @param {string[]} heldAssets as CODE:ISSUER, which complete a code without its issuer
+ */
+function parseAsset(text, heldAssets) {
+  const [poolID] = /\b([0-9a-f]{64}|L[A-Z2-7]{55})\b/.exec(text) ?? [];
+  const [, code, issuer] = /^(\w{1,12})(?:\s+from\s+|\s*[-:]\s*|\s+)(G\w{55})\b/.exec(text) ?? [];
+  if (poolID || issuer) return poolID ?? `${code}:${issuer}`;
+  const matches = /^xlm$/i.test(text) ? [] : heldAssets.filter((asset) => asset.startsWith(`${text}:`));
+  if (matches.length > 1) throw new Error(`The account holds ${text} from ${matches.length} issuers; give one of ${matches.join(", ")}.`);
+  return matches[0] ?? text;
+}

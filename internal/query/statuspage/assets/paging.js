@@ -1,0 +1,61 @@
+// Pages through a list. The lookup's parameter pages holds the cursor of every page
+// up to the present one, since the API's cursors lead only forward.
+
+const lookupPageSize = 20;
+
+/** @param {Lookup} lookup */
+function listCursors(lookup) {
+  return lookup.pages ? lookup.pages.split("_") : [];
+}
+
+/**
+ * Returns the items of the lookup's page. It passes over the empty pages that the API may return.
+ * @param {string} path
+ * @param {string} listName the field of the reply that has the items
+ * @param {Lookup} filters
+ * @param {Lookup} lookup
+ * @returns {Promise<{items: any[], nextCursor: string | null, warning?: string}>}
+ */
+async function fetchPage(path, listName, filters, lookup) {
+  for (let cursor = listCursors(lookup).at(-1); ;) {
+    const page = await fetchJSON(`${path}?${formatQuery({ ...filters, limit: String(lookupPageSize), cursor })}`, lookupController.signal);
+    if (page[listName].length > 0 || !page.next_cursor) return { items: page[listName], nextCursor: page.next_cursor, warning: page.warning };
+    cursor = page.next_cursor;
+  }
+}
+
+/**
+ * Puts Previous and Next above and below a page. Each keeps its place and can keep the focus where it leads nowhere.
+ * @param {Content} list
+ * @param {Lookup} lookup
+ * @param {string | null} nextCursor
+ */
+function addPageLinks(list, lookup, nextCursor) {
+  const cursors = listCursors(lookup);
+  if (cursors.length === 0 && !nextCursor) return [list];
+  /** @type {(label: string, target: string[] | null) => HTMLElement} */
+  const createPageLink = (label, target) => {
+    const link = target ? createLink(label, { ...lookup, pages: target.join("_") }) : Object.assign(createElement("a", "muted", label), { tabIndex: 0, role: "link", ariaDisabled: "true" });
+    link.dataset.focus = label;
+    return link;
+  };
+  const createLinks = () => createElement("nav", "pages", createPageLink("Previous page", cursors.length > 0 ? cursors.slice(0, -1) : null),
+    createPageLink("Next page", nextCursor ? [...cursors, nextCursor] : null), createElement("span", "muted", `Page ${cursors.length + 1}`));
+  return [createLinks(), list, createLinks()];
+}
+
+/**
+ * @param {string} path of a paged list of transactions
+ * @param {Lookup} filters
+ * @param {Lookup} lookup
+ * @param {string} [account] whose history it is
+ * @returns {Promise<Content[]>}
+ */
+async function describeTransactionPage(path, filters, lookup, account) {
+  const { items, nextCursor, warning } = await fetchPage(path, "transactions", filters, lookup);
+  const list = items.length > 0 ? createTransactionTable(items, account) : createElement("p", "muted", lookup.pages ? "No more." : "None.");
+  return [
+    createElement("h3", "", account ? "Transactions, newest first" : "Transactions"), ...(warning ? [createElement("p", "colored warning", formatLabel(warning))] : []),
+    ...addPageLinks(list, lookup, nextCursor),
+  ];
+}

@@ -1,0 +1,142 @@
+// Shows the values of the chain: keys, assets, memos and bytes.
+
+/** @typedef {Record<string, string | undefined>} Lookup The parameters of the URL's fragment. */
+
+const stroopDigits = 7;
+/** @type {Map<string, Promise<string>>} The codes of each pool's assets, which never change. */
+const poolNames = new Map();
+
+/** @param {Lookup} parameters those without a value are left out */
+function formatQuery(parameters) {
+  return new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : []))).toString();
+}
+
+/**
+ * @param {Content} label
+ * @param {Lookup} lookup
+ */
+function createLink(label, lookup) {
+  const link = createElement("a", "", label);
+  link.setAttribute("href", `#${formatQuery(lookup)}`);
+  return link;
+}
+
+/**
+ * Shows only the ends of a long key. Its whole text is still copied.
+ * @param {string} key
+ */
+function createShortCode(key) {
+  const code = createElement("code", "short", createElement("span", "", key.slice(0, -6)), key.slice(-6));
+  code.title = sanitizeText(key);
+  return code;
+}
+
+/**
+ * @param {string | number} key
+ * @param {boolean} [isShortened]
+ */
+function createLookupLink(key, isShortened = false) {
+  return createLink((isShortened ? createShortCode : createCode)(String(key)), { q: String(key) });
+}
+
+/**
+ * Links an account. A contract, a pool or a claimable balance has no lookup.
+ * @param {string} address
+ */
+function createParty(address) {
+  return accountPattern.test(address) ? createLookupLink(address, true) : createShortCode(address);
+}
+
+/** @param {string} stroops a decimal integer, which may exceed the precision of a number */
+function formatLumens(stroops) {
+  const digits = stroops.padStart(stroopDigits + 1, "0");
+  return `${digits.slice(0, -stroopDigits)}.${digits.slice(-stroopDigits)} XLM`;
+}
+
+/** @param {string} name in snake case, such as a field name or a result code */
+function formatLabel(name) {
+  const words = name.replace(/^(tx|op)_/, "").replaceAll("_", " ");
+  return words.charAt(0).toUpperCase() + words.slice(1);
+}
+
+/**
+ * Returns an asset that a reply gives in several fields as XLM, CODE:ISSUER or the ID of a pool.
+ * @param {Record<string, unknown>} values
+ * @param {string} prefix of the fields of the asset's type, code and issuer
+ */
+function getAsset(values, prefix) {
+  if (values[`${prefix}_type`] === "liquidity_pool_shares") return String(values.liquidity_pool_id);
+  return values[`${prefix}_issuer`] ? `${values[`${prefix}_code`]}:${values[`${prefix}_issuer`]}` : String(values[prefix] ?? "XLM");
+}
+
+/** @param {string} asset XLM, native or CODE:ISSUER */
+function getAssetCode(asset) {
+  return asset.includes(":") ? asset.slice(0, asset.lastIndexOf(":")) : "XLM";
+}
+
+/**
+ * Names a pool by its assets, once the node has given them. A pool that does not exist at ledger has only its ID.
+ * @param {string} id in hex, or an L address
+ * @param {number} ledger
+ */
+function createPoolName(id, ledger) {
+  const name = poolNames.get(id) ?? fetchJSON(`v1/liquidity_pools/${encodeURIComponent(id)}?ledger=${ledger}`)
+    .then((/** @type {{reserves: {asset: string}[]}} */ pool) => pool.reserves.map(({ asset }) => getAssetCode(asset)).join("/"));
+  poolNames.set(id, name);
+  const label = createElement("span", "", "pool ");
+  name.then((codes) => label.prepend(sanitizeText(`${codes} `)), () => poolNames.delete(id));
+  return createElement("span", "", label, createShortCode(id));
+}
+
+/**
+ * @param {string} asset XLM, native, CODE:ISSUER or the ID of a pool
+ * @param {number} ledger at which a pool exists
+ */
+function createAsset(asset, ledger) {
+  if (asset === "XLM" || asset === "native") return "XLM";
+  if (!asset.includes(":")) return createElement("span", "", "shares of ", createPoolName(asset, ledger));
+  return createElement("span", "", `${getAssetCode(asset)}:`, createLookupLink(asset.slice(asset.lastIndexOf(":") + 1), true));
+}
+
+/** @param {string} base64 */
+function decodeBase64(base64) {
+  return Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+}
+
+/**
+ * @param {Uint8Array} bytes
+ * @param {string} label
+ */
+function createHex(bytes, label) {
+  return createElement("span", "", createCode([...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join("")), createElement("span", "muted", ` (${label})`));
+}
+
+/**
+ * Shows bytes as text if they are printable UTF-8, and else in hex.
+ * @param {string} base64
+ */
+function createBytes(base64) {
+  const bytes = decodeBase64(base64);
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  return /[\p{C}\uFFFD]/u.test(text) ? createHex(bytes, "hex") : createElement("span", "", text, createElement("span", "muted", " (text)"));
+}
+
+/**
+ * @param {{memo: string | null, memo_type?: string, memo_bytes?: string}} owner a transaction or a movement
+ * @returns {Content}
+ */
+function createMemo({ memo, memo_type: type, memo_bytes: bytes }) {
+  if (memo === null) return "";
+  if (bytes) return createBytes(bytes);
+  // A hash is in base64, and longer than any text.
+  if (/^[A-Za-z0-9+/]{43}=$/.test(memo)) return createHex(decodeBase64(memo), `${type ?? "hash"}, hex`);
+  return createElement("span", "", memo, ...(type ? [createElement("span", "muted", ` (${type})`)] : []));
+}
+
+/**
+ * @param {string} time in RFC 3339 and UTC
+ * @param {number} ledger
+ */
+function formatCloseTime(time, ledger) {
+  return ledger === 1 ? "genesis has no close time" : formatUTCTime(time);
+}

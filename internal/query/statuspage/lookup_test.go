@@ -1,0 +1,83 @@
+package statuspage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stellar/go-stellar-sdk/keypair"
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/testutil/browser"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestFeeBumpHashMemoDataAndFrozenLineAreLabelled(t *testing.T) {
+	t.Parallel()
+	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url+"#q="+feeBumpHash)
+	page.WaitForText("#lookup", "A fee bump", feeBumpHash, innerHash, "paid by "+otherAccountID, strings.Repeat("fb", 32)+" (hash, hex)", "Grüße (text)", "00ff41 (hex)")
+	page.Submit("#lookup-input", accountID)
+	page.WaitForText("#lookup tbody tr", "frozen")
+	page.WaitForText("#lookup tbody tr + tr", "shares of XLM/pool")
+	page.Require(`!document.querySelector("#lookup tbody tr + tr").innerText.includes("frozen")`)
+}
+
+func TestMistypedKeyIsExplained(t *testing.T) {
+	t.Parallel()
+	muxed, err := xdr.MuxedAccountFromAccountId(accountID, 1<<64-1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	swapCharacters := func(text string) string { return text[:10] + text[11:12] + text[10:11] + text[12:] }
+	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url)
+	for _, test := range [][2]string{
+		{innerHash[1:], "has 63 characters, but a transaction hash has 64"},
+		{"2o" + innerHash[2:], `Character 2 is "o"`},
+		{accountID[:55], "has 55 characters, but an account ID has 56"},
+		{accountID[:20] + "0" + accountID[21:], `Character 21 is "0"`},
+		{swapCharacters(accountID), "checksum of this account ID"},
+		{swapCharacters(muxed.Address()), "checksum of this muxed address"},
+		{muxed.Address() + "A", "has 70 characters, but a muxed address has 69"},
+		{strings.ToLower(muxed.Address()), "is muxed ID 18446744073709551615 of\n\n" + accountID},
+		{"invoice 7", "first look up the account"},
+		{keypair.Root("first").Seed(), "secret key"},
+	} {
+		page.Submit("#lookup-input", test[0])
+		page.WaitForText("#lookup", test[1])
+	}
+	page.Require(fmt.Sprintf("!location.href.includes(%q)", keypair.Root("first").Seed()))
+}
+
+func TestFailedDownloadIsReportedAfterTheUserHasMovedOn(t *testing.T) {
+	t.Parallel()
+	node := startFakeNode(t, newLargeStatus())
+	page := browser.Open(t, node.url+"#q="+accountID)
+	page.Click(`#statement-form [value="Download CSV"]`)
+	page.WaitForText("#downloads", "is downloading")
+	page.Submit("#lookup-input", feeBumpHash)
+	page.WaitForText("#lookup", innerHash)
+	node.abortsDownloads.Store(true)
+	page.WaitForText("#downloads", "The statement of "+accountID+" was not downloaded", "The connection to the node failed")
+	page.Require(`document.getElementById("downloads").getBoundingClientRect().bottom <= innerHeight`)
+	page.Click("#downloads button")
+	page.Require(`!document.querySelector("#downloads .card")`)
+}
+
+func TestNarrowWindowShowsEveryAlertAndEveryMirrorOfAHalt(t *testing.T) {
+	t.Parallel()
+	status := newLargeStatus()
+	status.Coordinators = []protocol.CoordinatorStatus{{Name: status.Leader, Connected: true}, {Name: "coordinator-2"}}
+	status.Errors = []protocol.Problem{{Party: protocol.PartyCluster, Message: "coordinator coordinator-2 does not answer", Time: time.Now()}}
+	status.Halt = &protocol.Halt{Cause: protocol.OutcomeNoGoodCopy, File: &protocol.FileFailure{Path: "bucket/" + innerHash}}
+	for _, mirror := range status.Mirrors {
+		status.Halt.File.Answers = append(status.Halt.File.Answers, protocol.MirrorAnswer{URL: mirror.URL, Kind: protocol.AnswerInvalid, Reason: "expected " + innerHash})
+	}
+	page := browser.Open(t, startFakeNode(t, status).url)
+	page.Resize(390, 800)
+	page.WaitForText("#alerts", "coordinator-2 does not answer")
+	page.WaitForText("#coordinators", "coordinator-1 leading", "coordinator-2 disconnected")
+	page.SaveScreenshot("narrow-halt")
+	page.RequireNoHorizontalOverflow()
+	page.Require(`[...document.querySelectorAll("#halt, #halt *")].every((element) => element.scrollHeight <= element.clientHeight + 1 || !element.clientHeight)`)
+}
