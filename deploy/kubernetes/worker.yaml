@@ -28,7 +28,6 @@ spec:
             - worker
             - --config=/etc/ledgersync/ledgersync.toml
             - --data=/data/worker
-            - --internal-listen=:7702
             - --admin-listen=:7710
             - --log-format=json
             - --name=$(POD_NAME)
@@ -37,7 +36,6 @@ spec:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
           ports:
-            - {name: internal, containerPort: 7702}
             - {name: admin, containerPort: 7710}
           livenessProbe:
             httpGet: {path: /healthz, port: admin}

@@ -9,7 +9,7 @@ import (
 
 // Byte credits are the only flow control between workers and a store. A large
 // upload waits for credit before its body is sent, and returns the credit when
-// it is durable. Queries and snapshot fetches take credit without waiting, so
+// it is durable. Queries take credit without waiting, so
 // the more of them are unfinished, the fewer uploads run. See journal/flow-control.md.
 const (
 	creditBytesPerCore = 8 << 20
