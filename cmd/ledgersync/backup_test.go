@@ -14,12 +14,9 @@ import (
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
-	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
-	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/testutil/s3test"
 	"ledgersync/internal/wire/protocol"
@@ -135,28 +132,9 @@ func TestBackupOfAHaltedNodeSaysThatItIsIncomplete(t *testing.T) {
 	startCommand(t, "backup", "--node", node.url, "--output", t.TempDir()).requireExit(t, exitSuccess, "ledgers 1..63", "incomplete: the node halts at ledger 63, before its target 191")
 }
 
-func TestBackupRepairsAnObjectThatItsManifestOmits(t *testing.T) {
-	t.Parallel()
-	ledgers := chain.Range{First: 1, Last: 63}
-	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1, BucketBytes: 33 << 20})
-	file, objects := source.WriteSegmentWithObjects(t, ledgers)
-	directory, killed := t.TempDir(), &objectstore.Directory{Path: t.TempDir()}
-	found := &objectstore.Directory{Path: filepath.Join(directory, "store-0")}
-	requireNoError(t, objectstore.WriteAll(t.Context(), found, "segments/first.segment", file))
-	var objectKey string
-	for id, content := range objects {
-		objectKey = clonesource.GetObjectKey(id)
-		requireNoError(t, objectstore.WriteAll(t.Context(), found, objectKey, content))
-	}
-	files, err := clonesource.OpenDirectory(t.Context(), found.Path)
-	requireNoError(t, err)
-	_, err = backup.WriteSegment(t.Context(), files, ledgers, killed, t.TempDir())
-	requireNoError(t, err)
-	node := startCommand(t, listSyncArguments(directory, []string{
-		"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase, "--mirror", killed.Path,
-	})...)
-	url, location := node.waitForOutput(t, endpointMarker), t.TempDir()
-	node.waitForOutput(t, "Synced to ledger 63")
+// requireRepairOfAnUnlistedObject backs up the node at url, which has one segment with the object objectKey.
+func requireRepairOfAnUnlistedObject(t *testing.T, url, objectKey string) {
+	location := t.TempDir()
 	runBackup := func(expected string) {
 		t.Helper()
 		startCommand(t, "backup", "--node", url, "--output", location).requireExit(t, exitSuccess, expected)

@@ -50,6 +50,7 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	status := clone.waitForLedger(t, 63)
 	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess, "2 segment copies")
 
+	requireRepairOfAnUnlistedObject(t, url, objectKey)
 	startCommand(t, "backup", "--node", url, "--output", output).requireExit(t, exitSuccess)
 	flipMiddleByte(t, filepath.Join(output, objectKey))
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitFailure, objectKey)
