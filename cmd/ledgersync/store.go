@@ -66,8 +66,10 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	defer machine.AddHeapHeadroom()()
-	options.prepareForQueries() // before the ports open, so that clients use another store meanwhile
+	queryBytes := cmp.Or(int64(options.query.MemoryMB)<<20, query.GetDefaultMemoryBytes())
+	budgetBytes := int64(options.cacheMB)<<20 + queryBytes
+	defer machine.LimitHeap(budgetBytes)()
+	options.prepareForQueries(budgetBytes) // before the ports open, so that clients use another store meanwhile
 	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, options.getDefaultListenAddress()), "")
 	if err != nil {
 		return err
@@ -89,7 +91,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
-				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: int64(options.query.MemoryMB) << 20})
+				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})
@@ -100,10 +102,10 @@ func runStore(ctx context.Context, options *storeOptions) error {
 const minPreparedHeapBytes = 128 << 20
 
 // prepareForQueries prepares the process for a store that already has data, whose clients may be waiting.
-func (o *storeOptions) prepareForQueries() {
+func (o *storeOptions) prepareForQueries(budgetBytes int64) {
 	machine.ReserveDescriptors()
-	// A full cache and its garbage take about 2.5 times --cache-mb. Less data cannot fill it.
-	if heapBytes := measureDirectory(o.directory, int64(o.cacheMB)<<20*5/2); heapBytes >= minPreparedHeapBytes {
+	// A full cache and its garbage take about 2.5 times --cache-mb, if the budget allows it. Less data cannot fill it.
+	if heapBytes := measureDirectory(o.directory, min(int64(o.cacheMB)<<20*5/2, budgetBytes)); heapBytes >= minPreparedHeapBytes {
 		machine.PrepareHeap(heapBytes)
 	}
 }

@@ -107,7 +107,7 @@ func (h *Handler) findArchivableEntry(ctx context.Context, ledgerKey []byte, rep
 }
 
 func (h *Handler) isEvictedBy(ctx context.Context, sequence chain.Sequence, ledgerKey []byte) (isEvicted bool, err error) {
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.readLedger(ctx, sequence)
 	if err == nil {
 		err = ledgerview.VisitLedgerMeta(ledger.Meta, ledgerview.MetaVisitor{VisitChange: func(change *ledgerview.Change) {
 			isEvicted = isEvicted || (change.Stage == ledgerview.StageEviction && bytes.Equal(change.Key, ledgerKey))

@@ -35,7 +35,7 @@ func (h *Handler) readFinalEntries(ctx context.Context, sequence chain.Sequence,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.readLedger(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}

@@ -122,7 +122,7 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 		return h.readAccountTransactions(ctx, request, sequence)
 	}) {
 		for ledgerCount++; err == nil && len(transactions) > 0 && page.NextCursor == nil; transactions = transactions[1:] {
-			err = page.addTransaction(&transactions[0])
+			err = page.addTransaction(ctx, &transactions[0])
 		}
 		if err != nil {
 			return nil, err

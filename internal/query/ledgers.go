@@ -1,12 +1,15 @@
 package query
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"iter"
 	"net/http"
+	"sync"
 
+	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/query/decoded"
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/archive"
@@ -21,10 +24,32 @@ type ledgerReply struct {
 	ClosedAt         string         `json:"closed_at"`
 	ContentDigest    chain.Hash     `json:"content_digest"`
 	TransactionCount int            `json:"transaction_count"`
-	Header           []byte         `json:"header_xdr"`
-	Transactions     []byte         `json:"transactions_xdr"`
-	Results          []byte         `json:"results_xdr"`
-	Meta             []byte         `json:"meta_xdr"`
+	ledger           *reader.Ledger
+}
+
+// write encodes the XDR while it sends it, so that a slow client holds only the ledger, which the cache may share.
+// Write errors are ignored: they occur only if the client has gone.
+func (r *ledgerReply) write(writer *replyWriter) {
+	fields := []itemField{
+		{name: "header_xdr", value: r.ledger.Header}, {name: "transactions_xdr", value: r.ledger.Transactions},
+		{name: "results_xdr", value: r.ledger.Results}, {name: "meta_xdr", value: r.ledger.Meta},
+	}
+	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes())
+	startJSON(writer, http.StatusOK)
+	buffered := pageBuffers.Get().(*bufio.Writer)
+	buffered.Reset(writer)
+	object, _ := jsonreply.Marshal(r)
+	_, _ = buffered.Write(bytes.TrimSuffix(object, []byte("}")))
+	for _, field := range fields {
+		if field.value == nil {
+			field.value, field.isJSON = []byte("null"), true
+		}
+		field.write(buffered)
+	}
+	_, _ = buffered.WriteString("}\n")
+	_ = buffered.Flush()
+	buffered.Reset(nil)
+	pageBuffers.Put(buffered)
 }
 
 func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, error) {
@@ -52,14 +77,14 @@ func (h *Handler) getLedgerAtTime(ctx context.Context, request *http.Request) (a
 }
 
 func (h *Handler) describeLedger(ctx context.Context, sequence chain.Sequence) (*ledgerReply, error) {
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.readLedger(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}
 	digest, err := h.backend.GetContentDigest(ctx, ledger)
 	return &ledgerReply{
 		Sequence: sequence, Hash: ledger.Hash, ClosedAt: formatTime(ledger.CloseTime), ContentDigest: digest, TransactionCount: archive.CountResults(ledger.Results),
-		Header: ledger.Header, Transactions: ledger.Transactions, Results: ledger.Results, Meta: ledger.Meta,
+		ledger: ledger,
 	}, err
 }
 
@@ -123,7 +148,7 @@ func (h *Handler) readTransactions(ctx context.Context, sequence chain.Sequence)
 	if err != nil {
 		return nil, nil, err
 	}
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.readLedger(ctx, sequence)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -140,10 +165,14 @@ type transactionPage struct {
 	NextCursor   *string            `json:"next_cursor"`
 }
 
-func (p *transactionPage) addTransaction(transaction *reader.Transaction) error {
+func (p *transactionPage) addTransaction(ctx context.Context, transaction *reader.Transaction) error {
+	p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta)
+	if err := reserveMemory(ctx, pageExpansion*int64(p.handler.options.MaxPageBytes-p.limit.sizeBytes)); err != nil {
+		return err
+	}
 	described, err := p.handler.newTransactionReply(transaction, p.account)
 	p.Transactions = append(p.Transactions, described)
-	if p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta); p.limit.isReached() {
+	if p.limit.isReached() {
 		p.NextCursor = new(formatCursor(described.Ledger, described.ApplicationOrder))
 	}
 	return err
@@ -171,7 +200,7 @@ func (h *Handler) getLedgerTransactions(ctx context.Context, request *http.Reque
 	}
 	ledger, transactions, err := h.readTransactions(ctx, sequence)
 	for ; err == nil && next < len(transactions) && page.NextCursor == nil; next++ {
-		err = page.addTransaction(&reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime})
+		err = page.addTransaction(ctx, &reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime})
 	}
 	if next >= len(transactions) {
 		page.NextCursor = nil
@@ -188,6 +217,8 @@ func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Seque
 		err    error
 	}
 	return func(yield func(Result, error) bool) {
+		var reads sync.WaitGroup
+		defer reads.Wait() // Their ledgers count against the request's memory.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var pending []chan outcome
@@ -199,13 +230,13 @@ func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Seque
 		for sequence, err := range sequences {
 			done := make(chan outcome, 1)
 			pending = append(pending, done)
-			go func() {
+			reads.Go(func() {
 				current := outcome{err: cmp.Or(err, ctx.Err())}
 				if current.err == nil {
 					current.result, current.err = read(ctx, sequence)
 				}
 				done <- current
-			}()
+			})
 			for len(pending) > 0 && len(pending) >= min(getWindow(), maxParallelReads) {
 				if !yieldOldest() {
 					return

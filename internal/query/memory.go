@@ -8,6 +8,8 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/query/admission"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/reader"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	requestBytes = 64 << 10
 	// scanBatchBytes is what the backend holds beside one ledger while it reads consecutive ledgers.
 	scanBatchBytes = 1 << 20
+	// pageExpansion is the memory of a page of transactions over its XDR: a copy, its decoded form, and the JSON of both in a growing buffer.
+	pageExpansion = 6
 	// writeBlockBytes is the part of a reply that a client must receive within writeTimeout.
 	writeBlockBytes = 128 << 10
 	writeTimeout    = 30 * time.Second
@@ -27,7 +31,7 @@ func GetDefaultMemoryBytes() int64 {
 	return min(max(machine.GetMemoryBytes()/8, minDefaultMemoryBytes), maxDefaultMemoryBytes)
 }
 
-// memoryCost is the most memory that a request needs while its reply is computed.
+// memoryCost is the memory that a request needs while its reply is computed, apart from a page of transactions.
 type memoryCost struct {
 	// ledgerCount is the number of ledgers, or of values of their size, that it holds at once.
 	ledgerCount int64
@@ -49,19 +53,67 @@ var (
 type replyWriter struct {
 	http.ResponseWriter
 	*admission.Grant
+	handler *Handler
+	cost    memoryCost
+	// hasExactSize is true once Resize has replaced cost.
+	hasExactSize bool
 }
 
-// admitRequest waits for the memory of a request until ctx ends. The caller must call Release on the result.
-func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, cost memoryCost) (*replyWriter, error) {
+type replyWriterKey struct{}
+
+// computeBytes returns a cost for the largest ledger that the store has read so far.
+func (h *Handler) computeBytes(cost memoryCost) int64 {
 	sizeBytes := requestBytes + cost.sizeBytes
 	if cost.ledgerCount > 0 {
 		sizeBytes += cost.ledgerCount * h.backend.GetLargestLedgerBytes()
 	}
-	grant, err := h.memory.Acquire(ctx, sizeBytes, func() { setWriteDeadline(writer, time.Now()) })
+	return sizeBytes
+}
+
+// admitRequest waits for the memory of a request until ctx ends. The caller must call Release on the result.
+func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, cost memoryCost) (*replyWriter, error) {
+	grant, err := h.memory.Acquire(ctx, h.computeBytes(cost), func() { setWriteDeadline(writer, time.Now()) })
 	if err != nil {
 		return nil, newUnavailableError("%v", err)
 	}
-	return &replyWriter{writer, grant}, nil
+	return &replyWriter{ResponseWriter: writer, Grant: grant, handler: h, cost: cost}, nil
+}
+
+// bindContext returns the context in which reserveMemory charges this request.
+func (w *replyWriter) bindContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, replyWriterKey{}, w)
+}
+
+// reserveMemory waits until the request of ctx holds pageBytes beside its cost, which rises when the store reads a larger ledger.
+func reserveMemory(ctx context.Context, pageBytes int64) error {
+	w, isAdmitted := ctx.Value(replyWriterKey{}).(*replyWriter)
+	if !isAdmitted {
+		return nil
+	}
+	sizeBytes := w.handler.computeBytes(w.cost) + pageBytes
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, w.handler.options.RequestTimeout)
+		defer cancel()
+	}
+	if err := w.Grow(ctx, sizeBytes); err != nil {
+		return newUnavailableError("%v", err)
+	}
+	return nil
+}
+
+// readLedger is Backend.ReadLedger within the memory of the request.
+func (h *Handler) readLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error) {
+	if err := reserveMemory(ctx, 0); err != nil {
+		return nil, err
+	}
+	return h.backend.ReadLedger(ctx, sequence)
+}
+
+// Resize states the memory that the request holds from now on.
+func (w *replyWriter) Resize(sizeBytes int64) {
+	w.hasExactSize = true
+	w.Grant.Resize(sizeBytes)
 }
 
 func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
@@ -72,6 +124,9 @@ func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
 func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *replyWriter) Write(data []byte) (writtenBytes int, err error) {
+	if !w.hasExactSize { // A stream may have reached larger ledgers.
+		w.Grant.Resize(w.handler.computeBytes(w.cost))
+	}
 	for len(data) > 0 && err == nil {
 		if w.IsAborted() {
 			return writtenBytes, os.ErrDeadlineExceeded
@@ -110,7 +165,7 @@ func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve func(ctx
 		admitted, err := h.admitRequest(ctx, writer, cost)
 		if err == nil {
 			defer admitted.Release()
-			err = serve(ctx, admitted, request)
+			err = serve(admitted.bindContext(ctx), admitted, request)
 		}
 		if err != nil {
 			writeError(writer, err)
@@ -122,7 +177,9 @@ func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve func(ctx
 func (h *Handler) handleJSON(pattern string, cost memoryCost, getReply func(context.Context, *http.Request) (any, error)) {
 	h.handleAdmitted(pattern, cost, func(ctx context.Context, writer *replyWriter, request *http.Request) error {
 		reply, err := getReply(ctx, request)
-		if err == nil {
+		if ledger, isLedger := reply.(*ledgerReply); isLedger && err == nil {
+			ledger.write(writer)
+		} else if err == nil {
 			writeJSON(encodedWriter{writer}, http.StatusOK, reply)
 		}
 		return err

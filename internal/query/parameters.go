@@ -156,7 +156,7 @@ func (h *Handler) resolveLedger(ctx context.Context, bound ledgerBound) (chain.S
 	if err != nil || sequence > 0 {
 		return sequence, err
 	}
-	first, err := h.backend.ReadLedger(ctx, firstClosedLedger)
+	first, err := h.readLedger(ctx, firstClosedLedger)
 	if err != nil {
 		return 0, err
 	}

@@ -163,7 +163,7 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter
 	}
 	if err == nil {
 		defer admitted.Release()
-		writer = encodedWriter{admitted}
+		ctx, writer = admitted.bindContext(ctx), encodedWriter{admitted}
 		if method.call != nil {
 			response.Result, err = method.call(h, ctx, request.Params)
 		} else if err = method.writePage(h, ctx, request.Params, &rpcPage{

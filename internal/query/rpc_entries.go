@@ -122,7 +122,7 @@ func (h *Handler) findEvictedEntry(ctx context.Context, ledgerKey []byte, asOf c
 		if err != nil {
 			return nil, err
 		}
-		ledger, err := h.backend.ReadLedger(ctx, sequence)
+		ledger, err := h.readLedger(ctx, sequence)
 		if err != nil {
 			return nil, err
 		}

@@ -216,7 +216,7 @@ func (h *Handler) searchEvents(ctx context.Context, search *eventSearch, candida
 			return err
 		}
 		if next == remaining.First {
-			ledger, err := h.backend.ReadLedger(ctx, next)
+			ledger, err := h.readLedger(ctx, next)
 			if err != nil {
 				return err
 			}

@@ -55,7 +55,7 @@ func (h *Handler) readLatestLedger(ctx context.Context) (*reader.Ledger, archive
 	if err != nil {
 		return nil, archive.Header{}, err
 	}
-	ledger, err := h.backend.ReadLedger(ctx, watermark.Ledger)
+	ledger, err := h.readLedger(ctx, watermark.Ledger)
 	if err != nil {
 		return nil, archive.Header{}, err
 	}

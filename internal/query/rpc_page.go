@@ -45,6 +45,18 @@ type itemField struct {
 	isJSON bool
 }
 
+// write appends the field to an open JSON object that has one already.
+func (f itemField) write(output *bufio.Writer) {
+	_, _ = output.Write(append(append(append(output.AvailableBuffer(), `,"`...), f.name...), `":`...))
+	if f.isJSON {
+		_, _ = output.Write(f.value)
+	} else {
+		_ = output.WriteByte('"')
+		writeBase64(output, f.value)
+		_ = output.WriteByte('"')
+	}
+}
+
 // Write sends what buffered flushes.
 func (p *rpcPage) Write(data []byte) (int, error) {
 	if !p.hasSent {
@@ -73,14 +85,7 @@ func (p *rpcPage) addItem(ctx context.Context, object any, fields ...itemField) 
 	p.itemCount++
 	p.limit.addItem(p.object.Bytes())
 	for _, field := range fields {
-		_, _ = p.buffered.Write(append(append(append(p.buffered.AvailableBuffer(), `,"`...), field.name...), `":`...))
-		if field.isJSON {
-			_, _ = p.buffered.Write(field.value)
-		} else {
-			_ = p.buffered.WriteByte('"')
-			writeBase64(p.buffered, field.value)
-			_ = p.buffered.WriteByte('"')
-		}
+		field.write(p.buffered)
 		p.limit.sizeBytes -= len(field.value)
 	}
 	return p.buffered.WriteByte('}') == nil && !p.limit.isReached() && ctx.Err() == nil

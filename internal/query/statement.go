@@ -163,7 +163,7 @@ func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest
 	if request.asset != "" && !slices.Contains(assets, request.asset) {
 		assets = append(assets, request.asset)
 	}
-	ledger, err := h.backend.ReadLedger(ctx, sequence)
+	ledger, err := h.readLedger(ctx, sequence)
 	if err != nil {
 		return nil, err
 	}
@@ -292,7 +292,7 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 		return err
 	}
 	if request.isCSV {
-		return h.writeStatementCSV(httpRequest.Context(), writer, request)
+		return h.writeStatementCSV(writer.bindContext(httpRequest.Context()), writer, request)
 	}
 	reply, err := h.readStatementPage(ctx, request)
 	if err == nil {

@@ -21,9 +21,11 @@ const preparedHeapDivisor = 8
 // live heap and much garbage. Unlike a higher GOGC, it does not multiply a large
 // heap. See journal/other-commands.md.
 func AddHeapHeadroom() (release func()) {
-	ballast := make([]byte, min(GetMemoryBytes()/headroomDivisor, maxHeadroomBytes)) // never touched, so not resident
+	ballast := make([]byte, getHeadroomBytes()) // never touched, so not resident
 	return func() { runtime.KeepAlive(ballast) }
 }
+
+func getHeadroomBytes() int64 { return min(GetMemoryBytes()/headroomDivisor, maxHeadroomBytes) }
 
 // PrepareHeap lets the heap grow by up to sizeBytes without page faults, for a
 // server that may get its full load at once. If the load does not come, the

@@ -17,6 +17,9 @@ const slowReaderDelay = 500 * time.Millisecond
 // A request is admitted only if as much again stays free, so large requests
 // cannot lock out smaller ones. While requests wait, slowly read replies may hold
 // half of the budget, and the newest beyond that are aborted: the older ones still finish.
+//
+// An admitted request that needs more than its estimate waits for that too. One
+// at a time may exceed the capacity, so that such requests never wait for each other.
 type Budget struct {
 	capacityBytes int64
 
@@ -24,6 +27,9 @@ type Budget struct {
 	usedBytes int64
 	admitted  list.List // of *Grant, oldest first
 	waiting   list.List // of *Grant, oldest first
+	growing   list.List // of *growth, oldest first
+	// overdrawn is the grant that may exceed the capacity, until it is released or the sum fits again.
+	overdrawn *Grant
 	// isWatching is true while a goroutine looks for slow readers.
 	isWatching bool
 }
@@ -41,6 +47,7 @@ type Grant struct {
 	element     *list.Element // in waiting, then in admitted
 	isAdmitted  bool
 	isAborted   bool
+	isReleased  bool
 	sizeBytes   int64
 	blockedTime time.Duration // in finished writes
 	writeStart  time.Time     // zero between writes
@@ -56,18 +63,64 @@ func (b *Budget) Acquire(ctx context.Context, sizeBytes int64, abort func()) (*G
 		return g, nil
 	}
 	g.admission, g.element = make(chan struct{}), b.waiting.PushBack(g)
-	if !b.isWatching {
-		b.isWatching = true
-		go b.watchSlowReaders()
-	}
+	b.startWatching()
 	b.mutex.Unlock()
 	select {
 	case <-g.admission:
 		return g, nil
 	case <-ctx.Done():
 		g.Release()
-		return nil, fmt.Errorf("timed out waiting for %d bytes of the query memory, which is %d bytes", sizeBytes, b.capacityBytes)
+		return nil, b.newTimeoutError(sizeBytes)
 	}
+}
+
+func (b *Budget) newTimeoutError(sizeBytes int64) error {
+	return fmt.Errorf("timed out waiting for %d bytes of the query memory, which is %d bytes", sizeBytes, b.capacityBytes)
+}
+
+// growth is a call of Grant.Grow that waits.
+type growth struct {
+	grant     *Grant
+	sizeBytes int64
+	done      chan struct{}
+}
+
+// Grow raises the grant to at least sizeBytes before the request allocates them. It waits until they fit or ctx ends.
+func (g *Grant) Grow(ctx context.Context, sizeBytes int64) error {
+	b := g.budget
+	b.mutex.Lock()
+	if b.grow(g, sizeBytes) {
+		b.mutex.Unlock()
+		return nil
+	}
+	pending := &growth{grant: g, sizeBytes: sizeBytes, done: make(chan struct{})}
+	element := b.growing.PushBack(pending)
+	b.startWatching()
+	b.mutex.Unlock()
+	select {
+	case <-pending.done:
+		return nil
+	case <-ctx.Done():
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.growing.Remove(element)
+		return b.newTimeoutError(sizeBytes)
+	}
+}
+
+// grow reports whether g may have sizeBytes, and then records them.
+func (b *Budget) grow(g *Grant, sizeBytes int64) bool {
+	if sizeBytes <= g.sizeBytes || g.isReleased {
+		return true
+	}
+	if b.usedBytes+sizeBytes-g.sizeBytes > b.capacityBytes {
+		if b.overdrawn != nil && b.overdrawn != g {
+			return false
+		}
+		b.overdrawn = g
+	}
+	b.usedBytes, g.sizeBytes = b.usedBytes+sizeBytes-g.sizeBytes, sizeBytes
+	return true
 }
 
 // GetUsedBytes returns the sum of all grants.
@@ -91,7 +144,19 @@ func (b *Budget) admit(g *Grant) bool {
 	return true
 }
 
+// admitWaiting serves the admitted requests first, since they free their memory when they finish.
 func (b *Budget) admitWaiting() {
+	if b.overdrawn != nil && (b.overdrawn.isReleased || b.usedBytes <= b.capacityBytes) {
+		b.overdrawn = nil
+	}
+	for element := b.growing.Front(); element != nil; {
+		pending, next := element.Value.(*growth), element.Next()
+		if b.grow(pending.grant, pending.sizeBytes) {
+			b.growing.Remove(element)
+			close(pending.done)
+		}
+		element = next
+	}
 	for element := b.waiting.Front(); element != nil; {
 		g := element.Value.(*Grant)
 		element = element.Next()
@@ -99,10 +164,15 @@ func (b *Budget) admitWaiting() {
 	}
 }
 
-// watchSlowReaders runs while requests wait.
-func (b *Budget) watchSlowReaders() {
-	for b.abortSlowReaders() {
-		time.Sleep(slowReaderDelay / 5)
+// startWatching looks for slow readers while requests wait.
+func (b *Budget) startWatching() {
+	if !b.isWatching {
+		b.isWatching = true
+		go func() {
+			for b.abortSlowReaders() {
+				time.Sleep(slowReaderDelay / 5)
+			}
+		}()
 	}
 }
 
@@ -110,7 +180,7 @@ func (b *Budget) watchSlowReaders() {
 func (b *Budget) abortSlowReaders() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isWatching = b.waiting.Len() > 0; !b.isWatching {
+	if b.isWatching = b.waiting.Len()+b.growing.Len() > 0; !b.isWatching {
 		return false
 	}
 	now, slowBytes := time.Now(), int64(0)
@@ -169,6 +239,6 @@ func (g *Grant) Release() {
 		return
 	}
 	b.admitted.Remove(g.element)
-	b.usedBytes -= g.sizeBytes
+	b.usedBytes, g.isReleased = b.usedBytes-g.sizeBytes, true
 	b.admitWaiting()
 }

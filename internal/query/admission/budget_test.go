@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +60,40 @@ func TestOnlyTheNewestSlowReadersAreAbortedAndOnlyUnderPressure(t *testing.T) {
 			if expected := index >= 5; grant.IsAborted() != expected {
 				t.Errorf("reply %d aborted: expected %t, actual %t", index, expected, !expected)
 			}
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestGrowingRequestsExceedTheCapacityOneAtATimeAndAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacityBytes, finalBytes = 100, 40
+		budget := NewBudget(capacityBytes)
+		var requests sync.WaitGroup
+		for range 50 {
+			grant := acquireWithTimeout(t, budget, 1, nil)
+			requests.Go(func() {
+				defer grant.Release()
+				for sizeBytes := int64(10); sizeBytes <= finalBytes; sizeBytes += 10 {
+					time.Sleep(time.Millisecond)
+					if err := grant.Grow(t.Context(), sizeBytes); err != nil || budget.GetUsedBytes() > capacityBytes+finalBytes {
+						t.Errorf("growth to %d: %d bytes are used, error %v", sizeBytes, budget.GetUsedBytes(), err)
+					}
+				}
+			})
+		}
+		requests.Wait()
+
+		first, second := acquireWithTimeout(t, budget, 1, nil), acquireWithTimeout(t, budget, 1, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if first.Grow(ctx, 500) != nil || second.Grow(ctx, 2) == nil {
+			t.Error("expected the first request to exceed the capacity, and the second to time out")
+		}
+		first.Release()
+		second.Release()
+		if second.Grow(t.Context(), 50) != nil || budget.GetUsedBytes() != 0 {
+			t.Errorf("%d bytes are used after all releases", budget.GetUsedBytes())
 		}
 		time.Sleep(time.Second)
 	})

@@ -59,19 +59,19 @@ func (r *Reader) GetLargestLedgerBytes() int64 {
 }
 
 func (c *ledgerCache) add(ledger *Ledger) {
-	if sizeBytes := max(ledger.getMemoryBytes(), sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
+	if sizeBytes := max(ledger.GetMemoryBytes(), sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
 		c.largestLedgerBytes.Store(sizeBytes) // a lost race is corrected by a later read
 	}
 	shard := &c.shards[ledger.Sequence%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.ledgers.Contains(ledger.Sequence) || ledger.getMemoryBytes() > c.shardCapacityBytes {
+	if shard.ledgers.Contains(ledger.Sequence) || ledger.GetMemoryBytes() > c.shardCapacityBytes {
 		return
 	}
 	shard.ledgers.Add(ledger.Sequence, ledger)
-	for shard.sizeBytes += ledger.getMemoryBytes(); shard.sizeBytes > c.shardCapacityBytes; {
+	for shard.sizeBytes += ledger.GetMemoryBytes(); shard.sizeBytes > c.shardCapacityBytes; {
 		_, evicted, _ := shard.ledgers.RemoveOldest()
-		shard.sizeBytes -= evicted.getMemoryBytes()
+		shard.sizeBytes -= evicted.GetMemoryBytes()
 	}
 }
 
@@ -79,7 +79,8 @@ func (l *Ledger) getSizeBytes() int {
 	return len(l.Header) + len(l.Transactions) + len(l.Results) + len(l.Meta)
 }
 
-func (l *Ledger) getMemoryBytes() int64 {
+// GetMemoryBytes estimates the memory that a reference to the ledger keeps alive.
+func (l *Ledger) GetMemoryBytes() int64 {
 	// Encoded events take up to half of the size of the meta.
 	memoryBytes := int64(l.getSizeBytes()+len(l.Meta)/2) + int64(archive.CountResults(l.Results))*transactionOverheadBytes
 	if l.getSizeBytes() < sharedBlockBytes {
