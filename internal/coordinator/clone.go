@@ -7,24 +7,24 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-// cloneState connects the prefix's cloning.Planner to the sources and the stores.
+// cloneState connects the prefix's cloning.Planner to the sources, the stores and the workers.
 type cloneState struct {
 	monitor *clonesource.Monitor // nil while no source is needed
 	view    *clonesource.View    // the latest that was applied
 	// isActive is true while replay waits for the clone.
 	isActive bool
+	// isFollowing is true while that is for a source which is still syncing.
+	isFollowing bool
+	// bytesPerSecond is smoothed, as of measuredBytes.
+	bytesPerSecond float64
+	measuredBytes  uint64
 	// foundCount is the number of inventories when the found segments were last compared with the content digest.
 	foundCount int
-}
-
-// cloneReport is a result that a store has reported and the leader has not applied yet.
-type cloneReport struct {
-	store string
-	protocol.CloneResult
 }
 
 // needsClone reports whether more is absent than a follower replays anyway.
@@ -39,15 +39,21 @@ func (l *leader) needsClone() bool {
 	return l.getTarget() > stitched
 }
 
-// updateClone applies the stores' results and sends the next requests. It leases no ledger up to heldThrough.
+// updateClone applies the workers' results and sends the next requests. It leases no ledger up to heldThrough.
 func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	c, planner := &l.clone, l.prefix.clones
-	for _, report := range l.stores.takeCloneReports() {
-		if err := l.applyCloneResult(now, report.store, &report.CloneResult); err != nil {
+	results := l.workers.cloneResults
+	l.workers.cloneResults = nil
+	for _, result := range results {
+		for _, failure := range result.Failures {
+			l.addCloneProblem(now, failure, &result.Range)
+		}
+		if err := l.addProvenAnchors(result.Anchors); err != nil {
 			return err
 		}
 	}
-	if c.isActive = false; !l.needsClone() {
+	defer l.limitWalks()
+	if c.isActive, c.isFollowing = false, false; !l.needsClone() {
 		if c.monitor != nil {
 			c.monitor.Stop()
 			c.monitor = nil
@@ -62,10 +68,23 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
 	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
 	for _, assignment := range assignments {
-		l.stores.sendCommand(assignment.Store, func(command *protocol.StoreCommand) { command.Clone = append(command.Clone, assignment.Request) })
+		session := l.workers.sessions[assignment.Worker] // The planner has only connected workers.
+		session.pending.Clone, session.noWorkLeft = append(session.pending.Clone, assignment.Request), false
+		session.wake.Notify()
 	}
-	c.isActive = isActive || isWaiting
+	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < l.getTarget()
+	c.isActive = isActive || isWaiting || c.isFollowing
 	return nil
+}
+
+// limitWalks keeps the header walk from asking a syncing source for files that it does not have yet.
+func (l *leader) limitWalks() {
+	c, ceiling := &l.clone, trust.MaxLedger
+	if c.isActive && c.view != nil && slices.ContainsFunc(l.settings.Mirrors, func(config protocol.MirrorConfig) bool { return config.IsCloneSource }) &&
+		(c.isFollowing || len(c.view.Sources) == 0) {
+		ceiling = c.view.End
+	}
+	l.workers.scheduler.GetWalker().SetCeiling(ceiling)
 }
 
 // updateCloneSources passes the monitor's view on. isWaiting is true while a first answer that may allow a clone is due.
@@ -116,26 +135,6 @@ func (l *leader) checkFoundDigests(now time.Time) {
 	}
 }
 
-func (l *leader) applyCloneResult(now time.Time, store string, result *protocol.CloneResult) error {
-	l.prefix.clones.ApplyResult(now, store, result)
-	for _, failure := range result.Failures {
-		l.addCloneProblem(now, failure, &result.Range)
-	}
-	// The other replicas come from this store, which spares the source and the checks.
-	ranked := protocol.RankStores(l.storeList, uint64(l.prefix.size.Index(result.Range.First)))
-	if index := slices.IndexFunc(ranked, func(member protocol.Member) bool { return member.Name == store }); index >= 0 {
-		holder := ranked[index]
-		for _, target := range slices.Delete(ranked, index, index+1)[:min(l.nodeSettings.Replicas, len(ranked))-1] {
-			l.stores.sendCommand(target.Name, func(command *protocol.StoreCommand) {
-				for _, ledgers := range result.Segments {
-					command.Copy = append(command.Copy, protocol.CopyRequest{Range: ledgers, Sources: []protocol.Member{holder}})
-				}
-			})
-		}
-	}
-	return l.addProvenAnchors(result.Anchors)
-}
-
 func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
 	isNew := slices.ContainsFunc(anchors, func(anchor chain.Anchor) bool {
 		_, isKnown := l.prefix.anchors.GetHash(anchor.Ledger)
@@ -155,18 +154,39 @@ func (l *leader) addCloneProblem(now time.Time, message string, ledgers *chain.R
 	l.problems.add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message, Range: ledgers}, func() bool { return !l.needsClone() })
 }
 
-// selectMirrors leaves out the clone sources' header files once they are not needed, unless there is no other mirror.
+// selectMirrors leaves out the clone sources' header files once they are not needed or while they are incomplete, unless there is no other mirror.
 func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.MirrorConfig {
 	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return config.IsCloneSource })
-	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone()) {
+	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone() || l.clone.isFollowing) {
 		return others
 	}
 	return mirrors
 }
 
-func (s *storeSet) takeCloneReports() (reports []cloneReport) {
-	reports, s.cloneReports = s.cloneReports, nil
-	return reports
+// applyCloneReport records what a report has for the clone.
+func (w *workerSession) applyCloneReport(now time.Time, report *protocol.WorkerReport) {
+	s, planner := w.workers, w.workers.prefix.clones
+	if report.Hello != nil || report.Leaving {
+		planner.DisconnectWorker(w.name) // What the worker still runs is adopted.
+	} else {
+		s.clonedBytes += report.Clone.FetchedBytes - w.clonedBytes
+	}
+	if w.clonedBytes = report.Clone.FetchedBytes; !report.Leaving {
+		planner.ApplyReport(now, w.name, &report.Clone)
+	}
+	if len(report.Clone.Results) > 0 {
+		s.cloneResults = append(s.cloneResults, report.Clone.Results...)
+		s.wakeStep.Notify()
+	}
+}
+
+// listUploads returns the ranges that workers are uploading, or are about to.
+func (l *leader) listUploads(now time.Time) []chain.Range {
+	uploads := l.workers.scheduler.ListUploads(now)
+	for _, ranges := range l.prefix.clones.ListRunning() {
+		uploads = append(uploads, ranges...)
+	}
+	return uploads
 }
 
 // applyCloneFields records what a report of the named store has for the clone.
@@ -179,10 +199,6 @@ func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) 
 		s.prefix.replicatedLedger = 0
 	}
 	s.applyRunningDigest(store, report.RunningDigest)
-	for _, result := range report.Cloned {
-		s.cloneReports = append(s.cloneReports, cloneReport{store, result})
-		s.wakeStep.Notify()
-	}
 }
 
 // sendCommand lets change add to the next command of the named store, if that is connected.

@@ -311,7 +311,7 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
 		}
 	}
-	for _, ledgers := range command.Delete {
+	for _, ledgers := range append(command.Delete, command.SetAside...) {
 		delete(s.receipts, ledgers)
 		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: ledgers})
 	}

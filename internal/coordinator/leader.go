@@ -126,7 +126,7 @@ func (l *leader) step(now time.Time) error {
 	l.updateReported()
 	l.updateSettings()
 	if l.isWorking && l.hasIdentity() {
-		l.stores.executeRepairs(now, l.workers.scheduler.ListUploads(now), l.isReportable, l.workers.isScheduling && !l.condition.hasWork)
+		l.stores.executeRepairs(now, l.listUploads(now), l.isReportable, l.workers.isScheduling && !l.condition.hasWork)
 		if err := l.scheduleWorkers(now); err != nil {
 			return err
 		}
@@ -150,7 +150,6 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
-	l.prefix.clones.SetReplicas(l.nodeSettings.Replicas)
 	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
 		l.network.stop()
 		l.network, l.tip = nil, tipView{}

@@ -48,6 +48,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	if elapsed := now.Sub(m.measureTime); elapsed > 0 {
 		l.mirrorUse.updateRates(elapsed, min(1, elapsed.Seconds()/rateWindow.Seconds()))
 		l.limit.decay(elapsed)
+		l.measureClone(elapsed)
 	}
 	m.measureTime = now
 	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
@@ -57,7 +58,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	targetWork := workers.estimate.GetWorkThrough(target)
 	replayShare := 1 - loadingWeight*workers.getLoadingShare()
 	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
-	isOutage := l.mirrorUse.findOutage(now, listMirrors(&l.nodeSettings)) != nil
+	isOutage := l.findMirrorOutage(now, listMirrors(&l.nodeSettings)) != nil
 	if isOutage || !l.condition.hasWork {
 		replayShare = 0
 	}

@@ -109,6 +109,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	progress.LedgersAnchored, progress.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
 	progress.Leases, progress.Splits, progress.LeasesLost, progress.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost, counters.SegmentsRedone
 	progress.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()
+	l.addCloneStatus(status)
 	return status
 }
 
@@ -134,7 +135,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	add := func(party protocol.Party, since time.Time, message string) {
 		present = append(present, protocol.Problem{Party: party, Message: message, Time: since})
 	}
-	if outage := l.mirrorUse.findOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
+	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
 		present = append(present, *outage)
 	}
 	if search := l.finder.getSearch(); search.err != nil && len(l.condition.listedBlocks) == 0 {

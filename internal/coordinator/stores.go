@@ -39,7 +39,6 @@ type storeSet struct {
 	reported chain.Sequence
 	// inventoryCount is the number of inventories that have arrived.
 	inventoryCount int
-	cloneReports   []cloneReport
 	// hasCheckedInventories is true once all stores have been connected at the same time.
 	hasCheckedInventories bool
 }

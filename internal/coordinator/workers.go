@@ -35,6 +35,9 @@ type workerSet struct {
 	estimate     scheduler.Estimate
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
 	verifiedCheckpoint chain.Sequence
+	// cloneResults waits for the next step. clonedBytes is what the workers have fetched from clone sources.
+	cloneResults []protocol.CloneResult
+	clonedBytes  uint64
 }
 
 type workerSession struct {
@@ -42,9 +45,10 @@ type workerSession struct {
 	workers *workerSet
 	name    string
 	// pending collects the leases and cancellations for the next command.
-	pending    protocol.WorkerCommand
-	noWorkLeft bool
-	waits      protocol.WorkerWaits // as last reported
+	pending     protocol.WorkerCommand
+	noWorkLeft  bool
+	clonedBytes uint64               // as last reported
+	waits       protocol.WorkerWaits // as last reported
 }
 
 func newWorkerSet(h *hub, stitched *prefix, expectedCount, remoteLevel int) *workerSet {
@@ -97,6 +101,7 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 	for i := range report.Results {
 		w.logResult(now, &report.Results[i])
 	}
+	w.applyCloneReport(now, report)
 	if err := s.scheduler.ApplyReport(now, w.name, report); err != nil {
 		s.end(newRefusal("%v", err))
 	}
@@ -135,6 +140,7 @@ func (w *workerSession) disconnect(now time.Time, cause error) {
 	if s := w.workers; s.sessions[w.name] == w {
 		delete(s.sessions, w.name)
 		s.scheduler.DisconnectWorker(now, w.name)
+		s.prefix.clones.DisconnectWorker(w.name)
 		if s.ctx.Err() == nil && !w.noWorkLeft {
 			s.logger.Info("worker disconnected", "worker", w.name, "cause", cause)
 		}

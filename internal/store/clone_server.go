@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -85,6 +86,7 @@ func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 // addCloneRoutes adds the routes that other stores call to the internal port.
 func (s *server) addCloneRoutes(mux *http.ServeMux) {
 	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
+	mux.HandleFunc("POST "+clonesource.RelayPath, s.serveCloneRelay)
 	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {
 		_ = writeCloneReply(writer, getQueryAddress(s.options.Address, s.options.QueryPort))
 	})
@@ -148,7 +150,7 @@ func (c *cloneServer) serveManifest(writer http.ResponseWriter, request *http.Re
 	}
 	members := c.record.GetState().Record.Members
 	manifest := clonesource.Manifest{
-		Identity: segments.GetIdentity(), NodeID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, members))), Stores: make([]string, len(members)),
+		Identity: segments.GetIdentity(), NodeID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, members))), Stores: make([]string, len(members)), StoreName: c.options.Name,
 		End: clonesource.Point{Ledger: reply.Watermark.Ledger, HeaderHash: reply.Watermark.Boundary.HeaderHash, ContentDigest: reply.Watermark.ContentDigest},
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), peerStallTimeout/8)
@@ -199,10 +201,18 @@ func (c *cloneServer) serveDigests(writer http.ResponseWriter, request *http.Req
 	return writeCloneReply(writer, &reply)
 }
 
+// yieldingWriter is the counterpart of yieldingReader.
+type yieldingWriter struct{ destination io.Writer }
+
+func (w yieldingWriter) Write(data []byte) (int, error) {
+	runtime.Gosched()
+	return w.destination.Write(data)
+}
+
 // sendFile answers with what write produces. It aborts the reply if that fails after it has called start.
 func sendFile(writer http.ResponseWriter, write func(output io.Writer, start func(sizeBytes int64)) error) error {
 	var isStarted bool
-	err := write(writer, func(sizeBytes int64) {
+	err := write(yieldingWriter{writer}, func(sizeBytes int64) {
 		isStarted = true
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))

@@ -26,7 +26,7 @@ func (m *mirrorSource) configure(settings *protocol.Settings) (err error) {
 	switch pool := m.pool.Load(); {
 	case pool != nil:
 		err = pool.Configure(config)
-	case settings.ReadThrough || len(settings.Mirrors) > 1:
+	case settings.ReadThrough:
 		if pool, err = mirror.NewPool(config); err == nil {
 			m.pool.Store(pool)
 		}

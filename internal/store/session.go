@@ -61,7 +61,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 
 	}
 	segments := s.segments.Load()
-	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Clone) > 0 || len(command.Delete)+len(command.SetAside) > 0) {
+	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete)+len(command.SetAside) > 0) {
 		return errors.New("the coordinator sent a segment command before its settings")
 	}
 	if command.Inventory != nil {
@@ -88,9 +88,6 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	}
 	for _, request := range command.Copy {
 		s.startCopy(ctx, segments, request)
-	}
-	for _, request := range command.Clone {
-		s.startClone(segments, request)
 	}
 	for _, ledgers := range command.Delete {
 		segments.Delete(ledgers)
@@ -193,7 +190,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			}
 		}
 		if isInventorySent {
-			report.Copied, report.Cloned, report.Changes = s.copies.takeResults(), s.clones.takeResults(), subscription.TakeChanges()
+			report.Copied, report.Changes = s.copies.takeResults(), subscription.TakeChanges()
 			report.RunningDigest = s.runningDigest.Swap(nil)
 		}
 	}

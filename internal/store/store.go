@@ -114,9 +114,10 @@ type server struct {
 	problemCount atomic.Uint64
 	replicaCount atomic.Int32 // 0 until the first settings
 	copies       *copyQueue
-	clones       *cloneQueue
-	cloneHandler http.Handler
-	found        atomic.Pointer[clonesource.Directory]
+	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.
+	relayedSources sync.Map
+	cloneHandler   http.Handler
+	found          atomic.Pointer[clonesource.Directory]
 	// hasSetAside is true if found lacks a file of its directory.
 	hasSetAside atomic.Bool
 	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
@@ -185,7 +186,7 @@ func run(ctx context.Context, options Options) error {
 func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(), clones: newCloneQueue(),
+		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
 		credits: creditPool{capacityBytes: creditBytesPerCore * int64(runtime.GOMAXPROCS(0))},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)

@@ -39,6 +39,7 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 	for ; ; hello = nil {
 		report := r.makeReport()
 		report.Hello = hello
+		w.cloner.addToReport(report)
 		if err := send(report); err != nil {
 			return err
 		}

@@ -23,13 +23,15 @@ const (
 
 var blockPool = sync.Pool{New: func() any { return new([spoolBlockBytes]byte) }}
 
+// spoolFileCount numbers the files of all spoolers.
+var spoolFileCount atomic.Uint64
+
 // spooler holds segments until they are uploaded: in memory as far as budget allows, and otherwise on disk.
 type spooler struct {
 	fs        vfs.FS
 	directory string
 	budget    *byteBudget
 	problems  *problemSet
-	fileCount atomic.Uint64
 }
 
 // spoolBlock is spoolBlockBytes of a spool. Without memory, it is in the file at fileOffset.
@@ -126,7 +128,7 @@ func (s *spool) writePiece(block *spoolBlock, offset int64, piece []byte) error 
 func (s *spool) writeToFile(piece []byte, offset int64) error {
 	if s.file == nil {
 		// The file is removed at once, so that no crash leaves it behind.
-		path := filepath.Join(s.directory, fmt.Sprint("spool-", s.fileCount.Add(1), vfs.TemporarySuffix))
+		path := filepath.Join(s.directory, fmt.Sprint("spool-", spoolFileCount.Add(1), vfs.TemporarySuffix))
 		if err := s.fs.MkdirAll(s.directory); err != nil {
 			return err
 		}

@@ -33,6 +33,7 @@ type worker struct {
 	memory      *memoryPlan
 	buckets     *bucketlist.Directory
 	spooler     *spooler
+	cloner      *cloner
 	storeClient *storeclient.Client
 	problems    problemSet
 	metrics     *metrics
@@ -93,6 +94,7 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 		reportDue: wait.NewSignal(), storesChanged: make(chan struct{}), leases: map[protocol.LeaseID]*lease{},
 	}
 	w.spooler = &spooler{fs: fs, directory: options.Directory, budget: memory.spool, problems: &w.problems}
+	w.cloner = newCloner(w)
 	cacheBytes := options.MaxBucketCacheBytes
 	if cacheBytes == 0 {
 		cacheBytes = getDefaultBucketCacheBytes(fs, cmp.Or(options.BucketDirectory, options.Directory))
@@ -143,6 +145,7 @@ func (w *worker) run(ctx context.Context) error {
 	w.retained.close()
 	w.node.close()
 	w.storeClient.Close()
+	w.cloner.sources.relayClient.CloseIdleConnections()
 	return err
 }
 
@@ -169,6 +172,7 @@ func (w *worker) applyCommand(_ context.Context, command *protocol.WorkerCommand
 			w.startLease(assignment)
 		}
 	}
+	w.cloner.startLeases(command.Clone)
 	for _, id := range command.Cancel {
 		if l := w.leases[id]; l != nil {
 			l.abort(errCancelled)

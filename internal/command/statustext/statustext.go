@@ -37,6 +37,9 @@ func GetProgress(status *protocol.Status) progress.State {
 	if status.State != protocol.StateSyncing {
 		detail += ", " + Sanitize(string(status.State))
 	}
+	if status.Clone != nil {
+		detail += ", cloning " + formatClone(status.Clone)
+	}
 	if anchored := status.Progress.LedgersAnchored; anchored < status.Target.LastCheckpoint() {
 		detail += ", " + formatCount(anchored) + " anchored"
 	}
@@ -139,6 +142,9 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 			text += fmt.Sprintf(", %v left", time.Duration(seconds+0.5)*time.Second)
 		}
 		t.addRow("progress", text+formatLimit(status.Progress.Limit))
+	}
+	if status.Clone != nil {
+		t.addRow("cloning", formatClone(status.Clone))
 	}
 	if status.Following {
 		t.addRow("lag", formatLag(status))

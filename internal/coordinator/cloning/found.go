@@ -2,7 +2,6 @@ package cloning
 
 import (
 	"cmp"
-	"slices"
 
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
@@ -57,14 +56,15 @@ func (p *Planner) ListFoundDigests(ledgers []chain.Sequence) []chain.Hash {
 	return digests
 }
 
-// findHolder returns the writable store that has found the most of an aligned range.
+// findHolder returns the store that has found the most of an aligned range.
 func (f *foundSegments) findHolder(index int, stores []protocol.StoreInfo) (name string, last chain.Sequence) {
 	if len(f.holders[index]) == 0 {
 		return "", 0
 	}
-	for _, member := range slices.Backward(protocol.RankStores(stores, uint64(index))) {
-		if held := f.holders[index][member.Name]; held > 0 && held >= last {
-			name, last = member.Name, held
+	for offset := range stores {
+		store := &stores[(index+offset)%len(stores)]
+		if held := f.holders[index][store.Name]; store.Connected && held > last {
+			name, last = store.Name, held
 		}
 	}
 	return name, last

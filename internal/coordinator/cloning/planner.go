@@ -1,4 +1,4 @@
-// Package cloning decides which store takes which ledgers from a clone source,
+// Package cloning decides which worker takes which ledgers from a clone source,
 // and how long replay waits for that. It does no I/O and is not safe for concurrent use.
 package cloning
 
@@ -17,33 +17,31 @@ import (
 const (
 	// SourceTimeout is how long replay waits for a source that does not answer.
 	SourceTimeout = 10 * time.Second
-	// maxStoreRequests is the requests that wait or run at one store.
-	maxStoreRequests = 64
-	minRetryDelay    = 250 * time.Millisecond
-	maxRetryDelay    = 30 * time.Second
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
 	// reportGrace is how long a store may take to report the segments of a finished request.
 	reportGrace = 2 * time.Second
-	// deepSpillLedgers is the interval at which the bucket list creates a bucket of level 7.
-	deepSpillLedgers = 8192
 	// FoundSourceName is the provenance of segments that a store found in its new directory.
 	FoundSourceName = "data directory"
 )
 
 // attempt is the history of the requests for one aligned range.
 type attempt struct {
-	store        string // that runs the present request, or empty
-	retryTime    time.Time
-	failureCount int
-	needsAnchors bool // see protocol.CloneResult
+	// worker runs the present request, or is empty. failedWorker ran the latest that failed.
+	worker, failedWorker string
+	ledgers              chain.Range // of the present request
+	holder               string      // the store whose found segments it takes, or empty
+	retryTime            time.Time
+	failureCount         int
+	needsAnchors         bool // see protocol.CloneResult
 	// replayTime, unless it is zero, is when replay stops waiting for the range.
 	replayTime time.Time
 }
 
 // Planner holds the state of a clone.
 type Planner struct {
-	size     chain.SegmentSize
-	replicas int
-	anchors  *trust.Anchors
+	size    chain.SegmentSize
+	anchors *trust.Anchors
 
 	sources []protocol.CloneSource
 	end     chain.Sequence // the last ledger that a source has
@@ -56,6 +54,7 @@ type Planner struct {
 	covered     []chain.Sequence // by aligned range: the last ledger that the stores hold from its start
 	firstNeeded int
 	attempts    map[int]*attempt
+	workers     map[string]*worker
 	rejected    map[int]bool
 	// failingSince is the first transient failure after the last success, or zero.
 	failingSince time.Time
@@ -63,16 +62,16 @@ type Planner struct {
 
 // New returns a Planner without sources. contentDigest may be zero.
 func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anchor) *Planner {
-	return &Planner{size: size, replicas: 1, anchors: anchors, contentDigest: contentDigest, attempts: map[int]*attempt{}, rejected: map[int]bool{}}
+	return &Planner{size: size, workers: map[string]*worker{}, anchors: anchors, contentDigest: contentDigest, attempts: map[int]*attempt{}, rejected: map[int]bool{}}
 }
-
-// SetReplicas sets the number of stores that keep each range.
-func (p *Planner) SetReplicas(replicas int) { p.replicas = max(replicas, 1) }
 
 // SetSources sets the sources that have answered, and the last ledger that any of them has.
 func (p *Planner) SetSources(sources []protocol.CloneSource, end chain.Sequence) {
 	p.sources, p.end = sources, end
 }
+
+// GetEnd returns the last ledger that a source or a store's found segments have.
+func (p *Planner) GetEnd() chain.Sequence { return max(p.end, p.found.end) }
 
 // NeedsDigests reports whether nothing can be cloned before SetDigests.
 func (p *Planner) NeedsDigests() bool { return p.contentDigest.Ledger > 0 && p.digests == nil }
@@ -101,26 +100,19 @@ func (p *Planner) IsRejected(ledgers chain.Range) bool {
 	return p.rejected[p.size.Index(ledgers.First)]
 }
 
-// DisconnectStore offers the requests of a store again.
-func (p *Planner) DisconnectStore(name string) {
-	p.found.removeStore(name)
-	for _, state := range p.attempts {
-		if state.store == name {
-			state.store = ""
-		}
-	}
-}
+// DisconnectStore forgets the segments that a store has found.
+func (p *Planner) DisconnectStore(name string) { p.found.removeStore(name) }
 
-// ApplyResult records the end of a request at the named store.
-func (p *Planner) ApplyResult(now time.Time, store string, result *protocol.CloneResult) {
+// applyResult records the end of a request of the named worker.
+func (p *Planner) applyResult(now time.Time, name string, result *protocol.CloneResult) {
 	index := p.size.Index(result.Range.First)
 	state := p.attempts[index]
-	if state == nil || state.store != store {
+	if state == nil || state.worker != name {
 		return
 	}
-	state.store = ""
+	state.worker = ""
 	switch {
-	case len(result.Segments) > 0:
+	case result.IsStored:
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
 		return
 	case result.NeedsAnchors:
@@ -129,30 +121,34 @@ func (p *Planner) ApplyResult(now time.Time, store string, result *protocol.Clon
 		}
 		state.needsAnchors = true
 		return
-	case p.found.remove(index, store):
+	case !result.IsTransient && p.found.remove(index, state.holder):
 		return // another store or source may have it
 	case !result.IsTransient:
 		state.replayTime, state.failureCount = now, state.failureCount+3
-	case p.failingSince.IsZero():
+	case p.failingSince.IsZero() && state.holder == "":
 		p.failingSince = now
 	}
 	if state.replayTime.IsZero() {
 		state.replayTime = now.Add(SourceTimeout)
 	}
-	state.retryTime = now.Add(min(minRetryDelay<<min(state.failureCount, 10), maxRetryDelay))
+	state.failedWorker, state.retryTime = name, now.Add(getRetryDelay(state.failureCount, maxRetryDelay))
 	state.failureCount++
 }
 
-// Assignment is a request for one store.
+func getRetryDelay(failureCount int, limit time.Duration) time.Duration {
+	return min(minRetryDelay<<min(failureCount, 10), limit)
+}
+
+// Assignment is a request for one worker.
 type Assignment struct {
-	Store   string
+	Worker  string
 	Request protocol.CloneRequest
 }
 
 // Plan returns the next requests for ledgers above heldThrough up to target, and whether replay should
 // wait for the clone. isAnchoring is true while ledgers without an anchor are expected to get one.
 func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, target chain.Sequence, isAnchoring bool) (assignments []Assignment, isActive bool) {
-	end := min(max(p.end, p.found.end), target, p.anchors.GetHighest())
+	end := min(p.GetEnd(), target, p.anchors.GetHighest())
 	if end == 0 || p.NeedsDigests() {
 		return nil, false
 	}
@@ -160,59 +156,73 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 		p.firstNeeded++
 	}
 	maps.DeleteFunc(p.attempts, func(index int, state *attempt) bool {
-		return state.store == "" && p.getCovered(index) == p.size.Range(index).Last
+		return state.worker == "" && p.getCovered(index) == p.size.Range(index).Last
 	})
-	requestCounts := map[string]int{}
-	for _, state := range p.attempts {
-		requestCounts[state.store]++
+	free := p.listFreeWorkers(now)
+	if !slices.ContainsFunc(stores, func(store protocol.StoreInfo) bool { return store.Writable }) {
+		free = nil
 	}
 	isSourceDown := !p.failingSince.IsZero() && now.Sub(p.failingSince) > SourceTimeout
-	limit := maxStoreRequests
-	if !p.failingSince.IsZero() {
-		limit /= 4
-	}
-	var skippedCount int
 	for index := range p.iterateRanges(end) {
-		if skippedCount >= maxStoreRequests*len(stores) {
+		if isActive && len(free) == 0 {
 			break
 		}
+		if p.getCovered(index) == p.size.Range(index).Last || p.rejected[index] {
+			continue
+		}
 		request, holder, isAnchored := p.chooseRange(index, end, stores)
-		if p.rejected[index] || request.Range.Last <= max(p.getCovered(index), heldThrough, request.Range.First-1) {
+		if request.Range.Last <= max(p.getCovered(index), heldThrough, request.Range.First-1) {
 			continue
 		}
 		state := p.attempts[index]
-		isAwaited := (holder != "" || !isSourceDown) && (state == nil || state.replayTime.IsZero() || now.Before(state.replayTime))
-		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
-		if !isAnchored || state != nil && (state.store != "" || now.Before(state.retryTime)) {
-			continue
-		}
 		if state == nil {
 			state = &attempt{}
 		}
-		candidates := p.listCandidates(index, state, holder, stores)
-		if len(candidates) == 0 {
-			return assignments, isActive
-		}
-		store := slices.MinFunc(candidates, func(a, b string) int { return requestCounts[a] - requestCounts[b] })
-		if requestCounts[store] >= limit {
-			skippedCount++
+		isAwaited := (holder != "" || !isSourceDown) && (state.replayTime.IsZero() || now.Before(state.replayTime))
+		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(segment.ListHistoryCheckpoints(request.Range), p.isUnproven))
+		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
+		if !isAnchored || state.worker != "" || now.Before(state.retryTime) {
 			continue
 		}
-		state.store, p.attempts[index] = store, state
-		requestCounts[store]++
-		request.Digests = p.listDigests(request.Range)
-		assignments = append(assignments, Assignment{store, request})
+		if state.worker = free.takeWorker(p.isLarge(index), state.failedWorker); state.worker == "" {
+			continue
+		}
+		state.ledgers, state.holder, p.attempts[index] = request.Range, holder, state
+		request.Digests, request.HistoryAnchors = p.listDigests(request.Range), p.anchors.Select(segment.ListHistoryCheckpoints(request.Range))
+		assignments = append(assignments, Assignment{state.worker, request})
 	}
 	return assignments, isActive
+}
+
+// A merge into level n is committed every 2^(2n-1) ledgers, and every fourth of them is stored.
+const (
+	deepestCommitLedgers = 1 << 19
+	// From level 6 a stored bucket may be an object, and from level 7 its check may take seconds.
+	objectCommitLedgers = 1 << 11
+	largeCommitLedgers  = 1 << 13
+)
+
+// isLarge reports whether the aligned range with the given index may have a large object.
+func (p *Planner) isLarge(index int) bool {
+	ledgers := p.size.Range(index)
+	return ledgers.Last-ledgers.Last%largeCommitLedgers >= ledgers.First
 }
 
 // iterateRanges yields the indexes of the aligned ranges up to end that may be needed, some twice. Those
 // that can hold the largest buckets come first, since the check of one bucket cannot be divided among cores.
 func (p *Planner) iterateRanges(end chain.Sequence) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for ledger := end - end%deepSpillLedgers; ledger > 0 && p.size.Index(ledger) >= p.firstNeeded; ledger -= deepSpillLedgers {
-			if !yield(p.size.Index(ledger)) {
-				return
+		lowest := int64(p.size.Range(p.firstNeeded).First)
+		for interval := int64(deepestCommitLedgers); interval >= objectCommitLedgers; interval /= 4 {
+			for _, commitIndex := range [...]int64{3, 2, 1, 0} {
+				if commitIndex == 0 && interval < deepestCommitLedgers {
+					continue // A deeper level has yielded these.
+				}
+				for ledger := int64(end) - int64(end)%(4*interval) + commitIndex*interval; ledger >= lowest; ledger -= 4 * interval {
+					if ledger <= int64(end) && !yield(p.size.Index(chain.Sequence(ledger))) {
+						return
+					}
+				}
 			}
 		}
 		for index := p.firstNeeded; index <= p.size.Index(end) && yield(index); {
@@ -227,7 +237,7 @@ func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.S
 	request = protocol.CloneRequest{Range: p.size.Range(index), Sources: p.sources}
 	last := min(request.Range.Last, p.end)
 	if store, foundLast := p.found.findHolder(index, stores); foundLast >= last && foundLast > p.getCovered(index) {
-		holder, last, request.Sources = store, foundLast, []protocol.CloneSource{{Name: FoundSourceName}}
+		holder, last, request.Sources = store, foundLast, []protocol.CloneSource{{Name: FoundSourceName, Store: store}}
 	}
 	last = min(last, end)
 	// A walk anchors only checkpoints.
@@ -236,11 +246,6 @@ func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.S
 		request.Hash, isAnchored = p.anchors.GetHash(last)
 	}
 	request.Range.Last = last
-	checkpoints := segment.ListHistoryCheckpoints(p.size.Range(index))
-	request.HistoryAnchors = p.anchors.Select(checkpoints)
-	if state := p.attempts[index]; state != nil && state.needsAnchors {
-		isAnchored = isAnchored && !slices.ContainsFunc(checkpoints, p.isUnproven)
-	}
 	return request, holder, isAnchored
 }
 
@@ -248,20 +253,6 @@ func (p *Planner) chooseRange(index int, end chain.Sequence, stores []protocol.S
 func (p *Planner) isUnproven(checkpoint chain.Sequence) bool {
 	_, isAnchored := p.anchors.GetHash(checkpoint)
 	return !isAnchored && p.getCovered(p.size.Index(checkpoint)) < checkpoint
-}
-
-// listCandidates returns the stores that would keep the range. After a failure, which may be the store's, it returns the next one.
-func (p *Planner) listCandidates(index int, state *attempt, holder string, stores []protocol.StoreInfo) (names []string) {
-	if holder != "" {
-		return []string{holder}
-	}
-	for _, member := range protocol.RankStores(stores, uint64(index)) {
-		names = append(names, member.Name)
-	}
-	if state.failureCount > 0 && len(names) > 0 {
-		return []string{names[state.failureCount%len(names)]}
-	}
-	return names[:min(len(names), p.replicas)]
 }
 
 // listDigests returns the proven running digests of the checkpoints that ledgers intersects.

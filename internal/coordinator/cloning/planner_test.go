@@ -25,6 +25,7 @@ func newTestPlanner(t *testing.T, contentDigest chain.Anchor, anchored ...chain.
 	p := &testPlanner{Planner: New(testSize, new(trust.Anchors), contentDigest), t: t, now: time.Unix(1000, 0)}
 	for _, name := range []string{"a", "b"} {
 		p.stores = append(p.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
+		p.ApplyReport(p.now, "worker-"+name, &protocol.CloneReport{Cores: 2})
 	}
 	p.addAnchors(anchored...)
 	return p
@@ -52,12 +53,12 @@ func (p *testPlanner) requirePlan(isActiveExpected bool, expected ...string) {
 
 func (p *testPlanner) finish(assignment Assignment, result protocol.CloneResult) {
 	result.Range = assignment.Request.Range
-	if p.ApplyResult(p.now, assignment.Store, &result); len(result.Segments) > 0 {
+	if p.ApplyReport(p.now, assignment.Worker, &protocol.CloneReport{Cores: 2, Results: []protocol.CloneResult{result}}); result.IsStored {
 		p.SetCoverage(testSize.Index(result.Range.First), result.Range.Last)
 	}
 }
 
-var stored = protocol.CloneResult{Segments: []chain.Range{{}}}
+var stored = protocol.CloneResult{IsStored: true}
 
 func TestOnlyAnchoredLedgersOfTheSourceAreRequested(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 1000)
@@ -71,7 +72,7 @@ func TestOnlyAnchoredLedgersOfTheSourceAreRequested(t *testing.T) {
 	p.requirePlan(false)
 	p.SetCoverage(0, 0) // its only store has lost it
 	p.requirePlan(true, "1..127")
-	p.DisconnectStore(p.last[0].Store)
+	p.DisconnectWorker(p.last[0].Worker)
 	p.requirePlan(true, "1..127")
 	p.RejectRange(p.last[0].Request.Range)
 	p.requirePlan(false)
@@ -87,8 +88,8 @@ func TestReplayWaitsForAnOutageOnlyUntilTheTimeout(t *testing.T) {
 	p.requirePlan(true)
 	p.now = p.now.Add(SourceTimeout + time.Second)
 	p.requirePlan(false, "1..127", "128..255")
-	if p.last[0].Store == first.Store {
-		t.Errorf("expected the retry at another store than %s", first.Store)
+	if p.last[0].Worker == first.Worker {
+		t.Errorf("expected the retry at another worker than %s", first.Worker)
 	}
 }
 
@@ -112,7 +113,7 @@ func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 	var attempts []string
 	for range 2 {
 		p.requirePlan(true, "1..127")
-		attempts = append(attempts, fmt.Sprint(p.last[0].Store, " ", p.last[0].Request.Sources[0].Name))
+		attempts = append(attempts, fmt.Sprint(p.last[0].Request.Sources[0].Store, " ", p.last[0].Request.Sources[0].Name))
 		p.finish(p.last[0], protocol.CloneResult{})
 	}
 	p.requirePlan(true, "1..127")
@@ -121,8 +122,42 @@ func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 	}
 }
 
-func TestRangesWithDeepSpillsAreRequestedFirst(t *testing.T) {
-	p := newTestPlanner(t, chain.Anchor{}, 127, 8191, 8319, 16511)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 16511)
-	p.requirePlan(true, "16384..16511", "8192..8319", "1..127", "8064..8191")
+func TestLargestObjectsComeFirstAndGoToDifferentWorkers(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127, 2175, 6271, 8319, 24703, 32895, 98431)
+	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 98431)
+	p.requirePlan(true, "98304..98431", "32768..32895", "6144..6271", "2048..2175", "1..127")
+	if p.last[0].Worker == p.last[1].Worker {
+		t.Errorf("expected the two buckets of level 8 on different workers, actual %+v", p.last[:2])
+	}
+	p.finish(p.last[0], stored)
+	p.requirePlan(true, "24576..24703")
+}
+
+func TestRequestsOfAStalledWorkerGoToAnotherAndANewLeaderAdoptsThem(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127)
+	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 127)
+	report := &protocol.CloneReport{Cores: 2, Running: []chain.Range{{First: 1, Last: 127}}}
+	for _, isAdvancing := range []bool{true, true, false} {
+		if p.now = p.now.Add(stallTimeout + time.Second); isAdvancing {
+			report.Activity++
+		}
+		p.ApplyReport(p.now, "worker-a", report)
+		p.ApplyReport(p.now, "worker-b", &protocol.CloneReport{Cores: 2})
+		if isAdvancing {
+			p.requirePlan(true)
+		}
+	}
+	if p.requirePlan(true, "1..127"); p.last[0].Worker != "worker-b" {
+		t.Errorf("expected worker-b, actual %s", p.last[0].Worker)
+	}
+}
+
+func TestRangeWaitsForTheAnchorsOfItsHistory(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 255)
+	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 255)
+	p.requirePlan(true, "128..255")
+	p.finish(p.last[0], protocol.CloneResult{NeedsAnchors: true})
+	p.requirePlan(true)
+	p.SetCoverage(0, 127) // The node's own segments need no anchor.
+	p.requirePlan(true, "128..255")
 }

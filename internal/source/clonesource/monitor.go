@@ -18,6 +18,10 @@ import (
 const (
 	minPollInterval = 250 * time.Millisecond
 	pollInterval    = 5 * time.Second
+	// syncingPollInterval is that of a source whose watermark the node waits for.
+	syncingPollInterval = 500 * time.Millisecond
+	// idleTimeout is how long a syncing source may show no progress before the node no longer waits for it.
+	idleTimeout = time.Minute
 	// maxDiscoveredStores limits the endpoints that the manifests may add.
 	maxDiscoveredStores = 256
 )
@@ -47,6 +51,8 @@ type View struct {
 	Failures []string
 	// IsUndecided is true while a configured source has given no definite answer.
 	IsUndecided bool
+	// SyncingUntil is the time until which a source counts as still syncing, without further news.
+	SyncingUntil time.Time
 }
 
 // polledSource is the state of one URL.
@@ -58,6 +64,8 @@ type polledSource struct {
 	manifest *Manifest // the latest that fitted
 	anchor   chain.Anchor
 	err      error // of the latest poll
+	// syncingUntil is that of View.
+	syncingUntil time.Time
 }
 
 // Monitor polls the manifests of the sources, and of the other stores that they name.
@@ -101,7 +109,11 @@ func isDefinite(err error) bool {
 func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 	var anchor chain.Anchor
 	var digestError error // a definite one, which a repetition would not change
+	var progress syncProgress
 	for interval := minPollInterval; ; interval = min(2*interval, pollInterval) {
+		if node, isNode := source.Source.(*Node); isNode && !source.isDiscovered {
+			progress.update(ctx, node) // before the manifest, which then has every ledger of a sync that has ended
+		}
 		manifest, err := source.GetManifest(ctx)
 		if err == nil {
 			err = manifest.CheckIdentity(m.options.Identity)
@@ -126,8 +138,14 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		}
 		m.mutex.Lock()
 		if source.anchor, source.err = anchor, err; manifest != nil {
-			source.manifest = manifest
+			source.manifest, source.syncingUntil = manifest, progress.syncingUntil
 			m.addStores(ctx, source)
+		}
+		isSyncing := time.Now().Before(source.syncingUntil)
+		if isSyncing && errors.Is(err, errTooShort) {
+			source.err = nil
+		} else if errors.Is(err, ErrWrongData) {
+			source.syncingUntil = time.Time{}
 		}
 		if digests != nil {
 			m.digests = digests
@@ -135,7 +153,9 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		m.updateView()
 		m.mutex.Unlock()
 		m.options.Notify()
-		if err == nil {
+		if isSyncing {
+			interval = syncingPollInterval
+		} else if err == nil {
 			interval = pollInterval
 		}
 		if !wait.Sleep(ctx, interval) {
@@ -144,6 +164,38 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 	}
 }
 
+// syncProgress tells from a node's status whether it is syncing and advances.
+type syncProgress struct {
+	total        uint64 // of the counters that grow during a sync
+	advanceTime  time.Time
+	syncingUntil time.Time
+}
+
+func (p *syncProgress) update(ctx context.Context, node *Node) {
+	var status protocol.Status
+	if node.getJSON(ctx, "/v1/status", &status) != nil {
+		return // The request for the manifest names the cause.
+	}
+	total := uint64(status.Watermark) + status.Progress.LedgersCommitted + uint64(status.Progress.LedgersAnchored)
+	for _, worker := range status.Workers {
+		for _, lease := range worker.Leases {
+			if lease.Kind == protocol.LeaseReplay {
+				total += uint64(lease.Replayed)
+			}
+		}
+	}
+	if total != p.total || p.advanceTime.IsZero() {
+		p.total, p.advanceTime = total, time.Now()
+	}
+	p.syncingUntil = time.Time{}
+	if isSyncing := status.State == protocol.StateSyncing || status.State == protocol.StateStarting; isSyncing && status.Watermark < status.Target && time.Since(p.advanceTime) < idleTimeout {
+		p.syncingUntil = time.Now().Add(stallTimeout)
+	}
+}
+
+// errTooShort reports a source that ends before the ledger of the content digest.
+var errTooShort = fmt.Errorf("%w", fs.ErrNotExist)
+
 // fetchDigests returns nil if no content digest is configured.
 func (m *Monitor) fetchDigests(ctx context.Context, source Source, manifest *Manifest) ([]chain.Hash, error) {
 	expected := m.options.ContentDigest
@@ -151,7 +203,7 @@ func (m *Monitor) fetchDigests(ctx context.Context, source Source, manifest *Man
 		return nil, nil
 	}
 	if manifest.End.Ledger < expected.Ledger {
-		return nil, fmt.Errorf("it ends at ledger %d, so --content-digest at ledger %d cannot prove its meta: %w", manifest.End.Ledger, expected.Ledger, fs.ErrNotExist)
+		return nil, fmt.Errorf("it ends at ledger %d, so --content-digest at ledger %d cannot prove its meta: %w", manifest.End.Ledger, expected.Ledger, errTooShort)
 	}
 	digests, err := source.ListRunningDigests(ctx, chain.Range{First: 1, Last: expected.Ledger})
 	if err == nil {
@@ -200,7 +252,10 @@ func (m *Monitor) updateView() {
 		} else if id != "" {
 			m.names[id] = name
 		}
-		view.Sources, view.End = append(view.Sources, protocol.CloneSource{URL: source.url, Name: name}), max(view.End, source.manifest.End.Ledger)
+		view.Sources, view.End = append(view.Sources, protocol.CloneSource{URL: source.url, Name: name, Store: source.manifest.StoreName}), max(view.End, source.manifest.End.Ledger)
+		if source.syncingUntil.After(view.SyncingUntil) {
+			view.SyncingUntil = source.syncingUntil
+		}
 		if source.anchor.Ledger > 0 {
 			view.Anchors = append(view.Anchors, source.anchor)
 		}

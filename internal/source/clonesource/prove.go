@@ -1,38 +1,29 @@
 package clonesource
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-// FetchProven returns the segments that hold the ledgers of request, once its
-// hash and digests have proven them. Their bucket objects are not checked yet.
-// With ErrUnanchored it returns them too, proven for ListAnchors only.
-// The last segments may extend beyond request.Range; that part is not proven.
-func FetchProven(ctx context.Context, files Files, identity protocol.Identity, request *protocol.CloneRequest, history History, temporaryDirectory string) (Segments, error) {
-	needed := request.Range
-	needed.Last = max(needed.Last, getLastDigestLedger(request))
-	segments, err := FetchSegments(ctx, files, needed, temporaryDirectory)
-	if err != nil {
-		return nil, err
-	}
+// GetNeededLedgers returns the ledgers that Prove needs for request.
+func GetNeededLedgers(request *protocol.CloneRequest) chain.Range {
+	return chain.Range{First: request.Range.First, Last: max(request.Range.Last, getLastDigestLedger(request))}
+}
+
+// Prove returns nil if the hash and the digests of request prove the segments, apart from their bucket objects
+// and from any part beyond request.Range. With ErrUnanchored they are proven for ListAnchors only.
+func (s Segments) Prove(ctx context.Context, identity protocol.Identity, request *protocol.CloneRequest, history History) error {
 	history.Anchors = append([]chain.Anchor{}, request.HistoryAnchors...) // never nil
-	if err = segments.prove(ctx, identity, request, &history); errors.Is(err, ErrUnanchored) {
-		if err = segments.CheckContent(ctx, identity, nil); err == nil {
-			return segments, ErrUnanchored
-		}
+	err := s.prove(ctx, identity, request, &history)
+	if errors.Is(err, ErrUnanchored) {
+		return cmp.Or(s.CheckContent(ctx, identity, nil), ErrUnanchored)
 	}
-	if err != nil {
-		segments.Close()
-		return nil, err
-	}
-	return segments, nil
+	return err
 }
 
 func getLastDigestLedger(request *protocol.CloneRequest) chain.Sequence {
@@ -101,21 +92,4 @@ func (s *Segment) GetProvenance(request *protocol.CloneRequest, sourceName strin
 		}
 	}
 	return runs
-}
-
-// PipeContent calls consume with what produce writes, and returns the first cause of a failure.
-func PipeContent(produce func(io.Writer) error, consume func(io.Reader) error) error {
-	reader, writer := io.Pipe()
-	produced := make(chan error, 1)
-	go func() {
-		err := produce(writer)
-		produced <- err
-		writer.CloseWithError(err)
-	}()
-	err := consume(reader)
-	reader.Close()
-	if produceError := <-produced; produceError != nil && !errors.Is(produceError, io.ErrClosedPipe) {
-		return fmt.Errorf("read the segment: %w", classifyError(produceError))
-	}
-	return err
 }

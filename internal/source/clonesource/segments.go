@@ -32,7 +32,7 @@ type Segment struct {
 	*segment.Reader
 	// File is its stored bytes. Use only ReadAt and Size.
 	File *io.SectionReader
-	// CheckResult is set by a successful check. FetchProven sets its UploadPrefix, unless the segment extends beyond the request.
+	// CheckResult is set by a successful check. Prove sets its UploadPrefix, unless the segment extends beyond the request.
 	segment.CheckResult
 	release func()
 }

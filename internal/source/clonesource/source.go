@@ -91,6 +91,8 @@ type Manifest struct {
 	// NodeID is equal among the stores of one node. Stores lists the HOST:PORT of their query endpoints, as far as they are not on loopback.
 	NodeID string   `json:"node_id,omitempty"`
 	Stores []string `json:"stores,omitempty"`
+	// StoreName is the name of the store that answers, from which follows what it is likely to hold.
+	StoreName string `json:"store_name,omitempty"`
 
 	// Target is the ledger that the latest run of a backup was writing up to. Files up to it may be present.
 	Target Point `json:"target,omitzero"`

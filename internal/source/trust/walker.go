@@ -40,6 +40,7 @@ type Walker struct {
 	failed    map[chain.Sequence]*FailedWalk
 	refuted   map[string]bool // mirrors that served a refuted chain
 	proven    [][]chain.Anchor
+	ceiling   chain.Sequence
 	retries   RetryQueue
 	// After failureCount consecutive walks without a good file, none starts without an anchor before unanchoredTime.
 	failureCount   int
@@ -50,6 +51,7 @@ type Walker struct {
 func NewWalker(anchors *Anchors) *Walker {
 	return &Walker{
 		anchors:   anchors,
+		ceiling:   MaxLedger,
 		unproven:  map[chain.Sequence]*protocol.WalkResult{},
 		retryTime: map[chain.Sequence]time.Time{},
 		failed:    map[chain.Sequence]*FailedWalk{},
@@ -57,12 +59,15 @@ func NewWalker(anchors *Anchors) *Walker {
 	}
 }
 
+// SetCeiling limits the walks to the header files that end at or below ledger.
+func (w *Walker) SetCeiling(ledger chain.Sequence) { w.ceiling = ledger }
+
 // PlanWalks returns at most limit walks that anchor checkpoints from ledger
 // lowest on, highest first. running holds the walks in progress, and
 // workerCount is the number of workers that share the job.
 func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain.Range, workerCount, limit int) []Walk {
 	// The header file with index i proves the hash of checkpoint i-1.
-	top := w.anchors.GetHighest().CheckpointIndex()
+	top := min(w.anchors.GetHighest(), w.ceiling.LastCheckpoint()).CheckpointIndex()
 	bottom := lowest.CheckpointIndex() + 1
 	unknownCount := 0
 	for file := bottom; file <= top; file++ {

@@ -46,6 +46,9 @@ type Status struct {
 	// Halt is the lowest point that the watermark cannot pass, if there is one.
 	Halt *Halt `json:"halt,omitempty"`
 
+	// Clone is set while ledgers come from another node, a backup or a data directory instead of replay.
+	Clone *CloneStatus `json:"clone,omitempty"`
+
 	// LagLedgers is Target minus Watermark, or nil while the network's tip is unknown.
 	LagLedgers *chain.Sequence `json:"lag_ledgers"`
 	// TipEvidenceAgeSeconds is the time since the network last gave its tip, or nil if it has not.
@@ -87,6 +90,7 @@ type Limit string
 // Limits of a sync.
 const (
 	LimitMirrors      Limit = "mirrors"
+	LimitCloneSource  Limit = "clone_source"
 	LimitWorkers      Limit = "workers"
 	LimitStoreNetwork Limit = "store_network"
 	LimitStoreDisk    Limit = "store_disk"

@@ -62,8 +62,6 @@ type StoreReport struct {
 	Found []chain.Receipt
 	// Copied reports each ended StoreCommand.Copy once, unless it was cancelled.
 	Copied []CopyResult
-	// Cloned reports each ended StoreCommand.Clone once.
-	Cloned []CloneResult
 	// RunningDigest answers StoreCommand.ReadDigest, if the store holds that ledger.
 	RunningDigest *RunningDigest
 }
@@ -114,8 +112,6 @@ type StoreCommand struct {
 	CancelCopy []chain.Range
 	// Copy fetches segments from other stores. Those that have not begun end with the session.
 	Copy []CopyRequest
-	// Clone fetches and proves segments from outside the cluster.
-	Clone []CloneRequest
 	// Delete removes the segments with exactly these ranges.
 	Delete []chain.Range
 	// Replicated is a ledger up to which every segment is stitched and has all its replicas on connected stores. It may fall.

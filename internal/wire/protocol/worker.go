@@ -61,6 +61,8 @@ type WorkerCommand struct {
 	// Leases starts each lease with a new ID and lowers Range.Last of the others.
 	// A worker that has passed the new end stops at its next segment boundary.
 	Leases []Lease
+	// Clone starts each request whose range the worker is not cloning.
+	Clone []CloneRequest
 	// Cancel lists leases to abandon at once, without a Result.
 	Cancel []LeaseID
 	// NoWorkLeft is true while nothing remains to replay but the tip and
@@ -91,6 +93,7 @@ type WorkerReport struct {
 	Waits    WorkerWaits
 	// ChunkSlots is the number of chunks that fill the cores of the worker. 0 counts as 1.
 	ChunkSlots int
+	Clone      CloneReport
 	// Leaving is true after SIGTERM: the worker takes no more leases.
 	Leaving bool
 	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/network"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
+	t.Parallel()
+	const last, pausedLedger = 1087, 511
+	source := generatortest.Generate(t, last, 2)
+	mirror, historyRequestCount := startHistoryMirror(t, source)
+	startNetwork := func(retentionLedgers int) string {
+		live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: retentionLedgers})
+		requireNoError(t, err)
+		t.Cleanup(func() { live.Close() })
+		server := httptest.NewServer(live)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	resumed, files := make(chan struct{}), http.FileServer(http.Dir(source.ArchiveDirectory))
+	slowMirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/transactions/") && request.URL.Path[1:] > archive.GetCheckpointPath(archive.CategoryTransactions, pausedLedger) {
+			select {
+			case <-resumed:
+			case <-request.Context().Done():
+				return
+			}
+		}
+		files.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(slowMirror.Close)
+	node := startNode(t, "", "--mirror", slowMirror.URL, "--trusted-hashes", source.TrustedHashesPath)
+	node.waitForStatus(t, "the pause", func(status *protocol.Status) bool { return status.Watermark == pausedLedger })
+	var requestCount atomic.Int64
+	proxyURL := startInterceptingProxy(t, node.url, func(http.ResponseWriter, *http.Request) bool {
+		requestCount.Add(1)
+		return false
+	})
+
+	// Without a mirror, only the network can anchor the source's ledgers before its sync ends.
+	shortNetwork := startNetwork(128)
+	expectedWatermarks := map[*runningNode]chain.Sequence{
+		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, "--mirror", mirror): pausedLedger,
+		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork):                     0,
+		startNode(t, "", "--clone-from", proxyURL, "--network", startNetwork(last)):               pausedLedger,
+	}
+	for clone, watermark := range expectedWatermarks {
+		status := clone.waitForStatus(t, "the wait for the source", func(status *protocol.Status) bool {
+			return status.Watermark == watermark && status.Clone != nil && status.Clone.SourceSyncing && status.Progress.Limit == protocol.LimitCloneSource
+		})
+		if !slices.Equal(status.Clone.Sources, []string{proxyURL}) || status.Clone.SourceLedger != pausedLedger || len(status.Errors) > 0 {
+			t.Errorf("expected the source at ledger %d and no error, actual %+v and %+v", pausedLedger, status.Clone, status.Errors)
+		}
+		startCommand(t, "status", "--node", clone.url).requireExit(t, exitSuccess, "from "+proxyURL, "still syncing", "limited by the clone source")
+	}
+	startTime, startCount := time.Now(), requestCount.Load()
+	time.Sleep(2 * time.Second)
+	const maxRequestsPerSecond = 10 // of one clone, which polls the status and the manifest
+	if count, limit := requestCount.Load()-startCount, maxRequestsPerSecond*float64(len(expectedWatermarks))*time.Since(startTime).Seconds(); float64(count) > limit {
+		t.Errorf("the waiting clones sent %d requests, the limit is %.0f", count, limit)
+	}
+
+	close(resumed)
+	expected := node.waitForLedger(t, last)
+	for clone := range expectedWatermarks {
+		status := clone.waitForLedger(t, last)
+		if status.ContentDigest != expected.ContentDigest || status.Provenance[0].Range.Last < 1023 || status.Provenance[0].ClonedFrom != proxyURL || status.Clone != nil {
+			t.Errorf("expected a clone of every full segment with digest %s, actual %s with %+v and %+v", expected.ContentDigest, status.ContentDigest, status.Provenance, status.Clone)
+		}
+	}
+	if count := historyRequestCount.Load(); count > 0 {
+		t.Errorf("expected no history from the mirror, actual %d requests", count)
+	}
+}

@@ -1,0 +1,100 @@
+package worker
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/protocol"
+)
+
+// cloner runs the leases that take ledgers from a clone source. It is safe for concurrent use.
+type cloner struct {
+	worker *worker
+	// cores admits the checks of segments and of objects.
+	cores     *semaphore.Weighted
+	coreCount int
+	// spooler has the memory that replay does not use meanwhile.
+	spooler      *spooler
+	sources      cloneSources
+	shadows      segment.ShadowCache
+	fetchedBytes atomic.Uint64
+
+	mutex   sync.Mutex
+	running map[chain.Range]*lease
+	results []protocol.CloneResult // not yet sent
+	// endedActivity is the activity of the leases that have ended.
+	endedActivity uint64
+	sampleTime    time.Time
+	waits         protocol.WorkerWaits
+}
+
+func newCloner(w *worker) *cloner {
+	coreCount := runtime.GOMAXPROCS(0)
+	return &cloner{
+		worker: w, cores: semaphore.NewWeighted(int64(coreCount)), coreCount: coreCount,
+		spooler: &spooler{fs: w.spooler.fs, directory: w.spooler.directory, budget: newByteBudget(w.memory.heapBytes / 3), problems: &w.problems},
+		sources: newCloneSources(w), running: map[chain.Range]*lease{},
+	}
+}
+
+// startLeases requires the worker's mutex.
+func (c *cloner) startLeases(requests []protocol.CloneRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range requests {
+		if c.running[request.Range] != nil || c.worker.node == nil || c.worker.leaseContext.Err() != nil {
+			continue
+		}
+		l := newLease(c.worker.leaseContext, c.worker, protocol.Lease{Kind: protocol.LeaseClone, Range: request.Range})
+		c.running[request.Range] = l
+		c.worker.leaseGroup.Go(func() { c.runLease(l, &request) })
+	}
+}
+
+func (c *cloner) runLease(l *lease, request *protocol.CloneRequest) {
+	result := (&cloneJob{lease: l, cloner: c, request: request}).run()
+	isCancelled := l.ctx.Err() != nil
+	l.abort(errCancelled)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.running, request.Range)
+	if c.endedActivity += l.activity.Load(); !isCancelled {
+		c.results = append(c.results, result)
+		c.worker.reportDue.Notify()
+	}
+}
+
+// addToReport hands over the results. If the report is lost, so is the session, and the coordinator leases those ranges again.
+func (c *cloner) addToReport(report *protocol.WorkerReport) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	report.Clone = protocol.CloneReport{
+		Cores: c.coreCount, Results: c.results, Activity: c.endedActivity, FetchedBytes: c.fetchedBytes.Load(),
+		Running: slices.SortedFunc(maps.Keys(c.running), func(a, b chain.Range) int { return cmp.Compare(a.First, b.First) }),
+	}
+	elapsed := min(time.Since(c.sampleTime), protocol.HeartbeatInterval)
+	c.results, c.sampleTime = nil, time.Now()
+	for _, l := range c.running {
+		report.Clone.Activity += l.activity.Load()
+		switch l.getStage() {
+		case stageEngine:
+			c.waits.Replay += elapsed
+		case stageOutput:
+			c.waits.Uploads += elapsed
+		default:
+			c.waits.Mirrors += elapsed
+		}
+	}
+	report.Waits.Mirrors += c.waits.Mirrors
+	report.Waits.Replay += c.waits.Replay
+	report.Waits.Uploads += c.waits.Uploads
+}

@@ -1,0 +1,283 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+)
+
+// maxFetchedBytes keeps a source from filling the disk with one reply. A segment of version 1 holds whole buckets.
+const maxFetchedBytes = 256 << 30
+
+// cloneJob is one clone lease: it fetches, proves and indexes the segments of a range, and uploads them as replay does.
+type cloneJob struct {
+	*lease
+	cloner     *cloner
+	request    *protocol.CloneRequest
+	index      int // of the aligned range
+	candidates []cloneCandidate
+	result     protocol.CloneResult
+}
+
+func (j *cloneJob) run() protocol.CloneResult {
+	j.index, j.result.Range = j.node.identity.SegmentSize.Index(j.request.Range.First), j.request.Range
+	var err error
+	if j.candidates, err = j.cloner.sources.listCandidates(j.request.Sources, j.index); err != nil {
+		j.result.Failures = []string{err.Error()}
+	}
+	var otherFailures []string
+	hasFailed := map[string]bool{} // by URL
+	for _, candidate := range j.candidates {
+		if hasFailed[candidate.URL] || j.ctx.Err() != nil {
+			continue
+		}
+		err := j.tryCandidate(&candidate)
+		if j.noteActivity(); err == nil {
+			j.result.IsTransient = false
+			return j.result
+		}
+		message := fmt.Sprintf("clone of ledgers %s from %s: %v", j.request.Range, candidate.Name, err)
+		switch {
+		case errors.Is(err, clonesource.ErrNoHistory): // The other candidates were asked for that file too.
+			j.result.Failures, j.result.IsTransient = append(j.result.Failures, message), !errors.Is(err, fs.ErrNotExist)
+			if j.result.IsTransient {
+				return j.result
+			}
+		case errors.Is(err, fs.ErrNotExist) && candidate.isLocalOnly:
+			continue
+		case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), errors.Is(err, storeclient.ErrInvalidSegment), errors.Is(err, storeclient.ErrConflict):
+			j.result.Failures = append(j.result.Failures, message)
+		case errors.Is(err, fs.ErrNotExist):
+			otherFailures = append(otherFailures, message)
+		default:
+			otherFailures, j.result.IsTransient = append(otherFailures, fmt.Sprintf("clone from %s: %v", candidate.Name, err)), true
+			if candidate.state != nil {
+				candidate.state.failureTime.Store(time.Now().UnixNano())
+			}
+		}
+		hasFailed[candidate.URL] = true
+	}
+	j.result.Failures = append(j.result.Failures, otherFailures...)
+	return j.result
+}
+
+// tryCandidate has a store read the source, if this worker has never been able to.
+func (j *cloneJob) tryCandidate(candidate *cloneCandidate) error {
+	state, store := candidate.state, ""
+	if state == nil {
+		store = candidate.Store
+	} else if !state.isRelayed.Load() {
+		files := &spooledFiles{Origin: candidate.getDirect(), job: j}
+		err := j.cloneFrom(files, candidate.Name)
+		if _, isAnswer := errors.AsType[*nodeclient.StatusError](err); isAnswer || files.hasAnswered {
+			state.hasAnswered.Store(true)
+		}
+		if state.hasAnswered.Load() {
+			return err
+		}
+		j.noteActivity()
+	}
+	relays := j.cloner.sources.listRelays(candidate.URL, store, j.index)
+	if len(relays) == 0 {
+		return errNoConnectedStore
+	}
+	files := &spooledFiles{Origin: relays[0], job: j}
+	err := j.cloneFrom(files, candidate.Name)
+	if state != nil {
+		_, isBackup := state.Source.(*clonesource.Backup) // A node that was down may be reachable again.
+		state.isRelayed.Store(isBackup && files.hasAnswered && !state.hasAnswered.Load())
+	}
+	return err
+}
+
+// cloneFrom stores the ledgers of the request, and then says so in the result. Nothing is uploaded before it is proven.
+func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
+	j.setStage(stageInput)
+	segments, err := clonesource.FetchSegments(j.ctx, files, clonesource.GetNeededLedgers(j.request), "")
+	if err != nil {
+		return err
+	}
+	var uploads []*cloneUpload
+	defer func() {
+		for _, upload := range uploads {
+			upload.content.release()
+		}
+	}()
+	history := j.newHistory(files.Origin, segments[0].GetRange().First)
+	j.setStage(stageEngine)
+	err = j.useCore(j.ctx, func() (err error) {
+		err = segments.Prove(j.ctx, j.node.identity, j.request, history)
+		if j.result.NeedsAnchors = errors.Is(err, clonesource.ErrUnanchored); err != nil && !j.result.NeedsAnchors {
+			return err
+		}
+		if j.result.Anchors, err = segments.ListAnchors(j.request.Range); err != nil || j.result.NeedsAnchors {
+			return err
+		}
+		for i := 0; i < len(segments) && err == nil && segments[i].GetRange().First <= j.request.Range.Last; i++ {
+			uploads = append(uploads, &cloneUpload{content: j.cloner.spooler.newSpool(j.ctx)})
+			err = j.prepareUpload(uploads[i], segments[i], sourceName)
+		}
+		return err
+	})
+	segments.Close()
+	for i := 0; i < len(uploads) && err == nil; i++ {
+		if err = j.fetchObjects(files.Origin, uploads[i]); err == nil {
+			j.setStage(stageOutput)
+			err = j.uploadSegment(j.ctx, uploads[i].ledgers, uploads[i].content)
+		}
+	}
+	j.result.IsStored = err == nil && !j.result.NeedsAnchors
+	return err
+}
+
+func (j *cloneJob) useCore(ctx context.Context, work func() error) error {
+	if err := j.cloner.cores.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer j.cloner.cores.Release(1)
+	defer j.noteActivity()
+	return work()
+}
+
+// newHistory asks origin first, then the other sources, the node's own segments and the mirrors.
+// It reads the state file before first at once, so that the check does not hold a core meanwhile.
+func (j *cloneJob) newHistory(origin clonesource.Origin, first chain.Sequence) clonesource.History {
+	sources := &j.cloner.sources
+	readStored := func(ctx context.Context, file archive.File) (content []byte, err error) {
+		relays := sources.listRelays(clonesource.StoredLocation, "", j.index)
+		if len(relays) == 0 {
+			return nil, errNoConnectedStore
+		}
+		return relays[0].ReadFile(ctx, file)
+	}
+	previous := archive.File{Category: archive.CategoryHistory, Checkpoint: first - 1}
+	var previousState []byte
+	var previousError error
+	if first > 1 {
+		previousState, previousError = origin.ReadFile(j.ctx, previous)
+	}
+	readOrigin := func(ctx context.Context, file archive.File) ([]byte, error) {
+		if file == previous {
+			return previousState, previousError
+		}
+		return origin.ReadFile(ctx, file)
+	}
+	return clonesource.History{Shadows: &j.cloner.shadows, ReadOwnFile: readStored, Readers: func(yield func(clonesource.FileReader) bool) {
+		readers := []clonesource.FileReader{readOrigin}
+		for _, candidate := range j.candidates {
+			if candidate.state == nil {
+				for _, relay := range sources.listRelays(clonesource.FoundLocation, "", j.index) {
+					readers = append(readers, relay.ReadFile)
+				}
+			} else if len(j.request.Sources) > 1 && !candidate.isLocalOnly {
+				readers = append(readers, candidate.state.ReadFile)
+			}
+		}
+		for _, read := range append(readers, readStored, clonesource.NewMirrorReader(j.node.source.pool)) {
+			if j.noteActivity(); !yield(read) {
+				return
+			}
+		}
+	}}
+}
+
+// cloneUpload is a proven segment with this node's provenance. Its objects are yet to be fetched.
+type cloneUpload struct {
+	ledgers chain.Range
+	content *spool
+	objects []segment.ObjectID
+}
+
+func (j *cloneJob) prepareUpload(upload *cloneUpload, held *clonesource.Segment, sourceName string) error {
+	upload.ledgers = chain.Range{First: held.GetRange().First, Last: min(held.GetRange().Last, j.request.Range.Last)}
+	upload.content.prefix = held.UploadPrefix
+	objects, err := held.ListObjects()
+	if err != nil {
+		return err
+	}
+	for _, id := range objects {
+		if upload.ledgers.Contains(id.Checkpoint) {
+			upload.objects = append(upload.objects, id)
+		}
+	}
+	return held.CopyWithProvenance(upload.content, j.node.identity.Engine, held.GetProvenance(j.request, sourceName))
+}
+
+// fetchObjects proves each object while it arrives, on a core of its own.
+func (j *cloneJob) fetchObjects(origin clonesource.Files, upload *cloneUpload) error {
+	group, ctx := errgroup.WithContext(j.ctx)
+	upload.content.objects = map[segment.ObjectID]*spool{}
+	for _, id := range upload.objects {
+		object := j.worker.spooler.newSpool(j.ctx) // Objects would take all the memory of the segments.
+		upload.content.objects[id] = object
+		group.Go(func() error {
+			return j.useCore(ctx, func() error {
+				body, _, err := origin.OpenObject(ctx, id, 0)
+				if err != nil {
+					return err
+				}
+				defer body.Close()
+				return segment.CheckObject(id, io.TeeReader(io.LimitReader(body, maxFetchedBytes), fetchCounter{object, j}))
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// fetchCounter counts the bytes from a source on their way to a spool.
+type fetchCounter struct {
+	destination *spool
+	job         *cloneJob
+}
+
+func (w fetchCounter) Write(content []byte) (int, error) {
+	w.job.noteActivity()
+	w.job.cloner.fetchedBytes.Add(uint64(len(content)))
+	return w.destination.Write(content)
+}
+
+// spooledFiles keeps each segment of an Origin in a spool, where it cannot change after its check.
+type spooledFiles struct {
+	clonesource.Origin
+	job         *cloneJob
+	hasAnswered bool
+}
+
+// spooledFile is an io.ReaderAt, which clonesource.FetchSegments does not copy.
+type spooledFile struct {
+	*io.SectionReader
+	content *spool
+}
+
+func (f spooledFile) Close() error {
+	f.content.release()
+	return nil
+}
+
+func (f *spooledFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	body, _, err := f.Origin.OpenSegment(ctx, ledgers)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer body.Close()
+	f.hasAnswered = true
+	content := f.job.cloner.spooler.newSpool(ctx)
+	if err := segment.CopyBlocks(fetchCounter{content, f.job}, io.LimitReader(body, maxFetchedBytes)); err != nil {
+		content.release()
+		return nil, 0, err
+	}
+	return spooledFile{io.NewSectionReader(content, 0, content.sizeBytes), content}, content.sizeBytes, nil
+}
