@@ -3,7 +3,7 @@
 // Above this count a worker is a meter without a name.
 const maxNamedWorkers = 35;
 /** @type {Record<string, string>} */
-const limitNames = { mirrors: "the mirrors", workers: "the workers", store_network: "the stores' network", store_disk: "the stores' disks" };
+const limitNames = { mirrors: "the mirrors", clone_source: "the clone source", workers: "the workers", store_network: "the stores' network", store_disk: "the stores' disks" };
 const nameCollator = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -19,6 +19,9 @@ function renderFigures(node) {
   const { progress } = node;
   const isSynced = node.state === "synced";
   const mirrorRate = node.mirrors.reduce((sum, mirror) => sum + mirror.bytes_per_second, 0);
+  const inflow = node.clone
+    ? `${formatBytes(node.clone.bytes_per_second)}/s from ${node.clone.sources.join(" and ")}${node.clone.source_syncing ? ", which is still syncing" : ""}`
+    : `${formatBytes(mirrorRate)}/s from mirrors`;
   const anchored = progress.ledgers_anchored + 64 < node.target ? `${formatCount(progress.ledgers_anchored)} anchored` : "";
   const hasEstimate = progress.seconds_left > 0 && !isSynced && !node.halt;
   const hasRate = progress.ledgers_per_second > 0 || isSynced;
@@ -29,7 +32,7 @@ function renderFigures(node) {
     ["Watermark", formatCount(node.watermark), `of ${formatCount(node.target)} ledgers`],
     ["Work done", `${(isSynced ? 100 : Math.floor(1000 * progress.fraction) / 10).toFixed(1)}%`, anchored || `${formatCount(progress.ledgers_committed)} committed`],
     ["Ledgers a second", hasRate ? compactFormat.format(Math.round(10 * progress.ledgers_per_second) / 10) : "unknown",
-      `${formatBytes(mirrorRate)}/s from mirrors${progress.limit ? `; limited by ${limitNames[progress.limit] ?? progress.limit}` : ""}`],
+      `${inflow}${progress.limit ? `; limited by ${limitNames[progress.limit] ?? progress.limit}` : ""}`],
     ["Time left", hasEstimate ? formatDuration(progress.seconds_left) : isSynced ? "none" : "unknown",
       hasEstimate ? `until about ${formatClockTime(Date.now() + 1000 * progress.seconds_left).slice(0, 5)}` : node.halt ? "the sync cannot finish" : node.state],
     [node.following ? "Behind the tip" : "Behind the target", node.lag_ledgers === null ? "unknown" : formatCount(node.lag_ledgers),
@@ -185,7 +188,7 @@ function renderState(state) {
  * @param {Sample[]} samples
  */
 function renderNode(node, samples) {
-  renderState(node.state === "synced" && node.lag_ledgers === null ? "unconfirmed" : node.state);
+  renderState(node.state === "synced" && node.lag_ledgers === null ? "unconfirmed" : node.clone && node.state === "syncing" ? "cloning" : node.state);
   setContent("identity", `${node.identity.network_passphrase} · engine ${node.identity.engine} · leader ${node.leader}, epoch ${node.epoch}`);
   renderAlerts(node);
   renderFigures(node);
