@@ -24,7 +24,7 @@ func (p Position) GetCommitCheckpoint() chain.Sequence {
 		return (max(getLastSpill(p.Checkpoint, p.Level), interval) - interval).Checkpoint()
 	}
 	commit := getLastSpill(p.Checkpoint, p.Level-1)
-	if commit > 0 && isSpillLedger(commit, p.Level) { // It is the snap of the level above, unchanged.
+	if commit > 0 && isSpillLedger(commit, p.Level) || commit == 2*interval { // It is the snap of the level above, unchanged.
 		return Position{commit - 1, BucketID{Level: p.Level - 1}}.GetCommitCheckpoint()
 	}
 	return commit.Checkpoint()

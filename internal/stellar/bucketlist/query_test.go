@@ -1,0 +1,153 @@
+package bucketlist
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// servedFixture is an open ServedBucket whose file a test overwrites in place.
+type servedFixture struct {
+	served *ServedBucket
+	file   *os.File
+	intact []byte
+	// queries asks for each key, for each prefix, for absent keys and for whole types. answers is what the intact file gives.
+	queries, answers [][]byte
+}
+
+func newServedFixture(t *testing.T, recordCount int) *servedFixture {
+	var changes []Change
+	f := &servedFixture{queries: [][]byte{encodeQuery(1<<xdr.LedgerEntryTypeAccount, nil), encodeQuery(1<<xdr.LedgerEntryTypeData|residentTypes, nil)}}
+	for number := range recordCount + recordCount/8 {
+		entry := newDataEntry(number/6, string(rune('a'+number%6)), 1)
+		if number%3 == 0 {
+			entry = newAccountEntry(number, 1)
+		}
+		parsed, _ := parseEntryKey(entry)
+		f.queries = append(f.queries, encodeQuery(0, []selector{selector(parsed.computeTag())}))
+		if number%6 == 1 {
+			f.queries = append(f.queries, encodeQuery(0, []selector{newPrefixSelector(parsed.computeTag().getPrefix())}))
+		}
+		change := Change{Kind: []Kind{Live, Dead, Init, Live, Init}[number%5], Data: entry}
+		if change.Kind == Dead {
+			change.Data = getEntryKey(t, entry)
+		}
+		if number < recordCount {
+			changes = append(changes, change)
+		}
+	}
+	sorted := buildTestBucket(t, changes...)
+	defer sorted.Release()
+	content := sorted.data
+	hash, directory := chain.Hash(sha256.Sum256(content)), openTestDirectory(t, DirectoryOptions{})
+	var err error
+	f.served, err = directory.OpenServed(t.Context(), hash, (&bucketServer{contents: map[chain.Hash][]byte{hash: content}}).fetchBucket)
+	requireNoError(t, err)
+	t.Cleanup(f.served.Release)
+	f.file, err = os.OpenFile(directory.getBucketPath(hash), os.O_RDWR, 0)
+	requireNoError(t, err)
+	t.Cleanup(func() { f.file.Close() })
+	f.intact, err = io.ReadAll(f.file)
+	requireNoError(t, err)
+	for _, query := range f.queries {
+		answer, err := f.getAnswer(query)
+		requireNoError(t, err)
+		f.answers = append(f.answers, answer)
+	}
+	if actual := len(f.answers[0]) + len(f.answers[1]) + len(appendMetadata(nil, 19)); actual != len(content) {
+		t.Fatalf("size of the answers for all types: expected %d, actual %d", len(content), actual)
+	}
+	return f
+}
+
+// getAnswer turns Init into Live. No checksum covers that bit, and a list reads both alike.
+func (f *servedFixture) getAnswer(query []byte) ([]byte, error) {
+	var answer bytes.Buffer
+	err := f.served.WriteAnswer(&answer, query)
+	visitRecords(answer.Bytes(), func(current record) bool {
+		current[recordHeaderSizeBytes-1] &^= byte(Init)
+		return true
+	})
+	return answer.Bytes(), err
+}
+
+// requireNoWrongAnswer overwrites the file at offset, makes every query and restores the file. It reports whether any query failed.
+func (f *servedFixture) requireNoWrongAnswer(t *testing.T, offset int, damaged []byte) (isDetected bool) {
+	_, err := f.file.WriteAt(damaged, int64(offset))
+	requireNoError(t, err)
+	for index, query := range f.queries {
+		actual, err := f.getAnswer(query)
+		if isDetected = isDetected || err != nil; err != nil && !errors.Is(err, ErrDamaged) || err == nil && !bytes.Equal(actual, f.answers[index]) {
+			t.Fatalf("%d bytes at offset %d of %+v: query %x: expected ErrDamaged or %x, actual %x, %v", len(damaged), offset, f.served.file.footer, query, f.answers[index], actual, err)
+		}
+	}
+	_, err = f.file.WriteAt(f.intact[offset:][:len(damaged)], int64(offset))
+	requireNoError(t, err)
+	return isDetected
+}
+
+// listRegions returns the start and end offsets of the records, the slots and the filter.
+func (f *servedFixture) listRegions() [3][2]int {
+	footer := &f.served.file.footer
+	return [3][2]int{{0, int(footer.ContentSize)}, {int(footer.IndexOffset), int(footer.getFilterOffset())}, {int(footer.getFilterOffset()), int(footer.getFooterOffset())}}
+}
+
+func TestServedBucketWithAFlippedBitGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	// The larger bucket is searched by interpolation, and has only every 61st bit flipped.
+	for recordCount, bitStep := range map[int]int{12: 1, 2 * minInterpolatedRecordCount: 61} {
+		f, detectedCount := newServedFixture(t, recordCount), 0
+		for _, region := range f.listRegions() {
+			for bit := 8 * region[0]; bit < 8*region[1]; bit += bitStep {
+				if f.requireNoWrongAnswer(t, bit/8, []byte{f.intact[bit/8] ^ 1<<(bit%8)}) {
+					detectedCount++
+				}
+			}
+		}
+		if detectedCount == 0 {
+			t.Errorf("no query of the bucket with %d records met a flipped bit", recordCount)
+		}
+	}
+}
+
+func TestServedBucketWithAWrongPageGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	const pageBytes = 512
+	f, detectedCount := newServedFixture(t, 2*minInterpolatedRecordCount), 0
+	for _, region := range f.listRegions() {
+		for offset := region[0]; offset < region[1]; offset += pageBytes {
+			sizeBytes := min(pageBytes, region[1]-offset)
+			pages := [][]byte{make([]byte, sizeBytes), bytes.Repeat([]byte{0xff}, sizeBytes)}
+			// Misplaced slots are valid ones, with intact tags and the checksums of intact records.
+			for _, source := range []int{offset - pageBytes, offset + pageBytes, offset - slotSizeBytes, offset + slotSizeBytes, region[0], region[1] - sizeBytes, f.listRegions()[1][0]} {
+				if source >= 0 && source+sizeBytes <= len(f.intact) {
+					pages = append(pages, slices.Clone(f.intact[source:][:sizeBytes]))
+				}
+			}
+			for _, page := range pages {
+				if f.requireNoWrongAnswer(t, offset, page) {
+					detectedCount++
+				}
+			}
+		}
+	}
+	if detectedCount == 0 {
+		t.Error("no query met a wrong page")
+	}
+}
+
+func TestServedBucketReportsATruncatedFile(t *testing.T) {
+	f := newServedFixture(t, 200)
+	requireNoError(t, f.file.Truncate(0))
+	if _, err := f.getAnswer(f.queries[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("expected ErrDamaged, actual %v", err)
+	}
+}
