@@ -64,25 +64,45 @@ func TestMetaThatContradictsTheResultsIsRefetchedUnlessItIsTrusted(t *testing.T)
 func TestRepairSelectsTheSourceByTheStitchedDigest(t *testing.T) {
 	t.Parallel()
 	n := buildRecordedNetwork(t, "standalone-protocol-23")
-	// The second copy contradicts the results, which must not refuse what is stitched.
-	for name, offset := range map[string]int{"consistent": lastModifiedByte, "contradictory": balanceByte} {
-		records, ledger, parsed := n.copyRecords(t)
+	writeLake := func(offset int) string {
+		records, _, parsed := n.copyRecords(t)
 		changeIntermediateValue(parsed, offset)
-		stitched := laketest.WriteLake(t, n.Passphrase, 64, records)
+		return laketest.WriteLake(t, n.Passphrase, 64, records)
+	}
+	consistent, contradictory := writeLake(lastModifiedByte), writeLake(balanceByte)
+	for name, test := range map[string]struct {
+		stitched string
+		sources  []string
+	}{
+		// Whichever source the repair tries first, it is the wrong one in one of these two.
+		"first of two":  {n.lakeDirectory, []string{n.lakeDirectory, consistent}},
+		"second of two": {consistent, []string{n.lakeDirectory, consistent}},
+		// The check against the results does not refuse what is stitched.
+		"contradictory":        {contradictory, []string{contradictory}},
+		"contradictory of two": {contradictory, []string{n.lakeDirectory, contradictory}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
-			n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", stitched+"#trusted=true").requireExit(t, exitSuccess)
+			n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", test.stitched+"#trusted=true").requireExit(t, exitSuccess)
 			removeSegmentFiles(t, directory)
-			// The rate limit makes the other source the first choice.
-			url := n.startSyncIn(t, directory, "--meta-source", n.lakeDirectory, "--meta-source", stitched+"#max_concurrency=1").waitForEndpoint(t, recordedLastLedger)
-			testutil.WaitUntil(t, "the segments are repaired", func() bool { return downloadStatus(t, url).State == "synced" })
-			if actual := downloadBody(t, fmt.Sprintf("%s/v1/meta?from=%d&to=%[2]d", url, ledger), http.StatusOK); !bytes.Contains(actual, parsed.Transactions[0].Fee[1].Entry) {
-				t.Errorf("ledger %d no longer has the meta that it was stitched with", ledger)
+			var arguments []string
+			for _, source := range test.sources {
+				arguments = append(arguments, "--meta-source", source)
 			}
+			url := n.startSyncIn(t, directory, arguments...).waitForEndpoint(t, recordedLastLedger)
+			testutil.WaitUntil(t, "the segments are repaired", func() bool { return downloadStatus(t, url).State == "synced" })
+			downloadBody(t, fmt.Sprintf("%s/v1/meta?from=1&to=%d", url, recordedLastLedger), http.StatusOK)
 			if status := downloadBody(t, url+"/v1/status", http.StatusOK); bytes.Contains(status, []byte("two different contents")) {
 				t.Errorf("the repair uploaded other content: %s", status)
 			}
 		})
 	}
+	t.Run("no source has it", func(t *testing.T) {
+		t.Parallel()
+		directory := t.TempDir()
+		n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", consistent).requireExit(t, exitSuccess)
+		removeSegmentFiles(t, directory)
+		n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", n.lakeDirectory).requireExit(t, exitNoGoodCopy, "the stitched meta", n.lakeDirectory, "differs from the stitched copy")
+	})
 }

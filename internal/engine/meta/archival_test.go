@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -279,6 +280,25 @@ func TestUpgradeTo24RepairsEntriesThatItsCheckpointRestores(t *testing.T) {
 				c.appendEmptyLedgers(chain.CheckpointLedgers)
 				mustSucceed(t, c.proveLedgers())
 			})
+		}
+	}
+}
+
+// Either would let a source take a change of balance out of the transaction that made it.
+func TestNeitherAnEvictionNorAnUpgradeChangesABalance(t *testing.T) {
+	t.Parallel()
+	newAccount := func(balance xdr.Int64) xdr.LedgerEntry {
+		return xdr.LedgerEntry{Data: xdr.LedgerEntryData{Account: &xdr.AccountEntry{AccountId: xdr.AccountId{Ed25519: &xdr.Uint256{1}}, Balance: balance}}}
+	}
+	for expected, plan := range map[string]ledgerPlan{
+		"cannot be evicted":   {evicted: []xdr.LedgerEntry{newAccount(1)}},
+		"changes its balance": {updated: [][2]xdr.LedgerEntry{{newAccount(1), newAccount(2)}}},
+	} {
+		c := newArchivalChain(t, 23, wholeScan, newAccount(1))
+		c.appendEmptyLedgers(evictionLedger)
+		c.appendLedger(plan)
+		if err := c.proveLedgers(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
 		}
 	}
 }
