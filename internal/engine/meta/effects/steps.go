@@ -130,7 +130,8 @@ func (o operation) checkPoolAmounts(change *ledgerview.Change) error {
 		return err
 	}
 	var amounts [2]int64
-	shares, sign, isValid := before.TotalShares-actual.TotalShares, int64(-1), false
+	var isValid bool
+	shares, sign := before.TotalShares-actual.TotalShares, int64(-1)
 	if deposit := o.body.LiquidityPoolDepositOp; deposit != nil {
 		amounts, shares, isValid = apply.ComputePoolDeposit([2]int64{int64(deposit.MaxAmountA), int64(deposit.MaxAmountB)}, &before)
 		sign = 1
