@@ -278,7 +278,8 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 	}
 	defer s.fetches.Release(1)
 	err = s.pool.FetchObject(ctx, object)
-	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure {
+	// The cause of ctx may be the failure of a parallel fetch, which has named its members already.
+	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {
 		for index := range failure.Failure.Answers {
 			answer := &failure.Failure.Answers[index]
 			answer.URL = members[answer.URL].name

@@ -79,7 +79,7 @@ func TestPublicNetworkOfferIsCorruptedAndRepaired(t *testing.T) {
 		n.ledger.Sequence = test.ledger - 1
 		n.mustRun(t, "root: receive root XLM 10 USD:"+seller+" 10")
 		offer := readOffer()
-		if actual := offer.SponsoringID(); (actual != nil && (*actual).Address() == sponsor) != test.isCorrupted || offer.Data.Offer.Amount != 90 {
+		if actual := offer.SponsoringID(); (actual != nil && xdr.MustAddressPtr(sponsor).Equals(*actual)) != test.isCorrupted || offer.Data.Offer.Amount != 90 {
 			t.Errorf("%+v: the crossed offer has the extension %+v and the amount %d", test, offer.Ext, offer.Data.Offer.Amount)
 		}
 		// The upgrade rewrites that offer of the public network even if it has no sponsor.
