@@ -116,7 +116,7 @@ func newExampleNode() Node {
 	return Node{
 		Mirrors:       []string{"https://user:a,b@a.example#max_concurrency=8&max_mbit_s=2.5", "file:///srv/my%20archive"},
 		TrustedHashes: []string{"63:" + strings.Repeat("AB", 32)}, TrustedHashesFile: "/srv/hashes.json", NetworkURLs: []string{"https://rpc.example", "https://other.example"},
-		Engine: "none", Passphrase: `Test "Network" ; <2015>`, SegmentLedgers: 128, Stores: 4, Workers: 9, Replicas: 3,
+		Engine: "none", Passphrase: `Test "Network" ; <2015>`, SegmentLedgers: 128, Stores: 4, Workers: 9, Replicas: 3, RemoteLevel: 6,
 		TransientTimeout: time.Minute, PublishGrace: time.Second, StoreTimeout: time.Hour,
 	}
 }
