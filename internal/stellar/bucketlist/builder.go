@@ -159,7 +159,11 @@ func (b *builder) finish() (*bucket, error) {
 		return b.finishRecords().sealWithHash(chain.Hash(b.hasher.Sum(nil))), nil
 	}
 	b.writer.writeSlots([]slot{slot{}.moveTo(b.flushedBytes)})
-	return b.writer.publish(chain.Hash(b.hasher.Sum(nil)))
+	result, err := b.writer.publish(chain.Hash(b.hasher.Sum(nil)))
+	if err == nil {
+		result.file.isMergeOutput = true
+	}
+	return result, err
 }
 
 // close frees whatever was not handed to a bucket.

@@ -257,6 +257,19 @@ func TestSupersededMergeOutputsAreRemoved(t *testing.T) {
 	requireFileCount(t, directory, expected)
 }
 
+// The two inputs of each merge exceed MaxMemoryBucketBytes, and its output does not.
+func TestSupersededMergeOutputsOfAnySizeAreRemoved(t *testing.T) {
+	directory := openTestDirectory(t, DirectoryOptions{MaxMemoryBucketBytes: 3 * len(newAccountEntry(0, 0)) / 2})
+	list := New(directory)
+	defer list.Close()
+	for ledger := chain.Sequence(1); ledger <= 200; ledger++ {
+		requireNoError(t, list.AddBatch(ledger, 19, []Change{{Live, newAccountEntry(0, ledger)}}))
+	}
+	if paths, _ := filepath.Glob(filepath.Join(directory.path, "*")); len(paths) == 0 || len(paths) > 2*LevelCount {
+		t.Errorf("expected at most two files for each level, actual %d", len(paths))
+	}
+}
+
 func TestFullDiskEvictsAndIsReported(t *testing.T) {
 	fixture, directory := newDirectoryFixture(t), openTestDirectory(t, DirectoryOptions{})
 	fixture.restoreList(t, directory).Close()

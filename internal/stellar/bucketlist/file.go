@@ -59,6 +59,8 @@ type bucketFile struct {
 	// A large file is removed once it is superseded and unreferenced, which
 	// usually happens before the kernel has written it to the disk.
 	superseded atomic.Bool
+	// isMergeOutput makes that apply at any size. A long chunk writes thousands that no snapshot will name.
+	isMergeOutput bool
 }
 
 func (f *bucketFile) getPath() string { return f.directory.getBucketPath(f.footer.Hash) }
@@ -173,7 +175,7 @@ func (f *bucketFile) unmap() {
 
 func (f *bucketFile) close() {
 	f.unmap()
-	if f.superseded.Load() && f.footer.ContentSize > int64(f.directory.options.MaxMemoryBucketBytes) && f.handle.TryLock(true) == nil {
+	if f.superseded.Load() && (f.isMergeOutput || f.footer.ContentSize > int64(f.directory.options.MaxMemoryBucketBytes)) && f.handle.TryLock(true) == nil {
 		f.directory.removeIfSameFile(f.getPath(), f.handle)
 		f.handle.Close()
 		return
