@@ -84,8 +84,14 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			routes[0], routes[index] = routes[index], routes[0]
 		}
 		failure, fullCount := errNoConnectedStore, 0
+		if len(routes) == 0 {
+			w.metrics.lookupRetries.Inc()
+		}
 		for _, route := range routes {
 			answer, sizeBytes, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
+			if l.ctx.Err() == nil && (err != nil || b.lastAddress.Load() != nil && !b.isLastRoute(route)) {
+				w.metrics.lookupRetries.Inc()
+			}
 			if errors.Is(err, storeclient.ErrDiskFull) {
 				fullCount++
 			}

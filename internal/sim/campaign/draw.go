@@ -34,7 +34,9 @@ func DrawScenario(seed uint32) *scenario.Scenario {
 	}
 	d.drawProcessFaults()
 	d.Queries = &scenario.Queries{PerSecond: choose(d, 30.0, 60, 120), Zipf: 1.2}
-	d.drawLake() // last, so that the rest of a seed's scenario does not depend on it
+	// These come last, so that the rest of a seed's scenario does not depend on them.
+	d.drawLake()
+	d.drawRemoteLevel()
 	return &d.Scenario
 }
 
@@ -216,7 +218,7 @@ func (d *drawer) withholdsStatusWithoutAStore() bool {
 	if d.Cluster.Coordinators == 3 && len(faults) == 1 && faults[0].Role == scenario.RoleCoordinator && faults[0].Count == 1 {
 		return false // the other two have seen the leader
 	}
-	return d.NoGoodCopy != nil && slices.ContainsFunc(faults, func(fault *scenario.ProcessFault) bool {
+	return d.Expected.Outcome == scenario.OutcomeHalted && slices.ContainsFunc(faults, func(fault *scenario.ProcessFault) bool {
 		return fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition
 	})
 }

@@ -25,7 +25,12 @@ func TestDrawnScenariosAreValidRepeatableAndVaried(t *testing.T) {
 		}
 		seen[drawn.Trust], seen[drawn.Cluster.Engine], seen[drawn.Expected.Outcome] = true, true, true
 		seen["lake"] = seen["lake"] || drawn.Lake != nil && drawn.Cluster.EngineFailureFraction > 0
+		for _, file := range drawn.NoGoodCopy {
+			seen[file.Category] = true
+		}
 		for _, fault := range drawn.ProcessFaults {
+			seen["store cache"] = seen["store cache"] || fault.IsStoreCacheFault()
+			seen[fault.Action+" lookup "+fault.Role] = seen[fault.Action+" lookup "+fault.Role] || drawn.Cluster.HasRemoteLevel()
 			seen[fault.Action+" "+fault.Role], seen[fault.Stage], seen[fault.Direction] = true, true, true
 			seen["permanent"] = seen["permanent"] || fault.DurationMilliseconds == nil && fault.File == ""
 		}
@@ -33,6 +38,7 @@ func TestDrawnScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	expected := []string{
 		"checkpoints", "one_hash", "network", "replay", "none", "synced", "halted", "upload", "commit", "hand_off", "inbound", "outbound", "permanent", "lake",
 		"wipe_disk store", "wipe_disk coordinator", "restore_old_disk store", "restore_old_disk coordinator", "flip_bit store", "delete_file store", "flip_bit worker",
+		"deep_state", "deep_bucket", "store cache", "kill lookup store", "pause lookup store", "wipe_disk lookup store",
 	}
 	for _, role := range []string{"worker", "follower", "store", "coordinator", "all"} {
 		expected = append(expected, "kill "+role, "pause "+role, "partition "+role)

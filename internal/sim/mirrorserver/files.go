@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -101,6 +102,19 @@ func (f *fileSource) readFile(ctx context.Context, path string) ([]byte, error) 
 	}
 	defer file.close()
 	return file.readAll()
+}
+
+// findCurrPath returns the path of the curr at position.
+func (f *fileSource) findCurrPath(position bucketlist.Position) (string, error) {
+	data, err := f.readFile(context.Background(), archive.GetCheckpointPath(archive.CategoryHistory, position.Checkpoint))
+	var state *archive.State
+	if err == nil {
+		state, err = archive.ParseState(data)
+	}
+	if err != nil {
+		return "", fmt.Errorf("read the state file of checkpoint %d for no_good_copy: %w", position.Checkpoint, err)
+	}
+	return archive.GetBucketPath(state.Levels[position.Level].Curr), nil
 }
 
 func (f *fileSource) openLocal(path string) (*content, error) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -45,14 +47,22 @@ type Options struct {
 	Mirror scenario.Mirror
 	// NoGoodCopy lists paths that are always bad.
 	NoGoodCopy []string
+	// NoGoodCopyCurrs lists further such files: the curr of a level in the state file of a checkpoint.
+	NoGoodCopyCurrs []bucketlist.Position
 }
 
 // NewOptions returns the options of mirror index of a scenario.
 func NewOptions(description *scenario.Scenario, index int, directories ...string) Options {
 	options := Options{Directories: directories, Seed: description.Chain.Seed, Index: index, Mirror: description.Mirrors[index]}
 	for _, file := range description.NoGoodCopy {
-		path := archive.GetCheckpointPath(archive.Category(file.Category), description.Chain.GetCheckpointAt(file.At))
-		options.NoGoodCopy = append(options.NoGoodCopy, path)
+		switch checkpoint := description.GetNoGoodCopyCheckpoint(file); file.Category {
+		case scenario.CategoryDeepBucket:
+			options.NoGoodCopyCurrs = append(options.NoGoodCopyCurrs, bucketlist.Position{Checkpoint: checkpoint, BucketID: bucketlist.BucketID{Level: description.Cluster.RemoteLevel, IsCurr: true}})
+		case scenario.CategoryDeepState:
+			options.NoGoodCopy = append(options.NoGoodCopy, archive.GetCheckpointPath(archive.CategoryHistory, checkpoint))
+		default:
+			options.NoGoodCopy = append(options.NoGoodCopy, archive.GetCheckpointPath(archive.Category(file.Category), checkpoint))
+		}
 	}
 	return options
 }
@@ -87,6 +97,13 @@ func New(options Options) (*Server, error) {
 	files, err := newFileSource(options.Directories, options.UpstreamURL)
 	if err != nil {
 		return nil, err
+	}
+	for _, position := range options.NoGoodCopyCurrs {
+		path, err := files.findCurrPath(position)
+		if err != nil {
+			return nil, err
+		}
+		options.NoGoodCopy = append(slices.Clip(options.NoGoodCopy), path)
 	}
 	lake, err := openLake(options.LakeDirectory)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ const (
 	// smallDiskBytes is the size of each file system that scenario.ActionFillDisk fills.
 	smallDiskBytes = 256 << 20
 	fillerFileName = "filler"
+	sectorBytes    = 512
 )
 
 // listDiskDirectories returns the directories that a process writes to.
@@ -94,7 +96,11 @@ func freeDisks(process *cluster.Process) {
 // selectFiles returns the files of process that fault damages, or nil if there are none yet.
 func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol.Status) []string {
 	if fault.File == scenario.FileCache {
-		paths, _ := filepath.Glob(filepath.Join(getBucketDirectory(process), "*.bucket"))
+		directory := getBucketDirectory(process)
+		if fault.IsStoreCacheFault() {
+			directory = filepath.Join(process.Directory, "bucket-cache")
+		}
+		paths, _ := filepath.Glob(filepath.Join(directory, "*.bucket"))
 		return paths
 	}
 	paths, _ := filepath.Glob(filepath.Join(process.Directory, "index", "*.run"))
@@ -107,8 +113,8 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 	return paths[len(paths)/2:][:1]
 }
 
-// damageFile deletes the file at path or flips a bit at an offset that seed determines.
-func damageFile(action, path string, seed uint64) error {
+// damageFile deletes the file at path, or flips a bit in each regionBytes of it at an offset that seed determines.
+func damageFile(action, path string, seed uint64, regionBytes int64) error {
 	if action == scenario.ActionDeleteFile {
 		return os.Remove(path)
 	}
@@ -122,19 +128,25 @@ func damageFile(action, path string, seed uint64) error {
 		return err
 	}
 	random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1)
-	offset := random.Int64N(max(info.Size(), 1))
-	if _, err = file.ReadAt(content, offset); err == nil {
-		_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
+	for start := int64(0); start < info.Size() && err == nil; start += regionBytes {
+		offset := start + random.Int64N(min(regionBytes, info.Size()-start))
+		if _, err = file.ReadAt(content, offset); err == nil {
+			_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
+		}
 	}
 	return err
 }
 
-// damageFiles applies fault to target. A cache file need not be read again, so it need not be blamed.
+// damageFiles applies fault to target. A cache file need not be read again, so it need not be blamed unless lookups are reading it.
 func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Status) error {
+	regionBytes := int64(math.MaxInt64)
+	if f.IsStoreCacheFault() { // A lookup reads only a few records.
+		regionBytes = sectorBytes
+	}
 	for index, path := range selectFiles(f, target, status) {
-		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index)); {
+		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil:
-			if f.File != scenario.FileCache {
+			if f.File != scenario.FileCache || f.Stage == scenario.StageLookup && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
 			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {

@@ -35,7 +35,11 @@ type plannedFault struct {
 	unblamedNames []string
 	// flippedPaths holds, by target, the segment that the blame must name.
 	flippedPaths map[string]string
-	report       FiredFault
+	// lookupCounts holds the lookups that each store had answered at the last status, and
+	// earlierRetryCount those that the workers had repeated when a fault of scenario.StageLookup fired.
+	lookupCounts      map[*cluster.Process]int64
+	earlierRetryCount int64
+	report            FiredFault
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
@@ -138,6 +142,9 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 			fault.File != "" && selectFiles(fault, process, status) == nil
 	})
 	slices.SortStableFunc(candidates, func(a, b *cluster.Process) int { return cmp.Compare(priorities[b.Name], priorities[a.Name]) })
+	if fault.Stage == scenario.StageLookup {
+		candidates = fault.selectLookupStores(candidates)
+	}
 	switch {
 	case len(candidates) == 0:
 		return nil
@@ -170,6 +177,9 @@ func (i *injector) copyDisks(fault *plannedFault) error {
 }
 
 func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status *protocol.Status) error {
+	if fault.Stage == scenario.StageLookup {
+		fault.earlierRetryCount = i.countLookups().Retries
+	}
 	fault.targets, fault.before, fault.firedAt = targets, status, time.Now()
 	fault.report = FiredFault{
 		Action: fault.Action, Role: fault.Role, Count: int64(len(targets)),

@@ -44,7 +44,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 			r.report.addViolation(checker.ViolationFaultNotFired, "no request reached %s during its outages", name)
 		}
 	}
-	if len(r.Scenario.NoGoodCopy) > 0 && noGoodCopyCount == 0 {
+	if slices.ContainsFunc(r.Scenario.NoGoodCopy, scenario.NoGoodCopy.IsHalting) && noGoodCopyCount == 0 {
 		r.report.addViolation(checker.ViolationFaultNotFired, "no file of no_good_copy was requested")
 	}
 }
@@ -89,6 +89,9 @@ func (r *run) checkHalt(status *protocol.Status) {
 	var lowest chain.Sequence
 	var paths []string
 	for _, file := range r.Scenario.NoGoodCopy {
+		if !file.IsHalting() {
+			continue
+		}
 		checkpoint := r.Scenario.Chain.GetCheckpointAt(file.At)
 		if lowest == 0 || checkpoint < lowest {
 			lowest, paths = checkpoint, nil

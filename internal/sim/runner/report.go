@@ -51,6 +51,7 @@ type Report struct {
 	SegmentsRedone     int              `json:"segments_redone"`
 	LedgersCloned      int              `json:"ledgers_cloned,omitempty"`
 	LiveLatency        *LiveLatency     `json:"live_latency,omitempty"`
+	Lookups            *LookupReport    `json:"lookups,omitempty"` // nil without cluster.remote_level
 
 	FaultsFired []FiredFault `json:"faults_fired"`
 	// MirrorFaultsNotDrawn lists the mirror faults that were too improbable, for
@@ -84,6 +85,8 @@ type ProcessFaultResult struct {
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
 	// BlameSeconds is the time until status blamed the local disk for a full disk or a damaged file.
 	BlameSeconds float64 `json:"blame_seconds,omitempty"`
+	// LookupRetries counts the lookups that workers repeated after a fault of the stage lookup, up to the next one.
+	LookupRetries int64 `json:"lookup_retries,omitempty"`
 	// DataQueries counts the queries of stitched data that other stores received while one
 	// store, and no other, was down. FailedDataQueries counts those without an answer.
 	DataQueries       int `json:"data_queries,omitempty"`
@@ -116,6 +119,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "cpu\t%.1f core-seconds (%s), %d segments redone\n", r.CoreSeconds, r.Figures, r.SegmentsRedone)
 	fmt.Fprintf(table, "mirror bytes\t%s fetched, %s needed (%.2f times)\n", humanize.Bytes(uint64(r.MirrorBytesFetched)),
 		humanize.Bytes(uint64(r.MirrorBytesNeeded)), float64(r.MirrorBytesFetched)/float64(r.MirrorBytesNeeded))
+	if lookups := r.Lookups; lookups != nil {
+		fmt.Fprintf(table, "deep lookups\t%d rounds, %d misses, %d retries, %d fallbacks to a whole snapshot\n", lookups.Rounds, lookups.Misses, lookups.Retries, lookups.Fallbacks)
+	}
 	r.writeRows(table)
 	var mirrorFaults int64
 	for _, fault := range r.FaultsFired {
@@ -135,6 +141,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		}
 		if fault.BlameSeconds > 0 {
 			fmt.Fprintf(table, ", blamed on the disk in %.2fs", fault.BlameSeconds)
+		}
+		if fault.LookupRetries > 0 {
+			fmt.Fprintf(table, ", %d lookups repeated", fault.LookupRetries)
 		}
 		if fault.DataQueries > 0 {
 			fmt.Fprintf(table, ", %d of %d data queries failed", fault.FailedDataQueries, fault.DataQueries)

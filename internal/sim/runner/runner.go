@@ -230,6 +230,7 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 	if err != nil {
 		return err
 	}
+	r.checkLookups(status, counters)
 	for _, fault := range r.injector.faults {
 		if fault.targets != nil {
 			report.FaultsFired = append(report.FaultsFired, fault.report)

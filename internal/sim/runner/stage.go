@@ -103,7 +103,7 @@ func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte
 
 // awaitStage reports whether the sync is in the stage of fault, with the first of targets taking part.
 func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, status *protocol.Status) bool {
-	if fault.Stage == "" {
+	if fault.Stage == "" || fault.Stage == scenario.StageLookup { // selectTargets has seen the lookups
 		return true
 	}
 	var workerNames []string

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 
 	"ledgersync/internal/platform/textfile"
@@ -59,7 +60,7 @@ func Parse(data []byte) (*Scenario, error) {
 	}
 	if parsed.Expected.Outcome == "" {
 		parsed.Expected.Outcome = OutcomeSynced
-		if len(parsed.NoGoodCopy) > 0 {
+		if slices.ContainsFunc(parsed.NoGoodCopy, NoGoodCopy.IsHalting) {
 			parsed.Expected.Outcome = OutcomeHalted
 		}
 	}

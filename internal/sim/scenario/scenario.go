@@ -133,10 +133,13 @@ func (c *Cluster) CountProcesses(role string) int {
 const (
 	CategoryLedger       = "ledger"
 	CategoryTransactions = "transactions"
+	// CategoryDeepState and CategoryDeepBucket are files that a chunk reads in place of a deep merge; see Scenario.GetNoGoodCopyCheckpoint.
+	CategoryDeepState  = "deep_state"
+	CategoryDeepBucket = "deep_bucket"
 )
 
 // NoGoodCopy names a file that is bad on every mirror: the file of Category in
-// the checkpoint Chain.GetCheckpointAt(At).
+// the checkpoint Scenario.GetNoGoodCopyCheckpoint.
 type NoGoodCopy struct {
 	Category string  `json:"category"`
 	At       float64 `json:"at"`
@@ -158,7 +161,7 @@ const (
 const (
 	FileSegment = "segment" // a stitched segment of a store
 	FileIndex   = "index"   // a merged index file of a store
-	FileCache   = "cache"   // every bucket file of the workers
+	FileCache   = "cache"   // every bucket file of the workers, or of a store
 )
 
 // Values of ProcessFault.Stage.
@@ -166,6 +169,7 @@ const (
 	StageUpload  = "upload"   // a store has received part of a segment
 	StageCommit  = "commit"   // a store has acknowledged a segment that the coordinator does not know of
 	StageHandOff = "hand_off" // every chunk is in its last segment
+	StageLookup  = "lookup"   // a store is answering lookups in deep buckets
 )
 
 // Values of ProcessFault.Role.
@@ -221,5 +225,7 @@ const (
 // Expected is the outcome that makes a run pass.
 type Expected struct {
 	Outcome string `json:"outcome"`
-	Notes   string `json:"notes,omitempty"`
+	// Fallbacks, if set, is whether any chunk starts again from a whole snapshot.
+	Fallbacks *bool  `json:"fallbacks,omitempty"`
+	Notes     string `json:"notes,omitempty"`
 }

@@ -76,12 +76,13 @@ func (s *Scenario) Validate() error {
 	}
 	for index, file := range s.NoGoodCopy {
 		prefix := fmt.Sprintf("no_good_copy[%d].", index)
-		checkChoice(v, prefix+"category", file.Category, CategoryLedger, CategoryTransactions)
+		checkChoice(v, prefix+"category", file.Category, CategoryLedger, CategoryTransactions, CategoryDeepState, CategoryDeepBucket)
 		checkRange(v, prefix+"at", file.At, 0, 1)
 	}
 	for index := range s.ProcessFaults {
 		s.ProcessFaults[index].validate(v, fmt.Sprintf("process_faults[%d].", index), &s.Cluster)
 	}
+	s.validateDeepLevels(v)
 	if s.Queries != nil {
 		checkRange(v, "queries.per_second", s.Queries.PerSecond, 0.001, 1_000_000)
 		checkRange(v, "queries.zipf", s.Queries.Zipf, 0, MaxZipf)
@@ -124,7 +125,7 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 		}
 	}
 	if f.Stage != "" {
-		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff)
+		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff, StageLookup)
 	}
 	isFileAction := f.Action == ActionFlipBit || f.Action == ActionDeleteFile
 	if isFileAction {
@@ -134,7 +135,7 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	}
 	switch {
 	case isFileAction && f.Role == RoleStore:
-		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex)
+		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex, FileCache)
 	case isFileAction:
 		checkChoice(v, prefix+"file", f.File, FileCache)
 	case f.File != "":
