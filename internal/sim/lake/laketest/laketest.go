@@ -123,22 +123,29 @@ func (c *Chain) appendEmptyLedger(t testing.TB, prover *meta.Prover) {
 	if header.LedgerVersion >= 23 {
 		phases[1] = xdr.TransactionPhase{V: 1, ParallelTxsComponent: &xdr.ParallelTxsComponent{}}
 	}
-	next := xdr.LedgerCloseMetaV2{
-		TxSet:                           xdr.GeneralizedTransactionSet{V: 1, V1TxSet: &xdr.TransactionSetV1{PreviousLedgerHash: xdr.Hash(previous.Hash), Phases: phases}},
-		TotalByteSizeOfLiveSorobanState: decoded.V2.TotalByteSizeOfLiveSorobanState,
+	next := xdr.LedgerCloseMetaV2{TxSet: xdr.GeneralizedTransactionSet{V: 1, V1TxSet: &xdr.TransactionSetV1{PreviousLedgerHash: xdr.Hash(previous.Hash), Phases: phases}}}
+	if decoded.V2 != nil {
+		next.TotalByteSizeOfLiveSorobanState = decoded.V2.TotalByteSizeOfLiveSorobanState
 	}
 	header.LedgerSeq++
 	header.PreviousLedgerHash, header.TxSetResultHash = xdr.Hash(previous.Hash), sha256.Sum256(make([]byte, 4))
 	header.ScpValue = xdr.StellarValue{TxSetHash: sha256.Sum256(Encode(t, next.TxSet)), CloseTime: header.ScpValue.CloseTime + 5}
+	c.appendLedger(t, prover, header, func(entry xdr.LedgerHeaderHistoryEntry) xdr.LedgerCloseMeta {
+		next.LedgerHeader = entry
+		return xdr.LedgerCloseMeta{V: 2, V2: &next}
+	})
+}
+
+// appendLedger appends the meta that newMeta gives for header, with the state hash that prover computes.
+func (c *Chain) appendLedger(t testing.TB, prover *meta.Prover, header xdr.LedgerHeader, newMeta func(xdr.LedgerHeaderHistoryEntry) xdr.LedgerCloseMeta) {
 	build := func() *chain.Ledger {
-		next.LedgerHeader = xdr.LedgerHeaderHistoryEntry{Hash: sha256.Sum256(Encode(t, header)), Header: header}
-		ledger, err := ledgermeta.Canonicalize(Encode(t, xdr.LedgerCloseMeta{V: 2, V2: &next}))
+		ledger, err := ledgermeta.Canonicalize(Encode(t, newMeta(xdr.LedgerHeaderHistoryEntry{Hash: sha256.Sum256(Encode(t, header)), Header: header})))
 		requireNoError(t, err)
 		return &ledger
 	}
 	mismatch, _ := errors.AsType[*engine.InvalidMetaError](prover.Prove(build()))
 	if mismatch == nil || mismatch.StateHash.IsZero() {
-		t.Fatalf("empty ledger %d has no state hash: %v", header.LedgerSeq, mismatch)
+		t.Fatalf("ledger %d has no state hash: %v", header.LedgerSeq, mismatch)
 	}
 	if header.BucketListHash = xdr.Hash(mismatch.StateHash); header.LedgerSeq%50 == 0 {
 		header.SkipList[0] = header.BucketListHash
