@@ -64,6 +64,11 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	if err != nil {
 		return err
 	}
+	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < l.getTarget()
+	if c.view != nil && now.Before(c.view.DiscoveringUntil) {
+		c.isActive = true
+		return nil
+	}
 	l.checkFoundDigests(now)
 	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
 	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
@@ -72,7 +77,6 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 		session.pending.Clone, session.noWorkLeft = append(session.pending.Clone, assignment.Request), false
 		session.wake.Notify()
 	}
-	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < l.getTarget()
 	c.isActive = isActive || isWaiting || c.isFollowing
 	return nil
 }

@@ -201,18 +201,31 @@ func (c *cloneServer) serveDigests(writer http.ResponseWriter, request *http.Req
 	return writeCloneReply(writer, &reply)
 }
 
-// yieldingWriter is the counterpart of yieldingReader.
-type yieldingWriter struct{ destination io.Writer }
+// sendSlots admits the writes of files to clones and backups on half of the cores, so that queries find an idle one.
+var sendSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-func (w yieldingWriter) Write(data []byte) (int, error) {
-	runtime.Gosched()
+// sendSlotTimeout ends the slot of a write that waits for its client, and so uses no core.
+const sendSlotTimeout = time.Millisecond
+
+// admittedWriter takes one of sendSlots for each write.
+type admittedWriter struct{ destination io.Writer }
+
+func (w admittedWriter) Write(data []byte) (int, error) {
+	sendSlots <- struct{}{}
+	release := func() { <-sendSlots }
+	timer := time.AfterFunc(sendSlotTimeout, release)
+	defer func() {
+		if timer.Stop() {
+			release()
+		}
+	}()
 	return w.destination.Write(data)
 }
 
 // sendFile answers with what write produces. It aborts the reply if that fails after it has called start.
 func sendFile(writer http.ResponseWriter, write func(output io.Writer, start func(sizeBytes int64)) error) error {
 	var isStarted bool
-	err := write(yieldingWriter{writer}, func(sizeBytes int64) {
+	err := write(admittedWriter{writer}, func(sizeBytes int64) {
 		isStarted = true
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))

@@ -16,6 +16,13 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+const (
+	// cloneBytesPerCore holds the blocks and index entries of one check, and the segments before and after it.
+	cloneBytesPerCore = 128 << 20
+	// threadsPerSharedCore is how far the sync command oversubscribes the cores that its workers share.
+	threadsPerSharedCore = 4
+)
+
 // cloner runs the leases that take ledgers from a clone source. It is safe for concurrent use.
 type cloner struct {
 	worker *worker
@@ -37,8 +44,17 @@ type cloner struct {
 	waits         protocol.WorkerWaits
 }
 
-func newCloner(w *worker) *cloner {
+// countCloneCores returns how many segments a worker checks at once.
+func countCloneCores(options *Options, heapBytes int64) int {
 	coreCount := runtime.GOMAXPROCS(0)
+	if options.BucketDirectory != "" && coreCount < runtime.NumCPU() {
+		coreCount /= threadsPerSharedCore
+	}
+	return max(1, min(coreCount, int(heapBytes/cloneBytesPerCore)))
+}
+
+func newCloner(w *worker) *cloner {
+	coreCount := countCloneCores(&w.options, w.memory.heapBytes)
 	return &cloner{
 		worker: w, cores: semaphore.NewWeighted(int64(coreCount)), coreCount: coreCount,
 		spooler: &spooler{fs: w.spooler.fs, directory: w.spooler.directory, budget: newByteBudget(w.memory.heapBytes / 3), problems: &w.problems},

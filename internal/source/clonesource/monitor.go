@@ -22,6 +22,8 @@ const (
 	syncingPollInterval = 500 * time.Millisecond
 	// idleTimeout is how long a syncing source may show no progress before the node no longer waits for it.
 	idleTimeout = time.Minute
+	// discoveryTimeout is how long a clone waits for the first answers of the other stores of a node.
+	discoveryTimeout = 2 * time.Second
 	// maxDiscoveredStores limits the endpoints that the manifests may add.
 	maxDiscoveredStores = 256
 )
@@ -51,6 +53,8 @@ type View struct {
 	Failures []string
 	// IsUndecided is true while a configured source has given no definite answer.
 	IsUndecided bool
+	// DiscoveringUntil is the time until which further stores of a node may join Sources. Without them, one would relay every file.
+	DiscoveringUntil time.Time
 	// SyncingUntil is the time until which a source counts as still syncing, without further news.
 	SyncingUntil time.Time
 }
@@ -60,6 +64,7 @@ type polledSource struct {
 	Source
 	url          string
 	isDiscovered bool
+	addedTime    time.Time
 
 	manifest *Manifest // the latest that fitted
 	anchor   chain.Anchor
@@ -227,7 +232,7 @@ func (m *Monitor) addStores(ctx context.Context, source *polledSource) {
 		if err != nil || len(m.sources) >= len(m.options.URLs)+maxDiscoveredStores || slices.ContainsFunc(m.sources, func(known *polledSource) bool { return known.String() == store.String() }) {
 			continue
 		}
-		added := &polledSource{Source: store, url: url, isDiscovered: true}
+		added := &polledSource{Source: store, url: url, isDiscovered: true, addedTime: time.Now()}
 		m.sources = append(m.sources, added)
 		m.background.Go(func() { m.pollSource(ctx, added) })
 	}
@@ -242,6 +247,9 @@ func (m *Monitor) updateView() {
 			if source.err != nil {
 				view.Failures = append(view.Failures, fmt.Sprintf("clone source %s: %v", source, source.err))
 			}
+		}
+		if source.isDiscovered && source.manifest == nil && source.err == nil {
+			view.DiscoveringUntil = source.addedTime.Add(discoveryTimeout)
 		}
 		if source.manifest == nil {
 			continue

@@ -33,7 +33,10 @@ func TestMonitorFindsTheOtherStoresOfANode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	testutil.WaitUntil(t, "two sources", func() bool { return len(monitor.GetView().Sources) == 2 })
+	testutil.WaitUntil(t, "the end of the discovery", func() bool {
+		view := monitor.GetView()
+		return len(view.Sources) > 0 && view.DiscoveringUntil.IsZero()
+	})
 	monitor.Stop()
 	background.Wait()
 	view := monitor.GetView()

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -47,6 +48,9 @@ func (b *Builder) AddLedger(ledger *chain.Ledger) error { return b.AddAndVisitLe
 // AddAndVisitLedger is AddLedger, and also passes each change of the meta to visitChange, which may be nil.
 func (b *Builder) AddAndVisitLedger(ledger *chain.Ledger, visitChange func(*ledgerview.Change)) error {
 	b.sequence = ledger.Sequence
+	if length := len(b.entries); cap(b.entries) < length+length/16 { // append grows a large slice by only a quarter
+		b.entries = slices.Grow(b.entries, length)
+	}
 	err := ledgerview.VisitHashes(ledger.Results, func(hash chain.Hash) { b.addKey(NewTransactionKey(hash)) })
 	if err == nil {
 		b.envelopes, err = archive.AppendEnvelopes(b.envelopes[:0], ledger.Transactions)

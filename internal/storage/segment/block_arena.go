@@ -21,21 +21,24 @@ func (a *blockArena) release() {
 	arenaPool.Put(a)
 }
 
+// loadBlock returns a decompressed block. With discardsEarlier, it invalidates those that it has returned before.
+func (a *blockArena) loadBlock(r *Reader, part extent, discardsEarlier bool) (block []byte, err error) {
+	if discardsEarlier {
+		a.usedCount = 0
+	}
+	if a.usedCount == len(a.buffers) {
+		a.buffers = append(a.buffers, nil)
+	}
+	if block, err = r.readBlockInto(a.buffers[a.usedCount], part); err == nil {
+		a.buffers[a.usedCount] = block
+		a.usedCount++
+	}
+	return block, err
+}
+
 // readLedgers is Reader.ReadLedgers. The ledgers are valid until release or, if isTransient, until the next one.
 func (a *blockArena) readLedgers(r *Reader, ledgers chain.Range, isTransient bool) iter.Seq2[chain.Ledger, error] {
-	loadBlock := func(part extent) (block []byte, err error) {
-		if isTransient {
-			a.usedCount = 0
-		}
-		if a.usedCount == len(a.buffers) {
-			a.buffers = append(a.buffers, nil)
-		}
-		if block, err = r.readBlockInto(a.buffers[a.usedCount], part); err == nil {
-			a.buffers[a.usedCount] = block
-			a.usedCount++
-		}
-		return block, err
-	}
+	loadBlock := func(part extent) ([]byte, error) { return a.loadBlock(r, part, isTransient) }
 	return func(yield func(chain.Ledger, error) bool) {
 		r.PrefetchLedgers(ledgers, maxBlockBytes)
 		rows, err := r.readLedgerRows(ledgers)
