@@ -17,9 +17,9 @@ type absenceSet map[string]time.Time
 // updateAbsences records which processes the node lacks. The stores' set reports its own.
 func (l *leader) updateAbsences(now time.Time) {
 	var messages []string
-	needsWorker := l.network != nil || l.condition.state != protocol.StateSynced && !l.clone.isActive
+	needsWorker := l.network != nil || l.condition.state != protocol.StateSynced
 	if needsWorker && len(l.workers.sessions) == 0 {
-		messages = append(messages, "no worker is connected, so no ledger is replayed or followed; start one")
+		messages = append(messages, "no worker is connected, so the node gains no ledger; start one")
 	}
 	for _, peer := range l.term.ListPeers() {
 		if !peer.HasAnswered {

@@ -147,6 +147,13 @@ func (u *mirrorUse) updateRates(elapsed time.Duration, weight float64) {
 	}
 }
 
+func (u *mirrorUse) sumBytes() (sizeBytes uint64) {
+	for _, total := range u.totals {
+		sizeBytes += total.BytesFetched
+	}
+	return sizeBytes
+}
+
 // isFetchedByStores reports whether the stores are fetching snapshots from the mirrors.
 func (u *mirrorUse) isFetchedByStores(now time.Time) bool {
 	return now.Sub(u.storeFetchTime) < rateWindow

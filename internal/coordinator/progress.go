@@ -2,43 +2,42 @@ package coordinator
 
 import (
 	"slices"
-	"sort"
+	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/coordinator/scheduler"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// progressInterval is how often the progress is measured.
-	progressInterval = 200 * time.Millisecond
-	// rateWindow is the shortest time over which a rate is shown.
-	rateWindow = 3 * time.Second
-	// loadingWeight is the share of a loading chunk's time that is lost to replay. The others use the rest of its
-	// bandwidth. journal/status.md has the measurements.
-	loadingWeight = 0.5
-	// maxProgressSamples bounds progressMeter.samples. Every second one is dropped when it is reached.
-	maxProgressSamples = 512
-)
+// progressInterval is how often the progress is measured.
+const progressInterval = 200 * time.Millisecond
 
-// progressSample is what this leadership has seen committed until a time.
-type progressSample struct {
-	time          time.Time
-	ledgers, work float64
-	// replaySeconds is the elapsed time without the part that went to snapshots and outages, which later work does not repeat.
-	replaySeconds float64
-}
-
-// progressMeter derives the rate and the time left from the committed work. The zero value has measured nothing.
+// progressMeter derives the rate and the time left from measurements of the sync. The zero value has measured nothing.
 type progressMeter struct {
 	protocol.Progress
 	measureTime time.Time
-	// committed and inventoryCount are the inputs of the last measurement.
-	committed      progressSample
-	inventoryCount int
-	// total excludes what the stores' inventories have added, which was committed earlier.
-	total   progressSample
-	samples []progressSample
+	history     progressHistory
+	previous    *measurement
+	// inputEstimate is set in background, once isSizingInput is true, if the mirrors state their sizes.
+	inputEstimate atomic.Pointer[scheduler.Estimate]
+	isSizingInput bool
+}
+
+// measurement is the state of the sync at one time.
+type measurement struct {
+	time time.Time
+	// estimate gives the unit of work, or is nil for that of the scheduler.
+	estimate *scheduler.Estimate
+	// work is committed or replayed.
+	ledgers, work float64
+	remaining     backlog
+	chunkStarts   map[chain.Sequence]bool
+	// The stores' inventories add work that was committed earlier.
+	inventoryCount    int
+	mirrorBytes       uint64
+	hasWork, isOutage bool
 }
 
 func (m *progressMeter) isDue(now time.Time) bool { return now.Sub(m.measureTime) >= progressInterval }
@@ -55,67 +54,85 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	if !workers.isScheduling {
 		return
 	}
-	targetWork := workers.estimate.GetWorkThrough(target)
-	replayShare := 1 - loadingWeight*workers.getLoadingShare()
+	current := l.takeMeasurement(now, target)
+	if len(current.remaining.chunks) > 0 && !m.isSizingInput && len(l.options.CloneSources) == 0 { // a clone should leave the mirrors alone
+		m.isSizingInput = true
+		l.background.Go(func() { m.inputEstimate.Store(l.survey.measureInput(l.ctx)) })
+	}
+	m.addMeasurement(current)
+	m.LedgersPerSecond, m.SecondsLeft, m.Limit = m.history.getLedgerRate(), 0, ""
+	if !current.hasWork || len(workers.sessions) == 0 {
+		return
+	}
+	m.Limit = l.limit.findLimit(l.options.ReadThrough && !l.mirrorUse.isFetchedByStores(now))
 	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
-	isOutage := l.findMirrorOutage(now, listMirrors(&l.nodeSettings)) != nil
-	if isOutage || !l.condition.hasWork {
-		replayShare = 0
-	}
-	m.addSample(progressSample{time: now, ledgers: float64(m.LedgersCommitted), work: m.Fraction * targetWork}, l.stores.inventoryCount, replayShare)
-	m.LedgersPerSecond, m.SecondsLeft, m.Limit = m.getLedgerRate(), 0, ""
-	if l.condition.hasWork {
-		m.Limit = l.limit.findLimit(l.options.ReadThrough && !l.mirrorUse.isFetchedByStores(now))
-	}
-	if l.condition.hasWork && len(l.condition.dueBlocks) == 0 && !isOutage {
-		m.SecondsLeft = m.estimateSeconds((1 - m.Fraction) * targetWork)
-	}
-}
-
-func (m *progressMeter) addSample(committed progressSample, inventoryCount int, replayShare float64) {
-	if len(m.samples) > 0 {
-		m.total.replaySeconds += committed.time.Sub(m.total.time).Seconds() * replayShare
-	}
-	m.total.time = committed.time
-	if len(m.samples) > 0 && inventoryCount == m.inventoryCount {
-		m.total.ledgers += max(0, committed.ledgers-m.committed.ledgers)
-		m.total.work += max(0, committed.work-m.committed.work)
-	}
-	m.committed, m.inventoryCount = committed, inventoryCount
-	if len(m.samples) == maxProgressSamples { // the older a part of the history, the more often it was thinned
-		for index := range maxProgressSamples / 4 {
-			m.samples[index] = m.samples[2*index]
+	if len(l.condition.dueBlocks) == 0 && !current.isOutage {
+		if m.Limit == protocol.LimitMirrors && current.estimate != nil && l.isCompetingForInput() {
+			current.remaining.sharedBytes = current.remaining.work * bytesPerWork
 		}
-		m.samples = slices.Delete(m.samples, maxProgressSamples/4, maxProgressSamples/2)
+		m.SecondsLeft = m.history.forecastSeconds(current.remaining)
 	}
-	m.samples = append(m.samples, m.total)
 }
 
-// findStart returns the newest sample that is at least window old, or the first.
-func (m *progressMeter) findStart(window time.Duration) progressSample {
-	index := sort.Search(len(m.samples), func(index int) bool { return m.total.time.Sub(m.samples[index].time) < window })
-	return m.samples[max(0, index-1)]
+// isCompetingForInput reports whether chunks need only the files that measureInput sizes, and share the mirrors'
+// bandwidth. A configured cap gives each worker its own part of that.
+func (l *leader) isCompetingForInput() bool {
+	return engine.ComputesState(l.identity.Engine) && len(listMetaSources(&l.nodeSettings)) == 0 &&
+		!slices.ContainsFunc(listMirrors(&l.nodeSettings), func(config protocol.MirrorConfig) bool { return config.MaxMbitPerSecond > 0 })
 }
 
-func (m *progressMeter) getAge() time.Duration { return m.total.time.Sub(m.samples[0].time) }
-
-// getLedgerRate returns 0 until it has a second of samples. Its window grows with the age of the sync.
-func (m *progressMeter) getLedgerRate() float64 {
-	start := m.findStart(max(rateWindow, min(m.getAge()/10, time.Minute)))
-	ledgers, seconds := m.total.ledgers-start.ledgers, m.total.time.Sub(start.time).Seconds()
-	if seconds < 1 {
-		return 0
+func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *measurement {
+	current := &measurement{
+		time: now, estimate: l.progress.inputEstimate.Load(), ledgers: float64(l.progress.LedgersCommitted), chunkStarts: map[chain.Sequence]bool{},
+		inventoryCount: l.stores.inventoryCount, mirrorBytes: l.mirrorUse.sumBytes() + l.workers.clonedBytes,
+		hasWork: l.condition.hasWork, isOutage: l.findMirrorOutage(now, listMirrors(&l.nodeSettings)) != nil,
 	}
-	return ledgers / seconds
+	estimate, fraction := l.workers.estimate, l.progress.Fraction
+	if current.estimate != nil {
+		estimate = *current.estimate
+		_, fraction = l.workers.scheduler.MeasureCommittedBy(estimate, target)
+	}
+	targetWork, remaining := estimate.GetWorkThrough(target), &current.remaining
+	current.work = fraction * targetWork
+	for _, worker := range l.workers.scheduler.ListWorkers() {
+		previousCount := len(remaining.chunks)
+		for _, lease := range worker.Leases {
+			if lease.Kind == protocol.LeaseReplay {
+				current.chunkStarts[lease.Range.First] = true
+				current.work += estimate.GetWork(chain.Range{First: lease.Uploaded + 1, Last: lease.Replayed})
+				remaining.chunks = append(remaining.chunks, chunkBacklog{estimate.GetWork(chain.Range{First: lease.Replayed + 1, Last: lease.Range.Last}), lease.Loading})
+			}
+		}
+		if len(remaining.chunks) == previousCount {
+			remaining.idleCount++
+		}
+	}
+	remaining.work = max(0, targetWork-current.work)
+	return current
 }
 
-// estimateSeconds returns the time that remainingWork takes, or 0 if that is unknown.
-func (m *progressMeter) estimateSeconds(remainingWork float64) float64 {
-	start := m.findStart(max(rateWindow, m.getAge()/2))
-	work, seconds := m.total.work-start.work, m.total.replaySeconds-start.replaySeconds
-	// An outage shows only after some seconds. Until then the recent stall must not turn into days.
-	if recent := m.findStart(max(rateWindow, m.getAge()/10)); m.total.work <= recent.work || m.getAge() < time.Second {
-		return 0
+func (m *progressMeter) addMeasurement(current *measurement) {
+	previous := m.previous
+	m.previous = current
+	if previous == nil || current.estimate != previous.estimate || current.hasWork && !previous.hasWork {
+		m.history = progressHistory{total: progressSum{chunkCount: float64(len(current.chunkStarts))}}
+		return
 	}
-	return remainingWork / work * seconds
+	step := progressSum{seconds: current.time.Sub(previous.time).Seconds(), mirrorBytes: float64(current.mirrorBytes - previous.mirrorBytes)}
+	if current.inventoryCount == previous.inventoryCount {
+		step.ledgers, step.work = current.ledgers-previous.ledgers, current.work-previous.work
+	}
+	for _, chunk := range current.remaining.chunks {
+		if chunk.isLoading {
+			step.loadSeconds += step.seconds
+		} else {
+			step.replaySeconds += step.seconds
+		}
+	}
+	for start := range current.chunkStarts {
+		if !previous.chunkStarts[start] {
+			step.chunkCount++
+		}
+	}
+	m.history.addStep(step, step.work > 0 || step.mirrorBytes > 0 && !current.isOutage || !current.hasWork)
 }

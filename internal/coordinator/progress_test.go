@@ -5,27 +5,105 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-func TestInventoriesDoNotCountAsProgress(t *testing.T) {
-	var meter progressMeter
-	start := time.Now()
-	for tick := range 5000 {
-		// 100 ledgers a second. A store that connects after 0.6 s adds a million earlier ones.
-		inventoryCount := min(tick/3, 1)
-		ledgers := float64(20*tick + 1e6*inventoryCount)
-		meter.addSample(progressSample{time: start.Add(time.Duration(tick) * progressInterval), ledgers: ledgers, work: 2 * ledgers}, inventoryCount, 1)
-		rate, secondsLeft := meter.getLedgerRate(), meter.estimateSeconds(20000)
-		switch {
-		case tick < 5 && rate+secondsLeft != 0:
-			t.Fatalf("tick %d: expected an unknown rate and time, actual %v and %v", tick, rate, secondsLeft)
-		case tick >= 5 && (rate < 75 || rate > 101 || math.Abs(secondsLeft-100) > 26):
+// steadySync feeds a meter with one chunk that replays 100 ledgers a second, and always has 100 s left.
+type steadySync struct {
+	progressMeter
+	current measurement
+}
+
+func (s *steadySync) advance(elapsed time.Duration, ledgers float64) (rate, secondsLeft float64) {
+	c := &s.current
+	c.time, c.ledgers, c.work, c.hasWork = c.time.Add(elapsed), c.ledgers+ledgers, c.work+2*ledgers, true
+	c.remaining = backlog{work: 20000, chunks: []chunkBacklog{{work: 20000}}}
+	s.addMeasurement(new(*c))
+	return s.history.getLedgerRate(), s.history.forecastSeconds(c.remaining)
+}
+
+// requireTruth runs the sync for tickCount measurements. Each must be right or unknown, and the last right.
+func (s *steadySync) requireTruth(t *testing.T, tickCount int) {
+	t.Helper()
+	for tick := range tickCount {
+		rate, secondsLeft := s.advance(progressInterval, 20)
+		if isLast := tick == tickCount-1; (rate != 0 || isLast) && (rate < 75 || rate > 101) || (secondsLeft != 0 || isLast) && math.Abs(secondsLeft-100) > 25 {
 			t.Fatalf("tick %d: expected about 100 ledgers a second and 100 s, actual %v and %v", tick, rate, secondsLeft)
 		}
 	}
-	if len(meter.samples) > maxProgressSamples {
-		t.Errorf("samples: expected at most %d, actual %d", maxProgressSamples, len(meter.samples))
+}
+
+func TestInventoriesDoNotCountAsProgress(t *testing.T) {
+	var sync steadySync
+	for range 3 {
+		if rate, secondsLeft := sync.advance(progressInterval, 20); rate+secondsLeft != 0 {
+			t.Fatalf("expected an unknown rate and time at the start, actual %v and %v", rate, secondsLeft)
+		}
+	}
+	sync.current.inventoryCount++ // a store connects, and adds a million earlier ledgers
+	sync.advance(progressInterval, 1e6)
+	sync.requireTruth(t, 5000)
+	if count := len(sync.history.samples); count > maxProgressSamples {
+		t.Errorf("samples: expected at most %d, actual %d", maxProgressSamples, count)
+	}
+}
+
+func TestPauseLeavesTheRealRateOrAnUnknownOne(t *testing.T) {
+	for name, pause := range map[string]func(*steadySync){
+		"of the node": func(s *steadySync) { s.advance(time.Minute, 4) },
+		"of the leader": func(s *steadySync) {
+			s.advance(time.Minute, 0)
+			s.advance(progressInterval, 6000)
+		},
+		"of the workers": func(s *steadySync) {
+			for range time.Minute / progressInterval {
+				s.advance(progressInterval, 0)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var sync steadySync
+			sync.requireTruth(t, 100)
+			pause(&sync)
+			if rate, secondsLeft := sync.advance(progressInterval, 0); rate+secondsLeft != 0 {
+				t.Errorf("expected an unknown rate and time, actual %v and %v", rate, secondsLeft)
+			}
+			sync.requireTruth(t, 50)
+		})
+	}
+}
+
+func TestPlanSharesWorkOnlyWhereALoadPays(t *testing.T) {
+	uneven := backlog{work: 100, chunks: []chunkBacklog{{work: 90}, {work: 10}}}
+	for _, test := range []struct {
+		backlog
+		loadSeconds, expected float64
+	}{
+		{uneven, 0, 50}, {uneven, 20, 60}, {uneven, 200, 90},
+		{backlog{work: 100, chunks: []chunkBacklog{{work: 40, isLoading: true}}, idleCount: 1}, 10, 62.5},
+	} {
+		if actual := test.planSeconds(1, test.loadSeconds); math.Abs(actual-test.expected) > 0.01 {
+			t.Errorf("%+v: actual %v", test, actual)
+		}
+	}
+}
+
+func TestForecastGivesTheBandwidthOfLoadsToSharedMirrors(t *testing.T) {
+	var history progressHistory
+	for range 100 { // three quarters of the bytes are snapshots
+		history.addStep(progressSum{seconds: 1, work: 10, mirrorBytes: 40 * bytesPerWork, replaySeconds: 1}, true)
+	}
+	remaining := backlog{work: 4000, chunks: []chunkBacklog{{work: 1000}, {work: 1000}, {work: 1000}, {work: 1000}}, sharedBytes: 4000 * bytesPerWork}
+	if actual := history.forecastSeconds(remaining); math.Abs(actual-100) > 1 {
+		t.Errorf("expected 100 s, actual %v", actual)
+	}
+}
+
+func TestInputEstimateFollowsTheSizesOfFiles(t *testing.T) {
+	estimate := newInputEstimate([]inputSize{{640, 1e6}, {1280, 1e6}, {1920, 5e6}})
+	if actual := estimate.GetWork(chain.Range{First: 1281, Last: 1920}) / estimate.GetWorkThrough(640); math.Abs(actual-3) > 0.05 {
+		t.Errorf("expected 3 times the work where files have 3 times the mean size, actual %v", actual)
 	}
 }
 

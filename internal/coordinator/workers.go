@@ -215,22 +215,6 @@ func (s *workerSet) listStatus() []protocol.WorkerStatus {
 	return list
 }
 
-// getLoadingShare returns the share of the chunks that are loading their snapshots.
-func (s *workerSet) getLoadingShare() float64 {
-	var chunkCount, loadingCount float64
-	for _, worker := range s.scheduler.ListWorkers() {
-		for _, lease := range worker.Leases {
-			if lease.Kind != protocol.LeaseReplay {
-				continue
-			}
-			if chunkCount++; lease.Loading {
-				loadingCount++
-			}
-		}
-	}
-	return loadingCount / max(1, chunkCount)
-}
-
 func (s *workerSet) listProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
 		problems = append(problems, s.sessions[name].problems...)

@@ -86,12 +86,17 @@ func (s *Scheduler) ListSurplusWorkers() []string {
 
 // MeasureCommitted returns the number of committed ledgers up to target, and their share of the work.
 func (s *Scheduler) MeasureCommitted(target chain.Sequence) (ledgerCount uint64, fraction float64) {
+	return s.MeasureCommittedBy(s.estimate, target)
+}
+
+// MeasureCommittedBy is MeasureCommitted with another estimate of the work.
+func (s *Scheduler) MeasureCommittedBy(estimate Estimate, target chain.Sequence) (ledgerCount uint64, fraction float64) {
 	var work float64
 	committed := chain.Range{First: 1}
 	flush := func() {
 		committed.Last = min(committed.Last, target)
 		ledgerCount += uint64(committed.Count())
-		work += s.estimate.GetWork(committed)
+		work += estimate.GetWork(committed)
 	}
 	for index := s.firstNeeded; index <= len(s.segments); index++ {
 		aligned := s.size.Range(index)
@@ -108,7 +113,7 @@ func (s *Scheduler) MeasureCommitted(target chain.Sequence) (ledgerCount uint64,
 		committed.Last = s.segments[index].covered
 	}
 	flush()
-	return ledgerCount, work / max(s.estimate.GetWorkThrough(target), 1)
+	return ledgerCount, work / max(estimate.GetWorkThrough(target), 1)
 }
 
 // ListRanges returns the state of ledgers 1 to target in at most
