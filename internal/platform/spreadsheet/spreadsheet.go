@@ -3,6 +3,7 @@ package spreadsheet
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -67,4 +68,17 @@ func EscapeText(text string) string {
 	}
 	field.WriteByte('"')
 	return field.String()
+}
+
+// convertibleText matches what a spreadsheet reads as a number, a date or a time, and shows in another form.
+var convertibleText = regexp.MustCompile(`^[ $(.,]*\d[\d .,:/%)-]*([eE][+-]?\d+)? *$`)
+
+// EscapeIdentifier is EscapeText for text that must be shown exactly, such as a memo. Text such as 007, 1.10 or
+// 1e5 also gets an apostrophe in front. A plain integer does not, since that is how programs read an ID.
+func EscapeIdentifier(text string) string {
+	isInteger := strings.Trim(text, "0123456789") == "" && (len(text) < 2 || text[0] != '0')
+	if !isInteger && convertibleText.MatchString(text) {
+		return `"'` + text + `"`
+	}
+	return EscapeText(text)
 }

@@ -107,6 +107,6 @@ func AppendCSVHeader(text []byte) []byte { return spreadsheet.AppendHeader(text,
 func (f *Formatter) AppendCSV(text []byte, row *Row) []byte {
 	const assetColumn, memoColumn = 6, 11
 	fields := f.formatFields(row)
-	fields[assetColumn], fields[memoColumn] = spreadsheet.EscapeText(fields[assetColumn]), spreadsheet.EscapeText(fields[memoColumn])
+	fields[assetColumn], fields[memoColumn] = spreadsheet.EscapeText(fields[assetColumn]), spreadsheet.EscapeIdentifier(fields[memoColumn])
 	return spreadsheet.AppendRow(text, fields[:]...)
 }
