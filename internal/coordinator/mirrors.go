@@ -36,18 +36,20 @@ type mirrorTotal struct {
 	measuredBytes uint64 // BytesFetched when BytesPerSecond was last updated
 	// failingSince is the time of the first transient error after the last success, or zero.
 	failingSince time.Time
-	// atLastFile is the statistics when the mirror last completed a file.
-	atLastFile protocol.MirrorStats
+	// errorCount is the transient errors since the last completed file or piece.
+	errorCount uint64
 }
 
-// updateCondition takes a completed file for a success. Received bytes are one only while few requests
-// fail, as in a long download that was resumed, since a mirror may break off every reply.
-func (t *mirrorTotal) updateCondition(hasFile, hasBytes bool) {
-	if hasFile {
-		t.atLastFile = t.MirrorStats
+// updateCondition applies the difference between two reports of a process. A completed file or piece is a success.
+// Received bytes are one only after a few errors, as in a long download, since a mirror may break off every reply.
+func (t *mirrorTotal) updateCondition(last, current *protocol.MirrorStats) {
+	if count := current.TransientErrors - last.TransientErrors; count > 0 {
+		t.LastError, t.failingSince = cmp.Or(current.LastError, t.LastError), cmp.Or(t.failingSince, time.Now())
+		t.errorCount += count
 	}
-	errorCount, requestCount := t.TransientErrors-t.atLastFile.TransientErrors, t.Requests-t.atLastFile.Requests
-	if hasFile || hasBytes && errorCount < max(minFailingErrors, requestCount/2) {
+	if current.FilesVerified > last.FilesVerified || current.PiecesFetched > last.PiecesFetched {
+		t.errorCount, t.failingSince = 0, time.Time{}
+	} else if current.BytesFetched > last.BytesFetched && t.errorCount < minFailingErrors {
 		t.failingSince = time.Time{}
 	}
 }
@@ -60,7 +62,7 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 		key := statsKey{process, stats.URL}
 		last := u.last[key]
 		if stats.Requests < last.Requests || stats.BytesFetched < last.BytesFetched || stats.FilesVerified < last.FilesVerified ||
-			stats.TransientErrors < last.TransientErrors || stats.RejectedCount < last.RejectedCount {
+			stats.PiecesFetched < last.PiecesFetched || stats.TransientErrors < last.TransientErrors || stats.RejectedCount < last.RejectedCount {
 			last = protocol.MirrorStats{} // the process has restarted
 		}
 		total := u.totals[stats.URL]
@@ -75,13 +77,10 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 		total.Requests += stats.Requests - last.Requests
 		total.BytesFetched += stats.BytesFetched - last.BytesFetched
 		total.FilesVerified += stats.FilesVerified - last.FilesVerified
+		total.PiecesFetched += stats.PiecesFetched - last.PiecesFetched
 		total.TransientErrors += stats.TransientErrors - last.TransientErrors
 		total.RejectedCount += stats.RejectedCount - last.RejectedCount
-		if stats.TransientErrors > last.TransientErrors {
-			total.LastError = cmp.Or(stats.LastError, total.LastError)
-			total.failingSince = cmp.Or(total.failingSince, time.Now())
-		}
-		total.updateCondition(stats.FilesVerified > last.FilesVerified, stats.BytesFetched > last.BytesFetched)
+		total.updateCondition(&last, &stats)
 		newCount := min(uint64(len(stats.RejectedFiles)), stats.RejectedCount-last.RejectedCount)
 		for _, file := range stats.RejectedFiles[len(stats.RejectedFiles)-int(newCount):] {
 			if !slices.Contains(total.RejectedFiles, file) {
@@ -121,7 +120,7 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 	maps.Copy(u.last, last)
 	for _, stats := range totals {
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
-		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched, atLastFile: stats}
+		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched}
 	}
 }
 

@@ -158,11 +158,11 @@ func TestMirrorThatBreaksOffEveryReplyIsFailing(t *testing.T) {
 		stats    protocol.MirrorStats
 		expected bool
 	}{
-		{protocol.MirrorStats{Requests: 30, TransientErrors: 4, BytesFetched: 1000}, false}, // long downloads, of which a few were resumed
+		{protocol.MirrorStats{Requests: 30, TransientErrors: 2, BytesFetched: 1000}, false}, // long downloads
 		{protocol.MirrorStats{Requests: 900, TransientErrors: 4, BytesFetched: 2000, FilesVerified: 890}, false},
-		{protocol.MirrorStats{Requests: 910, TransientErrors: 14, BytesFetched: 3000, FilesVerified: 890}, true},
-		{protocol.MirrorStats{Requests: 911, TransientErrors: 14, BytesFetched: 4000, FilesVerified: 890}, true},
-		{protocol.MirrorStats{Requests: 911, TransientErrors: 14, BytesFetched: 5000, FilesVerified: 891}, false},
+		{protocol.MirrorStats{Requests: 1000, TransientErrors: 14, BytesFetched: 3000, FilesVerified: 890}, true}, // each error follows many resumptions
+		{protocol.MirrorStats{Requests: 1001, TransientErrors: 14, BytesFetched: 4000, FilesVerified: 890}, true},
+		{protocol.MirrorStats{Requests: 1001, TransientErrors: 14, BytesFetched: 5000, FilesVerified: 890, PiecesFetched: 1}, false},
 	} {
 		step.stats.URL = getMirrorName(mirrors[0].URL)
 		use.applyStats("worker", []protocol.MirrorStats{step.stats})

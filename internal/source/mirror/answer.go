@@ -192,8 +192,11 @@ func (f *fetch) recordSuccess(winner *transfer) {
 	winner.mirror.recordSuccess(category, time.Now())
 	if f.piece == nil {
 		winner.mirror.stats.FilesVerified++
-	} else if winner.mirror != f.piece.stripe.head {
-		f.piece.stripe.isMixed = true
+	} else {
+		winner.mirror.stats.PiecesFetched++
+		if winner.mirror != f.piece.stripe.head {
+			f.piece.stripe.isMixed = true
+		}
 	}
 	winner.mirror.publication.recordServed(f.File.Checkpoint)
 	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)

@@ -36,6 +36,7 @@ type MirrorStats struct {
 	Requests        uint64 `json:"requests"`
 	BytesFetched    uint64 `json:"bytes_fetched"`
 	FilesVerified   uint64 `json:"files_verified"`
+	PiecesFetched   uint64 `json:"pieces_fetched"` // parts of large files, which no single mirror completes
 	TransientErrors uint64 `json:"transient_errors"`
 	RejectedCount   uint64 `json:"rejected_count"` // files that were missing or failed verification
 	// RejectedFiles holds the most recent of them, at most MaxRejectedFiles.
