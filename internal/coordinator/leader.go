@@ -12,7 +12,6 @@ import (
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/engine"
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -84,7 +83,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.startTime = time.Now()
 	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
 	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers, l.options.getRemoteLevel())
-	l.writer = &catalogWriter{term: term, wake: wait.NewSignal(), saved: stored, savedReceiptCount: len(l.prefix.stitcher.GetReceipts())}
+	l.writer = newCatalogWriter(term, stored, len(l.prefix.stitcher.GetReceipts()))
 	return l, nil
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"reflect"
 	"slices"
@@ -16,15 +17,14 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// Keys of the catalog. A page key ends with the first ledger of the page.
+// Keys of the catalog. After its prefix, a page key has the first ledger of the page.
 const (
 	metadataKey   = "metadata"
 	countersKey   = "counters"
 	receiptPrefix = "receipts/"
 	anchorPrefix  = "anchors/"
 
-	// pageBytes is the approximate size of a page of receipts.
-	pageBytes = 256 << 10
+	anchorBytes = 56 // encoded, approximately
 	// maxSaveBytes leaves room for the metadata and one more page in a transaction.
 	maxSaveBytes = catalog.MaxSaveBytes / 2
 )
@@ -60,6 +60,21 @@ type catalogWriter struct {
 	saved             metadata
 	savedReceiptCount int
 	unsavedAnchors    [][]chain.Anchor
+
+	anchorPages  pageWriter[chain.Anchor]
+	receiptPages pageWriter[*chain.Receipt]
+}
+
+func newCatalogWriter(term *catalog.Term, saved metadata, savedReceiptCount int) *catalogWriter {
+	return &catalogWriter{
+		term: term, wake: wait.NewSignal(), saved: saved, savedReceiptCount: savedReceiptCount,
+		anchorPages: pageWriter[chain.Anchor]{itemBytes: anchorBytes, makeKey: func(first chain.Anchor) string {
+			return fmt.Sprintf("%s%010d-%s", anchorPrefix, first.Ledger, rand.Text()) // another page may start with the same anchor
+		}},
+		receiptPages: pageWriter[*chain.Receipt]{itemBytes: 300 + 34*int(saved.Identity.SegmentSize)/chain.CheckpointLedgers, makeKey: func(first *chain.Receipt) string {
+			return fmt.Sprintf("%s%010d", receiptPrefix, first.Range.First)
+		}},
+	}
 }
 
 // loadValues decodes the values under prefix and passes them to apply in key order.
@@ -172,20 +187,13 @@ func (w *catalogWriter) writeEntries(ctx context.Context, current metadata, coun
 		}
 		return err
 	}
-	anchorPages := map[string]bool{}
-	for _, page := range anchors {
-		key := fmt.Sprintf("%s%010d-%010d", anchorPrefix, page[0].Ledger, page[len(page)-1].Ledger)
-		if anchorPages[key] {
-			continue // a transaction may write a key only once
-		}
-		anchorPages[key] = true
-		if err := add(key, page); err != nil {
+	for _, page := range w.anchorPages.appendItems(slices.Concat(anchors...)) {
+		if err := add(page.key, page.items); err != nil {
 			return err
 		}
 	}
-	receiptBytes := 300 + 34*int(current.Identity.SegmentSize)/chain.CheckpointLedgers
-	for page := range slices.Chunk(receipts, max(1, pageBytes/receiptBytes)) {
-		if err := add(fmt.Sprintf("%s%010d", receiptPrefix, page[0].Range.First), page); err != nil {
+	for _, page := range w.receiptPages.appendItems(receipts) {
+		if err := add(page.key, page.items); err != nil {
 			return err
 		}
 	}

@@ -26,8 +26,7 @@ const (
 	// termKey is rewritten by each term. Its revision is the fencing token.
 	termKey = "term"
 	// entryPrefix precedes the keys of entries.
-	entryPrefix     = "entry/"
-	loadPageEntries = 4096
+	entryPrefix = "entry/"
 	// checksumBytes follow each value, because etcd's database has no checksums.
 	checksumBytes = 8
 	// termRetryInterval separates a failed term from the next.
@@ -147,8 +146,7 @@ func (t *Term) Confirm(ctx context.Context) error {
 	return nil
 }
 
-// Load returns the entries whose keys start with prefix, in key order. It is
-// not atomic with respect to a concurrent Save.
+// Load returns the entries whose keys start with prefix, in key order.
 func (t *Term) Load(ctx context.Context, prefix string) ([]Entry, error) {
 	start := entryPrefix + prefix
 	end := []byte(start)
@@ -156,26 +154,21 @@ func (t *Term) Load(ctx context.Context, prefix string) ([]Entry, error) {
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
-	var entries []Entry
-	for {
-		// The local copy is current: it has applied the start of this term, and Confirm below excludes a later one.
-		page, err := t.server.etcd.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(start), RangeEnd: end, Limit: loadPageEntries, Serializable: true})
-		if err != nil {
-			return nil, fmt.Errorf("load catalog entries with prefix %q: %w", prefix, err)
+	// The local copy is current: it has applied the start of this term, and Confirm below excludes a later one.
+	// It is read at once, since etcd counts every remaining key for each page of a limited range.
+	reply, err := t.server.etcd.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(start), RangeEnd: end, Serializable: true})
+	if err != nil {
+		return nil, fmt.Errorf("load catalog entries with prefix %q: %w", prefix, err)
+	}
+	entries := make([]Entry, len(reply.Kvs))
+	for index, stored := range reply.Kvs {
+		key, size := strings.TrimPrefix(string(stored.Key), entryPrefix), len(stored.Value)-checksumBytes
+		if size < 0 || binary.BigEndian.Uint64(stored.Value[size:]) != computeChecksum(key, stored.Value[:size]) {
+			err := fmt.Errorf("%w: wrong checksum of entry %q", errDamaged, key)
+			t.end(err)
+			return nil, err
 		}
-		for _, stored := range page.Kvs {
-			key, size := strings.TrimPrefix(string(stored.Key), entryPrefix), len(stored.Value)-checksumBytes
-			if size < 0 || binary.BigEndian.Uint64(stored.Value[size:]) != computeChecksum(key, stored.Value[:size]) {
-				err := fmt.Errorf("%w: wrong checksum of entry %q", errDamaged, key)
-				t.end(err)
-				return nil, err
-			}
-			entries = append(entries, Entry{Key: key, Value: stored.Value[:size:size]})
-			start = string(stored.Key) + "\x00"
-		}
-		if !page.More {
-			break
-		}
+		entries[index] = Entry{Key: key, Value: stored.Value[:size:size]}
 	}
 	if err := t.Confirm(ctx); err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 func TestSaveAndLoad(t *testing.T) {
 	_, leader := startCluster(t, 1)
 	var expected []Entry
-	for index := range loadPageEntries + 10 {
+	for index := range 4106 {
 		expected = append(expected, Entry{Key: fmt.Sprintf("a\xff%05d", index), Value: fmt.Append(nil, index)})
 	}
 	expected[1].Value, expected[2].Value = []byte{}, make([]byte, MaxSaveBytes/2)
