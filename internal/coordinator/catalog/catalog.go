@@ -51,6 +51,9 @@ type Options struct {
 	// Reform makes this member the only voter, with whatever its directory
 	// holds, unless another member leads. The others join when they return.
 	Reform bool
+
+	// deadlockTimeout replaces the constant of that name, unless it is 0.
+	deadlockTimeout time.Duration
 }
 
 // member is this process's part of the catalog. It outlives the etcd servers that it starts.
@@ -66,6 +69,8 @@ type member struct {
 	storedIndex atomic.Uint64
 	// sawLeadership is the negation of Term.IsColdStart.
 	sawLeadership atomic.Bool
+	// settled is nil outside a settled period.
+	settled atomic.Pointer[settledPeriod]
 	// joinMutex serializes membership changes.
 	joinMutex sync.Mutex
 }
@@ -201,9 +206,7 @@ func (m *member) runServer(ctx context.Context, s *server) error {
 
 func (m *member) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	transport.HandleCall(mux, getStatusProcedure, func(context.Context, *struct{}) (*status, error) {
-		return new(m.getStatus()), nil
-	})
+	transport.HandleCall(mux, getStatusProcedure, m.serveStatus)
 	transport.HandleCall(mux, joinProcedure, m.admitPeer)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch s := m.server.Load(); {

@@ -133,7 +133,7 @@ func (c *testCluster) waitForAllVoters() {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(pollInterval) {
 		var view peerView
 		for _, peer := range c.options[0].Peers {
-			view = append(view, monitor.probePeer(c.t.Context(), peer.Name, peer.Address))
+			view = append(view, monitor.probePeer(c.t.Context(), observation{status: status{Name: peer.Name}, address: peer.Address}))
 		}
 		if len(view) == view.countPeers(func(peer observation) bool {
 			return peer.IsVoter && peer.VoterCount == len(view) && slices.Equal(peer.MemberIDs, view[0].MemberIDs)

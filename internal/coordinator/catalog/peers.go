@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"syscall"
@@ -17,9 +18,11 @@ import (
 
 const (
 	getStatusProcedure = "/ledgersync.Catalog/GetStatus"
-	// probeInterval separates two status requests to a peer while some member leads.
+	// probeInterval separates two status requests to a peer.
 	probeInterval = 50 * time.Millisecond
 	probeTimeout  = time.Second
+	// maxReplyDelay is how long a settled member holds a status request while it has nothing new to tell.
+	maxReplyDelay = 400 * time.Millisecond
 )
 
 // status is what a member tells its peers about itself.
@@ -33,6 +36,12 @@ type status struct {
 	IsWarm       bool // its next term would not be a cold start
 	VoterCount   int
 	MemberIDs    []uint64
+}
+
+// differsFrom ignores AppliedIndex, which is compared only while no member is settled, or over seconds.
+func (s status) differsFrom(other status) bool {
+	s.AppliedIndex = other.AppliedIndex
+	return !reflect.DeepEqual(s, other)
 }
 
 var getBuild = sync.OnceValue(func() string { return buildinfo.GetInfo().String() })
@@ -65,6 +74,36 @@ func (m *member) getStatus() status {
 		result.MemberIDs = append(result.MemberIDs, uint64(other.ID))
 	}
 	return result
+}
+
+// serveStatus serves getStatusProcedure. While the catalog is settled, it answers once the status differs from
+// known or after maxReplyDelay, so that an idle catalog exchanges few messages and a change is still seen at once.
+func (m *member) serveStatus(ctx context.Context, known *status) (*status, error) {
+	if settled := m.settled.Load(); settled != nil && !m.getStatus().differsFrom(*known) {
+		select {
+		case <-settled.ended:
+		case <-ctx.Done():
+		case <-time.After(maxReplyDelay):
+		}
+	}
+	return new(m.getStatus()), nil
+}
+
+// settledPeriod lasts while a member keeps its status, and votes in a complete catalog that has a recovered leader.
+type settledPeriod struct {
+	status status
+	ended  chan struct{}
+}
+
+// updateSettled starts, continues or ends the settled period. Only the supervisor calls it.
+func (m *member) updateSettled(isSettled bool, self status) {
+	period := m.settled.Load()
+	if period != nil && (!isSettled || self.differsFrom(period.status)) {
+		m.settled.Store(nil)
+		close(period.ended)
+	} else if period == nil && isSettled {
+		m.settled.Store(&settledPeriod{status: self, ended: make(chan struct{})})
+	}
 }
 
 // reachability is the outcome of the latest status request to a peer.
@@ -165,9 +204,9 @@ func (p *peerMonitor) pollPeers(ctx context.Context) {
 		group.Go(func() {
 			// Polls are frequent at first, because start-up waits for them.
 			for delay := pollInterval; ctx.Err() == nil; delay = min(delay+delay/16, probeInterval) {
-				observed := p.probePeer(ctx, peer.Name, peer.address)
+				peer = p.probePeer(ctx, peer)
 				p.mutex.Lock()
-				p.view[index] = observed
+				p.view[index] = peer
 				p.mutex.Unlock()
 				wait.Sleep(ctx, delay)
 			}
@@ -176,10 +215,11 @@ func (p *peerMonitor) pollPeers(ctx context.Context) {
 	group.Wait()
 }
 
-func (p *peerMonitor) probePeer(ctx context.Context, name, address string) observation {
+func (p *peerMonitor) probePeer(ctx context.Context, previous observation) observation {
+	name, address := previous.Name, previous.address
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	reply, err := transport.Call[struct{}, status](ctx, p.client, address, getStatusProcedure, &struct{}{})
+	reply, err := transport.Call[status, status](ctx, p.client, address, getStatusProcedure, &previous.status)
 	switch {
 	case err == nil && reply.Name == name:
 		return observation{status: *reply, address: address, reachability: answered}

@@ -21,12 +21,16 @@ import (
 func startCluster(t *testing.T, memberCount int) (*testCluster, leadership) {
 	t.Parallel()
 	c := newTestCluster(t, memberCount)
+	return c, c.startWithValue()
+}
+
+func (c *testCluster) startWithValue() leadership {
 	c.startAll()
 	leader := c.saveValue(c.waitForLeader(), "first")
-	if memberCount > 1 {
+	if len(c.options) > 1 {
 		c.waitForAllVoters()
 	}
-	return c, leader
+	return leader
 }
 
 func TestFailoverKeepsContentAndFencesTheOldTerm(t *testing.T) {
@@ -194,19 +198,20 @@ func (c *testCluster) restartAsLearner(index int, leader leadership) {
 }
 
 func TestVoterReformsAtOnceIfTheOnlyOtherVoterIsEmpty(t *testing.T) {
-	c, leader := startCluster(t, 3)
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	for index := range c.options {
+		c.options[index].deadlockTimeout = 2 * testTimeout // so that it cannot be what restores the leader
+	}
+	leader := c.startWithValue()
 	c.restartAsLearner((leader.index+1)%3, leader)
 	for range 2 { // a read index round tells the other voter the commit index
 		requireNoError(t, leader.Confirm(t.Context()))
 	}
 	c.stopMember(leader.index)
 	c.wipeDirectory(leader.index)
-	startTime := time.Now()
 	c.startMember(leader.index)
 	c.requireValue("first")
-	if elapsed := time.Since(startTime); elapsed >= deadlockTimeout {
-		t.Errorf("expected a leader before the deadlock timeout of %v, actual after %v", deadlockTimeout, elapsed)
-	}
 }
 
 func TestLearnerCanReform(t *testing.T) {

@@ -24,9 +24,11 @@ import (
 )
 
 const (
-	heartbeatInterval = 50 * time.Millisecond
+	heartbeatInterval = 100 * time.Millisecond
 	// electionTimeout is the lower bound of raft's randomized timeout; the upper bound is twice as long.
 	electionTimeout = 700 * time.Millisecond
+	// quorumInterval separates a leader's confirmations that a quorum answers.
+	quorumInterval = 2 * heartbeatInterval
 	// loneTickInterval is half the election timeout of a member without peers, which only delays its start.
 	loneTickInterval = 20 * time.Millisecond
 	// noQuota leaves the disk as the only limit. An exceeded quota would raise a
@@ -152,6 +154,17 @@ func (s *server) stop() error {
 
 func (s *server) isRaftLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
+// waitForNewLeader waits for an election or for timeout, and reports whether ctx is still active.
+// The loss of a leader without a successor does not end the wait.
+func (s *server) waitForNewLeader(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-s.etcd.LeaderChangedNotify():
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
 // isLeading reports whether this member leads and a quorum has answered it recently.
 func (s *server) isLeading() bool {
 	return s.isRaftLeader() && time.Since(s.startTime)-time.Duration(s.quorumTime.Load()) < probeTimeout
@@ -175,7 +188,7 @@ func (s *server) countVoters() int {
 
 // confirmQuorumPeriodically maintains quorumTime until ctx ends.
 func (s *server) confirmQuorumPeriodically(ctx context.Context) {
-	for ok := true; ok; ok = wait.Sleep(ctx, heartbeatInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, quorumInterval) {
 		if !s.isRaftLeader() || s.etcd.LinearizableReadNotify(ctx) == nil {
 			s.quorumTime.Store(int64(time.Since(s.startTime)))
 		}

@@ -1,11 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
-
-	"ledgersync/internal/platform/wait"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
@@ -19,6 +18,8 @@ const (
 	deadlockTimeout = 8 * electionTimeout
 	// maxSampleGap is the most that the time between two samples adds to a conditionTimer.
 	maxSampleGap = 5 * probeInterval
+	// settledInterval separates the checks of a settled member, which a new leader also starts.
+	settledInterval = 2 * probeInterval
 	// startDuration is how long a server runs before its start counts as finished.
 	startDuration = time.Second
 )
@@ -49,16 +50,23 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 	var exclusion, divergence, deadlock, abandonment conditionTimer
 	var lastIndex uint64
 	hasStarted := false
-	for delay := pollInterval; wait.Sleep(ctx, delay); {
+	defer m.updateSettled(false, status{})
+	for delay := pollInterval; s.waitForNewLeader(ctx, delay); {
 		view, self := m.peers.getView(), m.getStatus()
 		if !hasStarted && time.Since(s.startTime) > startDuration {
-			hasStarted, delay = true, probeInterval/2
+			hasStarted = true
 			m.directory.resetStartCount()
 		}
 		leader := view.findLeader()
 		isIncluded := leader != nil && slices.Contains(leader.MemberIDs, uint64(s.etcd.MemberID()))
 		if isIncluded && leader.IsWarm {
 			m.sawLeadership.Store(true)
+		}
+		isSettled := hasStarted && self.IsWarm && (isIncluded || self.IsLeading) && self.IsVoter && self.VoterCount == len(m.options.Peers) && s.etcd.Leader() != 0
+		if m.updateSettled(isSettled, self); isSettled {
+			delay = settledInterval
+		} else if hasStarted {
+			delay = probeInterval / 2
 		}
 		if exclusion.hasHeldFor(leader != nil && !isIncluded && (!self.IsLeading || leader.takesPrecedence(self)), exclusionDelay) {
 			return errMustRejoin
@@ -80,7 +88,7 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		isCandidate := isLeaderless && view.haveAllAnswered() && rank == 0
 		// A raft leader that cannot commit counts as none. Members that wait to start cannot re-form, so they have no rank here.
 		running := slices.DeleteFunc(slices.Clone(view), func(peer observation) bool { return len(peer.MemberIDs) == 0 })
-		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, deadlockTimeout)
+		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, cmp.Or(m.options.deadlockTimeout, deadlockTimeout))
 		// The last voter also precedes a learner with an equal index, which would re-form from an empty directory.
 		isLastVoter := isLeaderless && self.IsVoter && self.AppliedIndex >= view.getHighestIndex() && hasLostQuorum(s.etcd.Cluster().Members(), view)
 		if abandonment.hasHeldFor(isLastVoter || isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), abandonmentDelay) || isDeadlocked {

@@ -60,7 +60,7 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 		case !s.isRaftLeader():
 			select {
 			case <-leaderChanged:
-			case <-time.After(probeInterval):
+			case <-time.After(quorumInterval):
 			case <-ctx.Done():
 			}
 		case s.countVoters() < m.getMajority() && !s.mayLeadAlone:
@@ -91,7 +91,7 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 	defer watcher.Wait()
 	defer term.end(ErrTermEnded)
 	watcher.Go(func() {
-		for s.isRaftLeader() && wait.Sleep(term.ctx, probeInterval/2) {
+		for s.isRaftLeader() && s.waitForNewLeader(term.ctx, settledInterval) {
 		}
 		term.end(ErrTermEnded)
 	})
