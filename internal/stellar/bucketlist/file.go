@@ -17,6 +17,8 @@ import (
 // fileMagic identifies the format, its version and the host's byte order.
 const fileMagic = 0x4c53_4255_434b_0003
 
+const minBackgroundCloseBytes = 64 << 20
+
 // errOtherVersion reports an intact file of another release, which is not damage.
 var errOtherVersion = errors.New("bucket file has another version")
 
@@ -173,7 +175,17 @@ func (f *bucketFile) unmap() {
 	f.handle.Unmap(f.lookupMapping)
 }
 
+// close returns at once for a large file: the kernel frees its pages for about 0.4 s a
+// gigabyte, which the ledger that supersedes it must not wait for. See journal/large-state.md.
 func (f *bucketFile) close() {
+	if f.footer.ContentSize >= minBackgroundCloseBytes {
+		go f.releaseFile()
+	} else {
+		f.releaseFile()
+	}
+}
+
+func (f *bucketFile) releaseFile() {
 	f.unmap()
 	if f.superseded.Load() && (f.isMergeOutput || f.footer.ContentSize > int64(f.directory.options.MaxMemoryBucketBytes)) && f.handle.TryLock(true) == nil {
 		f.directory.removeIfSameFile(f.getPath(), f.handle)
