@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Times a replay, a clone, a backup and a restore of one generated chain, beside
-# the floor of copying and hashing the stored bytes. It needs Linux and openssl.
+# Times a replay, a clone, a backup and a restore of one generated chain. It needs Linux.
 #
 #   scripts/benchmark-clone.sh CHAIN_DIRECTORY WORK_DIRECTORY [ROUNDS]
 #
@@ -18,13 +17,6 @@ measure() {
   shift
   sync
   time "$@" >"$work/output" 2>&1 || { cat "$work/output" && return 1; }
-}
-
-copy_and_hash() {
-  mkdir "$work/copy"
-  # shellcheck disable=SC2016 # The inner shell expands them.
-  find "$work/source/store-0" \( -name '*.segment' -o -name '*.bucket' \) -printf '%s %p\n' | sort -rn | cut -d' ' -f2- |
-    xargs -d '\n' -n 1 -P "$(nproc)" sh -c 'dd status=none bs=1M conv=fsync if="$1" of="$0/${1##*/}" & openssl dgst -sha256 "$1"; wait' "$work/copy"
 }
 
 get_source_cpu_ticks() {
@@ -45,8 +37,6 @@ digest=$(awk '/^watermark/ {ledger = $2} /^content digest/ {print ledger ":" $3}
 echo "stored bytes: $(du -cb "$work/source/store-0/"{segments,objects} 2>/dev/null | tail -1 | cut -f1)"
 
 for _ in $(seq "$rounds"); do
-  measure floor copy_and_hash
-  rm -rf "$work/copy"
   ticks=$(get_source_cpu_ticks)
   measure clone "$ledgersync" sync --data "$work/clone" --clone-from "$url" --content-digest "$digest" --mirror "$chain/archive" "${common[@]}" --exit-when-synced
   echo "  source cpu: $(($(get_source_cpu_ticks) - ticks))0 ms; mirror: $(awk '/^file:/ {print $2, $3}' "$work/output")"

@@ -22,6 +22,13 @@ import (
 // maxFetchedBytes keeps a source from filling the disk with one reply. A segment of version 1 holds whole buckets.
 const maxFetchedBytes = 256 << 30
 
+const (
+	// candidateTimeout is the time after which a job with a transient failure tries no further candidate. It allows for one stalled endpoint.
+	candidateTimeout = 15 * time.Second
+	// earlierFileTimeout bounds each read of a state file or a header file, which others can supply.
+	earlierFileTimeout = 4 * time.Second
+)
+
 // cloneJob is one clone lease: it fetches, proves and indexes the segments of a range, and uploads them as replay does.
 type cloneJob struct {
 	*lease
@@ -40,8 +47,9 @@ func (j *cloneJob) run() protocol.CloneResult {
 	}
 	var otherFailures []string
 	hasFailed := map[string]bool{} // by URL
+	startTime := time.Now()
 	for _, candidate := range j.candidates {
-		if hasFailed[candidate.URL] || j.ctx.Err() != nil {
+		if hasFailed[candidate.URL] || j.ctx.Err() != nil || j.result.IsTransient && time.Since(startTime) > candidateTimeout {
 			continue
 		}
 		err := j.tryCandidate(&candidate)
@@ -51,12 +59,7 @@ func (j *cloneJob) run() protocol.CloneResult {
 		}
 		message := fmt.Sprintf("clone of ledgers %s from %s: %v", j.request.Range, candidate.Name, err)
 		switch {
-		case errors.Is(err, clonesource.ErrNoHistory): // The other candidates were asked for that file too.
-			j.result.Failures, j.result.IsTransient = append(j.result.Failures, message), !errors.Is(err, fs.ErrNotExist)
-			if j.result.IsTransient {
-				return j.result
-			}
-		case errors.Is(err, fs.ErrNotExist) && candidate.isLocalOnly:
+		case errors.Is(err, fs.ErrNotExist) && candidate.isLocalOnly && !errors.Is(err, clonesource.ErrNoHistory):
 			continue
 		case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), errors.Is(err, storeclient.ErrInvalidSegment), errors.Is(err, storeclient.ErrConflict):
 			j.result.Failures = append(j.result.Failures, message)
@@ -116,7 +119,7 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 			upload.content.release()
 		}
 	}()
-	history := j.newHistory(files.Origin, segments[0].GetRange().First)
+	history := j.newHistory(files.Origin, sourceName)
 	j.setStage(stageEngine)
 	err = j.useCore(j.ctx, func() (err error) {
 		err = segments.Prove(j.ctx, j.node.identity, j.request, history)
@@ -152,46 +155,47 @@ func (j *cloneJob) useCore(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// newHistory asks origin first, then the other sources, the node's own segments and the mirrors.
-// It reads the state file before first at once, so that the check does not hold a core meanwhile.
-func (j *cloneJob) newHistory(origin clonesource.Origin, first chain.Sequence) clonesource.History {
+// newHistory asks origin first, then one endpoint of each other source, the node's own segments and the mirrors.
+// It reads the previous state file from origin at once, so that the check does not hold a core meanwhile.
+func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clonesource.History {
 	sources := &j.cloner.sources
-	readStored := func(ctx context.Context, file archive.File) (content []byte, err error) {
-		relays := sources.listRelays(clonesource.StoredLocation, "", j.index)
-		if len(relays) == 0 {
-			return nil, errNoConnectedStore
+	limitTime := func(read clonesource.FileReader) clonesource.FileReader {
+		return func(ctx context.Context, file archive.File) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, earlierFileTimeout)
+			defer cancel()
+			defer j.noteActivity()
+			return read(ctx, file)
 		}
-		return relays[0].ReadFile(ctx, file)
 	}
-	previous := archive.File{Category: archive.CategoryHistory, Checkpoint: first - 1}
+	previous := archive.File{Category: archive.CategoryHistory, Checkpoint: j.request.Range.First - 1}
 	var previousState []byte
 	var previousError error
-	if first > 1 {
-		previousState, previousError = origin.ReadFile(j.ctx, previous)
+	if previous.Checkpoint > 0 {
+		previousState, previousError = limitTime(origin.ReadFile)(j.ctx, previous)
 	}
-	readOrigin := func(ctx context.Context, file archive.File) ([]byte, error) {
+	readers := []clonesource.FileReader{func(ctx context.Context, file archive.File) ([]byte, error) {
 		if file == previous {
 			return previousState, previousError
 		}
-		return origin.ReadFile(ctx, file)
-	}
-	return clonesource.History{Shadows: &j.cloner.shadows, ReadOwnFile: readStored, Readers: func(yield func(clonesource.FileReader) bool) {
-		readers := []clonesource.FileReader{readOrigin}
-		for _, candidate := range j.candidates {
-			if candidate.state == nil {
-				for _, relay := range sources.listRelays(clonesource.FoundLocation, "", j.index) {
-					readers = append(readers, relay.ReadFile)
-				}
-			} else if len(j.request.Sources) > 1 && !candidate.isLocalOnly {
-				readers = append(readers, candidate.state.ReadFile)
-			}
-		}
-		for _, read := range append(readers, readStored, clonesource.NewMirrorReader(j.node.source.pool)) {
-			if j.noteActivity(); !yield(read) {
-				return
-			}
-		}
+		return limitTime(origin.ReadFile)(ctx, file)
 	}}
+	isListed := map[string]bool{sourceName: true}
+	for _, candidate := range j.candidates {
+		if candidate.state == nil { // Another store may have found the earlier segment.
+			for _, relay := range sources.listRelays(clonesource.FoundLocation, "", j.index) {
+				readers = append(readers, limitTime(relay.ReadFile))
+			}
+		} else if !isListed[candidate.Name] {
+			readers, isListed[candidate.Name] = append(readers, limitTime(candidate.state.ReadFile)), true
+		}
+	}
+	history := clonesource.History{Shadows: &j.cloner.shadows}
+	if relays := sources.listRelays(clonesource.StoredLocation, "", j.index); len(relays) > 0 {
+		history.ReadOwnFile = limitTime(relays[0].ReadFile)
+		readers = append(readers, history.ReadOwnFile)
+	}
+	history.Readers = append(readers, limitTime(clonesource.NewMirrorReader(j.node.source.pool)))
+	return history
 }
 
 // cloneUpload is a proven segment with this node's provenance. Its objects are yet to be fetched.

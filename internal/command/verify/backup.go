@@ -135,7 +135,7 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 		return err
 	}
 	defer segments.Close()
-	err = segments.CheckContent(ctx, c.manifest.Identity, &clonesource.History{Readers: slices.Values([]clonesource.FileReader{c.source.ReadFile}), Shadows: &c.shadows})
+	err = segments.CheckContent(ctx, c.manifest.Identity, &clonesource.History{Readers: []clonesource.FileReader{c.source.ReadFile}, Shadows: &c.shadows})
 	if errors.Is(err, clonesource.ErrNoHistory) && errors.Is(err, fs.ErrNotExist) { // The earlier segment is the damaged one.
 		c.mutex.Lock()
 		c.uncheckedRange, c.uncheckedError = ledgers, err

@@ -252,6 +252,16 @@ func TestPageShowsCausesAndWhatIsUnknown(t *testing.T) {
 	}
 }
 
+func TestPageShowsAClone(t *testing.T) {
+	t.Parallel()
+	status := newLargeStatus()
+	status.State, status.Progress.Limit = protocol.StateSyncing, protocol.LimitCloneSource
+	status.Clone = &protocol.CloneStatus{Sources: []string{"https://first.example"}, SourceSyncing: true, BytesPerSecond: 3e9}
+	page := browser.Open(t, startFakeNode(t, status).url)
+	page.WaitForText("#state", "cloning")
+	page.WaitForText("#figures", "GB/s from https://first.example, which is still syncing", "limited by the clone source")
+}
+
 func TestLookupsHaveLinksAndFitANarrowWindow(t *testing.T) {
 	t.Parallel()
 	status := newLargeStatus()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"slices"
 
 	"ledgersync/internal/source/mirror"
@@ -29,8 +28,6 @@ var ErrUnanchored = errors.New("an earlier ledger is not anchored")
 // NewMirrorReader returns the FileReader of the mirrors of pool.
 func NewMirrorReader(pool *mirror.Pool) FileReader {
 	return func(ctx context.Context, file archive.File) (content []byte, err error) {
-		ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-		defer cancel()
 		_, err = pool.Fetch(ctx, mirror.Request{File: file, IsOptional: true}, func(body io.Reader) (err error) {
 			var stored bytes.Buffer
 			if content, err = archive.ReadStateFile(body); err == nil && file.Category == archive.CategoryLedger {
@@ -48,8 +45,8 @@ func NewMirrorReader(pool *mirror.Pool) FileReader {
 
 // History supplies the earlier files that the rows of a segment depend on.
 type History struct {
-	// Readers yields the readers in the order in which they are asked.
-	Readers iter.Seq[FileReader]
+	// Readers is in the order in which they are asked.
+	Readers []FileReader
 	Shadows *segment.ShadowCache
 	// Anchors proves the header files, unless it is nil.
 	Anchors []chain.Anchor
@@ -61,7 +58,7 @@ type History struct {
 // The error matches ErrNoHistory, and fs.ErrNotExist if every answer was definite.
 func (h *History) readFile(ctx context.Context, file archive.File, accept func([]byte) error) error {
 	cause := fs.ErrNotExist
-	for read := range h.Readers {
+	for _, read := range h.Readers {
 		content, err := read(ctx, file)
 		if err == nil && accept(content) == nil {
 			return nil

@@ -26,7 +26,7 @@ func TestCopyOfAPrefixEqualsTheSegmentOfThatPrefix(t *testing.T) {
 }
 
 func TestCheckBuildsTheRunOfTheSegment(t *testing.T) {
-	reader := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 200, MaxTransactions: 2, BucketBytes: 500}).OpenSegment(t, chain.Range{First: 1, Last: 200})
+	reader := newReplayedChain(t, 255, 20).OpenSegment(t, chain.Range{First: 1, Last: 200})
 	expected, err := reader.BuildIndexRun()
 	segmenttest.RequireNoError(t, err)
 	result, err := reader.Check(t.Context(), segment.CheckOptions{BuildsIndex: true})
