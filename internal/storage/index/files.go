@@ -140,39 +140,40 @@ func (x *Index) openFile(path string, reportRepair func(error)) (*run, error) {
 func (x *Index) createFile(number uint64, write func(io.Writer) error) (created *run, err error) {
 	path := filepath.Join(x.options.Directory, fmt.Sprintf("%016x%s", number, runFileSuffix))
 	if err = x.options.FS.MkdirAll(x.options.Directory); err == nil {
-		err = vfs.Publish(x.options.FS, path, write)
+		err = x.publishParity(path, func(parity io.Writer) error {
+			return vfs.Publish(x.options.FS, path, func(file io.Writer) error { return write(io.MultiWriter(file, parity)) })
+		})
 	}
 	if err == nil {
 		created, err = x.openFile(path, x.reportDamage)
 	}
 	if err != nil {
-		x.removeFile(path)
-		return nil, err
+		x.removeRunFiles(path)
 	}
-	x.createParity(created)
-	return created, nil
+	return created, err
 }
 
-// createParity only logs a failure: the run is usable without parity, and Scrub tries again.
+func (x *Index) publishParity(runPath string, writeRun func(io.Writer) error) error {
+	return vfs.Publish(x.options.FS, runPath+paritySuffix, func(file io.Writer) error { return writeParity(file, writeRun) })
+}
+
+// createParity writes the parity file of an existing run. It only logs a failure: the run is usable without it, and Scrub tries again.
 func (x *Index) createParity(protected *run) {
 	protected.parityMutex.Lock()
 	defer protected.parityMutex.Unlock()
-	path := protected.path + paritySuffix
+	if !x.isCurrent(protected) {
+		return
+	}
 	err := x.checkSpace(computeParityBytes(protected.sizeBytes))
 	if err == nil {
-		err = vfs.Publish(x.options.FS, path, func(output io.Writer) error { return protected.writeParity(x.ctx, output) })
+		err = x.publishParity(protected.path, func(output io.Writer) error { return protected.copyContent(x.ctx, output) })
 	}
-	if err != nil && x.ctx.Err() == nil {
-		x.options.Logger.Warn("write index parity file", "path", path, "error", err)
-	}
-}
-
-// createParityIfCurrent is createParity for a run that a merge may have replaced.
-func (x *Index) createParityIfCurrent(protected *run) {
-	if x.isCurrent(protected) {
-		if x.createParity(protected); !x.isCurrent(protected) && x.ctx.Err() == nil {
-			x.removeFile(protected.path + paritySuffix)
-		}
+	switch {
+	case x.ctx.Err() != nil:
+	case !x.isCurrent(protected): // A merge has replaced it.
+		x.removeFile(protected.path + paritySuffix)
+	case err != nil:
+		x.options.Logger.Warn("write index parity file", "path", protected.path, "error", err)
 	}
 }
 

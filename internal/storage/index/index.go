@@ -112,7 +112,7 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 		x.background.Go(func() {
 			defer snapshot.Release()
 			for _, current := range unprotected {
-				x.createParityIfCurrent(current)
+				x.createParity(current)
 			}
 		})
 	}

@@ -122,8 +122,10 @@ func NewMuxedKey(account [32]byte, muxedID uint64) Key {
 	return newTaggedKey(kindMemo, 'i', account[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), muxedID))
 }
 
-func (k *Key) hasSuffix() bool {
-	kind := keyKind(k.Prefix >> kindShift)
+func (k *Key) hasSuffix() bool { return hasSuffix(k.Prefix) }
+
+func hasSuffix(prefix uint64) bool {
+	kind := keyKind(prefix >> kindShift)
 	return kind == kindTrustLine || kind == kindHolder
 }
 

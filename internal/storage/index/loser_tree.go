@@ -1,6 +1,9 @@
 package index
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // endEntry follows every entry, because no key has its kind.
 var endEntry = Entry{Key: Key{Prefix: math.MaxUint64}}
@@ -8,15 +11,26 @@ var endEntry = Entry{Key: Key{Prefix: math.MaxUint64}}
 // loserTree selects the least of heads with one comparison for each level.
 // Leaf i is node len(heads)+i, and the parent of node n is n/2.
 type loserTree struct {
-	heads  []Entry
-	losers []int // by inner node: the greater of the winners of its subtrees
+	heads  []*Entry
+	losers []contender // by inner node: the greater of the winners of its subtrees
 	winner int
 }
 
-func newLoserTree(heads []Entry) *loserTree {
-	tree := &loserTree{heads: heads, losers: make([]int, len(heads))}
+// contender is a head with the fields that decide most comparisons, so that a level needs no dependent load.
+type contender struct {
+	prefix uint64
+	// ledgerAndLeaf has the ledger in its high half.
+	ledgerAndLeaf uint64
+}
+
+func newLoserTree(heads []*Entry) *loserTree {
+	tree := &loserTree{heads: heads, losers: make([]contender, len(heads))}
 	tree.winner = tree.buildSubtree(1)
 	return tree
+}
+
+func (t *loserTree) getContender(leaf int) contender {
+	return contender{t.heads[leaf].Key.Prefix, uint64(t.heads[leaf].Ledger)<<32 | uint64(leaf)}
 }
 
 // buildSubtree returns the winner below node.
@@ -25,20 +39,26 @@ func (t *loserTree) buildSubtree(node int) int {
 		return node - len(t.heads)
 	}
 	winner, loser := t.buildSubtree(2*node), t.buildSubtree(2*node+1)
-	if t.heads[loser].isLess(&t.heads[winner]) {
+	if t.heads[loser].isLess(t.heads[winner]) {
 		winner, loser = loser, winner
 	}
-	t.losers[node] = loser
+	t.losers[node] = t.getContender(loser)
 	return winner
 }
 
 // updateWinner restores the tree after heads[winner] has changed.
 func (t *loserTree) updateWinner() {
-	heads, losers, winner := t.heads, t.losers, t.winner
-	for node := uint(len(heads)+winner) / 2; node > 0; node /= 2 {
+	losers, winner := t.losers, t.getContender(t.winner)
+	for node := uint(len(losers)+t.winner) / 2; node > 0; node /= 2 {
 		loser := losers[node]
-		swap := (winner ^ loser) & -int(heads[loser].computeBorrow(&heads[winner]))
-		losers[node], winner = loser^swap, winner^swap
+		_, borrow := bits.Sub64(loser.ledgerAndLeaf, winner.ledgerAndLeaf, 0)
+		_, borrow = bits.Sub64(loser.prefix, winner.prefix, borrow)
+		if hasSuffix(loser.prefix) && loser.prefix == winner.prefix {
+			borrow = t.heads[uint32(loser.ledgerAndLeaf)].computeBorrow(t.heads[uint32(winner.ledgerAndLeaf)])
+		}
+		prefixSwap, otherSwap := (winner.prefix^loser.prefix)&-borrow, (winner.ledgerAndLeaf^loser.ledgerAndLeaf)&-borrow
+		losers[node] = contender{loser.prefix ^ prefixSwap, loser.ledgerAndLeaf ^ otherSwap}
+		winner = contender{winner.prefix ^ prefixSwap, winner.ledgerAndLeaf ^ otherSwap}
 	}
-	t.winner = winner
+	t.winner = int(uint32(winner.ledgerAndLeaf))
 }

@@ -158,12 +158,12 @@ func (x *Index) commitMerge(tier int, job *merge, output *run) {
 }
 
 func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
-	cursors, heads := make([]*cursor, len(m.inputs)), make([]Entry, len(m.inputs))
+	cursors, heads := make([]*cursor, len(m.inputs)), make([]*Entry, len(m.inputs))
 	for i, input := range m.inputs {
-		cursors[i], heads[i] = newCursor(input.runReader, true), endEntry
+		cursors[i], heads[i] = newCursor(input.runReader, true), &endEntry
 		defer cursors[i].release()
 		if cursors[i].seekFirst() {
-			heads[i] = *cursors[i].getEntry()
+			heads[i] = cursors[i].getEntry()
 		} else if cursors[i].err != nil {
 			m.damaged = input
 			return cursors[i].err
@@ -172,22 +172,22 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 	tree := newLoserTree(heads)
 	covered := computeUnion(m.segments)
 	writer := runWriter{output: output}
-	for entryCount := 0; heads[tree.winner] != endEntry && writer.err == nil; entryCount++ {
+	for entryCount := 0; heads[tree.winner] != &endEntry && writer.err == nil; entryCount++ {
 		if entryCount%65536 == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		head, source := &heads[tree.winner], cursors[tree.winner]
+		head, source := heads[tree.winner], cursors[tree.winner]
 		if !m.hasRemoved[tree.winner] || covered.contains(head.Ledger) {
 			writer.addEntry(head)
 		}
 		switch {
 		case source.moveNext():
-			*head = *source.getEntry()
+			heads[tree.winner] = source.getEntry()
 		case source.err != nil:
 			m.damaged = m.inputs[tree.winner]
 			return source.err
 		default:
-			*head = endEntry
+			heads[tree.winner] = &endEntry
 		}
 		tree.updateWinner()
 	}

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"fmt"
 	"io"
+	"slices"
 
 	"ledgersync/internal/storage/vfs"
 )
@@ -16,42 +18,28 @@ import (
 //	record = XOR of the group's pages, CRC32C of each page, checksum
 //
 // The pages of a stripe are assigned to its groups in rotation, so 1 MiB of
-// consecutive bad pages in a full stripe has one page in each group.
+// consecutive bad pages has one page in each group.
 const (
 	paritySuffix = ".parity"
 
 	pageBytes       = 4096
 	pagesPerGroup   = 32
 	groupsPerStripe = 256
-	// minGroupsPerStripe lets a short stripe survive 64 KiB of consecutive bad pages.
-	minGroupsPerStripe = 16
-	pagesPerStripe     = pagesPerGroup * groupsPerStripe
+	pagesPerStripe  = pagesPerGroup * groupsPerStripe
 
 	parityRecordBytes = pageBytes + pagesPerGroup*checksumBytes + checksumBytes
 )
 
-// stripe is consecutive pages of an index file. Its page i belongs to its group i % groupCount.
-type stripe struct {
-	firstPage, pageCount, groupCount int64
-}
-
-// findStripe returns the stripe that contains page in a file of sizeBytes.
-func findStripe(page, sizeBytes int64) stripe {
-	found := stripe{firstPage: page - page%pagesPerStripe}
-	found.pageCount = min(countPages(sizeBytes)-found.firstPage, pagesPerStripe)
-	found.groupCount = max((found.pageCount+pagesPerGroup-1)/pagesPerGroup, min(found.pageCount, minGroupsPerStripe))
-	return found
-}
-
 func countPages(sizeBytes int64) int64 { return (sizeBytes + pageBytes - 1) / pageBytes }
 
-func (s stripe) getRecordOffset(group int64) int64 {
-	return (s.firstPage/pagesPerGroup + group) * parityRecordBytes
+// locatePage returns the offset of the record of a page's group, and the page's index in that group.
+func locatePage(page int64) (recordOffset, memberIndex int64) {
+	return (page/pagesPerStripe*groupsPerStripe + page%groupsPerStripe) * parityRecordBytes, page % pagesPerStripe / groupsPerStripe
 }
 
 func computeParityBytes(runBytes int64) int64 {
-	last := findStripe(max(countPages(runBytes)-1, 0), runBytes)
-	return last.getRecordOffset(last.groupCount)
+	pageCount := countPages(runBytes)
+	return (pageCount/pagesPerStripe*groupsPerStripe + min(pageCount%pagesPerStripe, groupsPerStripe)) * parityRecordBytes
 }
 
 // getPageChecksum returns the field of record for the page with memberIndex in its group.
@@ -59,68 +47,109 @@ func getPageChecksum(record []byte, memberIndex int64) []byte {
 	return record[pageBytes+memberIndex*checksumBytes:][:checksumBytes]
 }
 
-// readPages fills pages from firstPage on, with zeros after the end of the run.
-func (r *runReader) readPages(pages []byte, firstPage int64) error {
-	sizeBytes := min(int64(len(pages)), r.sizeBytes-firstPage*pageBytes)
-	clear(pages[sizeBytes:])
-	return readFully(r.source, pages[:sizeBytes], firstPage*pageBytes)
+// parityWriter writes the parity file of the run that is written to it.
+type parityWriter struct {
+	output      io.Writer
+	outputBytes int64
+	records     []byte // of the open stripe
+	pageCount   int64
+	partialPage []byte
+	err         error // the first write error
 }
 
-// writeParity writes the parity file of the run.
-func (r *runReader) writeParity(ctx context.Context, output io.Writer) error {
-	maxGroupCount := findStripe(0, r.sizeBytes).groupCount
-	pages, records := make([]byte, maxGroupCount*pageBytes), make([]byte, maxGroupCount*parityRecordBytes)
-	for firstPage := int64(0); firstPage < countPages(r.sizeBytes) && ctx.Err() == nil; firstPage += pagesPerStripe {
-		current := findStripe(firstPage, r.sizeBytes)
-		clear(records)
-		for start := int64(0); start < current.pageCount; start += current.groupCount {
-			count := min(current.groupCount, current.pageCount-start)
-			if err := r.readPages(pages[:count*pageBytes], firstPage+start); err != nil {
-				return err
-			}
-			for group := range count {
-				page, record := pages[group*pageBytes:][:pageBytes], records[group*parityRecordBytes:]
-				subtle.XORBytes(record, record[:pageBytes], page)
-				byteOrder.PutUint32(getPageChecksum(record, start/current.groupCount), computeChecksum(page, (firstPage+start+group)*pageBytes))
-			}
+func (w *parityWriter) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		count := min(len(remaining), pageBytes-len(w.partialPage))
+		if count == pageBytes {
+			w.addPage(remaining[:count])
+		} else if w.partialPage = append(w.partialPage, remaining[:count]...); len(w.partialPage) == pageBytes {
+			w.addPage(w.partialPage)
+			w.partialPage = w.partialPage[:0]
 		}
-		for group := range current.groupCount {
-			payload := records[group*parityRecordBytes:][:parityRecordBytes-checksumBytes]
-			byteOrder.PutUint32(records[(group+1)*parityRecordBytes-checksumBytes:], computeChecksum(payload, r.sizeBytes+current.getRecordOffset(group)))
-		}
-		if _, err := output.Write(records[:current.groupCount*parityRecordBytes]); err != nil {
-			return err
+		remaining = remaining[count:]
+	}
+	return len(data), w.err
+}
+
+func (w *parityWriter) addPage(page []byte) {
+	recordOffset, memberIndex := locatePage(w.pageCount)
+	if memberIndex == 0 {
+		w.records = append(w.records, make([]byte, parityRecordBytes)...)
+	}
+	record := w.records[recordOffset-w.outputBytes:]
+	subtle.XORBytes(record, record[:pageBytes], page)
+	byteOrder.PutUint32(getPageChecksum(record, memberIndex), computeChecksum(page, w.pageCount*pageBytes))
+	if w.pageCount++; w.pageCount%pagesPerStripe == 0 {
+		w.flushStripe()
+	}
+}
+
+func (w *parityWriter) flushStripe() {
+	for record := range slices.Chunk(w.records, parityRecordBytes) {
+		payload := record[:parityRecordBytes-checksumBytes]
+		byteOrder.PutUint32(record[len(payload):], computeChecksum(payload, w.outputBytes))
+		w.outputBytes += parityRecordBytes
+	}
+	if w.err == nil {
+		_, w.err = w.output.Write(w.records)
+	}
+	w.records = w.records[:0]
+}
+
+// writeParity writes the parity file of the run that writeRun produces.
+func writeParity(output io.Writer, writeRun func(io.Writer) error) error {
+	w := &parityWriter{output: output}
+	if err := writeRun(w); err != nil {
+		return err
+	}
+	_, _ = w.Write(make([]byte, (pageBytes-len(w.partialPage))%pageBytes)) // The error is kept.
+	w.flushStripe()
+	return w.err
+}
+
+// copyContent writes the bytes of the run, until ctx ends.
+func (r *runReader) copyContent(ctx context.Context, output io.Writer) (err error) {
+	buffer := make([]byte, min(r.sizeBytes, groupsPerStripe*pageBytes))
+	for offset := int64(0); offset < r.sizeBytes && err == nil; offset += int64(len(buffer)) {
+		buffer = buffer[:min(int64(len(buffer)), r.sizeBytes-offset)]
+		if err = cmp.Or(ctx.Err(), readFully(r.source, buffer, offset)); err == nil {
+			_, err = output.Write(buffer)
 		}
 	}
-	return ctx.Err()
+	return err
 }
 
-// readParityRecord returns a verified record. The size of the run is in the seed of its checksum.
-func (r *runReader) readParityRecord(parity io.ReaderAt, offset int64) ([]byte, error) {
+// readPage fills content with a page, and with zeros after the end of the run.
+func (r *runReader) readPage(content []byte, page int64) error {
+	sizeBytes := min(pageBytes, r.sizeBytes-page*pageBytes)
+	clear(content[sizeBytes:])
+	return readFully(r.source, content[:sizeBytes], page*pageBytes)
+}
+
+func readParityRecord(parity io.ReaderAt, offset int64) ([]byte, error) {
 	record := make([]byte, parityRecordBytes)
 	if err := readFully(parity, record, offset); err != nil {
 		return nil, err
 	}
-	return verifyBlock(record, r.sizeBytes+offset)
+	return verifyBlock(record, offset)
 }
 
 // restorePage returns a page as it was written, and whether the file has other content for it or fails to read it.
 func (r *runReader) restorePage(parity io.ReaderAt, page int64) (content []byte, isBad bool, _ error) {
-	current := findStripe(page, r.sizeBytes)
-	group := (page - current.firstPage) % current.groupCount
-	record, err := r.readParityRecord(parity, current.getRecordOffset(group))
+	recordOffset, memberIndex := locatePage(page)
+	record, err := readParityRecord(parity, recordOffset)
 	if err != nil {
 		return nil, false, err
 	}
-	expected := byteOrder.Uint32(getPageChecksum(record, (page-current.firstPage)/current.groupCount))
+	expected := byteOrder.Uint32(getPageChecksum(record, memberIndex))
 	content = make([]byte, pageBytes)
-	if r.readPages(content, page) == nil && computeChecksum(content, page*pageBytes) == expected {
+	if r.readPage(content, page) == nil && computeChecksum(content, page*pageBytes) == expected {
 		return content, false, nil
 	}
-	restored := record[:pageBytes]
-	for other := current.firstPage + group; other < current.firstPage+current.pageCount; other += current.groupCount {
+	restored, first := record[:pageBytes], page-memberIndex*groupsPerStripe
+	for other := first; other < min(first+pagesPerStripe, countPages(r.sizeBytes)); other += groupsPerStripe {
 		if other != page {
-			if err := r.readPages(content, other); err != nil {
+			if err := r.readPage(content, other); err != nil {
 				return nil, true, err
 			}
 			subtle.XORBytes(restored, restored, content)
@@ -151,6 +180,9 @@ func (r *runReader) restoreBytes(buffer []byte, offset int64, cause error) error
 		return cause
 	}
 	defer parity.Close()
+	if sizeBytes, err := parity.Size(); err != nil || sizeBytes != computeParityBytes(r.sizeBytes) { // One of the two is truncated.
+		return cause
+	}
 	badPages := map[int64][]byte{}
 	for len(buffer) > 0 {
 		content, isBad, err := r.restorePage(parity, offset/pageBytes)
@@ -200,7 +232,7 @@ func (r *runReader) verifyParity(ctx context.Context, sink io.Writer) error {
 	}
 	defer parity.Close()
 	for offset := int64(0); offset < computeParityBytes(r.sizeBytes) && ctx.Err() == nil; offset += parityRecordBytes {
-		record, err := r.readParityRecord(parity, offset)
+		record, err := readParityRecord(parity, offset)
 		if err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func TestEveryBadPageIsRepairedWithoutReadingASegment(t *testing.T) {
 	overwriteBytes(t, fileSystem, path, len(content)-100, 100)
 	restarted := openTestIndex(t, fileSystem, segments)
 	defer restarted.Close()
-	overwriteBytes(t, fileSystem, path, 3*pageBytes, minGroupsPerStripe*pageBytes)
+	overwriteBytes(t, fileSystem, path, 3*pageBytes, 16*pageBytes)
 	checkIndex(t, restarted, segments)
 	requireContent(t, fileSystem, path, content)
 	if loadCount := x.loadCount.Load() + restarted.loadCount.Load(); loadCount != 0 || restarted.damageCount.Load() == 0 {
@@ -95,7 +95,7 @@ func TestUnreadablePageIsRestoredOnAReadOnlyDisk(t *testing.T) {
 	}
 }
 
-func TestParityRestoresAMebibyteOfAFullStripeAndTheEndOfTheLast(t *testing.T) {
+func TestParityRestoresAMebibyteAnywhere(t *testing.T) {
 	const path = "/run"
 	fileSystem, content := memfs.New(), make([]byte, (2*pagesPerStripe+700)*pageBytes+123)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -104,12 +104,12 @@ func TestParityRestoresAMebibyteOfAFullStripeAndTheEndOfTheLast(t *testing.T) {
 	requireNoError(t, err)
 	reader := &runReader{source: file, sizeBytes: int64(len(content)), parity: &parityFile{fs: fileSystem, runPath: path, reportRepair: func(error) {}}}
 	var parity bytes.Buffer
-	requireNoError(t, reader.writeParity(t.Context(), &parity))
-	if int64(parity.Len()) != computeParityBytes(reader.sizeBytes) || parity.Len() > len(content)/30 {
+	requireNoError(t, writeParity(&parity, func(output io.Writer) error { return reader.copyContent(t.Context(), output) }))
+	if int64(parity.Len()) != computeParityBytes(reader.sizeBytes) || parity.Len() > len(content)/20 {
 		t.Fatalf("parity has %d bytes for %d, expected %d", parity.Len(), len(content), computeParityBytes(reader.sizeBytes))
 	}
 	requireNoError(t, errors.Join(vfs.WriteFile(fileSystem, path+paritySuffix, parity.Bytes()), reader.verifyParity(t.Context(), io.Discard)))
-	for offset, sizeBytes := range map[int]int{77 * pageBytes: 1 << 20, (pagesPerStripe - 9) * pageBytes: 1 << 20, len(content) - 50_000: 50_000} {
+	for offset, sizeBytes := range map[int]int{77 * pageBytes: 1 << 20, (pagesPerStripe - 9) * pageBytes: 1 << 20, len(content) - 1_000_000: 1_000_000} {
 		overwriteBytes(t, fileSystem, path, offset, sizeBytes)
 		requireNoError(t, reader.restoreBytes(make([]byte, sizeBytes), int64(offset), ErrCorrupt))
 		requireContent(t, fileSystem, path, content)
@@ -125,7 +125,8 @@ func TestFileBeyondRepairAnswersFromItsIntactBlocksUntilItIsReplaced(t *testing.
 		<-isLoadAllowed
 		return buildTestRun(id), nil
 	}
-	overwriteBytes(t, fileSystem, x.runs[0].path, 0, 2*minGroupsPerStripe*pageBytes)
+	overwriteBytes(t, fileSystem, x.runs[0].path, 0, 32*pageBytes)
+	overwriteBytes(t, fileSystem, x.runs[0].path+paritySuffix, 0, 32*parityRecordBytes)
 	scrubError := x.Scrub(t.Context(), io.Discard)
 	snapshot := x.Acquire()
 	var hitCount, errorCount int

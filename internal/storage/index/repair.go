@@ -202,7 +202,7 @@ func (x *Index) scrubRun(ctx context.Context, current *run, sink io.Writer) erro
 		return nil
 	}
 	if err = reopened.verifyParity(ctx, sink); err != nil {
-		x.createParityIfCurrent(current)
+		x.createParity(current)
 	}
 	if !errors.Is(err, ErrCorrupt) { // A full disk or a crash may have left the file without parity.
 		return firstRepair

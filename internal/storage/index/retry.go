@@ -46,7 +46,7 @@ func (x *Index) checkSpace(sizeBytes int64) error {
 func (m mergeInputs) computeOutputBytes() int64 { return m.sizeBytes + computeParityBytes(m.sizeBytes) }
 
 // GetRequiredBytes returns the free space that the next merge of every tier needs. It is
-// at most the size of the index, and about 13 GiB for an index of any size.
+// about the size of a small index, and at most 13 GiB for an index of any size.
 func (x *Index) GetRequiredBytes() int64 { return x.requiredBytes.Load() }
 
 // waitForMergeRetry reports the failure of a merge until the next attempt is due: once outputBytes are

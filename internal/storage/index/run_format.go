@@ -88,24 +88,22 @@ func parseFixedEntry(row []byte) Entry {
 func appendBlockEntries(entries []Entry, payload []byte) ([]Entry, error) {
 	for len(payload) > 0 {
 		var entry Entry
-		headerBytes := 8 + 4
-		if len(payload) > headerBytes {
-			entry.Key.Prefix = byteOrder.Uint64(payload)
-			if entry.Key.hasSuffix() {
-				headerBytes = fixedEntryBytes
-			}
-		}
-		if len(payload) <= headerBytes {
+		if len(payload) <= 8+4 {
 			return nil, newCorruptionError("data block ends inside a group header")
 		}
-		if headerBytes == fixedEntryBytes {
-			entry = parseFixedEntry(payload)
-		} else {
-			entry.Ledger = chain.Sequence(byteOrder.Uint32(payload[8:]))
+		switch entry.Key.Prefix = byteOrder.Uint64(payload); {
+		case !entry.Key.hasSuffix():
+			entry.Ledger, payload = chain.Sequence(byteOrder.Uint32(payload[8:])), payload[8+4:]
+		case len(payload) > fixedEntryBytes:
+			entry, payload = parseFixedEntry(payload), payload[fixedEntryBytes:]
+		default:
+			return nil, newCorruptionError("data block ends inside a group header")
 		}
-		payload = payload[headerBytes:]
 		for {
-			entries = append(entries, entry)
+			// A copy of the whole entry would wait for the stores of its fields.
+			entries = append(entries, Entry{})
+			added := &entries[len(entries)-1]
+			added.Key.Prefix, added.Key.Suffix[0], added.Key.Suffix[1], added.Ledger = entry.Key.Prefix, entry.Key.Suffix[0], entry.Key.Suffix[1], entry.Ledger
 			delta, size := binary.Uvarint(payload)
 			if size <= 0 {
 				return nil, newCorruptionError("data block has an invalid ledger delta")
@@ -124,6 +122,9 @@ func appendBlockEntries(entries []Entry, payload []byte) ([]Entry, error) {
 // The filter holds prefixes, so it also answers for all trust lines of an account.
 type filterProbe uint64
 
+// filterWords is a filter line as little-endian words.
+type filterWords [filterLineBytes / 8]uint64
+
 // getLine uses the low bits of the prefix: a partition's keys share the high bits.
 func (p filterProbe) getLine(lineCount int) int {
 	return int(uint64(uint32(p)) * uint64(lineCount) >> 32)
@@ -134,13 +135,20 @@ func getNextBit(state uint64) (bitIndex, next uint64) { return bits.Mul64(state,
 
 func (p filterProbe) getState() uint64 { return uint64(p) * 0x9e3779b97f4a7c15 }
 
-func (p filterProbe) setBits(line []byte) {
-	var bitIndex uint64
+// setBits sets the filterProbeCount bits that hasBits tests. It is unrolled, because a merge calls it for every key.
+func (p filterProbe) setBits(line *filterWords) {
 	state := p.getState()
-	for range filterProbeCount {
+	setNextBit := func() {
+		var bitIndex uint64
 		bitIndex, state = getNextBit(state)
-		line[bitIndex/8] |= 1 << (bitIndex % 8)
+		line[bitIndex/64%8] |= 1 << (bitIndex % 64)
 	}
+	setNextBit()
+	setNextBit()
+	setNextBit()
+	setNextBit()
+	setNextBit()
+	setNextBit()
 }
 
 func (p filterProbe) hasBits(line []byte) bool {

@@ -2,7 +2,9 @@ package index
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -194,4 +196,24 @@ func BenchmarkIndex(b *testing.B) {
 
 func newTestCoverage(ledgers chain.Range) Coverage {
 	return Coverage{{Ranges: []chain.Range{ledgers}}, {}, {}}
+}
+
+// TestRunHasTheBytesOfTheReleasedFormat pins the output of the writer, and that a merge writes the same entries alike.
+func TestRunHasTheBytesOfTheReleasedFormat(t *testing.T) {
+	const expected = "6b16df30cb5d92d4ab79fb6c0e874756348421aa9b2b1a7aa0d7c44984bedb15"
+	whole := buildTestRun(SegmentID{Range: chain.Range{First: 1, Last: 32_000}})
+	if actual := fmt.Sprintf("%x", sha256.Sum256(whole)); actual != expected {
+		t.Errorf("SHA-256 of the run: expected %s, actual %s", expected, actual)
+	}
+	var job merge
+	for _, part := range rand.New(rand.NewPCG(1, 1)).Perm(20) { // The parts overlap.
+		encoded := buildTestRun(SegmentID{Range: chain.Range{First: chain.Sequence(1 + 1600*part), Last: chain.Sequence(min(1700+1600*part, 32_000))}})
+		reader, _, err := openRun(bytes.NewReader(encoded), int64(len(encoded)))
+		requireNoError(t, err)
+		job.inputs, job.hasRemoved = append(job.inputs, newRun(reader, nil)), append(job.hasRemoved, false)
+	}
+	var merged bytes.Buffer
+	if err := job.writeRun(t.Context(), &merged); err != nil || !bytes.Equal(merged.Bytes(), whole) {
+		t.Errorf("the merge of the parts differs from the run of the whole; error %v", err)
+	}
 }

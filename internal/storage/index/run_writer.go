@@ -18,13 +18,15 @@ type runWriter struct {
 	previous        Entry
 	fences          []byte
 	prefixes        []uint64 // distinct, of the open partition
+	filterLines     []filterWords
 	directory       []byte
 }
 
 // addEntry adds an entry that is not less than the one before. It drops duplicates.
 func (w *runWriter) addEntry(entry *Entry) {
+	isSameKey := (entry.Key.Prefix^w.previous.Key.Prefix)|(entry.Key.Suffix[0]^w.previous.Key.Suffix[0])|(entry.Key.Suffix[1]^w.previous.Key.Suffix[1]) == 0
 	if len(w.buffer) > w.blockStart {
-		if *entry == w.previous {
+		if isSameKey && entry.Ledger == w.previous.Ledger {
 			return
 		}
 		if len(w.buffer)-w.blockStart >= targetBlockBytes || w.blockEntryCount == maxBlockEntries {
@@ -38,7 +40,7 @@ func (w *runWriter) addEntry(entry *Entry) {
 	case len(w.buffer) == w.blockStart:
 		w.fences = appendFixedEntry(w.fences, entry)
 		w.startGroup(entry)
-	case entry.Key == w.previous.Key:
+	case isSameKey:
 		w.buffer = binary.AppendUvarint(w.buffer, uint64(entry.Ledger-w.previous.Ledger))
 	default:
 		w.buffer = append(w.buffer, 0)
@@ -84,14 +86,19 @@ func (w *runWriter) finishPartition() {
 	filterStart := len(w.buffer)
 	w.buffer = slices.Grow(w.buffer, lineCount*filterLineBytes)[:filterStart+lineCount*filterLineBytes]
 	filter := w.buffer[filterStart:]
-	clear(filter)
+	w.filterLines = slices.Grow(w.filterLines[:0], lineCount)[:lineCount]
+	clear(w.filterLines)
 	for _, prefix := range w.prefixes {
 		probe := filterProbe(prefix)
-		probe.setBits(filter[probe.getLine(lineCount)*filterLineBytes:])
+		probe.setBits(&w.filterLines[probe.getLine(lineCount)])
 	}
-	for start := 0; start < len(filter); start += filterLineBytes {
-		end := start + filterLineBytes - checksumBytes
-		byteOrder.PutUint32(filter[end:], computeChecksum(filter[start:end], w.bufferOffset+int64(filterStart+start)))
+	for i := range w.filterLines {
+		line := (*[filterLineBytes]byte)(filter[i*filterLineBytes:])
+		for j, word := range &w.filterLines[i] {
+			byteOrder.PutUint64(line[8*j:], word)
+		}
+		const end = filterLineBytes - checksumBytes
+		byteOrder.PutUint32(line[end:], computeChecksum(line[:end], w.bufferOffset+int64(filterStart+i*filterLineBytes)))
 	}
 	w.fences, w.prefixes = w.fences[:0], w.prefixes[:0]
 	w.flush()
