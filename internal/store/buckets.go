@@ -80,7 +80,7 @@ func (s *server) useBucket(response http.ResponseWriter, request *http.Request, 
 		return use(bucket)
 	})
 	switch {
-	case isLoaded || s.ctx.Err() != nil:
+	case isLoaded || s.ctx.Err() != nil || errors.Is(err, errNoSettings):
 		return err
 	case errors.Is(err, bucketcache.ErrNoSpace):
 		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)

@@ -14,10 +14,14 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// errNoSettings says nothing about a bucket, so the worker asks another store or waits.
+var errNoSettings = errors.New("no coordinator has sent the mirrors yet")
+
 // mirrorSource fetches buckets for the read-through cache.
 type mirrorSource struct {
-	pool        atomic.Pointer[mirror.Pool] // nil until read-through is first enabled
-	readThrough atomic.Bool
+	pool         atomic.Pointer[mirror.Pool] // nil until read-through is first enabled
+	readThrough  atomic.Bool
+	isConfigured atomic.Bool
 }
 
 // configure is not safe for concurrent use with itself.
@@ -32,6 +36,7 @@ func (m *mirrorSource) configure(settings *protocol.Settings) (err error) {
 		}
 	}
 	m.readThrough.Store(settings.ReadThrough && err == nil)
+	m.isConfigured.Store(true)
 	return err
 }
 
@@ -52,6 +57,9 @@ func (m *mirrorSource) close() {
 
 // fetchBucket calls consume with the content of one mirror's copy after another, until it has verified the hash.
 func (m *mirrorSource) fetchBucket(ctx context.Context, hash chain.Hash, consume func(content io.Reader) error) error {
+	if !m.isConfigured.Load() {
+		return fmt.Errorf("fetch bucket %s: %w", hash, errNoSettings)
+	}
 	if !m.isEnabled() {
 		return fmt.Errorf("fetch bucket %s: read-through is disabled", hash)
 	}

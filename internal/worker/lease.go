@@ -144,6 +144,7 @@ func (l *lease) classifyFailure(err error, result *protocol.LeaseResult) {
 		l.worker.problems.raiseProblem(problemDiskFull, err)
 	case isDiskError: // also a divergence after which a bucket file failed verification
 		l.worker.problems.raiseProblem(problemDamage, err)
+	case needsWholeSnapshot(err): // Only a whole snapshot can show that a file is needed, or that the engine is at fault.
 	case isSnapshot && (file != nil || isUnsupported || isUnknownProtocol || errors.Is(err, pendingmerge.ErrUnproven)):
 		result.Outcome, result.File = protocol.OutcomeBadSnapshot, file
 	case file != nil:
