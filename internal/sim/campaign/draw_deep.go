@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"math"
+	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
@@ -23,7 +24,10 @@ func (d *drawer) drawRemoteLevel() {
 	if d.NoGoodCopy != nil {
 		return
 	}
-	if len(d.listFaults(scenario.RoleStore)) == 0 || d.drawChance(0.3) {
+	// Only the store's present process can report the damage.
+	if !slices.ContainsFunc(d.listFaults(scenario.RoleStore), func(fault *scenario.ProcessFault) bool {
+		return fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition
+	}) {
 		d.ProcessFaults = append(d.ProcessFaults, scenario.ProcessFault{
 			AtProgress: d.drawFloat(0.05, 0.4), Action: scenario.ActionFlipBit, Role: scenario.RoleStore, Count: 1, File: scenario.FileCache,
 		})

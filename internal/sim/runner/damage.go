@@ -137,7 +137,7 @@ func damageFile(action, path string, seed uint64, regionBytes int64) error {
 	return err
 }
 
-// damageFiles applies fault to target. A cache file need not be read again, so it need not be blamed unless lookups are reading it.
+// damageFiles applies fault to target. A worker's cache file need not be read again, so it need not be blamed.
 func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Status) error {
 	regionBytes := int64(math.MaxInt64)
 	if f.IsStoreCacheFault() { // A lookup reads only a few records.
@@ -146,7 +146,7 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 	for index, path := range selectFiles(f, target, status) {
 		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil:
-			if f.File != scenario.FileCache || f.Stage == scenario.StageLookup && !slices.Contains(f.unblamedNames, target.Name) {
+			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
 			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {
