@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,10 +53,11 @@ func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 
 // fakeStore keeps the segments that it receives. It supplies no snapshot files.
 type fakeStore struct {
-	mutex    sync.Mutex
-	segments map[chain.Range][]byte
-	receipts map[chain.Range]chain.Receipt
-	refusal  error
+	indexBytes atomic.Int64 // of all uploads
+	mutex      sync.Mutex
+	segments   map[chain.Range][]byte
+	receipts   map[chain.Range]chain.Receipt
+	refusal    error
 }
 
 func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -64,7 +66,7 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	var content bytes.Buffer
-	_, file, err := segment.SplitUpload(request.Body)
+	run, file, err := segment.SplitUpload(request.Body)
 	var info segment.Info
 	if err == nil {
 		info, _, err = segment.CopyValidated(&content, file)
@@ -76,6 +78,7 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	s.segments[info.Receipt.Range], s.receipts[info.Receipt.Range] = content.Bytes(), info.Receipt
+	s.indexBytes.Add(int64(len(run)))
 	writer.WriteHeader(http.StatusNoContent)
 }
 

@@ -42,8 +42,12 @@ type memoryPlan struct {
 	entryCacheBytes   int64
 	keyCacheBytes     int64
 	memoryBucketBytes int
+	// filterBytes is for each large bucket that is being loaded or merged, of which there may be eight.
+	filterBytes int
 	// answerCacheBytes bounds the entries that a chunk keeps of the deep buckets, and overlayBytes its own spills, mostly on disk.
 	answerCacheBytes, overlayBytes int
+	// skipsIndex leaves the index of a segment to the stores. Building it takes about 1 kB for each transaction.
+	skipsIndex bool
 	// arenaBytes holds the larger merge outputs, outside the Go heap.
 	arenaBytes int64
 	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
@@ -74,11 +78,12 @@ func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
 	budgetBytes -= arenaBytes
 	chunkBytes := budgetBytes / int64(chunkSlots)
 	return &memoryPlan{
-		chunkSlots: chunkSlots, heapBytes: budgetBytes, arenaBytes: arenaBytes,
+		chunkSlots: chunkSlots, heapBytes: budgetBytes, arenaBytes: arenaBytes, skipsIndex: chunkBytes < minDefaultMemoryBytes,
 		entryCacheBytes: chunkBytes / 32, answerCacheBytes: int(min(chunkBytes/12, 256<<20)), overlayBytes: 256 << 20,
 		// More of these two saves no CPU time, and costs page faults; see journal/time-to-synced.md.
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
 		memoryBucketBytes:  int(min(chunkBytes/128, 4<<20)),
+		filterBytes:        int(budgetBytes / 64),
 		fetchedBucketBytes: budgetBytes / 8,
 		advanceBytes:       min(chunkBytes/256, 4<<20),
 		bucketFetches:      newByteBudget(budgetBytes / 4),

@@ -191,6 +191,7 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, optio
 	if l := s.lease; *target == nil {
 		content := l.worker.spooler.newSpool(l.ctx)
 		options.Engine, options.NetworkID, options.First = l.node.identity.Engine, l.node.networkID, batch.Ledgers[0].Sequence
+		options.SkipIndex = l.worker.memory.skipsIndex
 		options.CreateObject = func(id segment.ObjectID) (io.Writer, error) { return activityWriter{content.addObject(id), l}, nil }
 		options.ReferenceObject = func(bucket chain.RemoteBucket) {
 			content.remoteObjects = append(content.remoteObjects, bucket.(*remoteBucket))
@@ -219,7 +220,7 @@ func (s *segmentSink) chooseConcurrency(batch chain.Batch) int {
 func (s *segmentSink) finishSegment(target **openSegment, uploads *uploadQueue) (chain.Receipt, error) {
 	finished := *target
 	receipt, err := finished.writer.Finish()
-	if err == nil {
+	if err == nil && !s.lease.worker.memory.skipsIndex {
 		finished.spool.prefix, err = finished.writer.GetUploadPrefix()
 	}
 	if err == nil {

@@ -103,6 +103,7 @@ func newWorker(options Options, memory *memoryPlan, fs vfs.FS) (*worker, error) 
 	w.buckets, err = bucketlist.OpenDirectory(cmp.Or(options.BucketDirectory, filepath.Join(options.Directory, "buckets")), bucketlist.DirectoryOptions{
 		MaxUnreferencedBytes: cacheBytes,
 		MaxMemoryBucketBytes: memory.memoryBucketBytes,
+		MaxFilterBytes:       memory.filterBytes,
 		ArenaBytes:           int(memory.arenaBytes),
 		ReportDamage:         func(err error) { w.problems.raiseProblem(problemDamage, err) },
 	})

@@ -32,7 +32,7 @@ type DeepOptions struct {
 	Source DeepSource
 	// FirstLevel is at least MinDeepLevel.
 	FirstLevel int
-	// MaxCacheBytes bounds the answers of Source that the list keeps, apart from the pinned ones.
+	// MaxCacheBytes bounds the answers of Source that the list keeps, apart from the pinned ones. Larger resident entries go to a file.
 	MaxCacheBytes int
 	// MaxOverlayBytes is the size of the list's own spills from which RebaseIfLarge drops them.
 	MaxOverlayBytes int
@@ -79,13 +79,14 @@ func RestoreShallow(ctx context.Context, directory *Directory, state *archive.St
 		return err
 	})
 	group.Go(func() (err error) {
-		remote, err = openRemoteState(ledger, &options)
+		remote, err = openRemoteState(directory, ledger, &options)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		if list != nil {
 			list.Close()
 		}
+		remote.getResident().Release()
 		return nil, err
 	}
 	list.deep = deepState{DeepOptions: options, remote: remote}
@@ -149,7 +150,7 @@ func (l *List) RebaseIfLarge() (isRebased bool, _ error) {
 	if l.deep.overlay.getSizeBytes() <= l.deep.MaxOverlayBytes || !l.ledger.IsCheckpoint() {
 		return false, nil
 	}
-	remote, err := openRemoteState(l.ledger, &l.deep.DeepOptions)
+	remote, err := openRemoteState(l.directory, l.ledger, &l.deep.DeepOptions)
 	if err != nil {
 		return false, err
 	}
@@ -160,6 +161,7 @@ func (l *List) RebaseIfLarge() (isRebased bool, _ error) {
 	last.snap = newStub(snap.Hash(), false)
 	snap.releaseSuperseded()
 	l.deep.overlay.releaseSuperseded()
+	l.deep.remote.resident.Release()
 	l.deep.overlay, l.deep.remote = nil, remote
 	return true, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -118,7 +119,7 @@ func (h *deepHistory) compareSession(t *testing.T, random *rand.Rand, start, las
 	requireNoError(t, err)
 	defer whole.Close()
 	var directory *Directory
-	if last-start < 8192 && random.IntN(2) == 0 { // The overlay is then a file.
+	if last-start < 8192 && random.IntN(2) == 0 { // The overlay is then a file, and with a small cache the resident entries too.
 		directory = openTestDirectory(t, DirectoryOptions{MaxMemoryBucketBytes: 2048})
 	}
 	shallow, _ := h.restoreShallow(t, directory, start, options)
@@ -202,6 +203,26 @@ func TestPrefetchedReadsAreNoMisses(t *testing.T) {
 	_, _, err := list.Get(nil, getEntryKey(t, newAccountEntry(1000, 0)))
 	if err != nil || source.missCount != 1 {
 		t.Errorf("expected one miss, for the key that was not prefetched, actual %d, %v", source.missCount, err)
+	}
+}
+
+func TestLargeResidentEntriesAreAFileWhileAListUsesThem(t *testing.T) {
+	h, directory := newDeepHistory(t, 1, 8191, 2, 500), openTestDirectory(t, DirectoryOptions{})
+	list, _ := h.restoreShallow(t, directory, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 100})
+	clone, file := list.Clone(), list.deep.remote.resident.file
+	if file == nil {
+		t.Fatal("the resident entries are in memory")
+	}
+	list.Close()
+	requireNoError(t, flipBit(file.getPath(), int(file.footer.ContentSize)-1))
+	if err := clone.Scan(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeLiquidityPool)), func([]byte) {}); !isDamageError(err) {
+		t.Errorf("scan of a damaged file: expected a DiskError, actual %v", err)
+	}
+	clone.Close()
+	list, _ = h.restoreShallow(t, directory, h.last, DeepOptions{FirstLevel: MinDeepLevel, MaxCacheBytes: 100})
+	list.Close()
+	if _, err := os.Stat(file.getPath()); !os.IsNotExist(err) {
+		t.Errorf("expected no file after Close, actual %v", err)
 	}
 }
 

@@ -43,6 +43,9 @@ type DirectoryOptions struct {
 	// MaxMemoryBucketBytes is the largest merge input whose output stays in
 	// memory. A list holds up to about five times this. The default is 16 MiB.
 	MaxMemoryBucketBytes int
+	// MaxFilterBytes bounds the memory in which each new file builds its filter. A larger
+	// filter takes several passes over the index. The default is one pass.
+	MaxFilterBytes int
 	// ArenaBytes is the memory for larger merge outputs. Those that do not fit are files. The default is none.
 	ArenaBytes int
 	// StallTimeout is how long another process with a download may be paused

@@ -1,6 +1,7 @@
 package bucketlist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,10 @@ type fileWriter struct {
 	directory *Directory
 	handle    vfs.CacheFile // nil once published
 	footer    fileFooter
-	filter    filter
-	err       error // the first write error; later writes are skipped
+	// filterPart is the start of the filter, which has filterWordCount words.
+	filterPart      filter
+	filterWordCount int
+	err             error // the first write error; later writes are skipped
 }
 
 func (w *fileWriter) writeAt(data []byte, offset int64) {
@@ -57,7 +60,8 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 // startIndex locates and sizes the index from upper bounds of the content.
 func (w *fileWriter) startIndex(maxSizeBytes, maxRecordCount int) {
 	w.footer.IndexOffset = int64(alignOffset(maxSizeBytes))
-	w.filter = make(filter, getFilterWordCount(maxRecordCount))
+	w.filterWordCount = getFilterWordCount(maxRecordCount)
+	w.filterPart = make(filter, min(w.filterWordCount, cmp.Or(w.directory.options.MaxFilterBytes/8, w.filterWordCount)))
 }
 
 func (w *fileWriter) writeIndex(data []byte) {
@@ -67,9 +71,35 @@ func (w *fileWriter) writeIndex(data []byte) {
 }
 
 func (w *fileWriter) writeSlots(slots []slot) {
-	w.filter.addSlots(slots)
+	w.filterPart.addSlotsToPart(slots, 0, w.filterWordCount)
 	w.writeIndex(castSlice[byte](slots))
 	w.footer.SlotCount += int64(len(slots))
+}
+
+// writeFilter follows the last slot. It reads the slots again for each part of the filter but the first.
+func (w *fileWriter) writeFilter() {
+	slotsChecksum := w.footer.IndexChecksum
+	for start := 0; start < w.filterWordCount && w.err == nil; start += len(w.filterPart) {
+		part := w.filterPart[:min(len(w.filterPart), w.filterWordCount-start)]
+		if start > 0 {
+			clear(part)
+			file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer}
+			_, w.err = file.copyRegion(filterWriter{part, start, w.filterWordCount}, w.footer.IndexOffset, w.footer.getFilterOffset(), slotsChecksum)
+		}
+		w.writeIndex(castSlice[byte](part))
+		w.footer.FilterWordCount += int64(len(part))
+	}
+}
+
+// filterWriter adds whole slots to the part of a filter that begins at the word start.
+type filterWriter struct {
+	part             filter
+	start, wordCount int
+}
+
+func (w filterWriter) Write(data []byte) (int, error) {
+	w.part.addSlotsToPart(castSlice[slot](data), w.start, w.wordCount)
+	return len(data), nil
 }
 
 // keepClaim updates the modification time until stop is called. A slow mirror
@@ -134,8 +164,8 @@ func (w *fileWriter) indexContent() (err error) {
 
 // publish completes the file, renames it into place and returns its bucket.
 func (w *fileWriter) publish(hash chain.Hash) (*bucket, error) {
-	w.writeIndex(castSlice[byte](w.filter))
-	w.footer.Magic, w.footer.Hash, w.footer.FilterWordCount = fileMagic, hash, int64(len(w.filter))
+	w.footer.Magic, w.footer.Hash = fileMagic, hash
+	w.writeFilter()
 	w.writeAt(w.footer.encode(), w.footer.getFooterOffset())
 	if w.err != nil {
 		return nil, w.err

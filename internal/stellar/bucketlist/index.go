@@ -21,7 +21,7 @@ const (
 	// checksumBits leaves room for offsets up to 128 GiB, which exceeds archive.MaxBucketBytes.
 	checksumBits = 29
 	checksumMask = 1<<checksumBits - 1
-	// A filter is built in anonymous memory, so a bucket with more records has none.
+	// maxFilteredRecordCount bounds a filter at 32 MiB. A bucket with more records has none.
 	maxFilteredRecordCount = 16 << 20
 	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
 	minInterpolatedRecordCount = 128
@@ -214,15 +214,20 @@ func computeFilterHash(keyTag tag) filterHash {
 	return filterHash{low, (1<<(mixed&63) | 1<<(mixed>>6&63) | 1<<(mixed>>12&63) | 1<<(mixed>>18&63)) &^ 1}
 }
 
-func (f filter) addSlots(slots []slot) {
+func (f filter) addSlots(slots []slot) { f.addSlotsToPart(slots, 0, len(f)) }
+
+// addSlotsToPart is addSlots for the words from start on of a filter with wordCount words.
+func (f filter) addSlotsToPart(slots []slot, start, wordCount int) {
 	if len(f) == 0 {
 		return
 	}
 	for _, current := range slots {
 		hash := computeFilterHash(current.tag)
-		wordIndex, _ := bits.Mul64(hash.word, uint64(len(f)))
-		word := f[wordIndex] | hash.mask
-		f[wordIndex] = word ^ computeParity(word)
+		wordIndex, _ := bits.Mul64(hash.word, uint64(wordCount))
+		if wordIndex -= uint64(start); wordIndex < uint64(len(f)) {
+			word := f[wordIndex] | hash.mask
+			f[wordIndex] = word ^ computeParity(word)
+		}
 	}
 }
 

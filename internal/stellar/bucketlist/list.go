@@ -78,6 +78,7 @@ func (l *List) Clone() *List {
 		current.next.retain()
 	}
 	l.deep.overlay.retain()
+	l.deep.remote.getResident().retain()
 	return &clone
 }
 
@@ -88,6 +89,7 @@ func (l *List) Close() {
 		l.levels[index].release()
 	}
 	l.deep.overlay.Release()
+	l.deep.remote.getResident().Release()
 	l.deep = deepState{}
 }
 
@@ -269,7 +271,7 @@ func (l *List) updateHash(levelCount int, forced bool) {
 // divergence: a *DiskError means that the local disk is at fault. Damaged files
 // are removed from the directory, so a new Restore fetches them again.
 func (l *List) Verify() error {
-	buckets := []*bucket{l.deep.overlay}
+	buckets := []*bucket{l.deep.overlay, l.deep.remote.getResident()}
 	for _, current := range l.levels {
 		buckets = append(buckets, current.curr, current.snap)
 	}

@@ -1,10 +1,8 @@
 package bucketlist
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 
@@ -29,7 +27,7 @@ func isResident(prefix uint64) bool { return residentTypes&(1<<(prefix>>tagField
 // remoteState reads the entries of immutable remote buckets, and caches them. It is safe for concurrent use.
 type remoteState struct {
 	parts RemoteParts
-	// resident holds the entries of residentTypes. The collector frees it.
+	// resident holds the entries of residentTypes. Each list has a reference to it.
 	resident      *bucket
 	maxCacheBytes int
 
@@ -70,7 +68,7 @@ func (t *answerTable) add(asked selector, records []byte) {
 
 func (t *answerTable) getSizeBytes() int { return answerOverheadBytes*len(t.offsets) + cap(t.records) }
 
-func openRemoteState(checkpoint chain.Sequence, options *DeepOptions) (*remoteState, error) {
+func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *DeepOptions) (*remoteState, error) {
 	parts, err := options.Source.OpenParts(checkpoint)
 	var answers [][]byte
 	if err == nil {
@@ -79,21 +77,11 @@ func openRemoteState(checkpoint chain.Sequence, options *DeepOptions) (*remoteSt
 	if err != nil {
 		return nil, wrapDeepError(err)
 	}
-	var inputs []io.Reader
-	var merged bytes.Buffer
-	sizeBytes := 0
-	for _, answer := range slices.Backward(answers) {
-		inputs, sizeBytes = append(inputs, bytes.NewReader(answer)), sizeBytes+len(answer)
-	}
-	merged.Grow(sizeBytes)
-	r := &remoteState{parts: parts, maxCacheBytes: options.MaxCacheBytes}
-	if err = MergeStreams(&merged, inputs); err == nil {
-		r.resident, err = indexInMemory(chain.Hash{}, merged.Bytes())
-	}
+	resident, err := mergeResident(directory, answers, options.MaxCacheBytes)
 	if err != nil {
-		return nil, wrapDeepError(err)
+		return nil, err
 	}
-	return r, nil
+	return &remoteState{parts: parts, resident: resident, maxCacheBytes: options.MaxCacheBytes}, nil
 }
 
 // findCached returns the records of a selector, or of its whole prefix.
