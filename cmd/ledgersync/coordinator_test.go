@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,29 +31,50 @@ func listFreeAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
+// replicatedCluster is the configuration of a cluster with three coordinators.
+type replicatedCluster struct {
+	t         *testing.T
+	directory string
+	// addresses holds the coordinators' internal addresses, and then their peer addresses.
+	addresses []string
+}
+
+func newReplicatedCluster(t *testing.T, initArguments ...string) *replicatedCluster {
+	c := &replicatedCluster{t, t.TempDir(), listFreeAddresses(t, 6)}
+	startCommand(t, append([]string{"init", "--output", c.directory, "--coordinator-addresses", strings.Join(c.addresses[:3], ",")}, initArguments...)...).requireExit(t, exitSuccess)
+	return c
+}
+
+func (c *replicatedCluster) startRole(arguments ...string) *commandProcess {
+	return startCommand(c.t, append(arguments, "--config", filepath.Join(c.directory, "ledgersync.toml"), "--admin-listen", "127.0.0.1:0")...)
+}
+
+func (c *replicatedCluster) startCoordinator(index int, arguments ...string) *commandProcess {
+	return c.startRole(append([]string{
+		"coordinator", "--data", filepath.Join(c.directory, strconv.Itoa(index)), "--index", strconv.Itoa(index), "--internal-listen", c.addresses[index],
+		"--peer-addresses", strings.Join(c.addresses[3:], ","), "--peer-listen", c.addresses[3+index],
+	}, arguments...)...)
+}
+
+// startStore returns the URL of its query endpoint.
+func (c *replicatedCluster) startStore() string {
+	return c.startRole("store", "--data", c.t.TempDir(), "--internal-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0").waitForOutput(c.t, queryMarker)
+}
+
+func killProcesses(processes ...*commandProcess) {
+	for _, process := range processes {
+		_ = process.Process.Kill()
+		<-process.exited
+	}
+}
+
 func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
 	t.Parallel()
-	source, directory, addresses := generatortest.Generate(t, 1023, 2), t.TempDir(), listFreeAddresses(t, 6)
-	startCommand(t, "init", "--output", directory, "--coordinator-addresses", strings.Join(addresses[:3], ","),
-		"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
-	shared := []string{"--config", filepath.Join(directory, "ledgersync.toml"), "--admin-listen", "127.0.0.1:0"}
-	startCoordinator := func(index int, data string, arguments ...string) *commandProcess {
-		return startCommand(t, slices.Concat([]string{
-			"coordinator", "--data", filepath.Join(directory, data), "--index", strconv.Itoa(index), "--internal-listen", addresses[index],
-			"--peer-addresses", strings.Join(addresses[3:], ","), "--peer-listen", addresses[3+index],
-		}, shared, arguments)...)
-	}
-	killProcesses := func(processes ...*commandProcess) {
-		for _, process := range processes {
-			_ = process.Process.Kill()
-			<-process.exited
-		}
-	}
-	coordinators := []*commandProcess{startCoordinator(0, "first"), startCoordinator(1, "second"), startCoordinator(2, "third")}
-	worker := startCommand(t, append([]string{"worker", "--data", t.TempDir()}, shared...)...)
-	url := startCommand(t, append([]string{"store", "--data", t.TempDir(), "--internal-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0"}, shared...)...).
-		waitForOutput(t, `msg="serving queries" url=`)
-	client, err := nodeclient.New(url, "")
+	source := generatortest.Generate(t, 1023, 2)
+	cluster := newReplicatedCluster(t, "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
+	coordinators := []*commandProcess{cluster.startCoordinator(0), cluster.startCoordinator(1), cluster.startCoordinator(2)}
+	worker := cluster.startRole("worker", "--data", t.TempDir())
+	client, err := nodeclient.New(cluster.startStore(), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,7 +90,7 @@ func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
 	}
 
 	killProcesses(coordinators[2])
-	startCoordinator(2, "third", "--reform")
+	cluster.startCoordinator(2, "--reform")
 	var actual *protocol.Status
 	testutil.WaitUntilWithin(t, testTimeout, "a status", func() bool {
 		actual, err = client.GetStatus(t.Context())

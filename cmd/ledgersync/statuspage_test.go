@@ -2,13 +2,18 @@ package main
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/testutil/browser"
 	"ledgersync/internal/wire/nodeclient"
 )
@@ -72,4 +77,50 @@ func TestStatusPageShowsARealNodeBehindItsToken(t *testing.T) {
 	page.WaitForText("#lookup", "Fee", "Operation 1", "Source account")
 	page.Submit("#lookup-input", "1000")
 	page.WaitForText("#lookup", "Sequence", "1,000", "Previous ledger")
+}
+
+func TestStatusPageAlertsOnFailingMirrorsWorkersAndCoordinators(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 4095, 2)
+	handler, err := mirrorserver.New(mirrorserver.Options{
+		Directories: []string{source.ArchiveDirectory}, Mirror: scenario.Mirror{Faults: map[scenario.FaultKind]float64{scenario.FaultReset: 1}},
+	})
+	requireNoError(t, err)
+	resetting := httptest.NewServer(handler)
+	t.Cleanup(resetting.Close)
+	t.Cleanup(handler.Close)
+	cluster := newReplicatedCluster(t, "--mirror", resetting.URL, "--trusted-hashes", source.TrustedHashesPath, "--network-passphrase", source.Manifest.Passphrase)
+	coordinators := []*commandProcess{cluster.startCoordinator(0), cluster.startCoordinator(1), cluster.startCoordinator(2)}
+	worker := cluster.startRole("worker", "--name", "only-worker", "--data", t.TempDir())
+	page := browser.Open(t, cluster.startStore())
+	page.WaitForText("#mirrors", "failing since")
+	page.WaitForText("#worker-grid", "only-worker")
+
+	killProcesses(worker, coordinators[1])
+	page.WaitForText("#alerts", "no worker is connected", "coordinator-1 does not answer")
+	page.WaitForText("#coordinators", "coordinator-1 disconnected")
+	page.Require(`!document.getElementById("figures").innerText.includes("limited by")`)
+	page.Resize(390, 800)
+	page.SaveScreenshot("alerts")
+	page.RequireNoHorizontalOverflow()
+
+	cluster.startCoordinator(1)
+	cluster.startRole("worker", "--data", t.TempDir())
+	startCommand(t, "mirror", "add", "--config", filepath.Join(cluster.directory, "ledgersync.toml"), source.ArchiveDirectory).requireExit(t, exitSuccess)
+	startCommand(t, "status", "--wait", "--config", filepath.Join(cluster.directory, "ledgersync.toml")).requireExit(t, exitSuccess, "4095 of 4095")
+	testutil.WaitUntilWithin(t, testTimeout, "the alerts end", func() bool { return page.CountElements("#alerts[hidden]") == 1 })
+}
+
+func TestRepairedHeaderFileLeavesNoError(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 1023, 2), t.TempDir()
+	recovered := moveFile(t, source, archive.GetCheckpointPath(archive.CategoryLedger, 511))
+	running := startSync(t, directory, source)
+	url := running.waitForOutput(t, endpointMarker)
+	running.waitForOutput(t, "halted at ledger")
+	startCommand(t, "mirror", "add", "--data", directory, recovered).requireExit(t, exitSuccess)
+	running.waitForOutput(t, "Synced to ledger")
+	if status, err := getNodeStatus(t.Context(), url); err != nil || len(status.Errors) > 0 {
+		t.Errorf("expected no error, actual %+v, %v", status, err)
+	}
 }
