@@ -23,7 +23,7 @@ func (l *leader) updateAbsences(now time.Time) {
 	}
 	for _, peer := range l.term.ListPeers() {
 		if !peer.HasAnswered {
-			messages = append(messages, "coordinator "+peer.Name+" does not answer; restart it, since the node has no watermark without a majority of coordinators")
+			messages = append(messages, "coordinator "+peer.Name+" does not answer; restart it before another fails")
 		}
 	}
 	previous := l.absences
