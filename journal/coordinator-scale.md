@@ -32,3 +32,29 @@ In that run the follower fell up to 12 minutes behind, and caught up within 25 s
 is the emulation, which queues the delays of a worker's leases one after another, so that each live ledger waits for a whole
 checkpoint of the chunk beside it. This was read from the code and not tested. With the real engine, a live ledger was
 durable within 0.9 s at p99 during the sync.
+
+## Years of following
+
+Following saved a key for each checkpoint's anchor and each segment's receipt. They were loaded in ranges of 4,096 keys, and etcd counts every remaining key for each such range.
+`BenchmarkLoadPrefix` loads 492,800 checkpoints, five years, with a receipt for each (four times as many as with the default segment). One run of three loads each, at a load average near 50:
+
+| Version | Keys | Load |
+|---|---|---|
+| 3b8b471 | 500,000 | 7.7 s |
+| One range read, with those keys, as after an upgrade | 500,000 | 4.0 s |
+| And pages that are filled up to 16 KiB | 12,000 | 2.5 s |
+
+Merging small keys in the background was the other option. Rewriting the last page needs no deletion and no second task, and costs at most 16 KiB for each list in a save. Each leadership starts a new page.
+
+## An idle cluster
+
+Three coordinators with 187,500 segments and nothing to do used 0.45 cores. The first guess was a scan of the segments in each step. The profile showed 3% of the leader's time in its steps, and
+each follower used two thirds as much as the leader. The cost was messages and timers: 120 status calls, 20 raft heartbeats and 20 read rounds a second.
+
+Polling less often was rejected, because a new leader relies on a fresh view of its peers to tell a cold start. Instead a settled member holds a status request for up to 400 ms, and answers when its status changes.
+Raft's heartbeat went from 50 to 100 ms with the same election timeout, and the read rounds to 200 ms. These were measured only together.
+
+| Cores of three coordinators, with three stores and no worker; alternated runs of 20 s at a load average near 50 | 1 | 2 | 3 |
+|---|---|---|---|
+| Before | 0.33 | 0.48 | 0.47 |
+| After | 0.18 | 0.19 | 0.18 |
