@@ -42,6 +42,8 @@ The same question for every other retry found three more. Leases in a minute, in
 | No header file, with one or few trusted hashes | 19,200 | 450 | The same queue for anchored files. Walks without an anchor back off while none finds a file |
 | A segment that is deleted as wrong again and again | No delay | 12 in 5 minutes | A backoff from 1 to 60 s |
 
+A process whose session ends at once, such as a store whose name is in use, reconnected 40 times a second. It now backs off to two.
+
 An exponential backoff for each blocked range was rejected: the rate still grows with their number, and a repaired mirror would be noticed only after minutes. Finding the blocks
 still costs one lease for each range, at full speed, since later chunks must finish.
 

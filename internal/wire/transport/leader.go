@@ -101,7 +101,7 @@ func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string) (
 // CallLeader calls an idempotent procedure of the leader. It retries until it
 // has a reply or a RefusedError, or until ctx ends.
 func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, procedure string, request *Request) (*Reply, error) {
-	for {
+	for failureCount := 1; ; failureCount++ {
 		leader, err := c.findLeader(ctx)
 		if err != nil {
 			return nil, err
@@ -114,6 +114,6 @@ func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, proced
 		}
 		c.leader.CompareAndSwap(leader, nil)
 		c.callClient.CloseIdleConnections() // each could cost a later call its timeout
-		wait.Sleep(ctx, retryInterval)
+		wait.Sleep(ctx, wait.ComputeBackoff(retryInterval, 8*retryInterval, failureCount))
 	}
 }

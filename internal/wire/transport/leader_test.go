@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 )
 
 const silentProcedure = "/ledgersync.Test/RunSilentSession"
@@ -68,5 +69,18 @@ func TestFailureOfOneCallerClearsTheLeaderThatAnotherFound(t *testing.T) {
 	}
 	if !client.leader.CompareAndSwap(first, nil) {
 		t.Fatal("the first caller cannot clear the leader")
+	}
+}
+
+func TestSessionsThatFailAtOnceBackOff(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	sessionCount := 0
+	err := RunSessions(ctx, startSilentLeaders(t, 1), silentProcedure, func() SessionHandler[struct{}, struct{}] {
+		sessionCount++
+		return SessionHandler[struct{}, struct{}]{SendReports: func(context.Context, func(*struct{}) error) error { return errors.New("injected failure") }}
+	})
+	if err != nil || sessionCount > 10 {
+		t.Fatalf("sessions in 2 s: expected at most 10, actual %d and error %v", sessionCount, err)
 	}
 }

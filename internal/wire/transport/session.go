@@ -18,6 +18,9 @@ const (
 	leaderWarningInterval = 10 * time.Second
 )
 
+// maxSessionBackoff separates sessions that keep ending at once, as those of a store whose name is in use do.
+const maxSessionBackoff = 500 * time.Millisecond
+
 // Stream is one end of a session. One goroutine may send while another receives.
 type Stream[Outgoing, Incoming any] interface {
 	Send(*Outgoing) error
@@ -46,6 +49,7 @@ type SessionHandler[Report, Command any] struct {
 // RunSessions returns nil when ctx ends, and a RefusedError when the leader or
 // the handler returns one.
 func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, procedure string, newHandler func() SessionHandler[Report, Command]) error {
+	shortSessionCount := 0
 	for timeout := leaderWarningDelay; ctx.Err() == nil; timeout = leaderWarningInterval {
 		findContext, cancel := context.WithTimeout(ctx, timeout)
 		leader, err := c.findLeader(findContext)
@@ -56,7 +60,11 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 			}
 			continue
 		}
+		startTime := time.Now()
 		err = runSession(ctx, c, leader, procedure, newHandler())
+		if shortSessionCount++; time.Since(startTime) > maxSessionBackoff {
+			shortSessionCount = 0
+		}
 		if _, refused := errors.AsType[*RefusedError](err); refused {
 			return err
 		}
@@ -64,7 +72,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 			slog.Info("session with the coordinator ended", "address", *leader, "error", err)
 		}
 		c.leader.CompareAndSwap(leader, nil)
-		wait.Sleep(ctx, retryInterval)
+		wait.Sleep(ctx, wait.ComputeBackoff(retryInterval, maxSessionBackoff, shortSessionCount))
 	}
 	return nil
 }
