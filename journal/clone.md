@@ -21,7 +21,7 @@ node through `/archive`, a backup through header files beside its segments, whic
 A trusted hash may lie inside a segment of the source. Replaying that range would need a snapshot and a mirror, and an unfinished
 checkpoint is on no mirror. The copy is cut instead, by dropping table rows.
 
-Only one replica fetches and proves a segment, and the others copy from it. Replay waits while the clone progresses, and for 10 s of failures.
+Replay waits while the clone progresses, and for 10 s of failures.
 
 ## Backups
 
@@ -36,9 +36,9 @@ A store that uploads wherever a client says is a write primitive on the query po
 A second backup after 704 more ledgers (public mix, 20 transactions a ledger) wrote 11.27 MB for 10.23 MB of new segments, 1.10
 times (measured). The excess is the short segment at the old tip, and header files.
 
-## Speed
+## Speed with the stores proving
 
-Measured with `scripts/benchmark-clone.sh` on a quiet 32-core EPYC, `large-state.json`, 7.95 GB stored, one store on each side
+This design lasted until 3b8b471. Measured with `scripts/benchmark-clone.sh` on a quiet 32-core EPYC, `large-state.json`, 7.95 GB stored, one store on each side
 of one machine. The floor copies every stored file with `fsync` and hashes it.
 
 | Run | Seconds | CPU-seconds |
@@ -76,3 +76,99 @@ Not tried: taking the source's index runs, which no hash covers, and objects in 
 
 The first link emulation delayed replies after the source had sent them. All requests were then in the proxy's buffers when the
 source was killed, and the scenario passed with every ledger cloned. The link now forwards one segment at a time.
+
+## Rows of the file table
+
+Receipts do not cover the file table. A source could drop the bucket rows of a segment's first checkpoint, or change the range of a derived row, and the clone
+stitched the segment with the true content digest. The first gave 404 for a referenced bucket. The second made a read blame the disk, and the repair cloned it again.
+
+| Row | What decides it | Rejected alternatives |
+|---|---|---|
+| Which buckets are new at the first checkpoint | The previous state file, which the segment's start hash proves | The schedule of spills alone: a commit's output may equal an older bucket, so a missing row can be right |
+| Derived from meta (kind 6) | The derivation, always | Skipping it under a content digest, as before. The digest proves the meta, not that the meta gives the bucket: at genesis, under shadows and with `trusted_meta` it does not |
+| A merge (kind 7) | Its level commits there, and the newest ledger of its input has protocol 12 or later | The segment's own protocol, as before: deep merges with shadows stay pending long after the upgrade. The previous state's `next`: no hash covers it |
+| The size of a merge | Nothing, so no reader uses it | |
+
+The newest ledger in the input of the merge that is prepared for level n at ledger P is `P - 1 - 2(2^(2n-1) - 2)/3`. Its header comes from the source and is anchored. Protocols only
+rise, so a process keeps two bounds and fetches few header files. The first version had the coordinator wait for those anchors, which deadlocked a restore: with one trusted hash inside
+the last checkpoint, only the last segment leads to the other anchors. A lease now returns the hashes that it has proven even if it cannot store anything yet. The second version waited
+forever in a repair, because no walk anchors ledgers below the first missing range; the node's own segments now supply those headers.
+
+The same formula says which `next` must be clear. The others stay unproven, and provenance says so. A source that gives another previous state file than the one in its previous segment can
+still hide the row of such a pending output. Proving those from the state file at their commit was not built; levels 2 and 3 would need the merge itself.
+
+## Deletions
+
+A store that had lost its identity deleted its found segments up to the reported watermark, which the catalog still had. The audit of every other deletion found four more:
+
+| Deletion | Fault | Now |
+|---|---|---|
+| A segment that contradicts an anchor or another copy | After the loss of the catalog, one mistyped trusted hash deleted the only copy | It moves to `found/` |
+| An object without its segment, after 10 minutes | A segment directory that was away for longer lost its objects | Kept until its ledgers have all replicas |
+| A quarantined file whose check says "does not exist" | That was also the error of its absent object | Only if the file itself is absent |
+| The second of two files of one range, at a start | Neither had been read | It moves to `quarantine/` or `found/` |
+
+One number in each command, the ledger up to which everything is stitched and fully replicated, replaces the watermark for all of them. Surplus and superseded copies were right:
+their replacements were verified when they were written, though not again before the deletion.
+
+## Leases
+
+On separate machines a clone of 100 GB onto 16 four-core stores took 160 s, where the stores can receive the bytes in 46 s. Proving was 39% of their profile and the second replica 32%.
+
+Each aligned range is now a lease of a worker, which uploads to every replica as after a replay. Found segments, and sources that a worker cannot read, pass through a store's internal
+port, so there is one path that proves. The planner does not use the scheduler of replay: a clone lease has no start cost, so it needs no cutting or splitting.
+
+| Decision | Reason |
+|---|---|
+| An object stays in its segment's lease, on a core of its own | Only every fourth commit of a level is stored, and then every shallower level has a first commit, which is not. So without shadows a segment has one large object. Separate leases would have to pin the stores |
+| Levels 10 to 6 in turn, stored commits first, and one lease from level 7 on for two cores | The earlier order took multiples of 8,192 from the top, whatever their level. Without the bound, the first worker to connect takes the twelve largest |
+| The first leases wait up to 2 s for the source's other stores | The first view had only the configured store, which would have relayed the largest objects |
+| An object is spooled, not streamed to the stores | A stream would hold a store's credit at the speed of one inflate. Not measured |
+
+Measured on the 32-core EPYC with a load average of 100 to 160 from other programs, so seconds are only comparable within a row. One store on each side, in memory, on the first 53,247 ledgers
+of `large-state.json` (5.1 GB stored, 8.4M transactions) and the first 323,583 of `public.json` (5.4 GB, 8.0M), with a content digest. The clones alternated, and all digests were equal.
+
+| Chain | Run | Seconds | Core-seconds | Of which workers; store |
+|---|---|---|---|---|
+| `large-state` | Replay at 3b8b471; now (one run each) | 36.7; 31.1 | 669; 635 | |
+| | Clone at 3b8b471 | 10.3, 10.2, 10.0 | 134, 138, 134 | 2; 116 |
+| | Clone by workers | 10.0, 10.2, 8.7 | 185, 190, 164 | 140; 19 |
+| `public` | Replay at 3b8b471; now | 28.9; 31.4 | 585; 568 | |
+| | Clone at 3b8b471 | 8.9, 9.1, 8.7 | 142, 138, 137 | 3; 135 |
+| | Clone by workers | 9.8, 9.7, 9.8 | 175, 172, 176 | 144; 20 |
+
+The source used 6 to 9 core-seconds in each. The last column is from one further run. A clone costs 0.26 to 0.30 of its replay on `large-state` and 0.30 to 0.31 on `public`, against a goal of 0.3. On `public`
+it is **10% slower** than before on the saturated machine. The derivation of small buckets, which is no longer skipped, is 19% of the profile; the upload's TLS and copies are most of the rest of the increase. A
+store needs 3.7 core-seconds a GB instead of 23 to 25.
+
+With one worker process, the stores' own proving took 9.0 s and the worker 11.0 s (one run each), about the ratio of their core-seconds. The stores win only where they have more idle cores than the workers,
+which also replay. Their path was removed; it is in 3b8b471.
+
+| Step | Effect |
+|---|---|
+| First version | 182 core-seconds, 50 of them in the kernel. 30 worker processes each took leases for four cores and touched 15 GB |
+| A worker's share of the cores, blocks from an arena, index entries that double | 178, of which 39 in the kernel. Within the noise of that machine, and not timed apart |
+| One worker process: checks bounded by its heap; then borrowing the memory of replay's arena | From 26 s and 358 core-seconds on `large-state`, in the garbage collector. On `public` 20.0 s, then 11.0 s |
+
+### The source's queries
+
+A four-core source, 32 downloads as fast as they go, and one client that reads ledgers; two runs each on the loaded machine.
+
+| Files are sent | GB/s | p50, ms | p99, ms |
+|---|---|---|---|
+| Not at all | | 2.0 to 2.4 | 3.8 to 11.4 |
+| With `runtime.Gosched` before each block | 2.9, 3.0 | 11.1, 8.6 | 30.6, 25.5 |
+| **On half of the cores** | 1.9, 2.0 | 2.6, 2.4 | 8.7, 9.7 |
+
+A write gives up its slot after 1 ms, since it then waits for its client. A fixed rate was rejected on paper: the largest object would get a fair share of it and become the tail. During a real
+clone at 0.4 GB/s, whose workers disturbed the client, both gave a p99 of 17 to 20 ms.
+
+### A source that is syncing
+
+The header walk asked the source for files that it did not have yet, in a tight loop, and replay started whenever the clone had caught up. The walk now stops at the source's watermark, or uses the
+mirrors, and replay waits while the source's status shows progress.
+
+### A source that is cut off
+
+`clone-cut-link.json` first took 57 s and cloned 2,303 ledgers, against 39 s and 4,863 before: each lease waited 10 s at every endpoint for the previous state file. With 4 s for such a file,
+one endpoint of each source, and no further candidate after 15 s, it takes 34 s and clones 4,735.

@@ -3,7 +3,10 @@ package worker
 import (
 	"cmp"
 	"maps"
+	"math"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +32,8 @@ type cloner struct {
 	// cores admits the checks of segments and of objects.
 	cores     *semaphore.Weighted
 	coreCount int
+	// borrowedBytes is what the heap takes from the arena of replay while leases run.
+	borrowedBytes int64
 	// spooler has the memory that replay does not use meanwhile.
 	spooler      *spooler
 	sources      cloneSources
@@ -45,20 +50,28 @@ type cloner struct {
 }
 
 // countCloneCores returns how many segments a worker checks at once.
-func countCloneCores(options *Options, heapBytes int64) int {
+func countCloneCores(options *Options, budgetBytes int64) int {
 	coreCount := runtime.GOMAXPROCS(0)
 	if options.BucketDirectory != "" && coreCount < runtime.NumCPU() {
 		coreCount /= threadsPerSharedCore
 	}
-	return max(1, min(coreCount, int(heapBytes/cloneBytesPerCore)))
+	return max(1, min(coreCount, int(budgetBytes/cloneBytesPerCore)))
 }
 
 func newCloner(w *worker) *cloner {
-	coreCount := countCloneCores(&w.options, w.memory.heapBytes)
+	coreCount := countCloneCores(&w.options, w.memory.heapBytes+w.memory.arenaBytes)
+	heapBytes := max(w.memory.heapBytes, int64(coreCount)*cloneBytesPerCore)
 	return &cloner{
-		worker: w, cores: semaphore.NewWeighted(int64(coreCount)), coreCount: coreCount,
-		spooler: &spooler{fs: w.spooler.fs, directory: w.spooler.directory, budget: newByteBudget(w.memory.heapBytes / 3), problems: &w.problems},
+		worker: w, cores: semaphore.NewWeighted(int64(coreCount)), coreCount: coreCount, borrowedBytes: heapBytes - w.memory.heapBytes,
+		spooler: &spooler{fs: w.spooler.fs, directory: w.spooler.directory, budget: newByteBudget(heapBytes / 3), problems: &w.problems},
 		sources: newCloneSources(w), running: map[chain.Range]*lease{},
+	}
+}
+
+// addToMemoryLimit changes the limit of configureCollector, unless that is the user's or absent.
+func addToMemoryLimit(sizeBytes int64) {
+	if limitBytes := debug.SetMemoryLimit(-1); limitBytes != math.MaxInt64 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limitBytes + sizeBytes)
 	}
 }
 
@@ -71,7 +84,9 @@ func (c *cloner) startLeases(requests []protocol.CloneRequest) {
 			continue
 		}
 		l := newLease(c.worker.leaseContext, c.worker, protocol.Lease{Kind: protocol.LeaseClone, Range: request.Range})
-		c.running[request.Range] = l
+		if c.running[request.Range] = l; len(c.running) == 1 {
+			addToMemoryLimit(c.borrowedBytes)
+		}
 		c.worker.leaseGroup.Go(func() { c.runLease(l, &request) })
 	}
 }
@@ -82,7 +97,9 @@ func (c *cloner) runLease(l *lease, request *protocol.CloneRequest) {
 	l.abort(errCancelled)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.running, request.Range)
+	if delete(c.running, request.Range); len(c.running) == 0 {
+		addToMemoryLimit(-c.borrowedBytes)
+	}
 	if c.endedActivity += l.activity.Load(); !isCancelled {
 		c.results = append(c.results, result)
 		c.worker.reportDue.Notify()

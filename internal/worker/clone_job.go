@@ -194,7 +194,8 @@ func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clon
 		history.ReadOwnFile = limitTime(relays[0].ReadFile)
 		readers = append(readers, history.ReadOwnFile)
 	}
-	history.Readers = append(readers, limitTime(clonesource.NewMirrorReader(j.node.source.pool)))
+	readers = append(readers, limitTime(clonesource.NewMirrorReader(j.node.source.pool)))
+	history.Readers = readers
 	return history
 }
 
