@@ -89,3 +89,17 @@ About 5% of the queries were answered with `unavailable`; the cause was not exam
 grew to 14.8 GiB on a machine with 16 GiB, and wrote no report. The query histories of the two 919f0ef runs with a p99 had no violations.
 
 A quarter of `standard.json` on a quiet 8-core machine, alternating, took 16.6, 14.8 and 15.4 s at b07d963 and 15.3, 16.3 and 15.3 s afterwards, with 0.55 times the writes. The goal of 0.8 times is missed there.
+
+## A large commit at the tip
+
+Merges run in the background and a short segment stores no merged bucket, so the guess was that a commit costs nothing. But the ledger that commits a merge also
+released the bucket that it replaces, and waited for `munmap` and the deletion of the file. Files of 64 MiB or more are now closed in the background.
+
+| Measured on 3 cores of a machine with a load above 100, alternating | Before | After |
+|---|---|---|
+| `large-state` at a ledger every 200 ms: from the close of ledger 57,344, which commits 1.15 GB over 0.82 GB, until `/v1/ledgers` has it | 503, 517 ms | 107, 334 ms |
+| The same runs: median and p99 of 350 ledgers, through the upload of that bucket | 131 and 368; 138 and 371 ms | 128 and 323; 123 and 334 ms |
+| `AddBatch` alone, for a commit of 3.17 GB over as much, on tmpfs | 1.43, 1.00, 1.56 s | 47, 56, 49 µs |
+
+No whole node was run with a bucket above 1.15 GB. Two cases still depend on the size, from the code: a follower that starts less than one merge's duration
+before the commit waits for that merge, and the short segment that ends a checkpoint must store a new bucket of level 10 or of the hot archive.

@@ -37,3 +37,29 @@ inputs, and 2 to 4 runs remained. It now waits for merges after each segment, wh
 Key extraction takes 1.5 to 1.8 µs a transaction at 13 a ledger, against a goal of 1. About 40% is the SDK's views measuring
 entries and envelopes, and 27% is SHA-256 of accounts and ledger keys. A hand-written size function for account entries
 would remove part of the first, at the price of a second definition of their layout; it was not tried.
+
+## Bad pages, and the space of a merge
+
+Three faults appear only at terabytes. A file could reach 128 GiB, and one bad page discarded it. Its merge needed as much free space, of which the store
+reserved 8 MiB. And a merge without space filled the disk and failed, every second.
+
+| Option for a bad page | Result |
+|---|---|
+| Rebuild only that page's keys | Not built. Keys are hashes, so every segment of the file must still be read |
+| Copy the page from a replica | Not possible: each store merges another set of segments |
+| Smaller files alone | A file of 8 GiB still covers hundreds of gigabytes of segments |
+| **XOR parity in a second file** | A page costs 32 page reads. The run's format is unchanged, and existing files get parity at the next start |
+
+Files are also limited to 8 GiB, which bounds the reservation at 13 GiB and saves the fourth write of each entry. The price is projected at up to 85 large files
+in place of 17, for a store that holds all 5.6 billion transactions. Reed-Solomon codes would repair two pages of one group; that was not tried.
+
+CPU seconds to add 127 runs of `large-state` (597 MiB) and merge them twice, on tmpfs and 3 cores of a machine with a load above 100. Each pair of columns alternated.
+
+| Step | Release 3b8b471 | With the step |
+|---|---|---|
+| Parity from a second read of each new file, with groups sized by the file | 7.0, 6.8, 6.7 | 7.8, 8.0, 7.3 |
+| And keys inside the loser tree, filter bits set on words, and fewer copies of entries | The same runs | 6.9, 6.9, 5.1 |
+| And parity computed while the run is written, which needs a fixed number of groups | 6.4, 6.9, 6.6, 6.5 | 6.5, 6.0, 6.3, 6.3 |
+
+The guess was that parity would cost 5%. It cost 10% of the profile, nearly all in the second read. The three changes of the second row were not measured apart.
+The net gain of about 5% is near the noise.

@@ -35,3 +35,28 @@ One store with a budget of 1 GiB and the default cache, 1,000 ledgers of 1,000 t
 | 2,000 reading `/v1/ledgers` at 20 KB/s | 3.9 GB | 18 ms, 715 ms |
 | 200 reading `getLedgers` at 1 Mbit/s | 3.9 GB | 15 ms, 119 ms |
 | 1,100 idle, under a limit of 1,024 descriptors (another store, whose watermark went on) | | 16 ms, 192 ms |
+
+## Garbage, and estimates that were too low
+
+A store still took far more than `cache_mb` and `query_memory_mb`. Traces of the collector showed that the live heap was mostly within them, and that
+`GOGC=100` doubled it. Reading the code showed three charges that were too low: a page of transactions had none, a request kept the estimate of its
+arrival although it went on to larger ledgers, and parallel reads outlived their request.
+
+| Change | Alternative |
+|---|---|
+| A memory limit that is set after each collection, a quarter above the budgets or the live heap | A fixed limit makes the collector run continuously once other data exceeds it, which would slow uploads. A lower `GOGC` costs CPU for a small heap too |
+| A request waits before it outgrows its charge. One at a time may exceed the budget, which answers the deadlock of the table above | Charging each route its largest reply so far would let one large page serialize all later ones |
+| `/v1/ledgers/N` is encoded while it is sent | |
+
+1,023 ledgers of 1,000 transactions; one store, with its clients on 3 cores of a loaded machine; one run each.
+
+| Clients | `query_memory_mb` | Peak resident, before | After |
+|---|---|---|---|
+| 2,000 reading `/v1/ledgers` at 20 KB/s, for 12 s | 512 | 2.3 GB | 1.3 GB |
+| The same, for 40 s | 4,096 | 8.4 GB | 4.7 GB |
+| 2,000 reading `getLedgers` at 20 KB/s | 4,096 | 3.5 GB | 3.6 GB |
+| 500 reading transaction files at 20 KB/s | 512 | 1.4 GB | 1.3 GB |
+| 64 paging history | 512 | 1.4 GB | 1.3 GB |
+
+The reported 3.5 GB for history clients did not occur on 3 cores, so the waiting is shown only by its test. Eight fast clients of `/v1/ledgers` got 4,992
+replies in 6 s, against 2,414.
