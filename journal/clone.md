@@ -165,8 +165,8 @@ clone at 0.4 GB/s, whose workers disturbed the client, both gave a p99 of 17 to 
 
 ### A source that is syncing
 
-The header walk asked the source for files that it did not have yet, in a tight loop, and replay started whenever the clone had caught up. The walk now stops at the source's watermark, or uses the
-mirrors, and replay waits while the source's status shows progress.
+The header walk asked the source again and again for every file that it did not have yet, and replay started whenever the clone had caught up. The walk now stops at the source's watermark, or uses the
+mirrors, and replay waits while the source's status shows progress. Of a source that has stopped short, only anchored files are requested, which name the halt.
 
 ### A source that is cut off
 

@@ -81,14 +81,20 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	return nil
 }
 
-// limitWalks keeps the header walk from asking a syncing source for files that it does not have yet.
+// limitWalks keeps the header walk from asking a source for each of the files that it does not have.
 func (l *leader) limitWalks() {
-	c, ceiling := &l.clone, trust.MaxLedger
-	if c.isActive && c.view != nil && slices.ContainsFunc(l.settings.Mirrors, func(config protocol.MirrorConfig) bool { return config.IsCloneSource }) &&
-		(c.isFollowing || len(c.view.Sources) == 0) {
-		ceiling = c.view.End
+	c, walker := &l.clone, l.workers.scheduler.GetWalker()
+	isSource := func(config protocol.MirrorConfig) bool { return config.IsCloneSource }
+	switch mirrors := l.settings.Mirrors; {
+	case c.monitor == nil || c.view == nil || !slices.ContainsFunc(mirrors, isSource):
+		walker.SetCeiling(trust.MaxLedger, true)
+	case c.isFollowing || c.isActive && len(c.view.Sources) == 0:
+		walker.SetCeiling(c.view.End, false)
+	case slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool { return !isSource(config) }):
+		walker.SetCeiling(trust.MaxLedger, true)
+	default:
+		walker.SetCeiling(c.view.End, true)
 	}
-	l.workers.scheduler.GetWalker().SetCeiling(ceiling)
 }
 
 // updateCloneSources passes the monitor's view on. isWaiting is true while a first answer that may allow a clone is due.

@@ -40,8 +40,10 @@ type Walker struct {
 	failed    map[chain.Sequence]*FailedWalk
 	refuted   map[string]bool // mirrors that served a refuted chain
 	proven    [][]chain.Anchor
-	ceiling   chain.Sequence
-	retries   RetryQueue
+	// See SetCeiling.
+	ceiling        chain.Sequence
+	allowsAnchored bool
+	retries        RetryQueue
 	// After failureCount consecutive walks without a good file, none starts without an anchor before unanchoredTime.
 	failureCount   int
 	unanchoredTime time.Time
@@ -59,15 +61,18 @@ func NewWalker(anchors *Anchors) *Walker {
 	}
 }
 
-// SetCeiling limits the walks to the header files that end at or below ledger.
-func (w *Walker) SetCeiling(ledger chain.Sequence) { w.ceiling = ledger }
+// SetCeiling limits the walks to the header files that end at or below ledger. With allowsAnchored, a
+// walk may still start at an anchored file above it, whose absence is then a failure.
+func (w *Walker) SetCeiling(ledger chain.Sequence, allowsAnchored bool) {
+	w.ceiling, w.allowsAnchored = ledger, allowsAnchored
+}
 
 // PlanWalks returns at most limit walks that anchor checkpoints from ledger
 // lowest on, highest first. running holds the walks in progress, and
 // workerCount is the number of workers that share the job.
 func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain.Range, workerCount, limit int) []Walk {
 	// The header file with index i proves the hash of checkpoint i-1.
-	top := min(w.anchors.GetHighest(), w.ceiling.LastCheckpoint()).CheckpointIndex()
+	top := w.anchors.GetHighest().CheckpointIndex()
 	bottom := lowest.CheckpointIndex() + 1
 	unknownCount := 0
 	for file := bottom; file <= top; file++ {
@@ -101,6 +106,11 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 	for file := top; file >= bottom && len(walks) < limit; file-- {
 		if taken[file] || !w.isFileUseful(file) {
 			continue
+		}
+		if last := getFileRange(file).Last; last > w.ceiling {
+			if _, isAnchored := w.anchors.GetHighestInCheckpoint(last); !isAnchored || !w.allowsAnchored {
+				continue
+			}
 		}
 		walk := Walk{Range: getFileRange(file), AvoidMirrors: avoidedMirrors}
 		if anchor, found := w.anchors.GetHighestInCheckpoint(walk.Range.Last); found {
