@@ -202,6 +202,21 @@ At `919f0ef` the median failover was 1.1 to 2.2 s by action. The worst single-co
 
 Seed 132 is weaker than before. It has a halt, a cold start and a lost store, and the node now withholds its status until that store is heard or drained. Since `95822f4` the store returns after 20 s.
 
+## Slow failovers and a port in use
+
+Seeds 41 and 117 passed once more, with seeds 1 to 20, eight seeds that had slow failovers, and 35 named scenarios with a coordinator or store fault. Their earlier failures stay unexplained beyond the above.
+
+Seed 55 has a slow failover in every run: 6.3 to 6.6 s in five, and 8.0 s in another. Its second kill fires with the first status of the new leader, 0.1 to 0.2 s after that has begun, and lasts 5 s.
+The first victim has restarted by then but not caught up, so it may not vote, and there is no quorum until the second returns. Letting it vote with its old directory would end the outage, but
+invariant 4 forbids that, so nothing was changed. The extra 1.5 s of the slowest run was not explained. Seed 132's 20 s are the absence of its store after a cold start.
+
+The longer raft heartbeat did not slow a single failover. In three concurrent pairs of runs, nine kills took 0.82 to 1.36 s before and 0.73 to 1.42 s after, and nine pauses 2.11 to 2.31 s and 2.11 to 2.41 s.
+
+A store's admin port was once in use at its start. The kernel gave none of 500 reserved ports to 15,000 sockets that asked for a free one, on loopback or a wildcard address. So the other socket probably named the
+port: a restarted node's saved etcd port, or a test that closes a listener and binds its port later. That was not confirmed, and nothing was changed.
+
+`TestVoterReformsAtOnceIfTheOnlyOtherVoterIsEmpty` required a leader within the deadlock timeout, which load could exceed. It now sets that timeout beyond its own, so only the immediate rule can pass it.
+
 ## The upgrade from b07d963
 
 The released binary wrote three-store nodes of 39,999 ledgers, and `919f0ef` opened them. The eight cases cover `sync` and separate processes with the
