@@ -96,7 +96,9 @@ func TestChunksFallBackIfTheBucketCacheIsTooSmall(t *testing.T) {
 	workers := c.startWorkers(4)
 	status := c.requireSynced(source)
 	requireWholeDigest(t, source, status)
-	if !slices.ContainsFunc(workers, func(worker *commandProcess) bool { return strings.Contains(worker.output.String(), "exceed its capacity of 1048576 bytes") }) {
+	if !slices.ContainsFunc(workers, func(worker *commandProcess) bool {
+		return strings.Contains(worker.output.String(), "exceed its capacity of 1048576 bytes")
+	}) {
 		t.Errorf("no worker names the capacity of the cache; the store's output is\n%s", store.output.String())
 	}
 	if slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool { return problem.Party == protocol.PartyMirror }) || status.Mirrors[0].RejectedCount > 0 {
