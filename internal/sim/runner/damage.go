@@ -143,11 +143,17 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 	if f.IsStoreCacheFault() { // A lookup reads only a few records.
 		regionBytes = sectorBytes
 	}
+	if f.flippedBuckets == nil {
+		f.flippedBuckets = map[string]fs.FileInfo{}
+	}
 	for index, path := range selectFiles(f, target, status) {
 		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil:
 			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
+			}
+			if info, err := os.Stat(path); err == nil && f.IsStoreCacheFault() {
+				f.flippedBuckets[path] = info
 			}
 			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {
 				if f.flippedPaths == nil {
@@ -198,9 +204,19 @@ func (f *plannedFault) isBlameMissing() bool {
 	return len(f.unblamedNames) > 0 && (f.File != scenario.FileIndex || f.Action != scenario.ActionDeleteFile)
 }
 
+// hasFlippedBucket reports whether a store still has one of the buckets that f has damaged. Its first report may name only one.
+func (f *plannedFault) hasFlippedBucket() bool {
+	for path, flipped := range f.flippedBuckets {
+		if info, err := os.Stat(path); err == nil && info.ModTime().Equal(flipped.ModTime()) {
+			return true
+		}
+	}
+	return false
+}
+
 // isAwaitingBlame reports whether the scrub may still find a damaged file.
 func (i *injector) isAwaitingBlame() bool {
 	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
-		return len(fault.unblamedNames) > 0 && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
+		return (len(fault.unblamedNames) > 0 || fault.hasFlippedBucket()) && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
 	})
 }

@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,8 @@ type plannedFault struct {
 	unblamedNames []string
 	// flippedPaths holds, by target, the segment that the blame must name.
 	flippedPaths map[string]string
+	// flippedBuckets holds, by path, the files of a store's cache as they were after the damage.
+	flippedBuckets map[string]fs.FileInfo
 	// lookupCounts holds the lookups that each store had answered at the last status, and
 	// earlierRetryCount those that the workers had repeated when a fault of scenario.StageLookup fired.
 	lookupCounts      map[*cluster.Process]int64
