@@ -45,7 +45,7 @@ connected and all were empty: the watermark fell from 2047 to 0, and the store w
 | Case | Decision |
 |---|---|
 | A store cannot join, or is drained | It receives the identity and every record, like a member, and counts toward no majority |
-| A store's name is in use | It receives one record, marked as a duplicate. It does not count as the member that it is named after, and yields its session to that member |
+| A store's name is in use | It receives one record, marked as a duplicate. It does not count as the member that it is named after, and yields its session to that member unless it has stored more since |
 | An empty store that never connected comes first | Undetectable. But a member of a disjoint membership with a higher watermark now takes over when it connects, where it was refused unless its `MembershipVersion` happened to be higher |
 | Should a spare count toward `stores` at a cold start? | Yes. Otherwise raising `stores` and restarting a single coordinator would withhold status until the tip |
 

@@ -224,3 +224,17 @@ func TestWaitingStoreMayReuseTheNameOfADrainedOne(t *testing.T) {
 	requireNoError(t, n.drainStore("store-d"))
 	n.waitForMembers(spare, "store-a", "store-b", "store-c")
 }
+
+func TestDuplicateThatWasAdmittedYieldsToTheStoreWithTheData(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, 1), stores[0])
+	n.waitForWatermark(127)
+	duplicate := n.newStore("store-a")
+	duplicate.address = "other:1"
+	duplicate.start()
+	testutil.WaitUntil(t, "the duplicate has the record", func() bool { return duplicate.getRecord().IsDuplicate })
+	stopStores(stores[0])
+	testutil.WaitUntil(t, "the duplicate is admitted", func() bool { return !duplicate.getRecord().IsDuplicate })
+	stores[0].start()
+	n.waitForStatus("the segments are back", func(status *protocol.Status) bool { return status.Stores[0].Segments == 2 })
+}

@@ -44,7 +44,8 @@ type storeSession struct {
 
 	digestCount, sentDigestCount int
 	sentRecord                   *protocol.Record
-	isDuplicate                  bool // as in the store's record
+	// isDuplicate is true if the store's record was that of a duplicate when the session began.
+	isDuplicate bool
 }
 
 func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -57,7 +58,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	}
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(), sentDigestCount: report.DigestCount,
-		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address},
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, isDuplicate: report.Record.IsDuplicate,
 	}
 	defer current.end(nil)
 	s.mutex.Lock()
@@ -81,7 +82,9 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 		return err
 	}
 	if previous := s.sessions[name]; previous != nil {
-		isOriginal := previous.isDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate
+		// A duplicate that connected first yields to the member, unless it has stored more by now.
+		isOriginal := previous.isDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate &&
+			(previous.member == nil || report.StoredBytes >= previous.member.StoredBytes)
 		if previous.address != current.address && !isOriginal {
 			err := &nameInUseError{previous.address, current.address}
 			// A store that has moved is refused too, until its earlier session times out.
@@ -142,7 +145,6 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	s.reportTime, s.waits = now, report.Waits
 	if report.Record != nil {
-		s.isDuplicate = report.Record.IsDuplicate
 		set.machine.Acknowledge(s.address.Name, *report.Record)
 	}
 	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
