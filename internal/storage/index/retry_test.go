@@ -50,7 +50,7 @@ func TestMergeThatCannotWriteBacksOffAndReportsItsCause(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 			stall.Store(nil)
 			time.Sleep(2 * minRetryDelay)
-			if err := stall.Load(); attemptCount.Load() > test.maxAttemptCount || err == nil || !(errors.Is(*err, test.writeError) || vfs.IsDiskFull(*err)) {
+			if err := stall.Load(); attemptCount.Load() > test.maxAttemptCount || err == nil || (!errors.Is(*err, test.writeError) && !vfs.IsDiskFull(*err)) {
 				t.Errorf("%s: expected at most %d attempts and a present cause, actual %d and %v", name, test.maxAttemptCount, attemptCount.Load(), err)
 			}
 			checkIndex(t, x, segments)
