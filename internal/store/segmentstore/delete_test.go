@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,10 +62,19 @@ func TestQuarantinedSegmentOutlastsTheAbsenceOfItsObject(t *testing.T) {
 	}
 }
 
+// sortedFS lists names in ascending order, and so the file of 1 byte first.
+type sortedFS struct{ *memfs.FS }
+
+func (f sortedFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	slices.Sort(names)
+	return names, err
+}
+
 // An unsynced move to the quarantine is undone by a power loss, after the replacement has arrived.
 func TestOfTwoFilesOfARangeTheIntactOneSurvives(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1})
-	file, fileSystem := source.WriteSegment(t, source.GetRange()), memfs.New()
+	file, fileSystem := source.WriteSegment(t, source.GetRange()), sortedFS{memfs.New()}
 	options := Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}}
 	s, err := Open(options)
 	requireNoError(t, err)
