@@ -14,7 +14,7 @@ import (
 
 // readOwnFile is the clonesource.FileReader of the segments of all stores, stitched or not.
 func (s *server) readOwnFile(ctx context.Context, file archive.File) ([]byte, error) {
-	content, isFound := s.reader.ReadSegmentFile(ctx, file)
+	content, isFound := s.reader.PeekSegmentFile(ctx, file)
 	if !isFound {
 		return nil, fmt.Errorf("%s: %w", file.Path(), fs.ErrNotExist)
 	}

@@ -27,6 +27,8 @@ type readFileRequest struct {
 	Checkpoint chain.Sequence // selects the segment
 	Offset     int64
 	MaxBytes   int64 // ignored for a derived file, which is computed as a whole
+	// KeepsDamage selects segmentstore.Store.PeekFile.
+	KeepsDamage bool
 }
 
 type readFileReply struct {
@@ -40,7 +42,11 @@ var readFileOperation = operation[readFileRequest, readFileReply]{"ReadFile", ex
 
 func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	var reply readFileReply
-	err := e.segments.ReadFile(request.Checkpoint, request.File, func(content segment.File) (err error) {
+	read := e.segments.ReadFile
+	if request.KeepsDamage {
+		read = e.segments.PeekFile
+	}
+	err := read(request.Checkpoint, request.File, func(content segment.File) (err error) {
 		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
 			return nil
 		}
@@ -191,12 +197,17 @@ func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoi
 // ReadSegmentState returns the state file of checkpoint from any segment,
 // stitched or not. It asks each store once and reports false if none supplied it.
 func (r *Reader) ReadSegmentState(ctx context.Context, checkpoint chain.Sequence) (state []byte, isFound bool) {
-	return r.ReadSegmentFile(ctx, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
+	return r.pollFile(ctx, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}, false)
 }
 
-// ReadSegmentFile is ReadSegmentState for a state file or a header file, in its stored encoding.
-func (r *Reader) ReadSegmentFile(ctx context.Context, file archive.File) (content []byte, isFound bool) {
-	request := &readFileRequest{File: file, Checkpoint: file.Checkpoint, MaxBytes: chunkBytes}
+// PeekSegmentFile is ReadSegmentState for a state file or a header file, in its stored encoding. It
+// quarantines nothing, so that the check of one segment does not take another from a check that would report it.
+func (r *Reader) PeekSegmentFile(ctx context.Context, file archive.File) (content []byte, isFound bool) {
+	return r.pollFile(ctx, file, true)
+}
+
+func (r *Reader) pollFile(ctx context.Context, file archive.File, keepsDamage bool) (content []byte, isFound bool) {
+	request := &readFileRequest{File: file, Checkpoint: file.Checkpoint, MaxBytes: chunkBytes, KeepsDamage: keepsDamage}
 	readFileOperation.poll(ctx, r, request, func(_ *peer, reply *readFileReply) chain.Range {
 		if isFound = reply.IsFound && reply.SizeBytes == int64(len(reply.Data)); isFound {
 			content = reply.Data

@@ -38,7 +38,6 @@ type suspects struct {
 type quarantinedFile struct {
 	*entry
 	since, nextCheck time.Time
-	damage           *damageError // nil if an earlier run has found it
 }
 
 // isDamage tells wrong or deleted content from a failed read, which may succeed later.
@@ -87,16 +86,11 @@ func (s *Store) quarantine(held *entry, cause error) error {
 		if err == nil {
 			s.suspects.mutex.Lock()
 			defer s.suspects.mutex.Unlock()
-			s.suspects.quarantined[name] = &quarantinedFile{entry: held, since: time.Now(), damage: damage}
+			s.suspects.quarantined[name] = &quarantinedFile{entry: held, since: time.Now()}
 		}
 		return err
 	})
 	if !isRemoved {
-		s.suspects.mutex.Lock()
-		defer s.suspects.mutex.Unlock()
-		if file := s.suspects.quarantined[held.getName()]; file != nil && file.entry == held { // Another read was first.
-			return file.damage
-		}
 		return ErrNotHeld
 	}
 	s.reportProblem(&held.id.Range, damage)

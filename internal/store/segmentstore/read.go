@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
@@ -32,6 +33,25 @@ func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) 
 			return result
 		}
 	}
+}
+
+// PeekFile is ReadFile for a file other than a bucket. It returns ErrNotHeld for a damaged segment, and leaves that in place.
+func (s *Store) PeekFile(checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
+	held := s.find(checkpoint, func(ledgers chain.Range) bool { return ledgers.Contains(checkpoint) })
+	if held == nil {
+		return ErrNotHeld
+	}
+	err := s.readUncached(held, func(opened *handle) error {
+		file, err := opened.reader.OpenFile(name)
+		if err != nil {
+			return err
+		}
+		return read(file)
+	})
+	if isDamage(err) {
+		return ErrNotHeld
+	}
+	return err
 }
 
 // SegmentFile describes the file of a segment.
