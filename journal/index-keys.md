@@ -33,3 +33,14 @@ Building runs of 256 ledgers on one core of a loaded machine, old and new rules 
 The compressed blocks of the real ledgers have 500 and 569 bytes a transaction, so the keys add under 2% even without buckets.
 Short real samples overstate this, because few keys repeat. The workers of a sync of `public.json` to ledger 279,999 used about 48 µs a
 transaction, so the keys add about 1% to 3% of their CPU time (projected; no whole sync was timed with and without them).
+
+Whole syncs, against a build without the memo, muxed ID, holder and event keys and the account keys from meta. The machine had a load of 50 to 145, and alternated runs
+varied by more than the difference. So both builds also ran at the same time on the same four cores, which gives them the same noise.
+
+| Chain | Stored bytes | CPU time, run together | Seconds, alternated: without; with |
+|---|---|---|---|
+| `large-state.json` to 16,000 | +3.0% (index 128 to 164 MB) | +2.9, 5.0, 5.9% | 25.2, 22.7, 27.4; 25.9, 27.9, 25.8 |
+| `public.json` to 250,000 | +0.2% (55 to 58 MB) | +0.5, 3.0, 4.5, 5.5, 11.9% | 30.0, 30.5, 29.2; 30.2, 34.1, 34.0 |
+| All of `public.json`, 16 workers on 32 cores | Below the variation of the index, which is 5% of all | | 72.5, 76.5, 76.1; 76.9, 79.7 |
+
+The median cost is 5% of the CPU time, about twice the projection.

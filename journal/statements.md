@@ -53,3 +53,24 @@ reading and decompressing whole ledgers, 25% index searches and 17% walking meta
 
 The statement rates are those of the busiest account, which has many movements in each ledger. An account with one transaction in a ledger pays
 for that whole ledger, so its rate is several times lower (not measured).
+
+### At full size
+
+The same benchmark on all of both chains, from memory-backed files, with 32 shared cores. The load average is in brackets.
+
+| Goal | `large-state.json` | `public.json` |
+|---|---|---|
+| Statement, mean of 3 | 750,000 movements a second, of 29.9 million (26) | 155,000, of 5.2 million (56) |
+| The store's anonymous memory afterwards | 1.1 GB | 1.5 GB |
+| A memo's first page: median and p99 of 200 | 4.4 and 9.4 ms; 4.5 and 11.3 ms (29) | 2.5 and 16 ms; 4.7 and 37 ms on a deposit account (60) |
+| 10,000 past balances: median and worst | 0.63 and 0.71 s of 5 (21) | 0.93 and **1.15** s of 9 (81) |
+
+A request for balances on `public.json` takes 9 core-seconds: 47% reading and decompressing ledgers, 28% walking their meta and 15% searching the index. It got
+about 10 cores. Reusing the block buffers, or ending the walk after the account's last occurrence, would each save about a tenth (projected); neither was built.
+
+## In a spreadsheet
+
+LibreOffice Calc 7.4 converted the CSV of all four commands, and 22 chosen memos, and each cell was compared with its field. No cell became a formula, and no row or
+column moved. It showed the memos `007`, `1e5` and `1.10` as 7, 100000 and 1.1, and made a date of `2024-01-01`; such memos now get the apostrophe. It shows numbers with 15 digits, as
+documented. Plain integers stay bare although the longest are rounded, since programs read IDs from them. Its batch converter ignores the byte order mark
+unless it is given `--infilter=CSV:44,34,76`. Excel was not available.

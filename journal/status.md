@@ -19,7 +19,63 @@ The figure is the share of the samples, from a fifth of the work until 3 s befor
 
 The weight was fitted on three runs of another seed; these seven came after. As built they scored 20, 71, 86, 94, 98, 100 and 100%. In the worst, the
 last fifth ran at half the rate, and the estimate was up to 63% short. On a machine whose other load halved during a 14 s run, no sample was within 25%.
-So the goal of 25% holds for most of most runs, not for all. A model of the remaining snapshot loads would be the next step.
+So the goal of 25% holds for most of most runs, not for all.
+
+### Work in bytes, and a model of the tail
+
+On other chains that estimate showed about half the real time. Traces of 15 syncs (five measurements a second, 35 to 126 s, behind three mirrors that
+were capped at the server, capped by `max_mbit_s`, or uncapped) showed two causes:
+
+- **Fees misjudge cost.** On `public.json` to ledger 250,000, the last fifth of the estimated work took 45% of the time, and twice the bytes for its size.
+  Cheap chunks end first, so the early rate is always too high.
+- **The tail.** Chunks that are split near the end each load a snapshot. That took up to a third of a run, and the weight of 50% hid it further.
+
+The score is again the share of samples within 25%, from a fifth of the work until 3 s before the end, as the mean over the runs.
+
+| Estimate, recomputed from the 15 traces | Work from fees | Work from sizes of transactions files |
+|---|---|---|
+| The previous one | 39% | |
+| Recent throughput, times a fitted factor | 39% | 52% |
+| Replay time divided by the workers, plus a multiple of a load's time | 42% | |
+| Plan: the earliest end if a worker loads a snapshot before it helps the slowest, with each chunk's own rate | 53% | 62% |
+| Geometric mean of the throughput and the plan, with one rate for all chunks | | **67%** |
+| The best sum of three terms with fitted weights; not chosen, since one term grows with the elapsed time | 60% | 74% |
+
+Wrong guesses: that each chunk's own rate would correct the fees (it does not see the cost rise within a chunk, and adds nothing once work is in bytes), and that the
+first version would hold on new runs. On nine of them it scored 51% (the previous estimate 30%), and was 1.3 to 1.5 times too long where loads and replay
+shared a server's cap. There the bandwidth of a finished load goes to replay, so the remaining input over the mirrors' bandwidth now replaces the throughput. On 23 traces
+that raised 60% to 67%. It is worse under `max_mbit_s`, where each worker has a fixed share, and is not used there.
+
+The following 13 runs came after the last change. The previous estimate was recomputed from the same traces. All ran on 4 cores of a machine at a load of 50 to 150, except the last.
+
+| Chain | Limit | Workers | Seconds | Previous: score, median ratio | Now |
+|---|---|---|---|---|---|
+| `public-small` | Server's cap | 5 | 63 | 15%, 0.57 | 71%, 0.80 |
+| `public-small` | `max_mbit_s` | 3 | 75 | 15%, 0.59 | 44%, 0.77 |
+| 100,000 ledgers of payments | Server's cap | 4 | 88 | 95%, 0.91 | 69%, 0.88 |
+| The same to 95,000 | Server's cap | 10 | 97 | 77%, 0.86 | 74%, 0.90 |
+| The same | `max_mbit_s` | 4 | 95 | 52%, 0.77 | 95%, 0.86 |
+| The same, `--remote-level 6` | Server's cap | 6 | 81 | 91%, 0.86 | 94%, 0.87 |
+| `public` to 240,000, `--remote-level 6` | Server's cap | 6 | 91 | 14%, 0.56 | 56%, 1.21 |
+| `large-state` to 20,000, `--remote-level 6` | Server's cap | 4 | 87 | 69%, 1.14 | 67%, 1.15 |
+| `public` to 262,000 | CPU | 4 | 39 | 25%, 0.66 | 100%, 1.01 |
+| `public` to 265,000, `--remote-level 6` | CPU | 4 | 43 | 30%, 0.71 | 99%, 1.14 |
+| `large-state` to 18,000 | CPU | 4 | 29 | 92%, 1.01 | 95%, 0.88 |
+| `large-state` to 22,000, `--remote-level 6` | CPU | 4 | 40 | 99%, 0.96 | 99%, 0.92 |
+| All of `public`, on 32 shared cores whose load rose from 33 to 91 | CPU | 12 | 68 | 0%, 0.57 | 8%, 0.60 |
+
+The mean rose from 52% to 75%. **The goal of every sample is still missed.** Behind capped mirrors the rest is the number of future splits, which the leader cannot know;
+the best fitted sums reached 70% there. Runs of hours, in which the tail matters less, were not measured.
+
+### Pauses
+
+A pause of 60 s counted as slow progress: 4 ledgers a second. Time in which neither work nor bytes advance for over 5 s is now left out of every window, and meanwhile
+the rate is unknown. After a pause of the leader itself, 5 s more are dropped, since reports that had queued arrive at once.
+
+## A failing mirror
+
+Any received byte cleared a mirror's failure, so one that reset every reply stayed green. The first fix required that half of the requests fail. A real run refuted it:
+the pool resumes a reset transfer, so 964 requests gave 65 errors and no file. Now three errors without a completed file or piece keep the mark.
 
 ## The limit
 
