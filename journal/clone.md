@@ -141,6 +141,9 @@ The source used 6 to 9 core-seconds in each. The last column is from one further
 it is **10% slower** than before on the saturated machine. The derivation of small buckets, which is no longer skipped, is 19% of the profile; the upload's TLS and copies are most of the rest of the increase. A
 store needs 3.7 core-seconds a GB instead of 23 to 25.
 
+A second series, with a load average of 40 to 155, shows how little the seconds mean. On `public` the old clone took 6.8, 7.9 and 11.4 s and the new one 8.0, 12.0 and 10.4 s, with 157 to 174
+core-seconds against a replay of 499, which is **0.31 to 0.35**. On `large-state` they took 18.3, 16.9 and 17.4 s against 10.9, 16.2 and 10.2 s, with 175 to 196 core-seconds against 629, which is 0.28 to 0.31.
+
 With one worker process, the stores' own proving took 9.0 s and the worker 11.0 s (one run each), about the ratio of their core-seconds. The stores win only where they have more idle cores than the workers,
 which also replay. Their path was removed; it is in 3b8b471.
 

@@ -125,10 +125,10 @@ func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
 		requireNoError(t, segment.WriteObject(&forged, id, func(file io.Writer) error {
 			return segment.EncodeFile(file, bytes.NewReader([]byte("\x80\x00\x00\x04abcd")))
 		}))
-		if err := s.PutObject(id, 0, int64(forged.Len()), &forged); !errors.Is(err, storeclient.ErrInvalidSegment) || s.HoldsObject(id) {
+		if err := s.putObject(objectFile{id, int64(forged.Len())}, 0, &forged, true); !errors.Is(err, storeclient.ErrInvalidSegment) || s.HoldsObject(id) {
 			t.Fatalf("an object of another hash: expected ErrInvalidSegment, actual %v", err)
 		}
-		requireNoError(t, s.PutObject(id, 0, int64(len(object)), bytes.NewReader(object)))
+		requireNoError(t, s.putObject(objectFile{id, int64(len(object))}, 0, bytes.NewReader(object), true))
 		requireNoError(t, errors.Join(s.Put(bytes.NewReader(file), 0), s.Close()))
 
 		s = openTestStore(t, fileSystem.Reboot(nil), identity)

@@ -39,15 +39,9 @@ func (s *Store) GetObjectOffset(id segment.ObjectID, sizeBytes int64) int64 {
 	return receivedBytes - receivedBytes%segment.ObjectPageBytes
 }
 
-// PutObject stores an object of sizeBytes, of which source holds the part from offset:
-// 0, or the result of GetObjectOffset. It returns nil once the object is proven by its
-// hash and durable. It is idempotent, and errors match those of package storeclient.
-func (s *Store) PutObject(id segment.ObjectID, offset, sizeBytes int64, source io.Reader) error {
-	return s.putObject(objectFile{id, sizeBytes}, offset, source, true)
-}
-
-// PutTrustedObject is PutObject for a sender within the node. As for a segment, only
-// the checksums are verified, unless the object is joined from several transfers.
+// PutTrustedObject stores an object of sizeBytes from a sender within the node. source holds the part from offset:
+// 0, or the result of GetObjectOffset. It returns nil once the object is durable. As for a segment, only the checksums
+// are verified, unless the object is joined from several transfers. It is idempotent, and errors match those of package storeclient.
 func (s *Store) PutTrustedObject(id segment.ObjectID, offset, sizeBytes int64, source io.Reader) error {
 	return s.putObject(objectFile{id, sizeBytes}, offset, source, offset > 0)
 }
