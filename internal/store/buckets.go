@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -37,19 +36,24 @@ func (s *server) shouldSearchSegments() bool {
 	return !s.mirrors.isEnabled() || s.reader.GetReportedLedger() > 0
 }
 
-// newBucketFetch returns how the cache gets a bucket: from the cache of the peer that request names, from any store's segment, or from the mirrors.
+// newBucketFetch returns how the cache gets a bucket: from its own object, from the cache of the peer that request names, from any store's segment, or from the mirrors.
 func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 	peer := storeclient.BucketRoute{Address: request.URL.Query().Get(storeclient.PeerParameter)}
 	return func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		var consumeErr error
 		consumeContent := func(content io.Reader) error {
-			consumeErr = segment.ReadConcurrently(yieldingReader{content}, func(content io.Reader) error { return consume(archive.NewBucketReader(content, hash)) })
+			consumeErr = segment.ReadConcurrently(content, func(content io.Reader) error { return consume(archive.NewBucketReader(content, hash)) })
 			return consumeErr
 		}
 		consumeFile := func(compressed io.Reader) error { return segment.DecodeFile(compressed, consumeContent) }
 		isFinal := func(err error) bool {
 			_, isDiskError := errors.AsType[*bucketlist.DiskError](consumeErr)
 			return err == nil || isDiskError || ctx.Err() != nil
+		}
+		if segments := s.segments.Load(); segments != nil {
+			if err := segments.ReadBucketObject(hash, consumeFile); isFinal(err) {
+				return err
+			}
 		}
 		if peer.Address != "" {
 			if err := s.client.FetchBucket(ctx, []storeclient.BucketRoute{peer}, hash, storeclient.ScopeCache, consumeFile); isFinal(err) {
@@ -119,7 +123,10 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 	}
 	return s.useBucket(response, request, hash, fetch, func(bucket *bucketlist.ServedBucket) error {
 		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-		return output.finish(segment.EncodeBucket(output, bucket))
+		return output.finish(segment.EncodeWrites(output, func(content io.Writer) error {
+			_, err := bucket.WriteTo(content)
+			return err
+		}))
 	})
 }
 
@@ -139,11 +146,13 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 		defer answerWriterPool.Put(buffered)
 		defer buffered.Reset(nil)
 		buffered.Reset(output)
-		_, _ = buffered.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes())) // Flush returns the error.
-		if len(query) > 0 {
+		err = segment.EncodeWrites(buffered, func(reply io.Writer) error {
+			if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes())); err != nil || len(query) == 0 {
+				return err
+			}
 			s.metrics.bucketQueries.Inc()
-			err = bucket.WriteAnswer(buffered, query)
-		}
+			return bucket.WriteAnswer(reply, query)
+		})
 		if err == nil && !output.isStarted {
 			response.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
 		}
@@ -173,48 +182,6 @@ func (w *startedWriter) finish(err error) error {
 		return errors.Join(errResponseStarted, err)
 	}
 	return err
-}
-
-// handleObjectProduction makes the object of a bucket that no worker has computed. The
-// mirror's file would not do, since /archive/ must not depend on how a mirror compresses.
-func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
-	id, err := segment.ParseObjectID(request.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	segments, err := s.waitForSegments(request.Context())
-	if err != nil {
-		return err
-	}
-	// The disk's watchdog reports a write that hangs.
-	keepAlive := transport.StartKeepAlive(response, func() bool { return true })
-	isHeld := segments.HoldsObject(id)
-	if keepAlive.Stop(); isHeld {
-		return nil
-	}
-	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
-		defer transport.StartKeepAlive(response, func() bool { return true }).Stop()
-		_, err, _ := s.productions.Do(id.String(), func() (any, error) {
-			startTime := time.Now()
-			err := segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(contextWriter{s.ctx, file}, bucket) })
-			s.logger.Debug("object produced", "id", id, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime), "error", err)
-			return nil, err
-		})
-		return s.handlePutError(err)
-	})
-}
-
-// contextWriter fails once ctx has ended, and lets other goroutines run before each write.
-type contextWriter struct {
-	ctx    context.Context
-	output io.Writer
-}
-
-func (w contextWriter) Write(data []byte) (int, error) {
-	if runtime.Gosched(); w.ctx.Err() != nil {
-		return 0, w.ctx.Err()
-	}
-	return w.output.Write(data)
 }
 
 func (s *server) serveSegmentBucket(response http.ResponseWriter, request *http.Request, hash chain.Hash, checkpoint chain.Sequence) error {

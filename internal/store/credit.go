@@ -82,3 +82,9 @@ func (p *creditPool) isAdvancing(timeout time.Duration) bool {
 	defer p.mutex.Unlock()
 	return time.Since(p.progressTime) < timeout
 }
+
+func (p *creditPool) hasWaitingUpload() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue) > 0
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -36,7 +37,7 @@ func (s *server) startMaintenance() {
 		s.bucketCache.EvictIdle(bucketIdleTimeout)
 	})
 	s.startPeriodic(s.options.ScrubInterval, func(segments *segmentstore.Store) {
-		sink := segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)
+		sink := idleWriter{s, segmentstore.NewScrubSink(s.ctx, s.options.ScrubBytesPerSecond)}
 		// Both report the damage that they find through their callbacks.
 		_ = segments.ScrubIndex(s.ctx, sink)
 		_ = s.bucketCache.Scrub(s.ctx, sink)
@@ -83,3 +84,18 @@ func (s *server) isReplaced(ledgers chain.Range) bool {
 
 // bucketIdleTimeout evicts a cached bucket. By then segments usually have it.
 const bucketIdleTimeout = 30 * time.Minute
+
+// idleWriter delays each write while uploads wait for credit, so that the scrub takes nothing from a sync that the store limits.
+type idleWriter struct {
+	server *server
+	output io.Writer
+}
+
+func (w idleWriter) Write(data []byte) (int, error) {
+	for w.server.credits.hasWaitingUpload() {
+		if !wait.Sleep(w.server.ctx, recheckInterval) {
+			return 0, w.server.ctx.Err()
+		}
+	}
+	return w.output.Write(data)
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -17,6 +18,12 @@ import (
 // errNoSettings says nothing about a bucket, so the worker asks another store or waits.
 var errNoSettings = errors.New("no coordinator has sent the mirrors yet")
 
+// The pieces of buckets that are fetched ahead of their inflation take this share of the memory, up to a limit.
+const (
+	readAheadDivisor  = 32
+	maxReadAheadBytes = 1 << 30
+)
+
 // mirrorSource fetches buckets for the read-through cache.
 type mirrorSource struct {
 	pool         atomic.Pointer[mirror.Pool] // nil until read-through is first enabled
@@ -26,7 +33,7 @@ type mirrorSource struct {
 
 // configure is not safe for concurrent use with itself.
 func (m *mirrorSource) configure(settings *protocol.Settings) (err error) {
-	config := mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}
+	config := mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout, ReadAheadBytes: min(machine.GetMemoryBytes()/readAheadDivisor, maxReadAheadBytes)}
 	switch pool := m.pool.Load(); {
 	case pool != nil:
 		err = pool.Configure(config)

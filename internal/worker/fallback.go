@@ -31,7 +31,7 @@ func (w *worker) replaceWithFallback(l *lease, err error) *lease {
 	default:
 		return nil
 	}
-	if uint32(assignment.Range.First) > l.last.Load() {
+	if !l.Kind.IsOpenEnded() && uint32(assignment.Range.First) > l.last.Load() {
 		return nil
 	}
 	fallback := newLease(w.leaseContext, w, assignment)

@@ -37,8 +37,8 @@ type lease struct {
 	// remoteLevel is the first level that a new session leaves to the stores, or 0 for a whole snapshot.
 	remoteLevel int
 	// assignedFirst is the coordinator's Range.First, after which a fallback may start.
-	assignedFirst   chain.Sequence
-	hasUnusualStart atomic.Bool
+	assignedFirst              chain.Sequence
+	hasUnusualStart, isShallow atomic.Bool
 	// homes holds the bucketHome of each bucket of the start snapshot, by hash.
 	homes sync.Map
 }
@@ -48,7 +48,7 @@ type leaseKey struct{}
 // newLease requires w.mutex.
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
 	l := &lease{Lease: assignment, worker: w, node: w.node, assignedFirst: assignment.Range.First}
-	if assignment.Kind == protocol.LeaseReplay { // A follower has no state file to read the deep levels from.
+	if assignment.Kind == protocol.LeaseReplay || assignment.MayBeShallow {
 		l.remoteLevel = w.remoteLevel
 	}
 	l.ctx, l.abort = context.WithCancelCause(activity.WithObserver(context.WithValue(ctx, leaseKey{}, l), l.noteActivity))
@@ -84,7 +84,7 @@ func (l *lease) sampleProgress() protocol.LeaseProgress {
 	}
 	return protocol.LeaseProgress{
 		ID: l.ID, Kind: l.Kind, Range: chain.Range{First: l.Range.First, Last: chain.Sequence(l.last.Load())},
-		Loading: l.isLoading.Load(), HasUnusualStart: l.hasUnusualStart.Load(), Activity: l.activity.Load(),
+		Loading: l.isLoading.Load(), HasUnusualStart: l.hasUnusualStart.Load(), IsShallow: l.isShallow.Load(), Activity: l.activity.Load(),
 		Replayed: chain.Sequence(l.replayed.Load()), Uploaded: l.getUploaded(),
 	}
 }

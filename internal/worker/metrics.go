@@ -50,14 +50,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 // recordLookup counts a round of requests that began at startTime.
-func (m *metrics) recordLookup(startTime time.Time, isMiss bool, query []byte, answers [][]byte) {
+func (m *metrics) recordLookup(startTime time.Time, isMiss bool) {
 	kind := "prefetch"
 	if isMiss {
 		kind = "miss"
 	}
 	m.lookupSeconds.WithLabelValues(kind).Observe(time.Since(startTime).Seconds())
-	for _, answer := range answers {
-		m.lookupBytes.WithLabelValues("sent").Add(float64(len(query)))
-		m.lookupBytes.WithLabelValues("received").Add(float64(len(answer)))
-	}
+}
+
+func (m *metrics) recordAnswer(queryBytes int, answerBytes int64) {
+	m.lookupBytes.WithLabelValues("sent").Add(float64(queryBytes))
+	m.lookupBytes.WithLabelValues("received").Add(float64(answerBytes))
 }

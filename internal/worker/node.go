@@ -38,7 +38,9 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	if identity.SegmentSize == 0 || identity.SegmentSize%chain.CheckpointLedgers != 0 {
 		return nil, fmt.Errorf("segment size %d is not a positive multiple of %d", identity.SegmentSize, chain.CheckpointLedgers)
 	}
-	pool, err := mirror.NewPool(makeMirrorConfig(settings))
+	config := makeMirrorConfig(settings)
+	config.ReadAheadBytes = w.memory.heapBytes / 16
+	pool, err := mirror.NewPool(config)
 	if err != nil {
 		return nil, err
 	}

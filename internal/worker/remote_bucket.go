@@ -21,8 +21,8 @@ import (
 
 // remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
 //
-// The stores of the segment in which the bucket is new answer for it. They need
-// it anyway, to make its object, so it reaches no other store.
+// The first store of the segment in which the bucket is new answers for it, since it needs the
+// bucket anyway to make its object. If it fails, the second loads the bucket from its copy of that object.
 type remoteBucket struct {
 	replayer   *replayer
 	id         segment.ObjectID
@@ -88,7 +88,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			w.metrics.lookupRetries.Inc()
 		}
 		for _, route := range routes {
-			answer, sizeBytes, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
+			answer, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
 			if l.ctx.Err() == nil && (err != nil || b.lastAddress.Load() != nil && !b.isLastRoute(route)) {
 				w.metrics.lookupRetries.Inc()
 			}
@@ -97,10 +97,11 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			}
 			switch failure = err; {
 			case err == nil:
-				b.sizeBytes.Store(sizeBytes)
+				w.metrics.recordAnswer(len(query), answer.ReplyBytes)
+				b.sizeBytes.Store(answer.BucketBytes)
 				b.lastAddress.Store(&route.Address)
 				retries.clearProblem()
-				return answer, nil
+				return answer.Records, nil
 			case errors.Is(err, storeclient.ErrNotFound) || fullCount == len(routes):
 				return nil, err
 			}
@@ -116,15 +117,6 @@ var errNoConnectedStore = errors.New("no store is connected")
 func (b *remoteBucket) isLastRoute(route storeclient.BucketRoute) bool {
 	address := b.lastAddress.Load()
 	return address != nil && *address == route.Address
-}
-
-// loadStandby makes a second store load the bucket from the one that has answered, so that the loss of that one costs no time.
-func (b *remoteBucket) loadStandby(l *lease) {
-	stores, _, _ := l.worker.getStores()
-	routes := slices.DeleteFunc(storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint)), b.isLastRoute)
-	if len(routes) > 0 {
-		_, _, _ = l.worker.storeClient.QueryBucket(l.getBackgroundContext(), b.getRouteTo(routes[0].Address), b.id.Hash, nil) // It would load it on a failover.
-	}
 }
 
 // getRouteTo returns the route by which the store at address takes the bucket from the one that has answered.
@@ -146,7 +138,7 @@ func (b *remoteBucket) prepareObject(l *lease) {
 	var group sync.WaitGroup
 	for _, store := range ranked[:min(len(ranked), max(replicaCount, 1))] {
 		group.Go(func() {
-			if l.worker.storeClient.ProduceObject(l.getBackgroundContext(), b.getRouteTo(store.Address), b.id.String()) == nil {
+			if _, err := l.worker.storeClient.ProduceObject(l.getBackgroundContext(), b.getRouteTo(store.Address), b.id.String()); err == nil {
 				b.producers.Store(store.Address, nil)
 			}
 		})
@@ -159,7 +151,7 @@ func (b *remoteBucket) produceObject(ctx context.Context, client *storeclient.Cl
 	if _, isProduced := b.producers.LoadAndDelete(address); isProduced {
 		return nil
 	}
-	err := client.ProduceObject(ctx, b.getRouteTo(address), b.id.String())
+	_, err := client.ProduceObject(ctx, b.getRouteTo(address), b.id.String())
 	if errors.Is(err, storeclient.ErrNotFound) || errors.Is(err, storeclient.ErrDiskFull) {
 		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
 	}
@@ -178,9 +170,6 @@ func (p remoteParts) load(l *lease) error {
 	if time.Since(startTime) > storeclient.KeepAliveInterval {
 		l.hasUnusualStart.Store(true)
 	}
-	for _, part := range p {
-		l.worker.leaseGroup.Go(func() { part.loadStandby(l) })
-	}
 	return nil
 }
 
@@ -191,7 +180,7 @@ func (p remoteParts) Query(query []byte, isMiss bool) ([][]byte, error) {
 	for index, part := range p {
 		l := part.replayer.lease.Load()
 		if index == 0 {
-			defer l.worker.metrics.recordLookup(time.Now(), isMiss, query, answers)
+			defer l.worker.metrics.recordLookup(time.Now(), isMiss)
 		}
 		group.Go(func() (err error) {
 			answers[index], err = part.query(l, query)

@@ -54,7 +54,7 @@ func (l *lease) openReplayer(start *chain.Ledger) (*replayer, error) {
 		return nil, snapshotError{err}
 	}
 	l.worker.metrics.snapshotSeconds.Observe(time.Since(startTime).Seconds())
-	if r.deep != nil {
+	if l.isShallow.Store(r.deep != nil); r.deep != nil {
 		slog.Info("snapshot loaded", "range", l.Range, "remote_level", r.deep.firstLevel, "duration", time.Since(startTime))
 	} else if start != nil {
 		slog.Info("snapshot loaded", "range", l.Range, "duration", time.Since(startTime))

@@ -40,7 +40,9 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 		}
 	}
 	if w := s.chooseTipWorker(now, index); w != nil {
-		l := s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}})
+		// The only follower starts without the deep levels if a second can load them meanwhile.
+		mayBeShallow := len(current) == 0 && len(s.workers) > 1 && s.config.RemoteLevel > 0
+		l := s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}, MayBeShallow: mayBeShallow})
 		l.stallTimeout <<= overdueCount // if the stores are at fault, every copy stalls
 	}
 }
@@ -65,6 +67,13 @@ func (s *Scheduler) reviseFollowers(now time.Time) (current []*lease, overdueCou
 			overdue = append(overdue, l)
 		default:
 			current = append(current, l)
+		}
+	}
+	// A shallow follower would stop at the next change of the deep levels, so it makes room for a whole one.
+	if index := slices.IndexFunc(current, func(l *lease) bool { return l.IsShallow }); index >= 0 && len(current) == followerCount {
+		if other := current[1-index]; !other.Loading && other.Uploaded >= current[index].Uploaded {
+			s.cancelLease(current[index])
+			current = slices.Delete(current, index, index+1)
 		}
 	}
 	// The lease never ends, so it must not keep a worker from exiting if a permanent one can take it.

@@ -75,8 +75,8 @@ func (s *Scheduler) startLease(now time.Time, w *worker, message protocol.Lease)
 	}
 	if message.Kind != protocol.LeaseWalk {
 		checkpoints := bucketlist.ListProofCheckpoints(message.Range.First - 1)
-		if message.Kind == protocol.LeaseReplay && s.config.RemoteLevel > 0 && message.Range.First > 1 {
-			checkpoints = append(checkpoints, bucketlist.ListDeepCheckpoints(message.Range, s.config.RemoteLevel)...)
+		if first := message.Range.First; s.config.RemoteLevel > 0 && first > 1 {
+			checkpoints = append(checkpoints, bucketlist.ListDeepCheckpoints(chain.Range{First: first, Last: max(message.Range.Last, first)}, s.config.RemoteLevel)...)
 		}
 		message.MergeAnchors = s.config.Anchors.Select(checkpoints)
 	}

@@ -64,6 +64,10 @@ func openCloser(ctx context.Context, options Options, source engine.Source, star
 	}
 	c := newCloser(options)
 	c.replaceList(list, &previous, start.Hash)
+	if err := c.pinOfferDependencies(); err != nil {
+		c.close()
+		return nil, fmt.Errorf("load the order book of ledger %d: %w", start.Sequence, err)
+	}
 	return c, nil
 }
 

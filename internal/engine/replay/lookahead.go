@@ -40,7 +40,7 @@ func (s *session) fetchEntries(inputs [][]chain.Ledger) error {
 		return err
 	} else if isRebased {
 		ahead.requestedCount, ahead.rounds = 0, nil
-		if err := pinOfferDependencies(list); err != nil {
+		if err := s.closer.pinOfferDependencies(); err != nil {
 			return err
 		}
 	}
@@ -84,10 +84,13 @@ func (l *lookahead) startRound(list *bucketlist.List, end int) {
 	}()
 }
 
-// pinOfferDependencies fetches what a trade reads of any offer's owner, whom no transaction names.
-func pinOfferDependencies(list *bucketlist.List) error {
-	prefetch := list.NewPrefetch(true)
-	if err := (&state.ReadSet{Sink: prefetch}).AddOfferDependencies(list); err != nil {
+// pinOfferDependencies fetches what trades will read of the offers' owners, whom no transaction names.
+func (c *closer) pinOfferDependencies() error {
+	if !c.list.IsShallow() {
+		return nil
+	}
+	prefetch := c.list.NewPrefetch(true)
+	if err := (&state.ReadSet{Sink: prefetch}).AddBestOfferDependencies(c.state); err != nil {
 		return err
 	}
 	return prefetch.Fetch(nil)

@@ -28,15 +28,7 @@ func restoreList(ctx context.Context, directory *bucketlist.Directory, source en
 	if deep == nil {
 		return bucketlist.RestoreState(ctx, directory, published, source)
 	}
-	list, err := bucketlist.RestoreShallow(ctx, directory, published, source, *deep)
-	if err != nil {
-		return nil, err
-	}
-	if err := pinOfferDependencies(list); err != nil {
-		list.Close()
-		return nil, err
-	}
-	return list, nil
+	return bucketlist.RestoreShallow(ctx, directory, published, source, *deep)
 }
 
 // getSnapshot returns the snapshot of the last closed ledger, or nil if that is not a checkpoint ledger.

@@ -35,6 +35,8 @@ type Config struct {
 	Mirrors []protocol.MirrorConfig
 	// TransientTimeout is how long a file may fail without a definite answer.
 	TransientTimeout time.Duration
+	// ReadAheadBytes bounds the pieces of buckets that wait for their consumers. It is read only by NewPool, and is at least 16 MiB.
+	ReadAheadBytes int64
 }
 
 // Pool fetches files from a set of mirrors. It is safe for concurrent use and
@@ -61,7 +63,7 @@ type Pool struct {
 
 // NewPool returns a pool. It sends no request.
 func NewPool(config Config) (*Pool, error) {
-	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(maxReadAheadPieces), typicalBytes: make(map[archive.Category]float64)}
+	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(max(config.ReadAheadBytes/pieceBytes, minReadAheadPieces)), typicalBytes: make(map[archive.Category]float64)}
 	if err := pool.Configure(config); err != nil {
 		return nil, err
 	}

@@ -22,9 +22,9 @@ import (
 const (
 	pieceBytes = prefixBytes
 	// A file has one piece in flight, and another for each that it consumed in the
-	// last readAheadHorizon. A pool has at most maxReadAheadPieces of the latter.
+	// last readAheadHorizon. A slow piece then delays nothing, if Config.ReadAheadBytes allows as many.
 	readAheadHorizon   = time.Second
-	maxReadAheadPieces = 16
+	minReadAheadPieces = 16
 	// pieceTimeout replaces the transient timeout for a piece.
 	pieceTimeout = 10 * time.Second
 	// outpacedFactor is how many times faster a mirror with another copy must be to justify a restart.

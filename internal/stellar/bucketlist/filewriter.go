@@ -143,7 +143,6 @@ func (w *fileWriter) indexContent() (err error) {
 	}
 	defer w.handle.Unmap(data)
 	defer recoverFault(debug.SetPanicOnFault(true), &err, func() error { return nil })
-	const typicalRecordSizeBytes = 128 // only sizes the filter
 	w.startIndex(len(data), len(data)/typicalRecordSizeBytes+1)
 	buffer := buffers.get(blockSizeBytes)
 	defer buffers.put(buffer)

@@ -26,6 +26,8 @@ const (
 	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
 	minInterpolatedRecordCount = 128
 	entryTypeCount             = 16
+	// typicalRecordSizeBytes only sizes filters and buffers.
+	typicalRecordSizeBytes = 128
 )
 
 // newSlot returns the slot of a record at offset 0.

@@ -152,6 +152,7 @@ func fetchIntoMemory(ctx context.Context, hash chain.Hash, fetch FetchFunc) (*bu
 
 func indexInMemory(hash chain.Hash, content []byte) (*bucket, error) {
 	result := &bucket{hash: hash, data: content}
+	result.slots = make([]slot, 0, len(content)/typicalRecordSizeBytes+1)
 	if err := scanRecords(result.data, func(current slot) { result.slots = append(result.slots, current) }); err != nil {
 		return nil, err
 	}

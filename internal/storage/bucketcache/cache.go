@@ -197,7 +197,10 @@ func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucket
 	go c.watchFetches(ctx, abort)
 	return directory.OpenServed(ctx, hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		err := fetch(ctx, hash, func(content io.Reader) error {
-			return consume(&admittedReader{cache: c, content: content, abort: abort})
+			startTime, admitted := time.Now(), &admittedReader{cache: c, content: content, abort: abort}
+			err := consume(admitted)
+			slog.Debug("bucket received", "hash", hash, "bytes", admitted.sizeBytes, "duration", time.Since(startTime), "error", err)
+			return err
 		})
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -106,8 +106,15 @@ func EncodeFile(output io.Writer, content io.Reader) error {
 	return writeStream(output, bufio.NewReaderSize(content, streamBlockBytes/4))
 }
 
-// EncodeBucket is EncodeFile for a bucket.
-func EncodeBucket(output io.Writer, bucket chain.Bucket) error { return writeStream(output, bucket) }
+// EncodeWrites is EncodeFile for the content that write produces.
+func EncodeWrites(output io.Writer, write func(content io.Writer) error) error {
+	return writeStream(output, writerToFunc(write))
+}
+
+// writerToFunc does not count the bytes, which writeStream does not need.
+type writerToFunc func(io.Writer) error
+
+func (f writerToFunc) WriteTo(output io.Writer) (int64, error) { return 0, f(output) }
 
 // ConvertFile writes the gzip file of a stored file.
 func ConvertFile(output io.Writer, stored io.Reader) error {

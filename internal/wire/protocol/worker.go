@@ -45,6 +45,9 @@ type Lease struct {
 	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
 	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
 	StitchedDigests map[chain.Sequence]chain.Hash
+	// MayBeShallow lets a LeaseFollow leave the deep levels to the stores. It then starts in seconds,
+	// but must load a whole snapshot at their next change, for which no state file exists yet.
+	MayBeShallow bool
 	// AvoidMirrors lists the URLs, without credentials, that an unanchored walk
 	// uses only if no other mirror answers.
 	AvoidMirrors []string
@@ -118,6 +121,8 @@ type LeaseProgress struct {
 	// HasUnusualStart is true if the time of the load says nothing about that of another: the
 	// stores first had to fetch their buckets, or the lease started again from a whole snapshot.
 	HasUnusualStart bool
+	// IsShallow is true once a session is open that leaves the deep levels to the stores.
+	IsShallow bool
 	// Replayed is the last closed ledger and Uploaded the last one up to which
 	// every segment of the lease is on a store. Both start at Range.First-1.
 	Replayed chain.Sequence

@@ -8,6 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"strconv"
+	"sync"
+
+	"github.com/minio/minlz"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -16,7 +20,7 @@ import (
 // A store supplies a bucket from its cache, from a peer's cache, from any store's segment or from the mirrors, in this order.
 const (
 	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
-	// The reply to that is the hash, the bucket's size as a little-endian 64-bit number, and the answer.
+	// The reply to that is a MinLZ stream of the hash, the bucket's size as a little-endian 64-bit number, and the answer.
 	BucketsPath = "/store/buckets"
 	// ScopeParameter, in a GET, is a BucketScope.
 	ScopeParameter = "scope"
@@ -47,7 +51,7 @@ const (
 type BucketRoute struct{ Address, PeerAddress string }
 
 // ListBucketRoutes returns the stores to ask, in order, for a bucket with a key for protocol.RankStores.
-// The first two hold the bucket for each other, and the others take it from the first.
+// Each takes the bucket from the first if that has it, and the first from the second.
 func ListBucketRoutes(stores []protocol.StoreInfo, key uint64) (routes []BucketRoute) {
 	ranked := rankReadableStores(stores, key)
 	for index, store := range ranked[:min(len(ranked), maxStoreAttempts)] {
@@ -88,23 +92,51 @@ func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64) 
 	return binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
 }
 
-// QueryBucket returns the answer of a bucket to query, and the bucket's size, once the store has loaded it. An empty query only loads
-// it. ErrNotFound means that it has no good copy, and ErrDiskFull that this store cannot hold it. No error stands for an empty answer.
-func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (answer []byte, bucketBytes int64, _ error) {
-	reply, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
-	if err != nil {
-		return nil, 0, err
-	}
-	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
-		return nil, 0, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
-	}
-	return reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), nil
+// BucketAnswer is the reply to a query.
+type BucketAnswer struct {
+	Records []byte
+	// BucketBytes is the size of the whole bucket, and ReplyBytes that of the compressed reply.
+	BucketBytes, ReplyBytes int64
 }
 
-// ProduceObject returns nil once the store has the object with id, which it compresses from the bucket. Errors are as for QueryBucket.
-func (c *Client) ProduceObject(ctx context.Context, route BucketRoute, id string) error {
-	_, err := c.post(ctx, route, ObjectsPath+"/"+id, nil)
-	return err
+var answerDecoderPool = sync.Pool{New: func() any { return minlz.NewReader(nil) }}
+
+// QueryBucket returns the answer of a bucket to query, once the store has loaded it. An empty query only loads it.
+// ErrNotFound means that it has no good copy, and ErrDiskFull that this store cannot hold it. No error stands for an empty answer.
+func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (BucketAnswer, error) {
+	compressed, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
+	if err != nil {
+		return BucketAnswer{}, err
+	}
+	decoder := answerDecoderPool.Get().(*minlz.Reader)
+	defer answerDecoderPool.Put(decoder)
+	defer decoder.Reset(nil)
+	decoder.Reset(bytes.NewReader(compressed))
+	const typicalRatio = 3
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalRatio*len(compressed)+bytes.MinRead))
+	if _, err := buffer.ReadFrom(decoder); err != nil {
+		return BucketAnswer{}, fmt.Errorf("decompress the reply of store %s: %w", route.Address, err)
+	}
+	reply := buffer.Bytes()
+	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
+		return BucketAnswer{}, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
+	}
+	return BucketAnswer{reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), int64(len(compressed))}, nil
+}
+
+// ProduceObject returns the size of the object with id once the store has it. The store copies it from
+// the peer of route, if there is one, or compresses the bucket. Errors are as for QueryBucket.
+func (c *Client) ProduceObject(ctx context.Context, route BucketRoute, id string) (sizeBytes int64, _ error) {
+	reply, err := c.post(ctx, route, ObjectsPath+"/"+id, nil)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(string(reply), 10, 64)
+}
+
+// FetchProducedObject calls consume with an object for which ProduceObject has succeeded on the store at address.
+func (c *Client) FetchProducedObject(ctx context.Context, address, id string, consume func(content io.Reader) error) error {
+	return c.fetch(ctx, address, ObjectsPath+"/"+id+ProducedSuffix, func(transfer *download) error { return consume(transfer) })
 }
 
 // post returns the whole reply to an idempotent POST.

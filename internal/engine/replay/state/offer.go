@@ -42,7 +42,11 @@ type Offer struct{ Entry }
 
 // LoadOffer returns the accessor of an offer, which may not exist.
 func (s *State) LoadOffer(seller *envelope.AccountID, id int64) Offer {
-	return Offer{s.Load(binary.BigEndian.AppendUint64(s.startKey(xdr.LedgerEntryTypeOffer, seller), uint64(id)))}
+	return Offer{s.Load(s.getOfferKey(seller, id))}
+}
+
+func (s *State) getOfferKey(seller *envelope.AccountID, id int64) []byte {
+	return binary.BigEndian.AppendUint64(s.startKey(xdr.LedgerEntryTypeOffer, seller), uint64(id))
 }
 
 // ListOffers returns the offers of seller, or all offers if seller is nil, in key order.

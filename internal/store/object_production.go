@@ -1,0 +1,101 @@
+package store
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+// handleObjectProduction gives the store the object of a bucket that no worker has computed, and replies with its size.
+// With a peer that has the bucket, it copies the peer's object. That store is asked without a peer, so no two wait for each other.
+func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
+	id, err := segment.ParseObjectID(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	segments, err := s.waitForSegments(request.Context())
+	if err != nil {
+		return err
+	}
+	keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // Each step ends by itself if it stalls.
+	defer keepAlive.Stop()
+	isHeld := segments.HoldsObject(id)
+	if peer := request.URL.Query().Get(storeclient.PeerParameter); !isHeld && peer != "" {
+		err := s.runOnce("copy "+id.String(), func() error { return s.copyProducedObject(segments, peer, id) })
+		if isHeld = err == nil; !isHeld {
+			s.logger.Info("a peer did not supply an object", "id", id, "peer", peer, "error", err)
+		}
+	}
+	if keepAlive.Stop(); !isHeld {
+		err = s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+			defer transport.StartKeepAlive(response, func() bool { return true }).Stop()
+			return s.runOnce("compress "+id.String(), func() error { return s.compressObject(segments, id, bucket) })
+		})
+	}
+	if err == nil {
+		_, _ = io.WriteString(response, strconv.FormatInt(segments.GetObjectSize(id), 10)) // fails only if the client is gone
+	}
+	return err
+}
+
+// runOnce calls produce, or waits for the call with the same key that is running.
+func (s *server) runOnce(key string, produce func() error) error {
+	_, err, _ := s.productions.Do(key, func() (any, error) {
+		startTime := time.Now()
+		err := produce()
+		s.logger.Debug("object produced", "step", key, "duration", time.Since(startTime), "error", err)
+		return nil, err
+	})
+	return s.handlePutError(err)
+}
+
+// compressObject uses the node's own writer, since /archive/ must not depend on how a mirror compresses.
+func (s *server) compressObject(segments *segmentstore.Store, id segment.ObjectID, bucket *bucketlist.ServedBucket) error {
+	return segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(contextWriter{s.ctx, file}, bucket) })
+}
+
+func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
+	sizeBytes, err := s.client.ProduceObject(s.ctx, storeclient.BucketRoute{Address: address}, id.String())
+	if err != nil {
+		return err
+	}
+	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader) error { return segments.PutTrustedObject(id, 0, sizeBytes, content) })
+}
+
+// handleProducedObject sends an object whose segment may not have arrived.
+func (s *server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
+	id, err := segment.ParseObjectID(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	segments, err := s.waitForSegments(request.Context())
+	if err != nil {
+		return err
+	}
+	return sendBulkFile(response, request, "object "+id.String(), func(output io.Writer, start func(int64)) error {
+		return segments.WriteLooseObject(id, output, start)
+	})
+}
+
+// contextWriter fails once ctx has ended, and lets other goroutines run before each write.
+type contextWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w contextWriter) Write(data []byte) (int, error) {
+	if runtime.Gosched(); w.ctx.Err() != nil {
+		return 0, w.ctx.Err()
+	}
+	return w.output.Write(data)
+}
