@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -179,7 +179,7 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 			state = &attempt{}
 		}
 		isAwaited := (holder != "" || !isSourceDown) && (state.replayTime.IsZero() || now.Before(state.replayTime))
-		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(segment.ListHistoryCheckpoints(request.Range), p.isUnproven))
+		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(bucketlist.ListHistoryCheckpoints(request.Range), p.isUnproven))
 		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
 		if !isAnchored || state.worker != "" || now.Before(state.retryTime) {
 			continue
@@ -188,7 +188,7 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 			continue
 		}
 		state.ledgers, state.holder, p.attempts[index] = request.Range, holder, state
-		request.Digests, request.HistoryAnchors = p.listDigests(request.Range), p.anchors.Select(segment.ListHistoryCheckpoints(request.Range))
+		request.Digests, request.HistoryAnchors = p.listDigests(request.Range), p.anchors.Select(bucketlist.ListHistoryCheckpoints(request.Range))
 		assignments = append(assignments, Assignment{state.worker, request})
 	}
 	return assignments, isActive

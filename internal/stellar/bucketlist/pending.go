@@ -3,6 +3,7 @@ package bucketlist
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -27,6 +28,34 @@ func ListProofCheckpoints(ledger chain.Sequence) (checkpoints []chain.Sequence) 
 		checkpoints = append(checkpoints, before, after)
 	}
 	return checkpoints
+}
+
+// GetPendingInputLedger returns the newest ledger in the inputs of the merge
+// that is pending into level after ledger, or 0 if there is no such merge.
+func GetPendingInputLedger(level int, ledger chain.Sequence) chain.Sequence {
+	if level == 0 {
+		return 0
+	}
+	interval := getSpillInterval(level - 1)
+	if ledger < interval {
+		return 0
+	}
+	// At each level above the snap that spilled, its newest changes have waited for two spills.
+	return ledger - ledger%interval - 1 - 2*(interval-2)/3
+}
+
+// ListHistoryCheckpoints returns, in ascending order, the checkpoints with the ledgers before
+// ledgers whose protocols decide whether a merge that is pending within ledgers has shadows.
+func ListHistoryCheckpoints(ledgers chain.Range) (checkpoints []chain.Sequence) {
+	for last := ledgers.First.CheckpointRange().First - 1; last <= ledgers.Last; last = (last + 1).Checkpoint() {
+		for level := range LevelCount {
+			if ledger := GetPendingInputLedger(level, last); ledger > 0 && ledger < ledgers.First {
+				checkpoints = append(checkpoints, ledger.Checkpoint())
+			}
+		}
+	}
+	slices.Sort(checkpoints)
+	return slices.Compact(checkpoints)
 }
 
 // hasPendingMerge reports whether the level above index has spilled by ledger.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -186,7 +187,7 @@ func (c *contentChecker) checkPendingMerges() (err error) {
 		if c.state.HotArchive != nil && !c.state.HotArchive[level].Next.Output.IsZero() {
 			return newCorruptionError("the hot archive of checkpoint %d names a pending merge into level %d", c.state.CurrentLedger, level)
 		}
-		ledger, hasOutput := getPendingInputLedger(level, c.state.CurrentLedger), !c.state.Levels[level].Next.Output.IsZero()
+		ledger, hasOutput := bucketlist.GetPendingInputLedger(level, c.state.CurrentLedger), !c.state.Levels[level].Next.Output.IsZero()
 		var hasShadows bool
 		if ledger > 0 && (hasOutput || !isShadowedSeen) {
 			if hasShadows, err = c.hasShadows(ledger); err != nil {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"slices"
 	"sync"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -21,41 +21,13 @@ func HasShadows(protocol uint32) bool { return protocol < minProtocolWithoutShad
 type History interface {
 	// GetState returns the state file of the last checkpoint before the segment's first one.
 	GetState(ctx context.Context, checkpoint chain.Sequence) (*archive.State, error)
-	// HasShadows applies the function of that name to a ledger in one of ListHistoryCheckpoints.
+	// HasShadows applies the function of that name to a ledger in one of bucketlist.ListHistoryCheckpoints.
 	HasShadows(ctx context.Context, ledger chain.Sequence) (bool, error)
 }
 
-// getPendingInputLedger returns the newest ledger in the inputs of the merge
-// that is pending into level after ledger, or 0 if there is no such merge.
-func getPendingInputLedger(level int, ledger chain.Sequence) chain.Sequence {
-	if level == 0 {
-		return 0
-	}
-	interval := chain.Sequence(1) << (2*level - 1)
-	if ledger < interval {
-		return 0
-	}
-	// At each level above the snap that spilled, its newest changes have waited for two spills.
-	return ledger - ledger%interval - 1 - 2*(interval-2)/3
-}
-
-// getCommittedInputLedger is getPendingInputLedger for the first merge into level that checkpoint commits.
+// getCommittedInputLedger is bucketlist.GetPendingInputLedger for the first merge into level that checkpoint commits.
 func getCommittedInputLedger(level int, checkpoint chain.Sequence) chain.Sequence {
-	return getPendingInputLedger(level, checkpoint.CheckpointRange().First-1)
-}
-
-// ListHistoryCheckpoints returns, in ascending order, the checkpoints with the ledgers
-// that the check of segments within ledgers may pass to History.HasShadows.
-func ListHistoryCheckpoints(ledgers chain.Range) (checkpoints []chain.Sequence) {
-	for last := ledgers.First.CheckpointRange().First - 1; last <= ledgers.Last; last = (last + 1).Checkpoint() {
-		for level := range archive.LevelCount {
-			if ledger := getPendingInputLedger(level, last); ledger > 0 && ledger < ledgers.First {
-				checkpoints = append(checkpoints, ledger.Checkpoint())
-			}
-		}
-	}
-	slices.Sort(checkpoints)
-	return slices.Compact(checkpoints)
+	return bucketlist.GetPendingInputLedger(level, checkpoint.CheckpointRange().First-1)
 }
 
 // ShadowCache answers History.HasShadows from the headers that it has seen, since protocols

@@ -27,7 +27,7 @@ func (h chainHistory) GetState(_ context.Context, checkpoint chain.Sequence) (*a
 }
 
 func (h chainHistory) HasShadows(_ context.Context, ledger chain.Sequence) (bool, error) {
-	if !slices.Contains(segment.ListHistoryCheckpoints(h.ledgers), ledger.Checkpoint()) {
+	if !slices.Contains(bucketlist.ListHistoryCheckpoints(h.ledgers), ledger.Checkpoint()) {
 		return false, errors.New("the checkpoint is not listed")
 	}
 	header, err := archive.ParseHeader(h.GetLedger(ledger).Header)

@@ -23,7 +23,7 @@ type CloneRequest struct {
 	// Digests holds, in ascending order, the running digests that the configured content digest
 	// proves in the checkpoints of Range. The meta after the last of them is trusted from the source.
 	Digests []chain.Anchor
-	// HistoryAnchors holds the known hashes of segment.ListHistoryCheckpoints(Range).
+	// HistoryAnchors holds the known hashes of bucketlist.ListHistoryCheckpoints(Range).
 	HistoryAnchors []chain.Anchor
 	Sources        []CloneSource
 }
