@@ -29,8 +29,8 @@ type node struct {
 	networkURLs []string
 }
 
-func makeMirrorConfig(settings *protocol.Settings) mirror.Config {
-	return mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout}
+func (w *worker) makeMirrorConfig(settings *protocol.Settings) mirror.Config {
+	return mirror.Config{Mirrors: settings.Mirrors, TransientTimeout: settings.TransientTimeout, OnRejection: w.noteRejection}
 }
 
 func newNode(w *worker, settings *protocol.Settings) (*node, error) {
@@ -38,7 +38,7 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	if identity.SegmentSize == 0 || identity.SegmentSize%chain.CheckpointLedgers != 0 {
 		return nil, fmt.Errorf("segment size %d is not a positive multiple of %d", identity.SegmentSize, chain.CheckpointLedgers)
 	}
-	config := makeMirrorConfig(settings)
+	config := w.makeMirrorConfig(settings)
 	config.ReadAheadBytes = w.memory.heapBytes / 16
 	pool, err := mirror.NewPool(config)
 	if err != nil {
@@ -82,10 +82,13 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 			previous.Close()
 		}
 	}
-	if err := n.meta.Configure(datalake.Settings{Sources: settings.MetaSources, NetworkURLs: settings.NetworkURLs, TransientTimeout: settings.TransientTimeout}); err != nil {
+	config := n.source.worker.makeMirrorConfig(settings)
+	if err := n.meta.Configure(datalake.Settings{
+		Sources: settings.MetaSources, NetworkURLs: settings.NetworkURLs, TransientTimeout: config.TransientTimeout, OnRejection: config.OnRejection,
+	}); err != nil {
 		return err
 	}
-	return n.source.pool.Configure(makeMirrorConfig(settings))
+	return n.source.pool.Configure(config)
 }
 
 // close releases the connections. A nil n is allowed.

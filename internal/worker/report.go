@@ -61,6 +61,13 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 	}
 }
 
+// noteRejection reports the mirrors' statistics at once. The stores' receipts
+// would otherwise complete a sync before its status lists the rejected file.
+func (w *worker) noteRejection() {
+	w.hasNewRejection.Store(true)
+	w.reportDue.Notify()
+}
+
 func (r *reporter) makeReport() *protocol.WorkerReport {
 	w := r.worker
 	report := &protocol.WorkerReport{Problems: w.problems.listProblems(), Warnings: w.problems.takeWarnings(), Leaving: w.leaseContext.Err() != nil, ExitsWhenIdle: w.options.ExitWhenIdle, ChunkSlots: w.memory.chunkSlots}
@@ -69,6 +76,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	if w.node == nil {
 		return report
 	}
+	hasNewRejection := w.hasNewRejection.Swap(false)
 	stats := append(w.node.source.pool.GetStats(), w.node.meta.GetStats()...)
 	for _, id := range slices.Sorted(maps.Keys(w.leases)) {
 		report.Leases = append(report.Leases, w.leases[id].sampleProgress())
@@ -78,7 +86,7 @@ func (r *reporter) makeReport() *protocol.WorkerReport {
 	if w.retained != nil {
 		report.RetainedLedger = w.retained.ledger
 	}
-	isDue := report.Leaving || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
+	isDue := report.Leaving || hasNewRejection || time.Since(r.mirrorStatsTime) >= mirrorStatsInterval
 	if len(report.Results) > 0 || isDue && !reflect.DeepEqual(stats, r.mirrorStats) {
 		report.Mirrors, r.mirrorStats, r.mirrorStatsTime = stats, stats, time.Now()
 	}

@@ -41,6 +41,8 @@ type worker struct {
 	leaseContext context.Context
 	leave        context.CancelFunc
 	leaseGroup   sync.WaitGroup
+	// hasNewRejection is set from the rejection of a file until the next report.
+	hasNewRejection atomic.Bool
 	// reportDue asks for a report before the next heartbeat.
 	reportDue      wait.Signal
 	creditRequests creditRequests
@@ -252,10 +254,7 @@ func (w *worker) recordResult(result protocol.LeaseResult) {
 		}
 	}
 	slog.Log(w.leaseContext, level, "lease ended", "id", result.ID, "kind", result.Kind, "range", result.Range, "outcome", result.Outcome, "error", result.Message)
-	select {
-	case w.reportDue <- struct{}{}:
-	default:
-	}
+	w.reportDue.Notify()
 }
 
 // takeRetainedReplayer returns the retained replayer if it stands at start, and holds

@@ -38,6 +38,8 @@ type Settings struct {
 	// NetworkURLs are the trusted endpoints. If there are Sources, they supply the ledgers that those lack.
 	NetworkURLs      []string
 	TransientTimeout time.Duration
+	// OnRejection is that of mirror.Config.
+	OnRejection func()
 }
 
 // Source fetches meta through a mirror pool, with its failover, limits and
@@ -100,7 +102,7 @@ func (s *Source) Configure(settings Settings) error {
 			members[name] = added
 		}
 	}
-	if err := s.pool.Configure(mirror.Config{Mirrors: configs, TransientTimeout: settings.TransientTimeout}); err != nil {
+	if err := s.pool.Configure(mirror.Config{Mirrors: configs, TransientTimeout: settings.TransientTimeout, OnRejection: settings.OnRejection}); err != nil {
 		return err
 	}
 	s.members.Store(&members)

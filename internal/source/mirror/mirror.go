@@ -48,6 +48,7 @@ type mirror struct {
 	isCloneSource bool
 	stats         protocol.MirrorStats
 	publication   publication
+	onRejection   func()
 	// servedWrongPiece restricts the mirror to whole files, whose failures cost less.
 	servedWrongPiece bool
 
@@ -229,6 +230,8 @@ func (m *mirror) recordRejection(file protocol.RejectedFile) {
 	m.stats.RejectedCount++
 	if len(files) == protocol.MaxRejectedFiles {
 		files = slices.Delete(files, 0, 1)
+	} else if m.onRejection != nil {
+		m.onRejection()
 	}
 	files = append(files, file)
 	m.stats.RejectedFiles = files

@@ -37,6 +37,9 @@ type Config struct {
 	TransientTimeout time.Duration
 	// ReadAheadBytes bounds the pieces of buckets that wait for their consumers. It is read only by NewPool, and is at least 16 MiB.
 	ReadAheadBytes int64
+	// OnRejection, if not nil, is called for each of the first protocol.MaxRejectedFiles
+	// rejected files of a mirror. It must not block or call the pool.
+	OnRejection func()
 }
 
 // Pool fetches files from a set of mirrors. It is safe for concurrent use and
@@ -100,6 +103,7 @@ func (p *Pool) Configure(config Config) error {
 			mirrors = append(mirrors, newMirror(location.name))
 		}
 		mirrors[len(mirrors)-1].configure(location, config.Mirrors[index])
+		mirrors[len(mirrors)-1].onRejection = config.OnRejection
 	}
 	p.mirrors, p.hasCloneSource = mirrors, slices.ContainsFunc(mirrors, func(m *mirror) bool { return m.isCloneSource })
 	if p.transientTimeout = config.TransientTimeout; p.transientTimeout <= 0 {
