@@ -29,6 +29,7 @@ func computeTestHash(ledger chain.Sequence) (hash chain.Hash) {
 type fakeLease struct {
 	protocol.LeaseProgress
 	retryCheckpoint chain.Sequence
+	mayBeShallow    bool
 	anchors         []chain.Anchor
 	readyTime       time.Time
 	failureTime     time.Time // when its wait for harness.transientFile ends
@@ -61,6 +62,7 @@ type harness struct {
 	isBadStart       func(first chain.Sequence) bool
 	loadTime         time.Duration
 	wholeCheckpoints bool
+	remoteLevel      int
 	losesUploads     bool // the stores acknowledge uploads and never report them
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
 	transientFile archive.File
@@ -92,7 +94,7 @@ func newHarness(target chain.Sequence, workerCount int, trusted ...chain.Sequenc
 
 // failOver replaces the scheduler by one that knows only the stores' segments.
 func (h *harness) failOver() {
-	h.Scheduler = New(Config{WholeCheckpoints: h.wholeCheckpoints, SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
+	h.Scheduler = New(Config{WholeCheckpoints: h.wholeCheckpoints, RemoteLevel: h.remoteLevel, SegmentSize: testSize, FirstLeaseID: protocol.LeaseID(h.now.UnixMilli() << 16), ExpectedWorkers: len(h.workers), Anchors: h.anchors})
 	for index, covered := range h.covered {
 		h.SetCoverage(index, covered, covered == testSize.Range(index).Last)
 	}
@@ -163,7 +165,7 @@ func (h *harness) step() {
 			w.leases[index].Kind, w.leases[index].Range.Last = message.Kind, message.Range.Last
 		default:
 			before := message.Range.First - 1
-			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
+			l := &fakeLease{retryCheckpoint: message.RetryCheckpoint, mayBeShallow: message.MayBeShallow, anchors: message.Anchors, readyTime: h.now.Add(h.loadTime)}
 			l.LeaseProgress = protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}
 			l.Loading = before == 0 || before != w.retainedLedger
 			w.leases, w.retainedLedger = append(w.leases, l), 0
@@ -201,7 +203,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	case l.Loading && h.now.Before(l.readyTime):
 		return nil
 	}
-	l.Loading = false
+	l.Loading, l.IsShallow = false, l.mayBeShallow
 	last := l.Range.Last
 	if l.Kind.IsOpenEnded() {
 		last = h.target
