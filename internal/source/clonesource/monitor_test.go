@@ -40,6 +40,9 @@ func TestMonitorFindsTheOtherStoresOfANode(t *testing.T) {
 	monitor.Stop()
 	background.Wait()
 	view := monitor.GetView()
+	if len(view.Sources) != 2 {
+		t.Fatalf("expected two sources, actual %+v", view)
+	}
 	if found := view.Sources[1]; !strings.HasSuffix(found.URL, manifest.Stores[1]) || found.Name != servers[0].URL || view.End != 1000 || view.IsUndecided || len(view.Failures) > 0 {
 		t.Errorf("expected the second store under the name of the first, and no failure of the third; actual %+v", view)
 	}

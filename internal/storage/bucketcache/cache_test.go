@@ -13,8 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
+	"testing/synctest"
 	"time"
 
+	"ledgersync/internal/platform/activity"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
@@ -30,8 +33,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, capacityBytes int64) *fixture {
-	t.Parallel()
-	f := &fixture{t: t, directory: t.TempDir(), contents: map[chain.Hash][]byte{}}
+	f := &fixture{t: t, directory: filepath.Join(t.TempDir(), "cache"), contents: map[chain.Hash][]byte{}}
+	if err := errors.Join(os.Mkdir(f.directory, 0o700), os.WriteFile(filepath.Join(f.directory, "leftover"), []byte("of an earlier process"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
 	f.Cache = bucketcache.New(bucketcache.Options{
 		Directory: f.directory, CapacityBytes: capacityBytes, StallTimeout: 2 * time.Second, ReportDamage: func(error) { f.damageCount.Add(1) },
 	})
@@ -113,6 +118,47 @@ func TestBucketsInUseAreNotEvictedForAnother(t *testing.T) {
 	f.requireResult(third, f.fetch, nil)
 }
 
+func TestLeastRecentlyUsedBucketIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 100_000)
+		first, second, third := f.addBucket(), f.addBucket(), f.addBucket()
+		for _, hash := range []chain.Hash{first, second, first, third, first} {
+			f.requireResult(hash, f.fetch, nil)
+			time.Sleep(time.Hour)
+		}
+		if f.requireFiles(2); f.fetchCount.Load() != 3 || f.Contains(second) {
+			t.Fatalf("expected 3 fetches and the eviction of the second bucket, actual %d fetches", f.fetchCount.Load())
+		}
+	})
+}
+
+func TestBucketAboveTheCapacityLeavesNoFile(t *testing.T) {
+	f := newFixture(t, 47_999)
+	f.requireResult(f.addBucket(), f.fetch, bucketcache.ErrNoSpace)
+	f.requireFiles(0)
+}
+
+func TestFailingDiskIsReportedAsNoSpace(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	f.EvictIdle(0) // removes the directory
+	if err := os.WriteFile(f.directory, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f.requireResult(f.addBucket(), f.fetch, bucketcache.ErrNoSpace)
+}
+
+func TestRejectedAttemptLeavesNoTrace(t *testing.T) {
+	f := newFixture(t, 50_000)
+	hash := f.addBucket()
+	f.requireResult(hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+		if consume(io.MultiReader(bytes.NewReader(f.contents[hash][:24_000]), iotest.ErrReader(io.ErrUnexpectedEOF))) == nil {
+			t.Error("expected the error of the first attempt")
+		}
+		return f.fetch(ctx, hash, consume)
+	}, nil)
+	f.requireFiles(1)
+}
+
 func TestFailedFetchLeavesNoFile(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	hash, failure := f.addBucket(), errors.New("no good copy")
@@ -124,21 +170,40 @@ func TestFailedFetchLeavesNoFile(t *testing.T) {
 }
 
 func TestScrubDiscardsDamagedFiles(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"truncated": func(path string) error { return os.Truncate(path, 24_000) },
+		"changed": func(path string) error {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			if err == nil {
+				_, err = file.WriteAt([]byte{0xff}, 5000)
+			}
+			return errors.Join(err, file.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1<<20)
+			hash := f.addBucket()
+			f.requireResult(hash, f.fetch, nil)
+			if err := errors.Join(f.Scrub(t.Context(), io.Discard), damageFile(f.requireFiles(1)[0])); err != nil {
+				t.Fatal(err)
+			}
+			if err := f.Scrub(t.Context(), io.Discard); !errors.Is(err, bucketlist.ErrDamaged) || f.damageCount.Load() != 1 {
+				t.Fatalf("expected one report of damage, actual %d and error %v", f.damageCount.Load(), err)
+			}
+			f.requireResult(hash, nil, bucketcache.ErrNotCached)
+			f.requireResult(hash, f.fetch, nil)
+		})
+	}
+}
+
+func TestDeletedFileStaysReadable(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	hash := f.addBucket()
 	f.requireResult(hash, f.fetch, nil)
-	file, err := os.OpenFile(f.requireFiles(1)[0], os.O_WRONLY, 0)
-	if err == nil {
-		_, err = file.WriteAt([]byte{0xff}, 5000)
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err := errors.Join(os.Remove(f.requireFiles(1)[0]), f.Scrub(t.Context(), io.Discard)); err != nil {
 		t.Fatal(err)
 	}
-	if err := f.Scrub(t.Context(), io.Discard); !errors.Is(err, bucketlist.ErrDamaged) || f.damageCount.Load() != 1 {
-		t.Fatalf("expected one report of damage, actual %d and error %v", f.damageCount.Load(), err)
-	}
-	f.requireResult(hash, nil, bucketcache.ErrNotCached)
-	f.requireResult(hash, f.fetch, nil)
+	f.requireResult(hash, nil, nil)
 }
 
 func TestStalledFetchIsAbandoned(t *testing.T) {
@@ -151,4 +216,24 @@ func TestStalledFetchIsAbandoned(t *testing.T) {
 		t.Fatalf("expected the stall as the error, actual %v", err)
 	}
 	f.requireFiles(0)
+}
+
+func TestFetchMayWaitWhileOthersAdvance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		advancing, queued := f.addBucket(), f.addBucket()
+		fetchSlowly := func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+			for range 60 {
+				if time.Sleep(time.Second); hash == advancing {
+					activity.Note(ctx)
+				}
+			}
+			return f.fetch(ctx, hash, consume)
+		}
+		result := make(chan error, 1)
+		go func() { result <- f.readBucket(advancing, fetchSlowly) }()
+		if err := errors.Join(f.readBucket(queued, fetchSlowly), <-result); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
