@@ -31,7 +31,7 @@ type Options struct {
 	Passphrase string
 	// Buckets holds the large buckets. If it is nil, all buckets stay in memory.
 	Buckets *bucketlist.Directory
-	// CacheBytes bounds the ledger entry cache of each session, at about 320
+	// CacheBytes bounds the ledger entry cache of each session, at about 350
 	// bytes an entry. The default is 64 MiB.
 	CacheBytes int64
 	// KeyCacheBytes bounds an Engine's cache of decompressed public keys, at about

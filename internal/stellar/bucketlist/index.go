@@ -25,7 +25,10 @@ const (
 	maxFilteredRecordCount = 16 << 20
 	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
 	minInterpolatedRecordCount = 128
-	entryTypeCount             = 16
+	interpolationStepCount     = 3
+	// maxScannedSlotCount bounds the runs of one prefix that are scanned by tag. Entries of one account share a prefix.
+	maxScannedSlotCount = 32
+	entryTypeCount      = 16
 	// typicalRecordSizeBytes only sizes filters and buffers.
 	typicalRecordSizeBytes = 128
 )
@@ -76,6 +79,27 @@ func (x *index) bisect(low, high int, prefix uint64) int {
 	return low
 }
 
+// interpolation estimates the index of a prefix among the records of its entry type, from start up to end.
+type interpolation struct {
+	start, end         int
+	density            float64 // records for each value of a prefix
+	prefix, slotPrefix uint64  // the target, and that at recordIndex
+	recordIndex        int
+}
+
+// startInterpolation returns an empty range for fewer than minInterpolatedRecordCount records.
+func (x *index) startInterpolation(prefix uint64) interpolation {
+	entryType := prefix >> tagFieldBits
+	start, end := int(x.typeStarts[entryType]), int(x.typeStarts[entryType+1])
+	return interpolation{start, end, float64(end-start) / (1 << tagFieldBits), prefix, entryType << tagFieldBits, start}
+}
+
+// advance improves recordIndex, and reads one slot. The range must not be empty.
+func (i *interpolation) advance(slots []slot) {
+	i.recordIndex = min(max(i.recordIndex+int(float64(int64(i.prefix-i.slotPrefix))*i.density), i.start), i.end-1)
+	i.slotPrefix = slots[i.recordIndex].tag.getPrefix()
+}
+
 // findPrefix returns the first index whose prefix is at least prefix.
 // Within an entry type most prefixes are uniform, so it interpolates and then
 // widens the range exponentially, which bounds the cost for any distribution.
@@ -84,18 +108,15 @@ func (x *index) findPrefix(prefix uint64) int {
 	if count < minInterpolatedRecordCount {
 		return x.bisect(0, count, prefix)
 	}
-	entryType := prefix >> tagFieldBits
-	start, end := int(x.typeStarts[entryType]), int(x.typeStarts[entryType+1])
+	search := x.startInterpolation(prefix)
+	start, end := search.start, search.end
 	if start == end {
 		return start
 	}
-	density := float64(end-start) / (1 << tagFieldBits)
-	recordIndex, slotPrefix := start, entryType<<tagFieldBits
-	for range 3 {
-		recordIndex = min(max(recordIndex+int(float64(int64(prefix-slotPrefix))*density), start), end-1)
-		slotPrefix = x.slots[recordIndex].tag.getPrefix()
+	for range interpolationStepCount {
+		search.advance(x.slots)
 	}
-	low, high := recordIndex, recordIndex
+	low, high := search.recordIndex, search.recordIndex
 	for step := 2; low > start && x.slots[low].tag.getPrefix() >= prefix; step *= 2 {
 		low, high = max(low-step, start), low
 	}
@@ -133,8 +154,6 @@ func (b *bucket) findRecord(target *probe) record {
 	if start > 0 && b.isTagDamaged(start-1) {
 		return b.searchRecords(0, count, target.key)
 	}
-	// Entries of one account share a prefix. Short runs are scanned by tag.
-	const maxScannedSlotCount = 32
 	for recordIndex := start; recordIndex < start+maxScannedSlotCount; recordIndex++ {
 		if b.isTagDamaged(recordIndex) {
 			return b.searchRecords(0, count, target.key)
@@ -233,9 +252,18 @@ func (f filter) addSlotsToPart(slots []slot, start, wordCount int) {
 	}
 }
 
-func (f filter) mayContain(hash filterHash) bool {
+// getWord returns the word for hash in a filter that is not empty.
+func (f filter) getWord(hash filterHash) *uint64 {
 	wordIndex, _ := bits.Mul64(hash.word, uint64(len(f)))
-	return len(f) == 0 || f[wordIndex]&hash.mask == hash.mask || computeParity(f[wordIndex]) != 0
+	return &f[wordIndex]
+}
+
+func (f filter) mayContain(hash filterHash) bool {
+	if len(f) == 0 {
+		return true
+	}
+	word := *f.getWord(hash)
+	return word&hash.mask == hash.mask || computeParity(word) != 0
 }
 
 // castSlice reinterprets a slice of a pointer-free type that is aligned for To.

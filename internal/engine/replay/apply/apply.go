@@ -18,6 +18,9 @@ import (
 	"ledgersync/internal/engine/replay/state"
 )
 
+// warmedTransactionCount is the number of transactions whose entries are brought into the CPU's caches at once.
+const warmedTransactionCount = 32
+
 // Ledger holds the header values that transactions read. Sequence and CloseTime
 // belong to the closing ledger; the others come from the previous header.
 // The values that transactions change are in state.Counters.
@@ -57,6 +60,9 @@ type Applier struct {
 	// number is at least the starting sequence number of a new account.
 	futureSequenceAccounts map[envelope.AccountID]struct{}
 
+	reads  state.ReadSet // fills warmer
+	warmer state.Warmer
+
 	// The open transaction.
 	tx               *envelope.Transaction
 	operationIndex   int
@@ -76,6 +82,7 @@ type Applier struct {
 // NewApplier returns an Applier that writes meta if withMeta is set.
 func NewApplier(withMeta bool) *Applier {
 	a := &Applier{futureSequenceAccounts: map[envelope.AccountID]struct{}{}}
+	a.reads.Sink = &a.warmer
 	if withMeta {
 		a.feeMeta, a.transactionMeta, a.meta = []byte{}, []byte{}, []byte{}
 	}
@@ -100,6 +107,10 @@ func (a *Applier) Apply(ledgerState *state.State, verifier signature.Verifier, l
 	a.results = binary.BigEndian.AppendUint32(a.results, uint32(len(transactions)))
 	a.meta = appendMetaUint32(a.meta[:0], uint32(len(transactions)))
 	for _, tx := range transactions {
+		a.reads.AddAccount(tx.FeeSource)
+	}
+	a.warmer.Warm(ledgerState)
+	for _, tx := range transactions {
 		fee, _, err := a.ChargeFee(ledgerState, tx, chargedBaseFee)
 		if err != nil {
 			return Output{}, err
@@ -108,6 +119,12 @@ func (a *Applier) Apply(ledgerState *state.State, verifier signature.Verifier, l
 	}
 	feeMetaStart := 0
 	for index, tx := range transactions {
+		if index%warmedTransactionCount == 0 {
+			for _, next := range transactions[index:min(index+warmedTransactionCount, len(transactions))] {
+				PredictReads(&a.reads, next)
+			}
+			a.warmer.Warm(ledgerState)
+		}
 		fee := a.fees[index]
 		result, meta, err := a.ApplyTransaction(ledgerState, tx, fee)
 		if err != nil {

@@ -89,6 +89,8 @@ func (a *Applier) convertWithBook(order *takerOrder) (total trade, outcome conve
 			return total, conversionExceedsLimit
 		}
 		a.patchPublicNetworkOffer(offer)
+		a.reads.AddOfferBacking(offer.Owner(), order.received, order.sent)
+		a.warmer.Warm(a.state)
 		var amounts trade
 		var makerStays, isCrossed bool
 		if a.rules.hasLiabilities {

@@ -8,7 +8,7 @@ import (
 )
 
 // PredictReads adds the entries that executing tx is likely to read, as far as its envelope names
-// them, apart from offers and pools. A wrong prediction costs time and never changes a result.
+// them, apart from pools. A wrong prediction costs time and never changes a result.
 func PredictReads(reads *state.ReadSet, tx *envelope.Transaction) {
 	reads.AddAccount(tx.Source)
 	if tx.IsFeeBump() {
@@ -41,6 +41,9 @@ func predictOperationReads(reads *state.ReadSet, tx *envelope.Transaction, opera
 	case xdr.OperationTypeManageSellOffer, xdr.OperationTypeManageBuyOffer, xdr.OperationTypeCreatePassiveSellOffer:
 		addHolding(op.Source, op.Asset)
 		addHolding(op.Source, op.CounterAsset)
+		if op.OfferID != 0 {
+			reads.AddOffer(op.Source, op.OfferID)
+		}
 	case xdr.OperationTypeChangeTrust:
 		if op.Asset.IsPool() {
 			reads.AddTrustLines(op.Source)

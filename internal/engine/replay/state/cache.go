@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// inlineBytes holds the key and value of a trust line or of an account without signers.
-	inlineBytes = 208
+	// inlineBytes holds the key and value of an offer, a trust line with liabilities or an account with
+	// two signers. It makes an entry five cache lines.
+	inlineBytes = 248
 	// entryBytes is the size of an entry and its share of the hash table.
 	entryBytes      = inlineBytes + 72 + 32
 	entriesPerChunk = 256
@@ -39,8 +40,8 @@ type slot struct {
 // in chunks and recycled, so that a miss allocates nothing in the steady state.
 type cache struct {
 	seed        maphash.Seed
-	table       []slot // the length is a power of two, and at most half are in use
-	chunks      []*[entriesPerChunk]entry
+	table       []slot    // the length is a power of two, and at most half are in use
+	chunks      [][]entry // slices, since the nil check of an array pointer would read another cache line
 	freeNumbers []uint32
 	entryCount  int
 	heapBytes   int64
@@ -57,9 +58,11 @@ func (c *cache) getEntry(number uint32) *entry {
 
 func (c *cache) getMask() uint32 { return uint32(len(c.table) - 1) }
 
+func (c *cache) computeHash(key []byte) uint32 { return uint32(maphash.Bytes(c.seed, key)) }
+
 // findOrInsert returns the entry of key. A new entry has an empty value.
 func (c *cache) findOrInsert(key []byte) (e *entry, isNew bool) {
-	hash, mask := uint32(maphash.Bytes(c.seed, key)), c.getMask()
+	hash, mask := c.computeHash(key), c.getMask()
 	for index := hash & mask; c.table[index].number != 0; index = (index + 1) & mask {
 		if c.table[index].hash == hash {
 			if e = c.getEntry(c.table[index].number); bytes.Equal(e.key, key) {
@@ -90,7 +93,7 @@ func (c *cache) insertSlot(added slot) {
 }
 
 func (c *cache) addChunk() {
-	c.chunks = append(c.chunks, new([entriesPerChunk]entry))
+	c.chunks = append(c.chunks, make([]entry, entriesPerChunk))
 	capacity := len(c.chunks) * entriesPerChunk
 	for index := range entriesPerChunk {
 		c.freeNumbers = append(c.freeNumbers, uint32(capacity-index))

@@ -12,27 +12,35 @@ import (
 	"ledgersync/internal/engine/replay/envelope"
 )
 
-// maxBlockOffers bounds the bytes that an insertion or a removal moves.
-const maxBlockOffers = 128
+// maxBlockOffers bounds the bytes that a search reads, and that an insertion or a removal moves.
+const maxBlockOffers = 32
+
+// offerRank orders the offers of a market.
+type offerRank struct {
+	price float64 // stellar-core ranks offers by this quotient, not by the exact fraction
+	id    int64
+}
+
+func (r offerRank) compare(other offerRank) int {
+	if r.price != other.price {
+		return cmp.Compare(r.price, other.price)
+	}
+	return cmp.Compare(r.id, other.id)
+}
 
 // bookOffer is an offer's rank and key. The amount stays in the ledger entry.
 type bookOffer struct {
-	price  float64 // stellar-core ranks offers by this quotient, not by the exact fraction
-	id     int64
+	offerRank
 	seller envelope.AccountID
-}
-
-func compareBookOffers(a, b bookOffer) int {
-	if a.price != b.price {
-		return cmp.Compare(a.price, b.price)
-	}
-	return cmp.Compare(a.id, b.id)
 }
 
 // market holds the offers that sell one asset for another, as non-empty blocks
 // in ascending rank. Blocks are unsorted from the scan until the first use.
 type market struct {
-	blocks   [][]bookOffer
+	blocks [][]bookOffer
+	// bounds holds, for each block but the first, a rank above all earlier blocks and at most
+	// that of its first offer. A search then reads one block, and that is likely to miss the CPU's caches.
+	bounds   []offerRank
 	isSorted bool
 }
 
@@ -43,8 +51,10 @@ type orderBook map[string]*market
 func parseBookOffer(value []byte) (assets []byte, offer bookOffer) {
 	terms := parseOfferTerms(value)
 	return value[offerAssetsOffset:terms.getAmountOffset()], bookOffer{
-		price:  float64(terms.Price.Numerator) / float64(terms.Price.Denominator),
-		id:     int64(binary.BigEndian.Uint64(value[offerIDOffset:])),
+		offerRank: offerRank{
+			price: float64(terms.Price.Numerator) / float64(terms.Price.Denominator),
+			id:    int64(binary.BigEndian.Uint64(value[offerIDOffset:])),
+		},
 		seller: envelope.AccountID(value[offerIDOffset-len(envelope.AccountID{}):]),
 	}
 }
@@ -131,8 +141,9 @@ func (m *market) sort() {
 		return
 	}
 	offers := slices.Concat(m.blocks...)
-	slices.SortFunc(offers, compareBookOffers)
+	slices.SortFunc(offers, func(a, b bookOffer) int { return a.compare(b.offerRank) })
 	for _, block := range m.blocks {
+		m.bounds = append(m.bounds, offers[0].offerRank)
 		offers = offers[copy(block, offers):]
 	}
 	m.isSorted = true
@@ -141,20 +152,25 @@ func (m *market) sort() {
 // find returns where offer is or belongs. m has at least one block.
 func (m *market) find(offer bookOffer) (blockIndex, index int, isFound bool) {
 	m.sort()
-	blockIndex = sort.Search(len(m.blocks)-1, func(index int) bool { return compareBookOffers(m.blocks[index+1][0], offer) > 0 })
-	index, isFound = slices.BinarySearchFunc(m.blocks[blockIndex], offer, compareBookOffers)
-	return blockIndex, index, isFound
+	blockIndex = sort.Search(len(m.blocks)-1, func(index int) bool { return m.bounds[index+1].compare(offer.offerRank) > 0 })
+	block := m.blocks[blockIndex]
+	// Unlike those of a bisection, the cache misses of a scan overlap.
+	for index < len(block) && (block[index].price < offer.price || block[index].compare(offer.offerRank) < 0) {
+		index++
+	}
+	return blockIndex, index, index < len(block) && block[index].compare(offer.offerRank) == 0
 }
 
 func (m *market) insert(offer bookOffer) {
 	if len(m.blocks) == 0 {
-		m.blocks, m.isSorted = [][]bookOffer{{offer}}, true
+		m.blocks, m.bounds, m.isSorted = [][]bookOffer{{offer}}, []offerRank{offer.offerRank}, true
 		return
 	}
 	blockIndex, index, _ := m.find(offer)
 	if block := m.blocks[blockIndex]; len(block) == maxBlockOffers {
 		const half = maxBlockOffers / 2
-		m.blocks = slices.Replace(m.blocks, blockIndex, blockIndex+1, block[:half], slices.Clone(block[half:]))
+		m.blocks = slices.Replace(m.blocks, blockIndex, blockIndex+1, block[:half], append(make([]bookOffer, 0, maxBlockOffers), block[half:]...))
+		m.bounds = slices.Insert(m.bounds, blockIndex+1, block[half].offerRank)
 		if index > half {
 			blockIndex, index = blockIndex+1, index-half
 		}
@@ -172,7 +188,7 @@ func (m *market) remove(offer bookOffer) {
 	}
 	switch block := slices.Delete(m.blocks[blockIndex], index, index+1); {
 	case len(block) == 0:
-		m.blocks = slices.Delete(m.blocks, blockIndex, blockIndex+1)
+		m.blocks, m.bounds = slices.Delete(m.blocks, blockIndex, blockIndex+1), slices.Delete(m.bounds, blockIndex, blockIndex+1)
 	case len(block) < cap(block)/8:
 		m.blocks[blockIndex] = slices.Clone(block)
 	default:

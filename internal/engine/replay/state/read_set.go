@@ -10,7 +10,7 @@ import (
 
 // predictedBlockCount is the depth of a market, in blocks of up to maxBlockOffers, that trades are expected to reach.
 // The owners of all offers would be a third of a short chunk's lookups; see journal/deep-levels.md.
-const predictedBlockCount = 8
+const predictedBlockCount = 1024 / maxBlockOffers
 
 // ReadSink receives the arguments of expected calls to a Reader, which it must not retain.
 type ReadSink interface {
@@ -43,6 +43,11 @@ func (r *ReadSet) AddTrustLines(account *envelope.AccountID) {
 	r.Sink.AddScan(r.keys.startKey(xdr.LedgerEntryTypeTrustline, account))
 }
 
+// AddOffer adds an offer.
+func (r *ReadSet) AddOffer(seller *envelope.AccountID, id int64) {
+	r.Sink.AddKey(r.keys.getOfferKey(seller, id))
+}
+
 // AddData adds a data entry.
 func (r *ReadSet) AddData(account *envelope.AccountID, name []byte) {
 	r.Sink.AddKey(r.keys.getDataKey(account, name))
@@ -62,11 +67,16 @@ func (r *ReadSet) AddDependencies(entry []byte) {
 	}
 	r.AddAccount(Extension(entry[keyOffset+len(data):]).Sponsor())
 	if xdr.LedgerEntryType(binary.BigEndian.Uint32(data)) == xdr.LedgerEntryTypeOffer {
-		owner, terms := (*envelope.AccountID)(data[8:]), parseOfferTerms(entry)
-		r.AddAccount(owner)
-		r.AddTrustLine(owner, terms.Selling)
-		r.AddTrustLine(owner, terms.Buying)
+		terms := parseOfferTerms(entry)
+		r.AddOfferBacking((*envelope.AccountID)(data[8:]), terms.Selling, terms.Buying)
 	}
+}
+
+// AddOfferBacking adds the account and the trust lines that back an offer of owner.
+func (r *ReadSet) AddOfferBacking(owner *envelope.AccountID, selling, buying envelope.Asset) {
+	r.AddAccount(owner)
+	r.AddTrustLine(owner, selling)
+	r.AddTrustLine(owner, buying)
 }
 
 // AddBestOfferDependencies calls AddDependencies for the best offers of every market of s, which is between ledgers.

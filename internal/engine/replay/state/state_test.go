@@ -94,7 +94,7 @@ func TestOrderBookFollowsChangesAndRollbacks(t *testing.T) {
 	for step := range 6000 {
 		// The market first grows to several blocks, and then shrinks from its best offer.
 		savepoint, previous := s.CreateSavepoint(), maps.Clone(prices)
-		id := 1 + random.Int64N(8*maxBlockOffers)
+		id := 1 + random.Int64N(1024)
 		if step >= 3000 {
 			if best, isFound := s.FindBestOffer(credit, native); isFound && step%3 != 0 {
 				id = best.ID()
