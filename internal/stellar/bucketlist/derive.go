@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"unsafe"
 
 	"ledgersync/internal/stellar/archive"
 )
@@ -48,60 +47,6 @@ func (c *netChange) add(newer Change) {
 		c.exists = true
 	}
 	c.Change = newer
-}
-
-// ChangeSet nets the changes of consecutive ledgers.
-type ChangeSet struct {
-	indexes map[string]int // by LedgerKey
-	changes []netChange
-	net     []Change
-}
-
-// maxPooledChangeSetFactor is how much larger than its last use a ChangeSet may stay. Clearing it costs its capacity.
-const maxPooledChangeSetFactor = 64
-
-var changeSetPool = sync.Pool{New: func() any { return &ChangeSet{indexes: map[string]int{}} }}
-
-// NewChangeSet returns an empty ChangeSet, which the caller releases.
-func NewChangeSet() *ChangeSet { return changeSetPool.Get().(*ChangeSet) }
-
-// Release drops the references to the changes. s must not be used afterwards.
-func (s *ChangeSet) Release() {
-	if cap(s.changes) > maxPooledChangeSetFactor*(len(s.changes)+1) {
-		return
-	}
-	clear(s.indexes)
-	clear(s.changes)
-	clear(s.net)
-	s.changes, s.net = s.changes[:0], s.net[:0]
-	changeSetPool.Put(s)
-}
-
-// Add applies change after all earlier ones. It retains ledgerKey and change.Data, which must not be modified.
-func (s *ChangeSet) Add(ledgerKey []byte, change Change) {
-	name := unsafe.String(unsafe.SliceData(ledgerKey), len(ledgerKey))
-	index, isKnown := s.indexes[name]
-	if !isKnown {
-		index = len(s.changes)
-		s.indexes[name], s.changes = index, append(s.changes, netChange{})
-	}
-	s.changes[index].add(change)
-}
-
-// EncodeBucket returns the content of the bucket that holds the net changes.
-func (s *ChangeSet) EncodeBucket(protocolVersion uint32) ([]byte, error) {
-	s.net = s.net[:0]
-	for _, current := range s.changes {
-		if current.exists {
-			s.net = append(s.net, current.Change)
-		}
-	}
-	fresh, err := buildFreshBucket(protocolVersion, s.net)
-	if fresh == nil {
-		return nil, err
-	}
-	defer fresh.Release()
-	return slices.Clone(fresh.data), nil
 }
 
 // streamCursor reads the records of a bucket in order.

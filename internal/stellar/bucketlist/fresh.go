@@ -8,12 +8,15 @@ import (
 	"unsafe"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/platform/cpucache"
 )
 
 // parsedChange locates the key of a Change. It has no pointer, so that it fits a pooled buffer.
 type parsedChange struct {
 	tag                    tag
 	fieldsStart, fieldsEnd uint32 // in Change.Data
+	checksum               uint64
 }
 
 // changeSorter orders the changes of a fresh bucket by key.
@@ -28,6 +31,11 @@ type changeSorter struct {
 // parseChanges fills parsed and order, and returns the size of the records.
 func (s *changeSorter) parseChanges() (sizeBytes int, err error) {
 	for index, change := range s.changes {
+		if index%warmBatchSize == 0 {
+			for _, next := range s.changes[index:min(index+warmBatchSize, len(s.changes))] {
+				cpucache.LoadBytes(next.Data)
+			}
+		}
 		parsed, err := parsePayloadKey(change.Kind, change.Data)
 		if err != nil {
 			return 0, fmt.Errorf("change %d: %w", index, err)
@@ -36,7 +44,7 @@ func (s *changeSorter) parseChanges() (sizeBytes int, err error) {
 			return 0, fmt.Errorf("change %d has %d bytes, expected a multiple of 4", index, len(change.Data))
 		}
 		keyTag, start := parsed.computeTag(), cap(change.Data)-cap(parsed.fields)
-		s.parsed[index] = parsedChange{keyTag, uint32(start), uint32(start + len(parsed.fields))}
+		s.parsed[index] = parsedChange{keyTag, uint32(start), uint32(start + len(parsed.fields)), computeChecksum(change.Data)}
 		s.order[index] = uint64(keyTag)&^s.indexMask | uint64(index)
 		sizeBytes += recordHeaderSizeBytes + len(change.Data)
 	}
@@ -100,13 +108,19 @@ func buildFreshBucket(version uint32, changes []Change) (*bucket, error) {
 	}
 	output := newMemoryBuilder(version, sizeBytes, len(changes))
 	defer output.close()
-	for _, element := range sorter.order {
+	for position, element := range sorter.order {
+		if position%warmBatchSize == 0 {
+			for _, next := range sorter.order[position:min(position+warmBatchSize, len(changes))] {
+				cpucache.LoadValue(&sorter.parsed[next&sorter.indexMask].tag)
+				cpucache.LoadBytes(changes[next&sorter.indexMask].Data)
+			}
+		}
 		index := element & sorter.indexMask
 		change := changes[index]
 		if change.Kind == Init && version < versionWithMetadata {
 			change.Kind = Live
 		}
-		output.appendRecord(change.Kind, change.Data, newSlot(sorter.parsed[index].tag, change.Data))
+		output.appendRecord(change.Kind, change.Data, slot{sorter.parsed[index].tag, sorter.parsed[index].checksum})
 	}
 	return output.finishRecords(), nil
 }
