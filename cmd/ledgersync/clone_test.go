@@ -51,6 +51,7 @@ func TestClone(t *testing.T) {
 		"from a damaged backup":            f.testDamagedBackup,
 		"from a backup with forged meta":   f.testForgedMeta,
 		"from a backup with forged rows":   f.testForgedRows,
+		"with forged meta and no digest":   f.testForgedMetaWithoutDigest,
 		"from a backup of another chain":   f.testOtherChain,
 		"while the link is cut":            f.testCutLink,
 		"when the source ends permanently": f.testLostSource,

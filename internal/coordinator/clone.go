@@ -74,6 +74,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
 	for _, assignment := range assignments {
 		session := l.workers.sessions[assignment.Worker] // The planner has only connected workers.
+		assignment.Request.StitchedLedger = l.prefix.getStitchedLedger()
 		session.pending.Clone, session.noWorkLeft = append(session.pending.Clone, assignment.Request), false
 		session.wake.Notify()
 	}

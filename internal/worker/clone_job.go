@@ -129,6 +129,7 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 		if j.result.Anchors, err = segments.ListAnchors(j.request.Range); err != nil || j.result.NeedsAnchors {
 			return err
 		}
+		err = j.checkUnprovenMeta(j.ctx, segments)
 		for i := 0; i < len(segments) && err == nil && segments[i].GetRange().First <= j.request.Range.Last; i++ {
 			uploads = append(uploads, &cloneUpload{content: j.cloner.spooler.newSpool(j.ctx)})
 			err = j.prepareUpload(uploads[i], segments[i], sourceName)

@@ -12,7 +12,7 @@ import (
 
 // GetNeededLedgers returns the ledgers that Prove needs for request.
 func GetNeededLedgers(request *protocol.CloneRequest) chain.Range {
-	return chain.Range{First: request.Range.First, Last: max(request.Range.Last, getLastDigestLedger(request))}
+	return chain.Range{First: request.Range.First, Last: max(request.Range.Last, GetLastDigestLedger(request))}
 }
 
 // Prove returns nil if the hash and the digests of request prove the segments, apart from their bucket objects
@@ -26,7 +26,8 @@ func (s Segments) Prove(ctx context.Context, identity protocol.Identity, request
 	return err
 }
 
-func getLastDigestLedger(request *protocol.CloneRequest) chain.Sequence {
+// GetLastDigestLedger returns the last ledger whose meta the digests of request prove, or 0.
+func GetLastDigestLedger(request *protocol.CloneRequest) chain.Sequence {
 	if len(request.Digests) == 0 {
 		return 0
 	}
@@ -76,7 +77,7 @@ func (s Segments) ListAnchors(ledgers chain.Range) ([]chain.Anchor, error) {
 
 // GetProvenance returns the provenance of the ledgers of s within request, as a clone from the source sourceName records it.
 func (s *Segment) GetProvenance(request *protocol.CloneRequest, sourceName string) (runs []chain.Provenance) {
-	digestLedger := getLastDigestLedger(request)
+	digestLedger := GetLastDigestLedger(request)
 	for _, stated := range s.Info().Receipt.Provenance {
 		for first, last := stated.Range.First, min(stated.Range.Last, request.Range.Last); first <= last; first = runs[len(runs)-1].Range.Last + 1 {
 			run := chain.Provenance{Range: chain.Range{First: first, Last: last}, Method: stated.Method, ClonedFrom: sourceName, ProvenBy: chain.ProofSourceOfTrust}

@@ -23,6 +23,8 @@ type CloneRequest struct {
 	// Digests holds, in ascending order, the running digests that the configured content digest
 	// proves in the checkpoints of Range. The meta after the last of them is trusted from the source.
 	Digests []chain.Anchor
+	// StitchedLedger is the node's last stitched ledger. The coordinator refuses other content up to it.
+	StitchedLedger chain.Sequence `json:",omitempty"`
 	// HistoryAnchors holds the known hashes of bucketlist.ListHistoryCheckpoints(Range).
 	HistoryAnchors []chain.Anchor
 	Sources        []CloneSource
