@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/endpoint"
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
@@ -246,63 +245,4 @@ func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Req
 		return c.relayRequest(writer, request, segments, ledgers.First)
 	}
 	return sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
-}
-
-func (c *cloneServer) callPeer(ctx context.Context, method string, peer protocol.Member, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Address+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	return c.peers.Do(request)
-}
-
-// relayRequest passes a request for a file of ledger's aligned range to the other stores, the likely holders first.
-func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledger chain.Sequence) error {
-	err := fmt.Errorf("no store has the file: %w", fs.ErrNotExist)
-	if isLocalOnly(request) {
-		return err
-	}
-	var stores []protocol.StoreInfo
-	for _, member := range c.record.GetState().Record.Members {
-		stores = append(stores, protocol.StoreInfo{Member: member, Writable: member.Name != c.options.Name})
-	}
-	for _, peer := range protocol.RankStores(stores, uint64(segments.GetIdentity().SegmentSize.Index(ledger))) {
-		switch isAnswered, peerError := c.relayToPeer(writer, request, peer); {
-		case isAnswered:
-			return nil
-		case peerError != nil:
-			err = fmt.Errorf("store %s: %s", peer.Name, peerError.Error()) // it may have the file
-		}
-	}
-	return err
-}
-
-func (c *cloneServer) relayToPeer(writer http.ResponseWriter, request *http.Request, peer protocol.Member) (isAnswered bool, err error) {
-	ctx, stall := httpclient.StartStallTimer(request.Context(), peerStallTimeout)
-	defer stall.Stop()
-	response, err := c.callPeer(ctx, request.Method, peer, request.URL.Path+"?"+request.URL.Query().Encode()+"&"+clonesource.LocalParameter+"=true")
-	if err != nil {
-		return false, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusServiceUnavailable {
-		_, _ = io.Copy(io.Discard, response.Body) // a failure costs only the connection
-		if response.StatusCode == http.StatusServiceUnavailable {
-			err = errors.New(response.Status)
-		}
-		return false, err
-	}
-	writer.Header()["Content-Type"], writer.Header()["Content-Length"] = response.Header["Content-Type"], response.Header["Content-Length"]
-	writer.WriteHeader(response.StatusCode)
-	if _, err := io.CopyBuffer(flushingWriter{writer}, stall.MonitorBody(response.Body), make([]byte, 256<<10)); err != nil {
-		panic(http.ErrAbortHandler)
-	}
-	return true, nil
-}
-
-type flushingWriter struct{ writer http.ResponseWriter }
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	count, err := w.writer.Write(data)
-	return count, errors.Join(err, http.NewResponseController(w.writer).Flush())
 }

@@ -16,14 +16,18 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
+// beginObjectRequest parses the object ID in the path of request, and waits until the segments are open.
+func (s *server) beginObjectRequest(request *http.Request) (id segment.ObjectID, segments *segmentstore.Store, err error) {
+	if id, err = segment.ParseObjectID(request.PathValue("id")); err == nil {
+		segments, err = s.waitForSegments(request.Context())
+	}
+	return id, segments, err
+}
+
 // handleObjectProduction gives the store the object of a bucket that no worker has computed, and replies with its size.
 // With a peer that has the bucket, it copies the peer's object. That store is asked without a peer, so no two wait for each other.
 func (s *server) handleObjectProduction(response http.ResponseWriter, request *http.Request) error {
-	id, err := segment.ParseObjectID(request.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	segments, err := s.waitForSegments(request.Context())
+	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
@@ -74,11 +78,7 @@ func (s *server) copyProducedObject(segments *segmentstore.Store, address string
 
 // handleProducedObject sends an object whose segment may not have arrived.
 func (s *server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
-	id, err := segment.ParseObjectID(request.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	segments, err := s.waitForSegments(request.Context())
+	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
