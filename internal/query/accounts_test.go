@@ -126,20 +126,21 @@ func TestPastAccountsMatchSequentialState(t *testing.T) {
 	})
 }
 
+// archiveFiles is a bucketlist.BucketSource of the files of an archive, by path.
+type archiveFiles map[string][]byte
+
+func (f archiveFiles) GetBucket(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	content := archive.NewDecompressor(bytes.NewReader(f[archive.GetBucketPath(hash)]))
+	defer content.Close()
+	return consume(content)
+}
+
 func TestPastAccountsMatchBuckets(t *testing.T) {
 	runOnEveryNode(t, func(t *testing.T, node *testNode) {
 		files := node.WriteArchive(t)
 		state, err := archive.ParseState(node.Snapshots[127].State)
 		requireNoError(t, err)
-		var levels [bucketlist.LevelCount]bucketlist.Level
-		for index, level := range state.Levels {
-			levels[index] = bucketlist.Level{Curr: level.Curr, Snap: level.Snap}
-		}
-		list, err := bucketlist.Restore(t.Context(), nil, 127, levels, func(_ context.Context, hash chain.Hash, consume func(io.Reader) error) error {
-			content := archive.NewDecompressor(bytes.NewReader(files[archive.GetBucketPath(hash)]))
-			defer content.Close()
-			return consume(content)
-		})
+		list, err := bucketlist.RestoreState(t.Context(), nil, state, archiveFiles(files))
 		requireNoError(t, err)
 		defer list.Close()
 		for address := range node.groupByParticipant(t) {

@@ -106,3 +106,8 @@ func (s *bucketServer) fetchBucket(_ context.Context, hash chain.Hash, consume f
 	}
 	return consume(archive.NewBucketReader(bytes.NewReader(content), hash))
 }
+
+// Restore is RestoreState for the levels that GetSnapshot returned.
+func Restore(ctx context.Context, directory *Directory, ledger chain.Sequence, levels [LevelCount]Level, fetch FetchFunc) (*List, error) {
+	return restoreList(ctx, directory, ledger, ConvertLevels(&levels), fetch, nil)
+}

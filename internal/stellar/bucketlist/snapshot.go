@@ -54,11 +54,6 @@ func RestoreState(ctx context.Context, directory *Directory, state *archive.Stat
 	return restoreList(ctx, directory, state.CurrentLedger, state.Levels, source.GetBucket, resolver)
 }
 
-// Restore is RestoreState for the levels that GetSnapshot returned.
-func Restore(ctx context.Context, directory *Directory, ledger chain.Sequence, levels [LevelCount]Level, fetch FetchFunc) (*List, error) {
-	return restoreList(ctx, directory, ledger, ConvertLevels(&levels), fetch, nil)
-}
-
 // ConvertLevels returns levels in the form of a state file.
 func ConvertLevels(levels *[LevelCount]Level) (published archive.Levels) {
 	for index, current := range levels {
