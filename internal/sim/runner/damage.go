@@ -39,6 +39,10 @@ func getBucketDirectory(worker *cluster.Process) string {
 	return filepath.Join(filepath.Dir(worker.Directory), cluster.BucketDirectoryName)
 }
 
+func getCacheDirectory(store *cluster.Process) string {
+	return filepath.Join(store.Directory, "bucket-cache")
+}
+
 // mountSmallDisks gives each directory that a fault may fill a file system of its own. unmount is never nil.
 func mountSmallDisks(processes *cluster.Cluster, faults []scenario.ProcessFault) (unmount func(), err error) {
 	var mounted []string
@@ -98,7 +102,7 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 	if fault.File == scenario.FileCache {
 		directory := getBucketDirectory(process)
 		if fault.IsStoreCacheFault() {
-			directory = filepath.Join(process.Directory, "bucket-cache")
+			directory = getCacheDirectory(process)
 		}
 		paths, _ := filepath.Glob(filepath.Join(directory, "*.bucket"))
 		return paths
@@ -114,18 +118,19 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 }
 
 // damageFile deletes the file at path, or flips a bit in each regionBytes of it at an offset that seed determines.
-func damageFile(action, path string, seed uint64, regionBytes int64) error {
+// After a flip it returns the attributes of the damaged file, which its owner may already have replaced at path.
+func damageFile(action, path string, seed uint64, regionBytes int64) (fs.FileInfo, error) {
 	if action == scenario.ActionDeleteFile {
-		return os.Remove(path)
+		return nil, os.Remove(path)
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1)
 	for start := int64(0); start < info.Size() && err == nil; start += regionBytes {
@@ -134,7 +139,10 @@ func damageFile(action, path string, seed uint64, regionBytes int64) error {
 			_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
 		}
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return file.Stat()
 }
 
 // damageFiles applies fault to target. A worker's cache file need not be read again, so it need not be blamed.
@@ -147,12 +155,12 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 		f.flippedBuckets = map[string]fs.FileInfo{}
 	}
 	for index, path := range selectFiles(f, target, status) {
-		switch err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
+		switch info, err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
 		case err == nil:
 			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
 			}
-			if info, err := os.Stat(path); err == nil && f.IsStoreCacheFault() {
+			if info != nil && f.IsStoreCacheFault() {
 				f.flippedBuckets[path] = info
 			}
 			if f.File == scenario.FileSegment && f.Action != scenario.ActionDeleteFile {
@@ -204,19 +212,23 @@ func (f *plannedFault) isBlameMissing() bool {
 	return len(f.unblamedNames) > 0 && (f.File != scenario.FileIndex || f.Action != scenario.ActionDeleteFile)
 }
 
-// hasFlippedBucket reports whether a store still has one of the buckets that f has damaged. Its first report may name only one.
-func (f *plannedFault) hasFlippedBucket() bool {
-	for path, flipped := range f.flippedBuckets {
-		if info, err := os.Stat(path); err == nil && info.ModTime().Equal(flipped.ModTime()) {
-			return true
+// listFlippedBuckets returns the buckets that fault has damaged and that a running store still has. Its first report may name only one.
+func (i *injector) listFlippedBuckets(fault *plannedFault) []string {
+	var paths []string
+	for path, flipped := range fault.flippedBuckets {
+		isStoreDown := slices.ContainsFunc(fault.targets, func(store *cluster.Process) bool {
+			return i.affected[store] != nil && filepath.Dir(path) == getCacheDirectory(store)
+		})
+		if info, err := os.Stat(path); err == nil && !isStoreDown && os.SameFile(info, flipped) && info.ModTime().Equal(flipped.ModTime()) {
+			paths = append(paths, path)
 		}
 	}
-	return false
+	return paths
 }
 
 // isAwaitingBlame reports whether the scrub may still find a damaged file.
 func (i *injector) isAwaitingBlame() bool {
 	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
-		return (len(fault.unblamedNames) > 0 || fault.hasFlippedBucket()) && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
+		return (len(fault.unblamedNames) > 0 || len(i.listFlippedBuckets(fault)) > 0) && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
 	})
 }

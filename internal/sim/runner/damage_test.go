@@ -1,9 +1,14 @@
 package runner
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -18,5 +23,32 @@ func TestBlameMustNameTheFlippedSegment(t *testing.T) {
 	}})
 	if expected := []string{"store-0"}; !slices.Equal(fault.unblamedNames, expected) {
 		t.Fatalf("stores without blame: expected %v, actual %v", expected, fault.unblamedNames)
+	}
+}
+
+func TestFlippedBucketIsListedUntilItsStoreDiscardsIt(t *testing.T) {
+	store := &cluster.Process{Name: "store-0", Role: cluster.RoleStore, Directory: t.TempDir()}
+	writeBucket := func(name string) string {
+		path := filepath.Join(getCacheDirectory(store), name+".bucket")
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, make([]byte, 2*sectorBytes), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	keptPath, deletedPath, replacedPath := writeBucket("kept"), writeBucket("deleted"), writeBucket("replaced")
+	fault := &plannedFault{
+		ProcessFault: scenario.ProcessFault{Action: scenario.ActionFlipBit, Role: scenario.RoleStore, File: scenario.FileCache},
+		targets:      []*cluster.Process{store},
+	}
+	if err := errors.Join(fault.damageFiles(store, nil), os.Rename(writeBucket("intact"), replacedPath), os.Remove(deletedPath)); err != nil {
+		t.Fatal(err)
+	}
+	injector := &injector{affected: map[*cluster.Process]*plannedFault{}}
+	if actual := injector.listFlippedBuckets(fault); !slices.Equal(actual, []string{keptPath}) {
+		t.Errorf("buckets of a running store: expected only %s, actual %v", keptPath, actual)
+	}
+	injector.affected[store] = &plannedFault{}
+	if actual := injector.listFlippedBuckets(fault); len(actual) > 0 {
+		t.Errorf("buckets of a store that is down: expected none, actual %v", actual)
 	}
 }

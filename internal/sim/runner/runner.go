@@ -237,6 +237,9 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 			if fault.isBlameMissing() {
 				report.addViolation(checker.ViolationWrongBlame, "status does not blame the local disk for %s %s of %v", fault.Action, fault.File, fault.unblamedNames)
 			}
+			if paths := r.injector.listFlippedBuckets(fault); len(paths) > 0 {
+				report.addViolation(checker.ViolationWrongBlame, "the damaged buckets %v were not discarded", paths)
+			}
 		} else {
 			report.addViolation(checker.ViolationFaultNotFired, "%s of role %s at progress %v did not fire; the run reached %.3f", fault.Action, fault.Role, fault.AtProgress, r.injector.progress)
 		}
