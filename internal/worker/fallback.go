@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"ledgersync/internal/source/deeplevels"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -20,6 +21,11 @@ func (w *worker) replaceWithFallback(l *lease, err error) *lease {
 	switch {
 	case l.remoteLevel > 0 && needsWholeSnapshot(err):
 		assignment.Range.First = max(size.Range(size.Index(l.getUploaded()+1)).First, l.Range.First)
+		if l.Kind.IsOpenEnded() && errors.Is(err, deeplevels.ErrNotAnchored) {
+			// This is the expected end of a shallow follower, so it is not counted as a fallback.
+			slog.Info("the follower has reached a change of the deep levels and loads them", "first", assignment.Range.First, "cause", err)
+			break
+		}
 		if getFileFailure(err) != nil || errors.Is(err, storeclient.ErrNotFound) {
 			w.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledgers %s are replayed from a whole snapshot: %w", assignment.Range, err))
 		} else {
