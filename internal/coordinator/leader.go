@@ -84,12 +84,12 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
 	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers, l.options.getRemoteLevel())
 	l.writer = newCatalogWriter(term, stored, len(l.prefix.stitcher.GetReceipts()))
+	l.logger.Info("leading", "watermark", l.machine.GetState().Record.Watermark.Ledger, "cold_start", term.IsColdStart())
 	return l, nil
 }
 
 // run leads until the term or the leadership ends.
 func (l *leader) run() error {
-	l.logger.Info("leading", "watermark", l.machine.GetState().Record.Watermark.Ledger, "cold_start", l.term.IsColdStart())
 	defer l.background.Wait()
 	l.background.Go(func() { l.end(l.saveCatalog()) })
 	ticker := time.NewTicker(tickInterval)
