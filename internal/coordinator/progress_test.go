@@ -23,12 +23,16 @@ func (s *steadySync) advance(elapsed time.Duration, ledgers float64) (rate, seco
 	return s.history.getLedgerRate(), s.history.forecastSeconds(c.remaining)
 }
 
-// requireTruth runs the sync for tickCount measurements. Each must be right or unknown, and the last right.
-func (s *steadySync) requireTruth(t *testing.T, tickCount int) {
+// requireTruth runs the sync for tickCount measurements. The rate must be right from firstRateTick, and
+// the forecast in the last. Either must stay right once it is known.
+func (s *steadySync) requireTruth(t *testing.T, tickCount, firstRateTick int) {
 	t.Helper()
+	var needsRate, needsForecast bool
 	for tick := range tickCount {
 		rate, secondsLeft := s.advance(progressInterval, 20)
-		if isLast := tick == tickCount-1; (rate != 0 || isLast) && (rate < 75 || rate > 101) || (secondsLeft != 0 || isLast) && math.Abs(secondsLeft-100) > 25 {
+		needsRate = needsRate || rate != 0 || tick >= firstRateTick
+		needsForecast = needsForecast || secondsLeft != 0 || tick == tickCount-1
+		if needsRate && (rate < 75 || rate > 101) || needsForecast && math.Abs(secondsLeft-100) > 25 {
 			t.Fatalf("tick %d: expected about 100 ledgers a second and 100 s, actual %v and %v", tick, rate, secondsLeft)
 		}
 	}
@@ -43,7 +47,7 @@ func TestInventoriesDoNotCountAsProgress(t *testing.T) {
 	}
 	sync.current.inventoryCount++ // a store connects, and adds a million earlier ledgers
 	sync.advance(progressInterval, 1e6)
-	sync.requireTruth(t, 5000)
+	sync.requireTruth(t, 5000, 5)
 	if count := len(sync.history.samples); count > maxProgressSamples {
 		t.Errorf("samples: expected at most %d, actual %d", maxProgressSamples, count)
 	}
@@ -64,12 +68,12 @@ func TestPauseLeavesTheRealRateOrAnUnknownOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var sync steadySync
-			sync.requireTruth(t, 100)
+			sync.requireTruth(t, 100, 5)
 			pause(&sync)
 			if rate, secondsLeft := sync.advance(progressInterval, 0); rate+secondsLeft != 0 {
 				t.Errorf("expected an unknown rate and time, actual %v and %v", rate, secondsLeft)
 			}
-			sync.requireTruth(t, 50)
+			sync.requireTruth(t, 50, 49)
 		})
 	}
 }

@@ -2,20 +2,19 @@ package store_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -54,18 +53,25 @@ func TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
 	}
 }
 
+// newBucketFile returns a bucket of removed accounts, and its archive file of at least sizeBytes.
+func newBucketFile(t *testing.T, sizeBytes int) (archive.File, []byte) {
+	const randomBytes = 28
+	var records []byte
+	for account := range uint32(sizeBytes/randomBytes + 1) {
+		records = append(records, 0x80, 0, 0, 44, 0, 0, 0, byte(bucketlist.Dead), 0, 0, 0, 0, 0, 0, 0, 0)
+		records = binary.BigEndian.AppendUint32(records, account)
+		suffix := sha256.Sum256(records[len(records)-4:])
+		records = append(records, suffix[:randomBytes]...)
+	}
+	var content bytes.Buffer
+	requireNoError(t, archive.WriteBucketFile(&content, bytes.NewReader(records)))
+	return archive.File{Category: archive.CategoryBucket, Bucket: sha256.Sum256(records)}, content.Bytes()
+}
+
 func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 	t.Parallel()
-	source := generatortest.Generate(t, 255, 100)
-	buckets := map[string][]byte{}
-	paths, err := fs.Glob(os.DirFS(source.ArchiveDirectory), "bucket/*/*/*/*")
-	for _, path := range paths {
-		buckets[path], err = os.ReadFile(filepath.Join(source.ArchiveDirectory, path))
-		requireNoError(t, err)
-	}
-	requireNoError(t, err)
-	path, content := findLargestFile(buckets)
-	file, _ := archive.ParsePath(path)
+	file, content := newBucketFile(t, 2<<20)
+	path := file.Path()
 	for _, contentEncoding := range []string{"identity", "gzip"} {
 		var requestCount atomic.Int64
 		goodMirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
