@@ -1,12 +1,15 @@
 package main
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 )
@@ -46,4 +49,41 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 			node.waitForLedger(t, 1087)
 		})
 	}
+}
+
+// Before protocol 12 a state file may name any bucket as a pending merge, so the stitched state file decides which rows are needed.
+func TestRepairChecksClonedRowsAgainstTheStitchedStateFile(t *testing.T) {
+	t.Parallel()
+	parameters := generatortest.NewPublicParameters(511, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	source, ledgers, directory := generatortest.GenerateFrom(t, parameters), chain.Range{First: 256, Last: 511}, t.TempDir()
+	arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath}
+	node := startNode(t, "", arguments...)
+	syncToTarget(t, directory, node.waitForLedger(t, ledgers.Last), arguments...)
+	paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
+	requireNoError(t, err)
+	statePath := archive.GetCheckpointPath(archive.CategoryHistory, ledgers.First-1)
+	state, err := archive.ParseState([]byte(readTextFile(t, filepath.Join(source.ArchiveDirectory, statePath))))
+	requireNoError(t, err)
+	forged := segmenttest.EditFileRows(t, []byte(readTextFile(t, paths[0])), func(rows []segmenttest.FileRow) []segmenttest.FileRow {
+		index := slices.IndexFunc(rows, func(row segmenttest.FileRow) bool { return row.Kind >= segmenttest.KindInline })
+		state.Levels[2].Next = archive.Next{State: archive.NextOutput, Output: rows[index].Hash}
+		return slices.Delete(rows, index, index+1)
+	})
+	requireNoError(t, os.Remove(paths[0]))
+	proxyURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
+		switch {
+		case request.URL.Path == "/archive/"+statePath:
+			_, _ = writer.Write(state.Encode())
+		case request.URL.Path == clonesource.SegmentsPath && request.URL.Query().Get("from") == "256":
+			_, _ = writer.Write(forged)
+		default:
+			return false
+		}
+		return true
+	})
+	repaired := startNodeIn(t, directory, "", append(arguments, "--clone-from", proxyURL)...)
+	repaired.waitForLedger(t, ledgers.Last)
+	requireSameArchive(t, source.ArchiveDirectory, repaired.url)
+	repaired.waitForOutput(t, "which has no row")
 }

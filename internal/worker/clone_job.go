@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -156,7 +157,7 @@ func (j *cloneJob) useCore(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// newHistory asks origin first, then one endpoint of each other source, the node's own segments and the mirrors.
+// newHistory asks origin first, then one endpoint of each other source, the node's own segments and the mirrors. Stitched segments precede all.
 // It reads the previous state file from origin at once, so that the check does not hold a core meanwhile.
 func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clonesource.History {
 	sources := &j.cloner.sources
@@ -193,7 +194,11 @@ func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clon
 	history := clonesource.History{Shadows: &j.cloner.shadows}
 	if relays := sources.listRelays(clonesource.StoredLocation, "", j.index); len(relays) > 0 {
 		history.ReadOwnFile = limitTime(relays[0].ReadFile)
-		readers = append(readers, history.ReadOwnFile)
+		index := len(readers)
+		if previous.Checkpoint <= j.request.StitchedLedger {
+			index = 0 // Copies of a state file may differ in their pending merges, and the stitched one decides which rows are needed.
+		}
+		readers = slices.Insert(readers, index, history.ReadOwnFile)
 	}
 	readers = append(readers, limitTime(clonesource.NewMirrorReader(j.node.source.pool)))
 	history.Readers = readers

@@ -119,7 +119,7 @@ func (c *contentChecker) checkNewBuckets(state *archive.State, rows []fileRow) (
 		if c.History == nil {
 			return nil
 		}
-		if previous, err = c.History.GetState(c.ctx, state.CurrentLedger-chain.CheckpointLedgers); err != nil {
+		if previous, err = c.readPreviousState(state.CurrentLedger - chain.CheckpointLedgers); err != nil {
 			return err
 		}
 	}
@@ -129,6 +129,30 @@ func (c *contentChecker) checkNewBuckets(state *archive.State, rows []fileRow) (
 		}
 	}
 	return nil
+}
+
+// readPreviousState returns the state before the segment, without the pending merges that checkPendingMerges
+// refuses. No hash covers them, and each would excuse the absence of a row.
+func (c *contentChecker) readPreviousState(checkpoint chain.Sequence) (*archive.State, error) {
+	state, err := c.History.GetState(c.ctx, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	for level := range archive.LevelCount {
+		if state.HotArchive != nil {
+			state.HotArchive[level].Next = archive.Next{}
+		}
+		var hasShadows bool
+		if ledger := bucketlist.GetPendingInputLedger(level, checkpoint); ledger > 0 && !state.Levels[level].Next.Output.IsZero() {
+			if hasShadows, err = c.hasShadows(ledger); err != nil {
+				return nil, err
+			}
+		}
+		if !hasShadows {
+			state.Levels[level].Next = archive.Next{}
+		}
+	}
+	return state, nil
 }
 
 // checkBucket checks that a reader can serve the bucket of row, a bucket of c.state.

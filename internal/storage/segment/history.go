@@ -19,7 +19,7 @@ func HasShadows(protocol uint32) bool { return protocol < minProtocolWithoutShad
 
 // History supplies what the rows of a segment depend on before its first ledger. Its errors must not match ErrCorrupt.
 type History interface {
-	// GetState returns the state file of the last checkpoint before the segment's first one.
+	// GetState returns the state file of the last checkpoint before the segment's first one. The caller may modify it.
 	GetState(ctx context.Context, checkpoint chain.Sequence) (*archive.State, error)
 	// HasShadows applies the function of that name to a ledger in one of bucketlist.ListHistoryCheckpoints.
 	HasShadows(ctx context.Context, ledger chain.Sequence) (bool, error)

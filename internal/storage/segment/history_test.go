@@ -187,3 +187,27 @@ func TestStateFileWithUnhashedAdditionsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The previous state file names a bucket as a pending merge, so that the bucket does not seem new.
+func TestFalsePendingMergeOfThePreviousStateHidesNoRow(t *testing.T) {
+	source, ledgers := newReplayedChain(t, 511, 2), chain.Range{First: 256, Last: 511}
+	original := source.WriteSegment(t, ledgers)
+	var hidden chain.Hash
+	forged := segmenttest.EditFileRows(t, original, func(rows []segmenttest.FileRow) []segmenttest.FileRow {
+		index := slices.IndexFunc(rows, func(row segmenttest.FileRow) bool { return row.Kind >= segmenttest.KindInline })
+		hidden = rows[index].Hash
+		return slices.Delete(rows, index, index+1)
+	})
+	previousState := source.Snapshots[255].State
+	for level := range archive.LevelCount {
+		state, err := archive.ParseState(previousState)
+		requireNoError(t, err)
+		state.Levels[level].Next = archive.Next{State: archive.NextOutput, Output: hidden}
+		source.Snapshots[255].State = state.Encode()
+		if _, err := checkRows(t, source, forged); !errors.Is(err, segment.ErrCorrupt) {
+			t.Errorf("level %d: expected ErrCorrupt, actual %v", level, err)
+		}
+		_, err = checkRows(t, source, original)
+		requireNoError(t, err)
+	}
+}
