@@ -130,7 +130,7 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 	})
 }
 
-// handleBucketQuery answers the query of a shallow bucket list.
+// handleBucketQuery answers the query of a shallow bucket list. A worker may be idle until then, so it takes priority over uploads.
 func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.Request) error {
 	hash, err := chain.ParseHash(request.PathValue("hash"))
 	if err != nil {
@@ -140,6 +140,9 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
+	// A query that waits for the bucket says nothing about how fast this store answers.
+	isOverloaded := len(query) > 0 && s.credits.isOverloaded()
+	defer s.credits.takePriorityCredit()()
 	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) (err error) {
 		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
 		buffered := answerWriterPool.Get().(*bufio.Writer)
@@ -147,7 +150,7 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 		defer buffered.Reset(nil)
 		buffered.Reset(output)
 		err = segment.EncodeWrites(buffered, func(reply io.Writer) error {
-			if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes())); err != nil || len(query) == 0 {
+			if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes(), isOverloaded)); err != nil || len(query) == 0 {
 				return err
 			}
 			s.metrics.bucketQueries.Inc()

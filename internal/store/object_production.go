@@ -1,13 +1,13 @@
 package store
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"runtime"
 	"strconv"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/storage/segment"
@@ -65,7 +65,7 @@ func (s *server) runOnce(key string, produce func() error) error {
 
 // compressObject uses the node's own writer, since /archive/ must not depend on how a mirror compresses.
 func (s *server) compressObject(segments *segmentstore.Store, id segment.ObjectID, bucket *bucketlist.ServedBucket) error {
-	return segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(contextWriter{s.ctx, file}, bucket) })
+	return segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(backgroundWriter{s, file}, bucket) })
 }
 
 func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
@@ -87,15 +87,19 @@ func (s *server) handleProducedObject(response http.ResponseWriter, request *htt
 	})
 }
 
-// contextWriter fails once ctx has ended, and lets other goroutines run before each write.
-type contextWriter struct {
-	ctx    context.Context
+// backgroundWriter fails once the server stops, and slows down while queries overload it.
+type backgroundWriter struct {
+	server *server
 	output io.Writer
 }
 
-func (w contextWriter) Write(data []byte) (int, error) {
-	if runtime.Gosched(); w.ctx.Err() != nil {
-		return 0, w.ctx.Err()
+func (w backgroundWriter) Write(data []byte) (int, error) {
+	const overloadDelay = 50 * time.Millisecond
+	if runtime.Gosched(); w.server.credits.isOverloaded() {
+		wait.Sleep(w.server.ctx, overloadDelay)
+	}
+	if err := w.server.ctx.Err(); err != nil {
+		return 0, err
 	}
 	return w.output.Write(data)
 }

@@ -22,13 +22,15 @@ import (
 // remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
 //
 // The first store of the segment in which the bucket is new answers for it, since it needs the
-// bucket anyway to make its object. If it fails, the second loads the bucket from its copy of that object.
+// bucket anyway to make its object. If it fails or is overloaded, the second loads the bucket too.
 type remoteBucket struct {
 	replayer   *replayer
 	id         segment.ObjectID
 	hasShadows bool
 	sizeBytes  atomic.Int64
-	// lastAddress is the store that answered last. A store that returns after a failure would have to load the bucket again.
+	// isMoving is true while another store loads the bucket to relieve an overloaded one.
+	isMoving atomic.Bool
+	// lastAddress is the store to ask first, which has the bucket. A store that returns after a failure would have to load the bucket again.
 	lastAddress atomic.Pointer[string]
 	// producers holds the address of each store that has made the object, until an upload relies on it.
 	producers sync.Map
@@ -80,7 +82,8 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 	for retries := w.startRetries(problemLookup); ; {
 		stores, _, storesChanged := w.getStores()
 		routes := storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint))
-		if index := slices.IndexFunc(routes, b.isLastRoute); index > 0 {
+		last := b.lastAddress.Load()
+		if index := slices.IndexFunc(routes, func(route storeclient.BucketRoute) bool { return last != nil && *last == route.Address }); index > 0 {
 			routes[0], routes[index] = routes[index], routes[0]
 		}
 		failure, fullCount := errNoConnectedStore, 0
@@ -89,7 +92,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 		}
 		for _, route := range routes {
 			answer, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
-			if l.ctx.Err() == nil && (err != nil || b.lastAddress.Load() != nil && !b.isLastRoute(route)) {
+			if l.ctx.Err() == nil && (err != nil || last != nil && *last != route.Address) {
 				w.metrics.lookupRetries.Inc()
 			}
 			if errors.Is(err, storeclient.ErrDiskFull) {
@@ -99,7 +102,11 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			case err == nil:
 				w.metrics.recordAnswer(len(query), answer.ReplyBytes)
 				b.sizeBytes.Store(answer.BucketBytes)
-				b.lastAddress.Store(&route.Address)
+				if last == nil || *last != route.Address {
+					b.lastAddress.Store(&route.Address)
+				} else if answer.IsOverloaded && len(routes) > 1 && b.isMoving.CompareAndSwap(false, true) {
+					w.leaseGroup.Go(func() { b.moveTo(l, routes[1].Address) })
+				}
 				retries.clearProblem()
 				return answer.Records, nil
 			case errors.Is(err, storeclient.ErrNotFound) || fullCount == len(routes):
@@ -114,9 +121,12 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 
 var errNoConnectedStore = errors.New("no store is connected")
 
-func (b *remoteBucket) isLastRoute(route storeclient.BucketRoute) bool {
-	address := b.lastAddress.Load()
-	return address != nil && *address == route.Address
+// moveTo directs later queries to the store at address, once that has loaded the bucket. If it fails to, they stay where they are.
+func (b *remoteBucket) moveTo(l *lease, address string) {
+	defer b.isMoving.Store(false)
+	if _, err := l.worker.storeClient.QueryBucket(l.getBackgroundContext(), b.getRouteTo(address), b.id.Hash, nil); err == nil {
+		b.lastAddress.Store(&address)
+	}
 }
 
 // getRouteTo returns the route by which the store at address takes the bucket from the one that has answered.

@@ -31,7 +31,7 @@ const (
 
 	// MaxQueryBytes bounds the body of a POST.
 	MaxQueryBytes     = 256 << 20
-	answerHeaderBytes = len(chain.Hash{}) + 8
+	answerHeaderBytes = len(chain.Hash{}) + 8 + 1
 )
 
 // BucketScope is how far a store looks for a bucket.
@@ -88,8 +88,12 @@ func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash ch
 }
 
 // AppendAnswerHeader appends what precedes the answer to a query.
-func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64) []byte {
-	return binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
+func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64, isOverloaded bool) []byte {
+	destination = binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
+	if isOverloaded {
+		return append(destination, 1)
+	}
+	return append(destination, 0)
 }
 
 // BucketAnswer is the reply to a query.
@@ -97,6 +101,8 @@ type BucketAnswer struct {
 	Records []byte
 	// BucketBytes is the size of the whole bucket, and ReplyBytes that of the compressed reply.
 	BucketBytes, ReplyBytes int64
+	// IsOverloaded is true if the store has more queries than it can answer without a queue.
+	IsOverloaded bool
 }
 
 var answerDecoderPool = sync.Pool{New: func() any { return minlz.NewReader(nil) }}
@@ -121,7 +127,7 @@ func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.
 	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
 		return BucketAnswer{}, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
 	}
-	return BucketAnswer{reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), int64(len(compressed))}, nil
+	return BucketAnswer{reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), int64(len(compressed)), reply[answerHeaderBytes-1] != 0}, nil
 }
 
 // ProduceObject returns the size of the object with id once the store has it. The store copies it from
