@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"runtime"
@@ -41,10 +42,7 @@ func (s *server) handleObjectProduction(response http.ResponseWriter, request *h
 		}
 	}
 	if keepAlive.Stop(); !isHeld {
-		err = s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
-			defer transport.StartKeepAlive(response, func() bool { return true }).Stop()
-			return s.runOnce("compress "+id.String(), func() error { return s.compressObject(segments, id, bucket) })
-		})
+		err = s.compressObject(response, request, segments, id, &relayWriter{})
 	}
 	if err == nil {
 		_, _ = io.WriteString(response, strconv.FormatInt(segments.GetObjectSize(id), 10)) // fails only if the client is gone
@@ -64,27 +62,64 @@ func (s *server) runOnce(key string, produce func() error) error {
 }
 
 // compressObject uses the node's own writer, since /archive/ must not depend on how a mirror compresses.
-func (s *server) compressObject(segments *segmentstore.Store, id segment.ObjectID, bucket *bucketlist.ServedBucket) error {
-	return segments.CreateObject(id, func(file io.Writer) error { return archive.WriteBucketFile(backgroundWriter{s, file}, bucket) })
+// relay receives the bucket file as it is written, unless another request is making the object.
+func (s *server) compressObject(response http.ResponseWriter, request *http.Request, segments *segmentstore.Store, id segment.ObjectID, relay *relayWriter) error {
+	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
+		defer keepAlive.Stop()
+		relay.keepAlive = keepAlive
+		return s.runOnce("compress "+id.String(), func() error {
+			if segments.HoldsObject(id) {
+				return nil
+			}
+			return segments.CreateObject(id, func(file io.Writer) error {
+				return archive.WriteBucketFile(backgroundWriter{s, io.MultiWriter(relay, file)}, bucket)
+			})
+		})
+	})
+}
+
+// relayWriter never fails, so that the loss of its receiver does not end a compression.
+type relayWriter struct {
+	output    io.Writer            // nil if there is no receiver
+	keepAlive *transport.KeepAlive // of the response that output writes
+	err       error                // the first error of output
+}
+
+func (w *relayWriter) Write(data []byte) (int, error) {
+	if w.output != nil && w.err == nil {
+		w.keepAlive.Stop()
+		_, w.err = w.output.Write(data)
+	}
+	return len(data), nil
 }
 
 func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
-	sizeBytes, err := s.client.ProduceObject(s.ctx, storeclient.BucketRoute{Address: address}, id.String())
-	if err != nil {
-		return err
-	}
-	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader) error { return segments.PutTrustedObject(id, 0, sizeBytes, content) })
+	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader) error {
+		return segments.CreateObject(id, func(file io.Writer) error {
+			_, err := transport.CopyBulk(file, content)
+			return err
+		})
+	})
 }
 
-// handleProducedObject sends an object whose segment may not have arrived.
+// handleProducedObject sends the bucket file of an object whose segment may not have arrived. It makes the object meanwhile, if the store lacks it.
 func (s *server) handleProducedObject(response http.ResponseWriter, request *http.Request) error {
 	id, segments, err := s.beginObjectRequest(request)
 	if err != nil {
 		return err
 	}
-	return sendBulkFile(response, request, "object "+id.String(), func(output io.Writer, start func(int64)) error {
-		return segments.WriteLooseObject(id, output, start)
-	})
+	output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+	if !segments.HoldsObject(id) {
+		relay := &relayWriter{output: output}
+		if err := s.compressObject(response, request, segments, id, relay); err != nil || output.isStarted {
+			return output.finish(errors.Join(err, relay.err))
+		}
+	}
+	return output.finish(segments.ReadBucketObject(id.Hash, func(file io.Reader) error {
+		_, err := transport.CopyBulk(output, file)
+		return err
+	}))
 }
 
 // backgroundWriter fails once the server stops, and slows down while queries overload it.

@@ -145,15 +145,21 @@ func (b *remoteBucket) prepareObject(l *lease) {
 	}
 	stores, replicaCount, _ := l.worker.getStores()
 	ranked := protocol.RankStores(stores, l.getPlacementKey(b.id.Checkpoint))
-	var group sync.WaitGroup
-	for _, store := range ranked[:min(len(ranked), max(replicaCount, 1))] {
-		group.Go(func() {
-			if _, err := l.worker.storeClient.ProduceObject(l.getBackgroundContext(), b.getRouteTo(store.Address), b.id.String()); err == nil {
-				b.producers.Store(store.Address, nil)
+	ranked = ranked[:min(len(ranked), max(replicaCount, 1))]
+	// The store that has the bucket is asked last, so that it compresses for a copy, which then takes no time of its own.
+	for _, isCopy := range [...]bool{true, false} {
+		var group sync.WaitGroup
+		for _, store := range ranked {
+			if route := b.getRouteTo(store.Address); isCopy == (route.PeerAddress != "") {
+				group.Go(func() {
+					if _, err := l.worker.storeClient.ProduceObject(l.getBackgroundContext(), route, b.id.String()); err == nil {
+						b.producers.Store(store.Address, nil)
+					}
+				})
 			}
-		})
+		}
+		group.Wait()
 	}
-	group.Wait()
 }
 
 // produceObject returns nil once the store at address has the bucket's object.

@@ -44,14 +44,6 @@ func (s *Store) writeObjectFile(path string, id segment.ObjectID, write func(fil
 	return sizeBytes, nil
 }
 
-// WriteLooseObject is WriteObject, from the start, for an object whose segment need not be held.
-func (s *Store) WriteLooseObject(id segment.ObjectID, output io.Writer, start func(sizeBytes int64)) error {
-	return s.readObject(id, func(object, _ *io.SectionReader) error {
-		start(object.Size())
-		return segment.CopyObjectPages(output, object, id, 0)
-	})
-}
-
 // ReadBucketObject calls read with the bucket file of any object with hash, whose segment need not be held, or returns ErrNotHeld.
 func (s *Store) ReadBucketObject(hash chain.Hash, read func(file io.Reader) error) error {
 	var found segment.ObjectID

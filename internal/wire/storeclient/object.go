@@ -20,7 +20,7 @@ const (
 	ObjectsPath     = "/store/objects"
 	OffsetParameter = "offset"
 	SizeParameter   = "size"
-	// ProducedSuffix, after the path of an object, takes a GET of it whether or not the store has its segment.
+	// ProducedSuffix, after the path of an object, takes a GET of its bucket file whether or not the store has its segment.
 	ProducedSuffix = "/produced"
 	// ObjectListSuffix, after the path of a segment, lists its objects, one "ID SIZE" on each line.
 	ObjectListSuffix = "/objects"
