@@ -144,7 +144,10 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 	isOverloaded := len(query) > 0 && s.credits.isOverloaded()
 	defer s.credits.takePriorityCredit()()
 	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) (err error) {
-		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+		// On a busy store, the first bytes of an answer can take longer than the client's stall timeout.
+		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
+		defer keepAlive.Stop()
+		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request), keepAlive: keepAlive}
 		buffered := answerWriterPool.Get().(*bufio.Writer)
 		defer answerWriterPool.Put(buffered)
 		defer buffered.Reset(nil)
@@ -156,7 +159,7 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 			s.metrics.bucketQueries.Inc()
 			return bucket.WriteAnswer(reply, query)
 		})
-		if err == nil && !output.isStarted {
+		if keepAlive.Stop(); err == nil && !output.isStarted {
 			response.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
 		}
 		if err == nil {
@@ -172,9 +175,14 @@ var answerWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(ni
 type startedWriter struct {
 	io.Writer
 	isStarted bool
+	// keepAlive, if not nil, runs until the first write.
+	keepAlive *transport.KeepAlive
 }
 
 func (w *startedWriter) Write(data []byte) (int, error) {
+	if w.keepAlive != nil {
+		w.keepAlive.Stop()
+	}
 	w.isStarted = true
 	return w.Writer.Write(data)
 }

@@ -67,7 +67,9 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 	return s.useBucket(response, request, id.Hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
 		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
 		defer keepAlive.Stop()
-		relay.keepAlive = keepAlive
+		if relay.output != nil {
+			relay.output.keepAlive = keepAlive
+		}
 		return s.runOnce("compress "+id.String(), func() error {
 			if segments.HoldsObject(id) {
 				return nil
@@ -81,14 +83,12 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 
 // relayWriter never fails, so that the loss of its receiver does not end a compression.
 type relayWriter struct {
-	output    io.Writer            // nil if there is no receiver
-	keepAlive *transport.KeepAlive // of the response that output writes
-	err       error                // the first error of output
+	output *startedWriter // nil if there is no receiver
+	err    error          // the first error of output
 }
 
 func (w *relayWriter) Write(data []byte) (int, error) {
 	if w.output != nil && w.err == nil {
-		w.keepAlive.Stop()
 		_, w.err = w.output.Write(data)
 	}
 	return len(data), nil

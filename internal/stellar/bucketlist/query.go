@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"runtime"
 	"runtime/debug"
 
 	"ledgersync/internal/stellar/chain"
@@ -93,16 +92,7 @@ func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
 	buffer := buffers.get(2 * blockSizeBytes)
 	defer buffers.put(buffer)
 	block := buffer[:0]
-	stepCount := 0
-	// A store answers many queries at once, and its clients' requests wait behind each that does not yield.
-	noteStep := func() {
-		const stepsPerYield = 512
-		if stepCount++; stepCount%stepsPerYield == 0 {
-			runtime.Gosched()
-		}
-	}
 	appendRecord := func(current record) {
-		noteStep()
 		block = append(appendRecordHeader(block, current.getKind(), len(current.getPayload())), current.getPayload()...)
 		if len(block) >= blockSizeBytes {
 			if err == nil {
@@ -117,7 +107,6 @@ func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
 		}
 	}
 	for query = query[queryWordBytes:]; len(query) > 0 && err == nil; query = query[queryWordBytes:] {
-		noteStep()
 		asked := selector(binary.LittleEndian.Uint64(query))
 		if asked.isPrefix() || b.verifiedFilter.mayContain(computeFilterHash(tag(asked))) {
 			prefix := tag(asked).getPrefix()
