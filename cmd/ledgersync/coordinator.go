@@ -50,7 +50,7 @@ once with --reform, and then start the other two as usual.`,
 	flags.StringSliceVar(&options.peerAddresses, "peer-addresses", nil, "`HOST:PORT` of each coordinator's etcd port (default: the port after its address)")
 	flags.StringVar(&options.peerListen, "peer-listen", "", "`HOST:PORT` to bind for etcd (default: the port of its peer address, on every interface)")
 	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinator disks")
-	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each snapshot bucket once for all workers; turn it off if the workers share one bucket directory")
+	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each large bucket once and answer lookups in it; if false, workers load whole snapshots, which suits workers that all share one --bucket-directory")
 	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
 	return makeConfigurable(command)
 }

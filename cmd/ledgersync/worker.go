@@ -30,7 +30,7 @@ func newWorkerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "worker --coordinator-addresses HOST:PORT,... --secret-file FILE",
 		Short: "Run a worker, which replays ranges of history",
-		Long:  "Workers are disposable and may join or leave at any time. On SIGTERM a worker hands back its chunk.",
+		Long:  "Workers are disposable and may join or leave at any time. One uses all cores of its machine. On SIGTERM it hands back its chunks.",
 		Example: `  ledgersync worker --config ledgersync.toml --exit-when-idle
   ledgersync worker --coordinator-addresses coordinator:7700 --secret-file secret`,
 		Args: cobra.NoArgs,

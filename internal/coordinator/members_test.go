@@ -41,11 +41,12 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 func TestProcessesOfAnotherNodeAreRefused(t *testing.T) {
 	n, _ := newTestNode(t, 1)
 	for expected, change := range map[string]func(*protocol.Hello){
-		"protocol version": func(hello *protocol.Hello) { hello.Version++ },
-		"format version":   func(hello *protocol.Hello) { hello.FormatVersion++ },
-		"another chain":    func(hello *protocol.Hello) { hello.Identity.Passphrase = "other" },
-		"engine":           func(hello *protocol.Hello) { hello.Identity.Engine = engine.NameNone },
-		"segment size":     func(hello *protocol.Hello) { hello.Identity.SegmentSize *= 2 },
+		"protocol version":            func(hello *protocol.Hello) { hello.Version++ },
+		"start them with one version": func(hello *protocol.Hello) { hello.Version-- },
+		"format version":              func(hello *protocol.Hello) { hello.FormatVersion++ },
+		"another chain":               func(hello *protocol.Hello) { hello.Identity.Passphrase = "other" },
+		"engine":                      func(hello *protocol.Hello) { hello.Identity.Engine = engine.NameNone },
+		"segment size":                func(hello *protocol.Hello) { hello.Identity.SegmentSize *= 2 },
 	} {
 		store := n.newStore("stranger")
 		store.hello.Identity, store.record.Watermark.Ledger = new(testIdentity), 500

@@ -95,13 +95,15 @@ func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []
 	return settings, storeList
 }
 
+const versionRemedy = "stop all processes and start them with one version of ledgersync"
+
 // checkHello refuses a process of another version, chain or engine.
 func (h *hub) checkHello(hello *protocol.Hello) error {
 	switch {
 	case hello.Version != protocol.Version:
-		return newRefusal("%s has protocol version %d, the coordinator %d", hello.Name, hello.Version, protocol.Version)
+		return newRefusal("%s has protocol version %d, the coordinator %d; %s", hello.Name, hello.Version, protocol.Version, versionRemedy)
 	case hello.FormatVersion != protocol.FormatVersion:
-		return newRefusal("%s has format version %d, the coordinator %d", hello.Name, hello.FormatVersion, protocol.FormatVersion)
+		return newRefusal("%s has format version %d, the coordinator %d; %s", hello.Name, hello.FormatVersion, protocol.FormatVersion, versionRemedy)
 	case hello.Identity != nil:
 		identity := h.identity
 		identity.Passphrase = cmp.Or(identity.Passphrase, hello.Identity.Passphrase)
