@@ -37,7 +37,9 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	_, err = backup.WriteSegment(t.Context(), files, ledgers, mirror, t.TempDir()) // for its header file
 	requireNoError(t, err)
 
-	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase}
+	// Synthetic meta contradicts its results, so only a content digest accepts it.
+	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase,
+		"--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63))}
 	output := t.TempDir()
 	first := startCommand(t, listSyncArguments(directory, append(trust, "--mirror", mirror.Path, "--stores", "2", "--replicas", "1", "--backup-location", output))...)
 	url := first.waitForOutput(t, endpointMarker)
