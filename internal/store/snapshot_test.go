@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -127,4 +128,33 @@ func retryOnce(attempt func() error) error {
 		return nil
 	}
 	return attempt()
+}
+
+func TestSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
+	t.Parallel()
+	file, content := newBucketFile(t, 2<<20)
+	mirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(content) }))
+	defer mirror.Close()
+	c := newCluster(t)
+	c.mutex.Lock()
+	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror.URL}}
+	c.mutex.Unlock()
+	first := c.startStore(store.Options{Name: "first", Directory: t.TempDir(), FS: vfs.OS{}})
+	second := c.startStore(store.Options{Name: "second", Directory: t.TempDir(), FS: vfs.OS{}})
+	id, infos := segment.ObjectID{Checkpoint: 63, Hash: file.Bucket}.String(), listStores(first, second)
+
+	_, err := c.client.ProduceObject(t.Context(), storeclient.BucketRoute{Address: infos[1].Address, PeerAddress: infos[0].Address}, id)
+	requireNoError(t, err)
+	if files, _ := filepath.Glob(filepath.Join(second.options.Directory, "bucket-cache", "*")); len(files) != 0 || len(first.listFiles("bucket-cache")) != 1 {
+		t.Fatalf("expected only the first store to load the bucket; the second has %q", files)
+	}
+	for _, info := range infos {
+		requireNoError(t, c.client.FetchProducedObject(t.Context(), info.Address, id, func(stored io.Reader) error {
+			actual, err := io.ReadAll(stored)
+			if !bytes.Equal(content, actual) {
+				t.Errorf("store %s: expected the bucket file of %d bytes, actual %d other bytes", info.Name, len(content), len(actual))
+			}
+			return err
+		}))
+	}
 }

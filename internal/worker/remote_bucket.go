@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -28,7 +29,7 @@ type remoteBucket struct {
 	id         segment.ObjectID
 	hasShadows bool
 	sizeBytes  atomic.Int64
-	// isMoving is true while another store loads the bucket to relieve an overloaded one.
+	// isMoving is true while another store loads the bucket to relieve an overloaded or silent one.
 	isMoving atomic.Bool
 	// lastAddress is the store to ask first, which has the bucket. A store that returns after a failure would have to load the bucket again.
 	lastAddress atomic.Pointer[string]
@@ -90,7 +91,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 		if len(routes) == 0 {
 			w.metrics.lookupRetries.Inc()
 		}
-		for _, route := range routes {
+		for index, route := range routes {
 			answer, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
 			if l.ctx.Err() == nil && (err != nil || last != nil && *last != route.Address) {
 				w.metrics.lookupRetries.Inc()
@@ -104,13 +105,18 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 				b.sizeBytes.Store(answer.BucketBytes)
 				if last == nil || *last != route.Address {
 					b.lastAddress.Store(&route.Address)
-				} else if answer.IsOverloaded && len(routes) > 1 && b.isMoving.CompareAndSwap(false, true) {
-					w.leaseGroup.Go(func() { b.moveTo(l, routes[1].Address) })
+				} else if answer.IsOverloaded {
+					b.startMove(l.getBackgroundContext(), w, routes[1:])
 				}
 				retries.clearProblem()
 				return answer.Records, nil
 			case errors.Is(err, storeclient.ErrNotFound) || fullCount == len(routes):
 				return nil, err
+			}
+			// A store that is only busy answers again long before another has loaded the bucket, so both are tried.
+			if errors.Is(err, httpclient.ErrStalled) {
+				b.startMove(l.ctx, w, routes[index+1:])
+				break
 			}
 		}
 		if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
@@ -121,12 +127,20 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 
 var errNoConnectedStore = errors.New("no store is connected")
 
-// moveTo directs later queries to the store at address, once that has loaded the bucket. If it fails to, they stay where they are.
-func (b *remoteBucket) moveTo(l *lease, address string) {
-	defer b.isMoving.Store(false)
-	if _, err := l.worker.storeClient.QueryBucket(l.getBackgroundContext(), b.getRouteTo(address), b.id.Hash, nil); err == nil {
-		b.lastAddress.Store(&address)
+// startMove directs later queries to the first of routes that loads the bucket, once it has. Until then they stay where they are.
+func (b *remoteBucket) startMove(ctx context.Context, w *worker, routes []storeclient.BucketRoute) {
+	if !b.isMoving.CompareAndSwap(false, true) {
+		return
 	}
+	w.leaseGroup.Go(func() {
+		defer b.isMoving.Store(false)
+		for _, route := range routes {
+			if _, err := w.storeClient.QueryBucket(ctx, b.getRouteTo(route.Address), b.id.Hash, nil); err == nil {
+				b.lastAddress.Store(&route.Address)
+				return
+			}
+		}
+	})
 }
 
 // getRouteTo returns the route by which the store at address takes the bucket from the one that has answered.

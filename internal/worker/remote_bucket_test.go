@@ -1,0 +1,116 @@
+package worker
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/storeclient"
+	"ledgersync/internal/wire/transport"
+)
+
+// lookupFixture is a bucket on two stores, each of which answers with its name. The second needs isLoaded.
+type lookupFixture struct {
+	t                       *testing.T
+	lease                   *lease
+	bucket                  *remoteBucket
+	isOverloaded, isLoading atomic.Bool
+	silentCount             atomic.Int32
+	isLoaded                chan struct{}
+}
+
+func newLookupFixture(t *testing.T) *lookupFixture {
+	base := newFixture(t, chain.CheckpointLedgers-1)
+	w, err := newWorker(base.options, base.memory, base.fs)
+	requireNoError(t, err)
+	w.storeClient.StallTimeout = 2 * transport.KeepAliveInterval
+	t.Cleanup(w.leaseGroup.Wait)
+	f := &lookupFixture{t: t, bucket: &remoteBucket{}, isLoaded: make(chan struct{})}
+	f.lease = &lease{worker: w, node: &node{identity: base.settings.Identity}, ctx: t.Context()}
+	for _, name := range []string{"a", "b"} {
+		w.stores = append(w.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
+	}
+	firstName := protocol.RankStores(w.stores, 0)[0].Name
+	for index := range w.stores {
+		handler := f.serveSecond
+		if w.stores[index].Name == firstName {
+			handler = f.serveFirst
+		}
+		w.stores[index].Address = base.serve(http.HandlerFunc(handler))
+	}
+	f.requireAnswer("first")
+	return f
+}
+
+func writeAnswer(response http.ResponseWriter, records string, isOverloaded bool) {
+	_ = segment.EncodeWrites(response, func(reply io.Writer) error {
+		_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, 1, isOverloaded), records...))
+		return err
+	})
+}
+
+func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.Request) {
+	if _, _ = io.Copy(io.Discard, request.Body); f.silentCount.Add(-1) >= 0 {
+		<-request.Context().Done()
+		return
+	}
+	writeAnswer(response, "first", f.isOverloaded.Load())
+}
+
+func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
+	f.isLoading.Store(true)
+	for {
+		select {
+		case <-f.isLoaded:
+			writeAnswer(response, "second", false)
+			return
+		case <-request.Context().Done():
+			return
+		case <-time.After(transport.KeepAliveInterval / 4):
+			response.WriteHeader(http.StatusProcessing)
+		}
+	}
+}
+
+func (f *lookupFixture) getAnswer() string {
+	answer, err := f.bucket.query(f.lease, make([]byte, 8))
+	requireNoError(f.t, err)
+	return string(answer)
+}
+
+func (f *lookupFixture) requireAnswer(expected string) {
+	f.t.Helper()
+	requireEqual(f.t, "store that answered", expected, f.getAnswer())
+}
+
+func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
+	f := newLookupFixture(t)
+	f.requireAnswer("first")
+	requireEqual(t, "the second store loads without a cause", false, f.isLoading.Load())
+	f.isOverloaded.Store(true)
+	f.requireAnswer("first")
+	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+	f.requireAnswer("first")
+	close(f.isLoaded)
+	testutil.WaitUntil(t, "the second store answers", func() bool { return f.getAnswer() == "second" })
+}
+
+func TestLookupDoesNotWaitForALoadAfterOneStall(t *testing.T) {
+	f := newLookupFixture(t)
+	f.silentCount.Store(1)
+	f.requireAnswer("first")
+	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+}
+
+func TestLookupLeavesASilentStore(t *testing.T) {
+	f := newLookupFixture(t)
+	f.silentCount.Store(1 << 30)
+	close(f.isLoaded)
+	f.requireAnswer("second")
+}
