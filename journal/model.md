@@ -113,3 +113,45 @@ ledgersync sim model --scenario scenarios/public-cluster.json --host-cores 0 --w
   --store-mbit-s 2000 --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --startup-seconds 1.6 \
   --mirror-mbit-s 5000,5000,5000,5000,5000,10 --crash-fraction 0.05
 ```
+
+## Deep levels at the stores, and clones on workers
+
+The last prediction above, 93.9 s, was for a run that took 226 s: the model charged a snapshot once at 17 s a GB, while the workers wrote it three times and passed it around. That design is gone,
+and so are its terms (downloads by store, two requests a bucket, passing between workers).
+
+A bucket is now the range of ledgers whose changes it has, which follows from the spill schedule. Equal ranges are one bucket, so sharing between chunks needs no rule, and the buckets of a start come from the
+product's own `ListDeepParts` and `IsStoredMerge`. A size is the share of the state that the range's transactions change, at 35 bytes each. Loads, copies and objects are tasks on one store core that compete with the leases for the
+shared resources. A start is a task that waits for its loads, so the start phase and a tail behind the largest object are results, not constants.
+
+The fit used one cluster run (`public-cluster.json` with seed 2701, 175 one-core workers, 16 four-core stores, no process faults) and one-machine figures:
+
+| Cost | Source |
+|---|---|
+| 58 µs a transaction | 8,281 core-s of the workers, less about 1,300 for their starts |
+| 1.6 s of resident entries for each GB of state | Starts whose buckets were loaded took 2 s at ledger 1.33M and 7 s at 1.95M |
+| 29 s a GB to load a bucket | The five largest loads, beside the ingest. An idle core needs 14 |
+| 37 s a GB for an object | The largest took 41 after a load at 21; set so that the sum is near the measured 62 |
+| 5 µs and 275 bytes of lookups a transaction | The bytes are counted. The time is a rough remainder of the stores' 2,459 core-s |
+| 0.72 of a worker's core, 0.55 of a store's | The process's share of the busy time. Tunnels, the host and the sampler take the rest |
+| 22 s a GB of a clone | One machine: 27 when loaded, about 17 when quiet |
+| 63 µs a transaction of meta | The earlier 49, with its 24 of proving replaced by 38. Not checked against a sync |
+
+```sh
+ledgersync sim model --scenario SCENARIO --host-cores 0 --remote-level 7 --crash-fraction 0 --startup-seconds 2 --store-cores 2.2 --store-mbit-s 2000 \
+  --store-disk-mb-s 230 --worker-mbit-s 1740 --mtu-bytes 60000 --mirror-mbit-s 5000,5000,5000,5000,5000,10 FLAGS
+```
+
+The predictions were recorded before their runs. 3.25 cores is an estimate from the four-core stores, which lose less to the host than a one-core machine.
+
+| Run | `FLAGS` | Model | Measured |
+|---|---|---|---|
+| The fit | `--workers 175 --worker-cores 0.72` | 94.0 s; 46.6 GB from mirrors; 239 leases; 49 GB cached | 94.9 s; 47.1 GB; 244; 43 GB |
+| 100 one-core workers | `--workers 100 --worker-cores 0.72` | 129.0 s; 41.4 GB | |
+| 44 four-core workers | `--workers 44 --worker-cores 3.25` | 97.1 s; 40.8 GB | |
+| A clone with those, from 16 stores | `--workers 44 --worker-cores 3.25 --clone --source-mbit-s 29440` | 59.4 s | |
+
+The first attempt gave 99.6 s and 52 GB cached, with 41 s a GB for an object and a second copy of every bucket. With free objects it gave 90.0 s: in the fitted run the 3 GB bucket of level 9, which one core
+loads and compresses, ends at about the same time as the workers. More workers alone would gain little.
+
+Two errors of the time steps showed up. A lease's demand was that of its next ledger, so a chunk that began with empty ledgers overran a shared limit, and a sync ended 0.2% below its floor; it is now that of the whole step.
+And each rebase took two or three steps of 26 s, so the search for 8 hours asked for 38 workers instead of 7. Steps now shrink with the number of workers.

@@ -69,6 +69,7 @@ Stellar's public network, this engine's measured costs, 256 workers and 16 store
 func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 	flags.StringVar(&p.Engine, "engine", p.Engine, "replay, meta or none")
 	flags.Uint32Var(&p.MetaFromLedger, "meta-from-ledger", 0, "first ledger that is closed from proven meta and not executed (default: none)")
+	flags.IntVar(&p.RemoteLevel, "remote-level", p.RemoteLevel, "first `level` of the bucket list that workers query at the stores: 5 to 10, or 11 for none")
 	flags.BoolVar(&p.IsClone, "clone", false, "project a clone of another node")
 	flags.Uint32Var(&p.Ledgers, "ledgers", p.Ledgers, "ledgers in the chain; the load curve is stretched over them, and each size without its own flag follows")
 	flags.Uint32Var(&p.SegmentLedgers, "segment-ledgers", p.SegmentLedgers, "ledgers in a segment")
@@ -100,10 +101,14 @@ func addModelFlags(flags *pflag.FlagSet, p *model.Parameters) {
 		{&p.ReplayHours, "replay-hours", "fix the replay of the whole chain at this many single-core hours"},
 		{&p.TransactionMicroseconds, "transaction-us", "worker CPU time for a transaction"},
 		{&p.MetaTransactionMicroseconds, "meta-transaction-us", "worker CPU time for a transaction of proven meta"},
-		{&p.CloneSecondsPerGB, "clone-seconds-per-gb", "store CPU time to prove and index cloned segments"},
+		{&p.CloneSecondsPerGB, "clone-seconds-per-gb", "worker CPU time to prove and index cloned segments"},
 		{&p.LedgerMicroseconds, "ledger-us", "worker CPU time for an empty ledger"},
 		{&p.VerifySecondsPerGB, "verify-seconds-per-gb", "worker CPU time of --engine none"},
-		{&p.SnapshotSecondsPerGB, "snapshot-seconds-per-gb", "worker CPU time to load a snapshot"},
+		{&p.SnapshotSecondsPerGB, "snapshot-seconds-per-gb", "worker CPU time to load the buckets of a snapshot"},
+		{&p.ResidentSecondsPerGB, "resident-seconds-per-gb", "worker CPU time to get the offers and their owners from the stores, for each GB of state"},
+		{&p.BucketSecondsPerGB, "bucket-seconds-per-gb", "store CPU time to load a deep bucket"},
+		{&p.ObjectSecondsPerGB, "object-seconds-per-gb", "store CPU time to compress a deep bucket that the node stores"},
+		{&p.LookupMicroseconds, "lookup-us", "store CPU time for the lookups of a transaction"},
 		{&p.StoreSecondsPerGB, "store-seconds-per-gb", "store CPU time to receive and index segments"},
 		{&p.StartupSeconds, "startup-seconds", "time until the first lease"},
 	} {
@@ -159,12 +164,14 @@ hardware        %d workers, %d stores
 mirror bytes    %s
 source bytes    %s
 stored bytes    %s
+bucket caches   %s written
 cpu             %.2f core-hours
 leases          %d
 chain           %s transactions, %s of archive, %s of state
 state by level  %s
 `, formatSeconds(projection.Seconds), formatSeconds(projection.FloorSeconds), projection.Limit, projection.Workers, projection.Stores,
-		formatBytes(projection.MirrorBytes), formatBytes(projection.SourceBytes), formatBytes(projection.StoredBytes), projection.CoreSeconds/3600, projection.Leases,
+		formatBytes(projection.MirrorBytes), formatBytes(projection.SourceBytes), formatBytes(projection.StoredBytes), formatBytes(projection.BucketCacheBytes),
+		projection.CoreSeconds/3600, projection.Leases,
 		humanize.Comma(int64(projection.TransactionCount)), formatBytes(projection.ArchiveBytes), formatBytes(projection.StateBytes), strings.Join(levels, ", "))
 	return err
 }

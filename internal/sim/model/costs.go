@@ -2,11 +2,12 @@ package model
 
 import (
 	"math"
+	"sort"
 
 	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
-	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -57,7 +58,7 @@ func (p *Parameters) getCapacity() usage {
 		sourceBytes: p.SourceMbit * bytesPerMbit, hostCPU: math.Inf(1),
 	}
 	if p.ReplayHours > 0 && p.Engine == engine.NameReplay {
-		capacity[workerCPU] = min(p.WorkerCores, 1)
+		capacity[workerCPU] = min(p.WorkerCores, float64(p.countChunkSlots()))
 	}
 	if p.HostCores > 0 {
 		capacity[hostCPU], capacity[storeDisk] = p.HostCores, p.StoreDiskMB*1e6
@@ -84,21 +85,27 @@ func (c loadCurve) countThrough(ledger chain.Sequence) float64 {
 	return c[index] + (c[index+1]-c[index])*float64(ledger%chain.CheckpointLedgers)/chain.CheckpointLedgers
 }
 
-// costs converts ledgers and snapshots to resource usage.
+// The traffic of the lookups of one transaction.
+const lookupRequestBytes, lookupReplyBytes = 110, 165
+
+// costs converts ledgers to resource usage.
 type costs struct {
+	bucketSizes
 	parameters       *Parameters
-	curve            loadCurve
 	transactionCount float64
 	perLedger        usage
 	// A transaction costs perExecuted through lastExecuted, and perProven after it.
 	perExecuted, perProven usage
 	lastExecuted           chain.Sequence
-	// requestCounts holds each bucket that has left the mirrors.
-	requestCounts map[bucketID]int
+	// A chunk that starts after a ledger of shallow leaves the deep levels to the stores. Each transaction there also costs perLookup.
+	shallow   chain.Range
+	perLookup usage
 }
 
 func newCosts(p *Parameters) *costs {
-	c := &costs{parameters: p, curve: newLoadCurve(p), requestCounts: map[bucketID]int{}}
+	c := &costs{parameters: p, bucketSizes: newBucketSizes(p, newLoadCurve(p)), shallow: p.findShallowRange()}
+	lookupSeconds := p.LookupMicroseconds * 1e-6
+	c.perLookup = usage{storeNetwork: lookupRequestBytes, storeEgress: lookupReplyBytes, storeCPU: lookupSeconds, hostCPU: lookupSeconds}
 	c.transactionCount = c.curve.countThrough(chain.Sequence(p.Ledgers))
 	ledgers, replicas := float64(p.Ledgers), float64(p.getReplicas())
 	newUsage := func(cpuSeconds, mirrorGB, metaGB, storedGB float64) usage {
@@ -138,74 +145,36 @@ func (c *costs) getReplayUsage(from, to chain.Sequence) (total usage) {
 	total.add(c.perLedger, float64(to-from))
 	total.add(c.perExecuted, boundaryCount-c.curve.countThrough(from))
 	total.add(c.perProven, c.curve.countThrough(to)-boundaryCount)
+	if from, to = max(from, c.shallow.First), min(to, c.shallow.Last); from < to {
+		total.add(c.perLookup, c.curve.countThrough(to)-c.curve.countThrough(from))
+	}
 	return total
 }
 
-// getSnapshotBytes returns the size of the snapshot at ledger. State grows with the transactions.
-func (c *costs) getSnapshotBytes(ledger chain.Sequence) float64 {
-	if c.parameters.Engine == engine.NameNone || c.transactionCount == 0 {
+// getLastSegmentShare returns the share of the chain's transactions that its last segment has.
+func (c *costs) getLastSegmentShare() float64 {
+	if c.transactionCount == 0 {
 		return 0
 	}
-	return c.parameters.SnapshotGB * 1e9 * c.curve.countThrough(ledger) / c.transactionCount
+	p := c.parameters
+	return 1 - c.curve.countThrough(chain.Sequence(p.Ledgers-min(p.SegmentLedgers, p.Ledgers)))/c.transactionCount
 }
 
-// listLevelWeights returns the relative size of each level of the snapshot at ledger,
-// which must not be empty. A level holds the share of the state that the transactions of its span touch.
-func (c *costs) listLevelWeights(ledger chain.Sequence) (weights []float64, totalWeight float64) {
-	const changedBytesPerTransaction = 100
-	for level, younger := 0, chain.Sequence(0); level < archive.LevelCount && younger < ledger; level++ {
-		older := min(chain.Sequence(4)<<(2*level), ledger)
-		if level == archive.LevelCount-1 {
-			older = ledger
-		}
-		changedBytes := changedBytesPerTransaction * (c.curve.countThrough(ledger-younger) - c.curve.countThrough(ledger-older))
-		weight := -math.Expm1(-changedBytes / c.getSnapshotBytes(ledger))
-		weights, totalWeight, younger = append(weights, weight), totalWeight+weight, older
+// findShallowRange returns the ledgers after which a chunk can start without the deep levels. The range may be empty.
+func (p *Parameters) findShallowRange() chain.Range {
+	if p.RemoteLevel == bucketlist.LevelCount || p.Engine != engine.NameReplay {
+		return chain.Range{First: 1}
 	}
-	return weights, totalWeight
-}
-
-// takeSnapshotUsage returns the cost of loading the snapshot at ledger, and its downloads from the stores. Each bucket leaves the
-// mirrors once and the stores requestsFromStores times; other workers supply it after that. cached holds those on the worker's disk.
-func (c *costs) takeSnapshotUsage(ledger chain.Sequence, cached map[bucketID]bool) (usage, []*download) {
-	p, sizeBytes := c.parameters, c.getSnapshotBytes(ledger)
-	if sizeBytes == 0 {
-		return usage{}, nil
+	description := scenario.Chain{Ledgers: chain.Sequence(p.Ledgers), Upgrades: p.Upgrades}
+	first := chain.Sequence(sort.Search(int(p.Ledgers), func(ledger int) bool {
+		return !bucketlist.HasShadows(description.GetProtocolAfter(chain.Sequence(ledger)))
+	}))
+	// The local levels lose their shadows with the second spill into the first deep one.
+	first = bucketlist.GetNextDeepChange(bucketlist.GetNextDeepChange(first.Checkpoint(), p.RemoteLevel), p.RemoteLevel)
+	if p.MetaFromLedger > 0 { // Ledgers that are closed from meta need a whole snapshot.
+		return chain.Range{First: first, Last: chain.Sequence(max(p.MetaFromLedger, 2) - 2)}
 	}
-	var missingWeight, newWeight, sentWeight float64
-	var downloads []*download
-	weights, totalWeight := c.listLevelWeights(ledger)
-	for level, weight := range weights {
-		for _, isSnap := range []bool{false, true} {
-			id := bucketID{level, int(ledger >> (2 * level)), isSnap}
-			if cached[id] {
-				continue
-			}
-			cached[id], missingWeight = true, missingWeight+weight/2
-			if c.requestCounts[id] == 0 {
-				newWeight += weight / 2
-			}
-			if c.requestCounts[id]++; c.requestCounts[id] <= requestsFromStores {
-				sentWeight, downloads = sentWeight+weight/2, append(downloads, c.newDownload(id, weight/2))
-			}
-		}
-	}
-	newBytes, missingBytes := sizeBytes*newWeight/totalWeight, sizeBytes*missingWeight/totalWeight
-	if p.HostCores > 0 {
-		missingBytes = newBytes
-	}
-	cpuSeconds := missingBytes / 1e9 * p.SnapshotSecondsPerGB
-	if p.HostCores > 0 {
-		return usage{workerCPU: cpuSeconds, hostCPU: cpuSeconds, mirrorBytes: newBytes}, nil
-	}
-	receivedBytes, sentBytes := newBytes, sizeBytes*sentWeight/totalWeight
-	for _, d := range downloads {
-		d.remainingBytes *= sizeBytes / totalWeight
-	}
-	return usage{
-		workerCPU: cpuSeconds, workerNetwork: missingBytes, mirrorBytes: newBytes,
-		storeNetwork: receivedBytes, storeEgress: sentBytes, storeCPU: (receivedBytes + sentBytes) / 1e9 * p.StoreSecondsPerGB,
-	}, downloads
+	return chain.Range{First: first, Last: chain.Sequence(p.Ledgers)}
 }
 
 // newEstimate returns what the coordinator learns from sampleCount headers.
@@ -217,7 +186,9 @@ func (c *costs) newEstimate(sampleCount int) scheduler.Estimate {
 	}
 	snapshots := make([]scheduler.SnapshotSample, sampleCount)
 	for i, sample := range samples {
-		snapshots[i] = scheduler.SnapshotSample{Ledger: sample.Ledger, SizeBytes: c.getSnapshotBytes(sample.Ledger)}
+		snapshots[i] = scheduler.SnapshotSample{
+			Ledger: sample.Ledger, SizeBytes: c.getSnapshotBytes(sample.Ledger), ShallowBytes: c.getShallowBytes(sample.Ledger, c.parameters.RemoteLevel),
+		}
 	}
-	return scheduler.NewEstimate(samples).WithSnapshots(snapshots, chain.Range{})
+	return scheduler.NewEstimate(samples).WithSnapshots(snapshots, c.shallow)
 }

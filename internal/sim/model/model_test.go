@@ -35,7 +35,8 @@ func TestProjectionFollowsTheLimitingResource(t *testing.T) {
 			p.SourceMbit, p.MetaFromLedger, p.Load = 10, 360_001, []scenario.LoadPoint{{0, 100}}
 		}},
 		{"meta or clone sources", storedBytes * 8 / 1000e6, func(p *Parameters) { p.SourceMbit, p.IsClone = 1000, true }},
-		{"store CPU", storedBytes / 1e9 * (99 + 1) / (2 * 16), func(p *Parameters) { p.Stores, p.CloneSecondsPerGB, p.IsClone = 2, 99, true }},
+		{"worker CPU", storedBytes / 1e9 * 99 / (16 * 2), func(p *Parameters) { p.CloneSecondsPerGB, p.IsClone = 99, true }},
+		{"store CPU", 2 * storedBytes / 1e9 * 99 / (2 * 16), func(p *Parameters) { p.Stores, p.StoreSecondsPerGB, p.IsClone = 2, 99, true }},
 	} {
 		p := newTestParameters()
 		test.change(&p)
@@ -75,20 +76,5 @@ func TestHeadersReduceTheCapacityOfALink(t *testing.T) {
 	p.Stores, p.StoreMbit = 1, 1000
 	if actual := p.getCapacity()[storeNetwork]; math.Abs(actual-117.5e6) > 0.1e6 {
 		t.Fatalf("payload of 1 Gbit/s: expected 117.5 MB/s, actual %.0f bytes a second", actual)
-	}
-}
-
-func TestDownloadsShareOnlyTheLinkOfTheirStore(t *testing.T) {
-	p := newTestParameters()
-	s, err := newSimulation(&p)
-	if err != nil {
-		t.Fatal(err)
-	}
-	linkBytes := s.capacity[storeEgress] / float64(p.Stores)
-	shared, alone := &lease{downloads: []*download{{0, linkBytes}, {0, linkBytes}}}, &lease{downloads: []*download{{1, linkBytes}}}
-	s.ordered[0].leases = []*lease{shared, alone}
-	s.advanceDownloads(1)
-	if len(alone.downloads) != 0 || len(shared.downloads) != 2 || shared.downloads[0].remainingBytes != linkBytes/2 {
-		t.Fatalf("expected 0 and 2 half-finished downloads, actual %v and %v", alone.downloads, shared.downloads)
 	}
 }

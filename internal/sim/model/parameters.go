@@ -5,12 +5,14 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -26,6 +28,8 @@ type Parameters struct {
 	Ledgers uint32
 	// Load is the mean transactions of a ledger, by fraction of the chain.
 	Load []scenario.LoadPoint
+	// Upgrades are the protocols, by fraction of the chain.
+	Upgrades []scenario.Upgrade
 	// OperationsPerTransaction converts Load to the unit of the scheduler's estimate.
 	OperationsPerTransaction float64
 	// HeaderGB, TransactionGB and ArchiveGB are the header files, the
@@ -41,20 +45,27 @@ type Parameters struct {
 	Engine string
 	// MetaFromLedger, if not zero, is the first ledger that is closed from proven meta and not executed.
 	MetaFromLedger uint32
+	// RemoteLevel is the first level that chunks leave to the stores, or bucketlist.LevelCount for none.
+	RemoteLevel int
 	// IsClone takes every segment from another node.
 	IsClone bool
 	// MetaTransactionMicroseconds is the CPU time of a worker to prove and store the meta of a transaction.
 	MetaTransactionMicroseconds float64
-	// CloneSecondsPerGB is the CPU time of a store to prove and index cloned segments.
+	// CloneSecondsPerGB is the CPU time of a worker to prove and index cloned segments.
 	CloneSecondsPerGB float64
 	// The CPU time of a worker. ReplayHours, if not zero, replaces the first
 	// two by a total that is spread by transaction count and uses one core.
 	TransactionMicroseconds, LedgerMicroseconds, ReplayHours float64
 	// VerifySecondsPerGB is the CPU time to inflate, hash and rewrite fetched archive files.
 	VerifySecondsPerGB float64
-	// SnapshotSecondsPerGB is the CPU time to inflate, hash and index a snapshot.
+	// SnapshotSecondsPerGB is the CPU time of a worker to inflate, hash and index the buckets that it loads.
 	SnapshotSecondsPerGB float64
-	StoreSecondsPerGB    float64
+	// ResidentSecondsPerGB is the CPU time of a worker to get the offers, pools and their owners from the stores, for each GB of state.
+	ResidentSecondsPerGB float64
+	// The CPU time of a store to receive segments, to load a deep bucket, and to compress one into an object.
+	StoreSecondsPerGB, BucketSecondsPerGB, ObjectSecondsPerGB float64
+	// LookupMicroseconds is the CPU time of the stores to answer the lookups of a transaction.
+	LookupMicroseconds float64
 	// StartupSeconds is the time from the start of the processes to the first lease.
 	StartupSeconds float64
 
@@ -90,19 +101,23 @@ type mixCosts struct {
 
 var (
 	paymentsCosts = mixCosts{42, 1.3, 0.13, 164, 850, 453, 266, 9.4, 77}
-	publicCosts   = mixCosts{63, 2.2, 0.26, 191, 747, 560, 406, 13, 55}
+	publicCosts   = mixCosts{58, 2.2, 0.26, 191, 747, 560, 406, 13, 55}
 )
 
 // newMeasuredParameters returns the measured unit costs, and default hardware.
 func newMeasuredParameters(mix *mixCosts) Parameters {
 	return Parameters{
 		Engine: engine.NameReplay, TransactionMicroseconds: mix.transactionMicroseconds, StoredArchiveFraction: mix.storedArchiveFraction,
-		OperationsPerTransaction: mix.operationCount, MetaTransactionMicroseconds: 49, LedgerMicroseconds: 20,
+		OperationsPerTransaction: mix.operationCount, MetaTransactionMicroseconds: 63, LedgerMicroseconds: 20,
 		VerifySecondsPerGB: 80, SnapshotSecondsPerGB: 17, StoreSecondsPerGB: 4.5, CloneSecondsPerGB: 22, StartupSeconds: 0.4,
+		ResidentSecondsPerGB: 1.6, BucketSecondsPerGB: 29, ObjectSecondsPerGB: 37, LookupMicroseconds: 5,
 		WorkerCores: 2, WorkerMbit: 10_000, StoreCores: 16, StoreMbit: 10_000, StoreDiskMB: 1200, MTUBytes: 1500, SourceMbit: 80_000,
 		SegmentLedgers: uint32(chain.DefaultSegmentSize),
 	}
 }
+
+// DefaultRemoteLevel is the remote level of a node whose workers are separate processes.
+const DefaultRemoteLevel = 7
 
 // PublicLedgers is the length of the chain for which the public network's sizes are stated.
 const PublicLedgers = 48_000_000
@@ -112,7 +127,7 @@ const PublicLedgers = 48_000_000
 // stretched over ledgers, so the transactions, and with them every size, are proportional to ledgers.
 func NewPublicParameters(ledgers uint32) Parameters {
 	p := newMeasuredParameters(&publicCosts)
-	p.Ledgers = ledgers
+	p.Ledgers, p.Upgrades, p.RemoteLevel = ledgers, scenario.PublicUpgrades, DefaultRemoteLevel
 	p.Load = []scenario.LoadPoint{{0, 0}, {0.2, 0.1}, {0.42, 12}, {0.62, 110}, {0.795, 330}, {0.8, 820}, {0.806, 820}, {0.81, 330}, {1, 320}}
 	p.HeaderGB, p.TransactionGB, p.ArchiveGB, p.SnapshotGB = 60, 8400, 30_000, 12
 	scale := p.TransactionGB / publicCosts.transactionBytes
@@ -137,6 +152,7 @@ func NewScenarioParameters(description *scenario.Scenario, hostCores int) Parame
 	}
 	p := newMeasuredParameters(mix)
 	p.Ledgers, p.Load = uint32(description.Chain.Ledgers), description.Chain.Load
+	p.Upgrades, p.RemoteLevel = description.Chain.Upgrades, cmp.Or(description.Cluster.RemoteLevel, bucketlist.LevelCount)
 	ledgers, transactions := float64(p.Ledgers), newLoadCurve(&p).countThrough(chain.Sequence(p.Ledgers))
 	p.HeaderGB, p.TransactionGB, p.MetaSourceGB = 151e-9*ledgers, 1e-9*mix.transactionBytes*transactions, 1e-9*mix.metaSourceBytes*transactions
 	p.ArchiveGB, p.DatabaseGB = 1e-9*(215*ledgers+mix.archiveBytes*transactions), 1e-9*(300*ledgers+mix.databaseBytes*transactions)
@@ -163,6 +179,15 @@ func (p *Parameters) getReplicas() int {
 		return min(2, p.Stores)
 	}
 	return p.Replicas
+}
+
+// countChunkSlots returns the number of chunks that a worker runs at once.
+func (p *Parameters) countChunkSlots() int {
+	const coresPerChunk = 2
+	if p.HostCores > 0 {
+		return 1
+	}
+	return int(math.Ceil(p.WorkerCores / coresPerChunk))
 }
 
 // getStoredGB returns the size of one replica. With meta, the transactions files and most others are derived.
@@ -199,6 +224,9 @@ func (p *Parameters) Validate() error {
 		{"stored-archive-fraction", p.StoredArchiveFraction, 0, 1}, {"meta-source-gb", p.MetaSourceGB, 0, 1e8}, {"source-mbit-s", p.SourceMbit, 1, 1e8},
 		{"meta-from-ledger", float64(p.MetaFromLedger), 0, float64(p.Ledgers)}, {"meta-transaction-us", p.MetaTransactionMicroseconds, 0, 1e7},
 		{"clone-seconds-per-gb", p.CloneSecondsPerGB, 0.001, 1e4},
+		{"remote-level", float64(p.RemoteLevel), bucketlist.MinDeepLevel, bucketlist.LevelCount},
+		{"resident-seconds-per-gb", p.ResidentSecondsPerGB, 0, 1e4}, {"lookup-us", p.LookupMicroseconds, 0, 1e7},
+		{"bucket-seconds-per-gb", p.BucketSecondsPerGB, 0.001, 1e4}, {"object-seconds-per-gb", p.ObjectSecondsPerGB, 0.001, 1e4},
 		{"mtu-bytes", p.MTUBytes, 576, 65535},
 		{"crash-fraction", p.CrashFraction, 0, 1}, {"restart-seconds", p.RestartSeconds, 0, 1e6},
 		{"segment-ledgers", float64(p.SegmentLedgers), chain.CheckpointLedgers, 4096},

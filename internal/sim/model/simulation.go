@@ -16,10 +16,14 @@ import (
 )
 
 const (
-	// stepsPerFloor is the number of time steps in a sync that runs at its floor.
+	// stepsPerFloor is the least number of time steps in a sync that runs at its floor.
 	stepsPerFloor = 1000
-	// maxSteps ends a simulation that is far above its floor.
-	maxSteps          = 200 * stepsPerFloor
+	// Each rebase takes whole steps, and fewer workers have more rebases each. So below
+	// fullStepWorkers, a step shrinks with the number of workers, down to minShrunkStepSeconds.
+	fullStepWorkers      = 256
+	minShrunkStepSeconds = 2
+	// maxFloorMultiple ends a simulation that is far above its floor.
+	maxFloorMultiple  = 200
 	headerSampleCount = 256
 )
 
@@ -32,20 +36,22 @@ type Projection struct {
 	MirrorBytes  float64  `json:"mirror_bytes"`
 	SourceBytes  float64  `json:"source_bytes"` // from meta or clone sources
 	StoredBytes  float64  `json:"stored_bytes"` // of all replicas
-	CoreSeconds  float64  `json:"core_seconds"`
-	Leases       int      `json:"leases"`
-	Workers      int      `json:"workers"`
-	Stores       int      `json:"stores"`
+	// BucketCacheBytes is what all stores write to their bucket caches.
+	BucketCacheBytes float64 `json:"bucket_cache_bytes"`
+	CoreSeconds      float64 `json:"core_seconds"`
+	Leases           int     `json:"leases"`
+	Workers          int     `json:"workers"`
+	Stores           int     `json:"stores"`
 	ChainSizes
 }
 
 type lease struct {
 	protocol.LeaseProgress
-	// snapshot is the cost of the start snapshot, and loadLeft the share of it that remains.
-	snapshot usage
-	loadLeft float64
-	// downloads are the buckets of the snapshot that have not arrived.
-	downloads []*download
+	// start is what the lease does before its next ledger: its start or a rebase. It may be nil.
+	start *task
+	// A shallow lease asks the stores for the deep buckets of baseLedger.
+	isShallow  bool
+	baseLedger chain.Sequence
 	// credit is the time that the lease has saved toward its next ledger.
 	credit float64
 }
@@ -54,7 +60,7 @@ type worker struct {
 	name           string
 	leases         []*lease
 	retainedLedger chain.Sequence
-	cachedBuckets  map[bucketID]bool // survives a crash
+	cachedBuckets  map[bucket]bool // survives a crash; the workers of one machine share it
 	downUntil      time.Time
 	isConnected    bool
 }
@@ -71,6 +77,11 @@ type simulation struct {
 	committed []bool
 	// missingCount is the number of aligned ranges that are not committed.
 	missingCount int
+
+	storeTasks         []*task // that are not done
+	bucketLoads        map[bucket]*task
+	hasObject, hasCopy map[bucket]bool
+	bucketCacheBytes   float64
 }
 
 // Project simulates one sync.
@@ -87,28 +98,33 @@ func Project(ctx context.Context, p Parameters) (Projection, error) {
 	}
 	projection := p.computeFloor(s.getReplayUsage(0, chain.Sequence(p.Ledgers)))
 	stepSeconds := projection.FloorSeconds / stepsPerFloor
+	stepSeconds = min(stepSeconds, max(stepSeconds*float64(p.Workers)/fullStepWorkers, minShrunkStepSeconds))
+	// After its last ledger, a segment is compressed, uploaded and indexed, in about the time of its execution.
+	tailSeconds := s.getLastSegmentShare() * s.transactionCount * p.TransactionMicroseconds * 1e-6 * float64(p.countChunkSlots()) / p.WorkerCores
 	crashCount, crashed := int(p.CrashFraction*float64(p.Workers)+0.5), 0
-	for step := 0; s.missingCount > 0; step++ {
-		if step == maxSteps {
-			return Projection{}, fmt.Errorf("the sync takes over %d times its floor of %.0f s", maxSteps/stepsPerFloor, projection.FloorSeconds)
+	for step := 0; s.missingCount > 0 || len(s.storeTasks) > 0; step++ {
+		floorMultiple := float64(step) * stepSeconds / projection.FloorSeconds
+		if floorMultiple > maxFloorMultiple {
+			return Projection{}, fmt.Errorf("the sync takes over %d times its floor of %.0f s", maxFloorMultiple, projection.FloorSeconds)
 		}
-		if crashed < crashCount && step >= (crashed+1)*stepsPerFloor/(crashCount+1) {
+		if crashed < crashCount && floorMultiple >= float64(crashed+1)/float64(crashCount+1) {
 			s.crashWorker(s.ordered[crashed*p.Workers/crashCount])
 			crashed++
 		}
 		if err := errors.Join(ctx.Err(), s.step(stepSeconds)); err != nil {
 			return Projection{}, err
 		}
-		projection.Seconds = p.StartupSeconds + float64(step)*stepSeconds
+		projection.Seconds = p.StartupSeconds + float64(step)*stepSeconds + tailSeconds
 	}
 	projection.MirrorBytes, projection.CoreSeconds = s.used[mirrorBytes], s.used[workerCPU]+s.used[storeCPU]
-	projection.SourceBytes = s.used[sourceBytes]
+	projection.SourceBytes, projection.BucketCacheBytes = s.used[sourceBytes], s.bucketCacheBytes
 	projection.Leases = s.scheduler.GetCounters().Leases
 	return projection, nil
 }
 
 func newSimulation(p *Parameters) (*simulation, error) {
 	s := &simulation{costs: newCosts(p), size: chain.SegmentSize(p.SegmentLedgers), capacity: p.getCapacity(), workers: map[string]*worker{}, now: time.Unix(0, 0)}
+	s.bucketLoads, s.hasObject, s.hasCopy = map[bucket]*task{}, map[bucket]bool{}, map[bucket]bool{}
 	target := chain.Sequence(p.Ledgers).LastCheckpoint()
 	anchors := new(trust.Anchors)
 	for ledger := target; ledger > 0; ledger = (ledger - 1).LastCheckpoint() {
@@ -121,23 +137,13 @@ func newSimulation(p *Parameters) (*simulation, error) {
 	s.scheduler = scheduler.New(scheduler.Config{SegmentSize: s.size, ExpectedWorkers: p.Workers, WholeCheckpoints: p.Engine == engine.NameNone, Anchors: anchors})
 	s.scheduler.SetEstimate(s.newEstimate(headerSampleCount))
 	for i := range p.Workers {
-		w := &worker{name: fmt.Sprintf("%04d", i), cachedBuckets: map[bucketID]bool{}}
+		w := &worker{name: fmt.Sprintf("%04d", i), cachedBuckets: map[bucket]bool{}}
+		if p.HostCores > 0 && i > 0 {
+			w.cachedBuckets = s.ordered[0].cachedBuckets
+		}
 		s.workers[w.name], s.ordered = w, append(s.ordered, w)
 	}
 	return s, nil
-}
-
-// projectClone returns the floor of a clone and the start-up time. Stores take segments independently, so no
-// schedule is simulated. One store takes and proves each segment, and the other replicas are copies of it.
-func projectClone(p *Parameters) Projection {
-	storedGB, replicas := p.getStoredGB(), float64(p.getReplicas())
-	cpuSeconds := storedGB * (p.CloneSecondsPerGB + (replicas-1)*p.StoreSecondsPerGB)
-	projection := p.computeFloor(usage{
-		sourceBytes: storedGB * 1e9, storeNetwork: storedGB * replicas * 1e9, storeEgress: storedGB * (replicas - 1) * 1e9,
-		storeDisk: storedGB * replicas * 1e9, storeCPU: cpuSeconds, hostCPU: cpuSeconds,
-	})
-	projection.Seconds, projection.SourceBytes, projection.CoreSeconds = p.StartupSeconds+projection.FloorSeconds, storedGB*1e9, cpuSeconds
-	return projection
 }
 
 // computeFloor returns a projection with the floor of total.
@@ -157,23 +163,25 @@ func (p *Parameters) computeFloor(total usage) Projection {
 }
 
 func (s *simulation) crashWorker(w *worker) {
-	if slices.ContainsFunc(w.leases, func(l *lease) bool { return l.Loading }) {
-		clear(w.cachedBuckets)
+	for _, l := range w.leases {
+		s.abandonStart(w, l)
 	}
 	w.leases, w.retainedLedger, w.isConnected = nil, 0, false
 	w.downUntil = s.now.Add(time.Duration(s.parameters.RestartSeconds * float64(time.Second)))
 	s.scheduler.DisconnectWorker(s.now, w.name)
 }
 
-// getUnitUsage returns the cost of the lease's whole snapshot while it loads, and else of its next ledger.
-func (s *simulation) getUnitUsage(l *lease) usage {
-	if l.Loading && l.loadLeft == 0 { // it only waits for downloads
-		return usage{}
+// abandonStart forgets the buckets of w if l ends while it loads them. On one machine, another worker finishes the load.
+func (s *simulation) abandonStart(w *worker, l *lease) {
+	if l.Loading && s.parameters.HostCores == 0 {
+		clear(w.cachedBuckets)
 	}
-	if l.Loading {
-		return l.snapshot
-	}
-	return s.getReplayUsage(l.Replayed, min(l.Replayed+1, l.Range.Last))
+}
+
+// getDemand returns what t uses a second when no shared resource limits it.
+func (t *task) getDemand() (demand usage) {
+	demand.add(t.amount, 1/t.seconds)
+	return demand
 }
 
 // getSeconds returns the time that a worker needs for an amount when nothing else limits it.
@@ -181,33 +189,53 @@ func (s *simulation) getSeconds(amount usage) float64 {
 	return max(amount[workerCPU]/s.capacity[workerCPU], amount[workerNetwork]/s.capacity[workerNetwork], 1e-12)
 }
 
-// shareCapacity returns the share of its own speed at which each lease runs. The
-// leases of one worker split it; each shared resource is then divided max-min
-// fairly, so that a lease that needs little of it is not slowed.
-func (s *simulation) shareCapacity() map[*lease]float64 {
-	speeds, demands := map[*lease]float64{}, map[*lease]usage{}
-	var leases []*lease
-	for _, w := range s.ordered {
-		for _, l := range w.leases {
-			var demand usage
-			unit := s.getUnitUsage(l)
-			demand.add(unit, 1/s.getSeconds(unit))
-			speeds[l], demands[l], leases = 1/float64(len(w.leases)), demand, append(leases, l)
+// consumer is a running task, or a lease that replays.
+type consumer struct {
+	task  *task
+	lease *lease
+	// demand is what it uses a second at speed 1.
+	demand usage
+	speed  float64
+}
+
+// listConsumers returns what runs in the next seconds, each at the speed that its own machine allows.
+func (s *simulation) listConsumers(seconds float64) (consumers []consumer) {
+	for _, t := range s.storeTasks {
+		if !t.isWaiting() {
+			consumers = append(consumers, consumer{task: t, demand: t.getDemand(), speed: 1})
 		}
 	}
-	for resource := firstShared; resource < len(resources); resource++ {
-		rates := make([]float64, len(leases))
-		for i, l := range leases {
-			rates[i] = demands[l][resource] * speeds[l]
-		}
-		limit := findFairShare(slices.Sorted(slices.Values(rates)), s.capacity[resource])
-		for i, l := range leases {
-			if rates[i] > limit {
-				speeds[l] *= limit / rates[i]
+	for _, w := range s.ordered {
+		speed := 1 / float64(max(len(w.leases), s.parameters.countChunkSlots()))
+		for _, l := range w.leases {
+			if l.start.isDone() {
+				var demand usage
+				next := s.getReplayUsage(l.Replayed, max(s.findReach(l, l.credit+seconds*speed), min(l.Replayed+1, l.Range.Last)))
+				demand.add(next, 1/s.getSeconds(next))
+				consumers = append(consumers, consumer{lease: l, demand: demand, speed: speed})
+			} else if !l.start.isWaiting() {
+				consumers = append(consumers, consumer{task: l.start, demand: l.start.getDemand(), speed: speed})
 			}
 		}
 	}
-	return speeds
+	return consumers
+}
+
+// shareCapacity lowers the speeds of consumers to what the shared resources supply.
+// Each is divided max-min fairly, so that a consumer that needs little of it is not slowed.
+func (s *simulation) shareCapacity(consumers []consumer) {
+	rates := make([]float64, len(consumers))
+	for resource := firstShared; resource < len(resources); resource++ {
+		for i := range consumers {
+			rates[i] = consumers[i].demand[resource] * consumers[i].speed
+		}
+		limit := findFairShare(slices.Sorted(slices.Values(rates)), s.capacity[resource])
+		for i := range consumers {
+			if rates[i] > limit {
+				consumers[i].speed *= limit / rates[i]
+			}
+		}
+	}
 }
 
 // findFairShare returns the cap on ascending demands under which they sum to at most capacity.
@@ -223,18 +251,28 @@ func findFairShare(demands []float64, capacity float64) float64 {
 
 func (s *simulation) step(seconds float64) error {
 	s.now = s.now.Add(time.Duration(seconds * float64(time.Second)))
-	speeds := s.shareCapacity()
-	s.advanceDownloads(seconds)
+	consumers := s.listConsumers(seconds)
+	s.shareCapacity(consumers)
+	for _, c := range consumers {
+		if c.task != nil {
+			s.advanceTask(c.task, seconds*c.speed)
+		} else {
+			s.advanceLease(c.lease, seconds*c.speed)
+			s.rebaseIfLarge(c.lease)
+		}
+	}
+	s.storeTasks = slices.DeleteFunc(s.storeTasks, (*task).isDone)
 	for _, w := range s.ordered {
 		if s.now.Before(w.downUntil) {
 			continue
 		}
-		report := &protocol.WorkerReport{}
+		report := &protocol.WorkerReport{ChunkSlots: s.parameters.countChunkSlots()}
 		if !w.isConnected {
 			report.Hello, w.isConnected = &protocol.Hello{}, true
 		}
 		w.leases = slices.DeleteFunc(w.leases, func(l *lease) bool {
-			s.advanceLease(l, seconds*speeds[l])
+			l.Activity++
+			l.Loading = l.Loading && !l.start.isDone()
 			if l.Replayed < l.Range.Last {
 				report.Leases = append(report.Leases, l.LeaseProgress)
 				return false
@@ -254,31 +292,28 @@ func (s *simulation) step(seconds float64) error {
 	return nil
 }
 
+// findReach returns the last ledger that l closes in the given time at its worker's own
+// speed. It stops at the last executed ledger, since proven ledgers use other resources.
+func (s *simulation) findReach(l *lease, seconds float64) chain.Sequence {
+	last := l.Range.Last
+	if l.Replayed < s.lastExecuted {
+		last = min(last, s.lastExecuted)
+	}
+	return l.Replayed + chain.Sequence(sort.Search(int(last)-int(l.Replayed), func(extra int) bool {
+		return s.getSeconds(s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(extra)+1)) > seconds
+	}))
+}
+
 // advanceLease runs a lease for the given time at its worker's own speed.
 func (s *simulation) advanceLease(l *lease, seconds float64) {
-	l.Activity++
-	if l.Loading {
-		share := min(l.loadLeft, seconds/s.getSeconds(l.snapshot))
-		s.used.add(l.snapshot, share)
-		l.loadLeft -= share
-		l.Loading = l.loadLeft > 0 || len(l.downloads) > 0
-		return
-	}
 	l.credit += seconds
-	count := sort.Search(int(l.Range.Last)-int(l.Replayed), func(extra int) bool {
-		return s.getSeconds(s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(extra)+1)) > l.credit
-	})
-	// The step's shares of the resources were those of executed ledgers.
-	endsExecution := l.Replayed < s.lastExecuted && l.Replayed+chain.Sequence(count) >= s.lastExecuted
-	if endsExecution {
-		count = int(s.lastExecuted - l.Replayed)
-	}
-	amount := s.getReplayUsage(l.Replayed, l.Replayed+chain.Sequence(count))
+	reach := s.findReach(l, l.credit)
+	amount := s.getReplayUsage(l.Replayed, reach)
 	s.used.add(amount, 1)
-	if l.credit -= s.getSeconds(amount); endsExecution {
+	if l.credit -= s.getSeconds(amount); reach == s.lastExecuted && reach > l.Replayed {
 		l.credit = 0
 	}
-	for l.Replayed += chain.Sequence(count); l.Uploaded < l.Range.Last; {
+	for l.Replayed = reach; l.Uploaded < l.Range.Last; {
 		index := s.size.Index(l.Uploaded + 1)
 		aligned := s.size.Range(index)
 		last := min(aligned.Last, l.Range.Last)
@@ -300,19 +335,14 @@ func (s *simulation) applyAction(w *worker, action scheduler.Action) {
 	switch {
 	case !w.isConnected:
 	case action.Cancel:
-		if w.leases[leaseIndex].Loading {
-			clear(w.cachedBuckets)
-		}
+		s.abandonStart(w, w.leases[leaseIndex])
 		w.leases = slices.Delete(w.leases, leaseIndex, leaseIndex+1)
 	case leaseIndex >= 0:
 		w.leases[leaseIndex].Range.Last = message.Range.Last
 	default:
 		before := message.Range.First - 1
 		l := &lease{LeaseProgress: protocol.LeaseProgress{ID: message.ID, Kind: message.Kind, Range: message.Range, Replayed: before, Uploaded: before}}
-		if before != w.retainedLedger {
-			l.snapshot, l.downloads = s.takeSnapshotUsage(before, w.cachedBuckets)
-			l.loadLeft, l.Loading = 1, true
-		}
+		s.startChunk(w, l)
 		w.leases, w.retainedLedger = append(w.leases, l), 0
 	}
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -18,11 +19,8 @@ func computeChainSizes(p Parameters) ChainSizes {
 	p.Engine = engine.NameReplay // the chain has a state even if the engine loads none
 	c, tip := newCosts(&p), chain.Sequence(p.Ledgers)
 	sizes := ChainSizes{TransactionCount: c.transactionCount, ArchiveBytes: p.ArchiveGB * 1e9, StateBytes: c.getSnapshotBytes(tip), LevelBytes: []float64{}}
-	if sizes.StateBytes > 0 {
-		weights, totalWeight := c.listLevelWeights(tip)
-		for _, weight := range weights {
-			sizes.LevelBytes = append(sizes.LevelBytes, sizes.StateBytes*weight/totalWeight)
-		}
+	for level := 0; sizes.StateBytes > 0 && level < bucketlist.LevelCount && getCurr(tip, level).to > 0; level++ {
+		sizes.LevelBytes = append(sizes.LevelBytes, c.getLevelBytes(tip, level))
 	}
 	return sizes
 }
