@@ -49,7 +49,13 @@ func TestSimBenchChecksEveryReply(t *testing.T) {
 		runBench(startAlteringProxy(t, endpoint, field, func() bool { return true })).requireExit(t, exitFailure, "SHA-256 of the "+expected)
 	}
 	runBench(endpoint, "--mix", "rest").requireExit(t, exitSuccess, "account_history", "archive_file", "Every reply is correct")
-	runBench(startAlteringProxy(t, endpoint, "envelope_xdr", func() bool { return true }), "--mix", "rest").requireExit(t, exitFailure, "SHA-256 of the", "/v1/accounts/")
+	// A report lists only the first violations of a kind, so each route has its own run.
+	for _, prefix := range []string{"/v1/transactions/", "/v1/accounts/"} {
+		proxy := startProxy(t, endpoint, prefix, func(body []byte) []byte {
+			return bytes.Replace(body, []byte(`"envelope_xdr":"A`), []byte(`"envelope_xdr":"B`), 1)
+		})
+		runBench(proxy, "--mix", "rest").requireExit(t, exitFailure, "SHA-256 of the", prefix)
+	}
 	var replyCount atomic.Int32
 	runBench(startAlteringProxy(t, endpoint, "envelopeXdr", func() bool { return replyCount.Add(1) == 1 })).requireExit(t, exitFailure, "the reply differs", "1 violations")
 	for _, flags := range []string{"--zipf 0.5", "--per-second 0", "--duration 1000h", "--warmup -1s", "--mix soap"} {
