@@ -223,7 +223,7 @@ func (f *cloneFixture) testKilledClone(t *testing.T) {
 	clone := startCommand(t, listSyncArguments(directory, arguments)...)
 	waitForFailure()
 	requireNoError(t, clone.Process.Signal(syscall.SIGKILL))
-	<-clone.exited
+	clone.waitForExit()
 	testutil.WaitUntil(t, "the end of the children", func() bool { return len(findChildren(directory)) == 0 })
 	isFailing.Store(false)
 	report, _ := syncToTarget(t, directory, f.status, arguments...)
@@ -254,7 +254,7 @@ func (f *cloneFixture) testInterruptedBackup(t *testing.T) {
 	backup := startCommand(t, "backup", "--node", proxyURL, "--token-file", f.tokenFile, "--output", output, "--concurrency", "1")
 	waitForFailure()
 	requireNoError(t, backup.Process.Signal(syscall.SIGKILL))
-	<-backup.exited
+	backup.waitForExit()
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess, "incomplete")
 	startCommand(t, "verify", "--backup", output, "--trusted-hashes", f.chain.TrustedHashesPath).requireExit(t, exitFailure, "..1087: \"they are missing")
 	isFailing.Store(false)

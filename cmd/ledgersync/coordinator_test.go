@@ -64,7 +64,7 @@ func (c *replicatedCluster) startStore() string {
 func killProcesses(processes ...*commandProcess) {
 	for _, process := range processes {
 		_ = process.Process.Kill()
-		<-process.exited
+		process.waitForExit()
 	}
 }
 

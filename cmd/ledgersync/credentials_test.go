@@ -90,7 +90,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 		outputs["arguments of "+name] = string(arguments)
 	}
 	requireNoError(t, running.Process.Signal(os.Interrupt))
-	<-running.exited
+	running.waitForExit()
 	outputs["sync"] = running.output.String()
 	for name, output := range outputs {
 		if index := strings.Index(output, credential); index >= 0 {

@@ -45,7 +45,7 @@ func (n *runningNode) waitForStatus(t *testing.T, description string, isExpected
 
 func (n *runningNode) stopGracefully(t *testing.T) {
 	requireNoError(t, n.Process.Signal(syscall.SIGTERM))
-	<-n.exited
+	n.waitForExit()
 }
 
 // The catalog still reports the watermark, and no mirror has the transactions.
@@ -87,7 +87,7 @@ func (f *cloneFixture) testWrongHashAfterCatalogLoss(t *testing.T) {
 	wrong := startCommand(t, listSyncArguments(directory, append(arguments, "--trusted-hash", formatLedgerHash(511, chain.Hash{1})))...)
 	testutil.WaitUntil(t, "the contradiction", func() bool { return wrong.hasExited() || len(listStoreSegments(t, store)) < 5 })
 	_ = wrong.Process.Signal(syscall.SIGTERM) // It may have ended.
-	<-wrong.exited
+	wrong.waitForExit()
 	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
 	startNodeIn(t, directory, "", arguments...).waitForLedger(t, 1087)
 }

@@ -49,8 +49,9 @@ func (b *lockedBuffer) String() string {
 // commandProcess is a running ledgersync command, which ends with the test.
 type commandProcess struct {
 	*exec.Cmd
-	output lockedBuffer // standard output and standard error
-	exited chan struct{}
+	output    lockedBuffer // standard output and standard error
+	exited    chan struct{}
+	interrupt context.CancelFunc
 }
 
 func startCommand(t *testing.T, arguments ...string) *commandProcess {
@@ -61,8 +62,9 @@ func startCommand(t *testing.T, arguments ...string) *commandProcess {
 // startCommandWithFile gives the command file, unless it is nil, as descriptor 3.
 func startCommandWithFile(t *testing.T, file *os.File, arguments ...string) *commandProcess {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
-	process := &commandProcess{Cmd: exec.CommandContext(ctx, os.Args[0], arguments...), exited: make(chan struct{})}
+	// The process has no deadline: a node may serve parallel subtests, which wait for other tests for any time.
+	ctx, cancel := context.WithCancel(context.Background())
+	process := &commandProcess{Cmd: exec.CommandContext(ctx, os.Args[0], arguments...), exited: make(chan struct{}), interrupt: cancel}
 	process.Stdout, process.Stderr, process.WaitDelay = &process.output, &process.output, 20*time.Second
 	process.ExtraFiles = []*os.File{file}
 	process.Cancel = func() error { return process.Process.Signal(os.Interrupt) }
@@ -80,10 +82,16 @@ func startCommandWithFile(t *testing.T, file *os.File, arguments ...string) *com
 	return process
 }
 
+// waitForExit waits for the end of the command, and interrupts it after testTimeout.
+func (p *commandProcess) waitForExit() {
+	defer time.AfterFunc(testTimeout, p.interrupt).Stop()
+	<-p.exited
+}
+
 // requireExit waits for the end of the command and checks its exit code and output.
 func (p *commandProcess) requireExit(t *testing.T, expectedCode int, expectedTexts ...string) string {
 	t.Helper()
-	<-p.exited
+	p.waitForExit()
 	output := p.output.String()
 	if actual := p.ProcessState.ExitCode(); actual != expectedCode {
 		t.Fatalf("%v: exit code: expected %d, actual %d; output:\n%s", p.Args[1:], expectedCode, actual, output)

@@ -95,7 +95,7 @@ func TestRestartedFollowerTakesStitchedMetaFromTheStores(t *testing.T) {
 		node.closeLedgers(t, 15)
 	}
 	requireNoError(t, node.Process.Signal(syscall.SIGTERM))
-	<-node.exited
+	node.waitForExit()
 	// The segment starts at ledger 256, the lake ends at 255, and the network's window starts at 267.
 	node.runningNode = startNode(t, "", arguments...)
 	node.closeLedgers(t, 1)

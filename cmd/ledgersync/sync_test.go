@@ -181,7 +181,7 @@ func TestRolesRunFromTheFilesThatInitWrites(t *testing.T) {
 	startCommand(t, "worker", "--coordinator-addresses", listener.Addr().String(), "--secret-file", filepath.Join(directory, "secret"), "--admin-listen", "127.0.0.1:0")
 	readStatus := func() string {
 		status := startCommand(t, "status", "--json", "--node", url, "--token-file", token)
-		<-status.exited
+		status.waitForExit()
 		return status.output.String()
 	}
 	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool { return strings.Contains(readStatus(), `"state": "synced"`) })
