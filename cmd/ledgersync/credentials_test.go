@@ -44,7 +44,7 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 	}))
 	t.Cleanup(network.Close)
 	bad, good := startMirrors(t, source, archive.GetCheckpointPath(archive.CategoryTransactions, 447)), startMirrors(t, source)
-	startCommand(t, "init", "--output", configuration, "--mirror", addCredentials(bad[1]), "--mirror", addCredentials(aborting.URL),
+	startCommand(t, "init", "--output", configuration, "--mirror", addCredentials(bad[1]), "--mirror", addCredentials(aborting.URL+"/"+credential+"4"),
 		"--network", addCredentials(network.URL+"/"+credential), "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
 	requirePrivateFiles(t, configuration, []byte(credential), 1)
 	running := startCommand(t, "sync", "--config", filepath.Join(configuration, "ledgersync.toml"), "--data", directory, "--listen", "127.0.0.1:0", "--workers", "2",
@@ -101,4 +101,18 @@ func TestCredentialsInURLsStayPrivate(t *testing.T) {
 		t.Errorf("expected no credential in the logs, actual %v", logs)
 	}
 	requirePrivateFiles(t, directory, []byte(credential), 1) // The catalog holds the added mirror.
+}
+
+func TestMirrorsThatDifferInAPathKeyAreUsedAndRemovedByName(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 127, 2), t.TempDir()
+	server := httptest.NewServer(http.StripPrefix("/v1/CREDENTIAL2", http.FileServer(http.Dir(source.ArchiveDirectory))))
+	t.Cleanup(server.Close)
+	node := startNodeIn(t, directory, "", "--mirror", server.URL+"/v1/CREDENTIAL1", "--mirror", server.URL+"/v1/CREDENTIAL2", "--trusted-hashes", source.TrustedHashesPath)
+	status := node.waitForLedger(t, 127)
+	if len(status.Mirrors) != 2 || strings.Contains(fmt.Sprint(status, node.output.String()), "CREDENTIAL") {
+		t.Fatalf("expected 2 mirrors and no credential, actual %+v", status)
+	}
+	startCommand(t, "mirror", "remove", "--data", directory, status.Mirrors[0].URL).requireExit(t, exitSuccess)
+	startCommand(t, "mirror", "remove", "--data", directory, server.URL+"/v1/CREDENTIAL2").requireExit(t, exitFailure, "the only mirror")
 }

@@ -171,5 +171,5 @@ func removeMirror(settings *protocol.NodeSettings, url string) error {
 }
 
 func withoutName(names []string, name string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+	return slices.DeleteFunc(slices.Clone(names), func(other string) bool { return getMirrorName(other) == name })
 }

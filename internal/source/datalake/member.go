@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
-	"unicode"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -23,11 +22,6 @@ const pageLedgers = 16
 // LayoutHint is the remedy for a source without a manifest.
 const LayoutHint = "expected the directory with " + sep54.ConfigPath + ", or #ledgers_per_batch=N&batches_per_partition=N for a lake without it"
 
-// mayBeKey reports whether a path element may be the API key of an RPC provider. The directories of a lake are short or lower-case words.
-func mayBeKey(element string) bool {
-	return len(element) >= 8 && strings.ContainsFunc(element, unicode.IsUpper) || len(element) >= 16 && strings.ContainsFunc(element, unicode.IsDigit)
-}
-
 // GetName returns the name of a meta source in status and errors, which has no credentials. It is empty for an invalid URL.
 func GetName(url string) string {
 	name, _ := mirror.NormalizeURL(url)
@@ -36,8 +30,8 @@ func GetName(url string) string {
 	}
 	elements := strings.Split(name, "/")
 	for index := 3; index < len(elements); index++ { // after the scheme and the host
-		if mayBeKey(elements[index]) {
-			elements[index] = "***"
+		if strings.HasPrefix(elements[index], mirror.HiddenKeyPrefix) {
+			elements[index] = mirror.HiddenKeyPrefix
 		}
 	}
 	return strings.Join(elements, "/")

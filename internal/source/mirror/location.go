@@ -1,11 +1,13 @@
 package mirror
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
 	"strings"
+	"unicode"
 
 	"ledgersync/internal/source/objectstore"
 )
@@ -13,6 +15,8 @@ import (
 // location is a parsed mirror URL. It is immutable.
 type location struct {
 	name      string   // the URL without credentials
+	address   string   // set for an HTTP mirror; name with the keys of its path
+	pathKeys  []string // the elements of address that name hides
 	directory string   // set for a local mirror
 	base      *url.URL // set for an HTTP or S3 mirror; without user information
 	user      *url.Userinfo
@@ -21,7 +25,8 @@ type location struct {
 
 // NormalizeURL validates a mirror URL or path and returns the name under which
 // the mirror appears in statistics and errors: an absolute URL without user
-// information, query or trailing slash. Its error contains no credentials.
+// information, query, trailing slash or keys in its path. A name is its own name.
+// The error contains no credentials.
 func NormalizeURL(text string) (string, error) {
 	location, err := parseLocation(text)
 	if err != nil {
@@ -83,7 +88,23 @@ func parseURL(text string) (*location, error) {
 	user := parsed.User
 	parsed.User, parsed.Fragment = nil, ""
 	parsed.Path, parsed.RawPath = strings.TrimRight(parsed.Path, "/"), strings.TrimRight(parsed.RawPath, "/")
-	return &location{name: parsed.Scheme + "://" + parsed.Host + parsed.EscapedPath(), base: parsed, user: user}, nil
+	origin, elements := parsed.Scheme+"://"+parsed.Host, strings.Split(parsed.EscapedPath(), "/")
+	var keys []string
+	for index, element := range elements {
+		if mayBeKey(element) { // The hash distinguishes mirrors that differ only here.
+			hash := sha256.Sum256([]byte(element))
+			keys, elements[index] = append(keys, element), fmt.Sprintf("%s%x", HiddenKeyPrefix, hash[:4])
+		}
+	}
+	return &location{name: origin + strings.Join(elements, "/"), address: origin + parsed.EscapedPath(), pathKeys: keys, base: parsed, user: user}, nil
+}
+
+// HiddenKeyPrefix starts each path element of a name that replaces a key.
+const HiddenKeyPrefix = "***"
+
+// mayBeKey reports whether a path element may be the API key of a provider. The directories of an archive or a lake are short or lower-case words.
+func mayBeKey(element string) bool {
+	return len(element) >= 8 && strings.ContainsFunc(element, unicode.IsUpper) || len(element) >= 16 && strings.ContainsFunc(element, unicode.IsDigit)
 }
 
 // redactInvalidURL removes whatever may be a credential from text that did not parse.
@@ -112,6 +133,9 @@ func (l *location) describeError(err error) string {
 	text := err.Error()
 	if l.base != nil && l.base.RawQuery != "" {
 		text = strings.ReplaceAll(text, l.base.RawQuery, "***")
+	}
+	for _, key := range l.pathKeys {
+		text = strings.ReplaceAll(text, key, HiddenKeyPrefix)
 	}
 	return sanitizeReason(text)
 }

@@ -122,7 +122,7 @@ func convertRefusal(refusal *objectstore.ReplyError, request fileRequest) error 
 }
 
 func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*http.Request, error) {
-	address := l.name + "/" + request.path
+	address := l.address + "/" + request.path
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, err
