@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"runtime"
+	"time"
 
 	"ledgersync/internal/platform/machine"
 )
@@ -12,6 +13,10 @@ const (
 	typicalWorkerMemoryMB = 512
 	maxWorkerMemoryMB     = 2048
 )
+
+// workerTimeSlice is long because the workers have more threads than there are cores, and
+// each switch between them empties a core's cache. See journal/transaction-cost.md.
+const workerTimeSlice = 20 * time.Millisecond
 
 // GetDefaultWorkerCount returns one worker for each core, less one core in 16
 // for the stores, and no more than fit in memory.
@@ -24,8 +29,8 @@ func computeWorkerMemoryMB(workerCount int) int {
 	return min(max(int(machine.GetMemoryBytes()>>20)/2/workerCount, minWorkerMemoryMB), maxWorkerMemoryMB)
 }
 
-// ComputeWorkerThreads allows several times a worker's share of the cores, for
+// ComputeWorkerThreads allows twice a worker's share of the cores, for
 // those that the other workers leave idle at the end of a sync.
 func ComputeWorkerThreads(workerCount int) int {
-	return max(2, 4*runtime.GOMAXPROCS(0)/workerCount)
+	return max(2, 2*runtime.GOMAXPROCS(0)/workerCount)
 }
