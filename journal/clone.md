@@ -175,3 +175,22 @@ mirrors, and replay waits while the source's status shows progress. Of a source 
 
 `clone-cut-link.json` first took 57 s and cloned 2,303 ledgers, against 39 s and 4,863 before: each lease waited 10 s at every endpoint for the previous state file. With 4 s for such a file,
 one endpoint of each source, and no further candidate after 15 s, it takes 34 s and clones 4,735.
+
+## Meta without a content digest
+
+A clone without `--content-digest` stitched a backup whose fees contradicted the results. Such meta now passes `meta.PartialChecker`: canonical form, the checks against the results, and
+each STATE equal to the entry's last value in that range. Stitched ledgers are exempt, since the coordinator refuses other content for them.
+
+| Option | Result |
+|---|---|
+| Exempt the ranges that the source calls `trusted_meta` | Rejected: the source writes that label. The digest is the operator's way to accept such meta |
+| Apply the meta to the bucket list | Not built. It would also prove the entries, which a source can still shift, but it needs snapshots and is the `meta` engine |
+| Parse each ledger once instead of twice | No gain above the noise of the loaded machine; dropped. Half of the check is the decoding of transactions |
+
+On 70,000 ledgers of the public mix (280,000 transactions; 8 cores, load average above 100, three alternated runs) such a clone went from 8.3-8.7 to 23.5-25.7 core-seconds. A replay took
+20.6 in one run. A clone with a digest does not run the check.
+
+## Pending merges of the previous state file
+
+The check of a segment's first checkpoint counted every `next` of the previous state file as a known bucket, so a source could withhold any row at any protocol. Only merges with shadows
+count now. Where there are shadows the first clone can still be deceived, and `verify` finds the missing row. Its repair used to accept the same forgery again; it now reads the stitched state file first.
