@@ -1,7 +1,7 @@
 package store
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"ledgersync/internal/stellar/archive"
@@ -20,9 +19,6 @@ import (
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
-
-// bufferedAnswerBytes is the size up to which the answer to a query is sent in one write.
-const bufferedAnswerBytes = 256 << 10
 
 // getBucketCacheBytes returns the capacity of the bucket cache. The buckets that running chunks query grow with the node, as the disk must.
 func getBucketCacheBytes(options *Options) int64 {
@@ -143,33 +139,33 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 	// A query that waits for the bucket says nothing about how fast this store answers.
 	isOverloaded := len(query) > 0 && s.credits.isOverloaded()
 	defer s.credits.takePriorityCredit()()
-	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) (err error) {
-		// On a busy store, the first bytes of an answer can take longer than the client's stall timeout.
-		keepAlive := transport.StartKeepAlive(response, func() bool { return true })
-		defer keepAlive.Stop()
-		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request), keepAlive: keepAlive}
-		buffered := answerWriterPool.Get().(*bufio.Writer)
-		defer answerWriterPool.Put(buffered)
-		defer buffered.Reset(nil)
-		buffered.Reset(output)
-		err = segment.EncodeWrites(buffered, func(reply io.Writer) error {
-			if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, hash, bucket.SizeBytes(), isOverloaded)); err != nil || len(query) == 0 {
-				return err
-			}
-			s.metrics.bucketQueries.Inc()
-			return bucket.WriteAnswer(reply, query)
-		})
-		if keepAlive.Stop(); err == nil && !output.isStarted {
-			response.Header().Set("Content-Length", strconv.Itoa(buffered.Buffered()))
+	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
+		keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may take longer than the client's stall timeout.
+		// The chunks that have waited for a bucket all ask for its offers at once, and share one reply.
+		shared, err, _ := s.answers.Do(string(hash[:])+string(query), func() (any, error) { return s.encodeAnswer(bucket, query, isOverloaded) })
+		if keepAlive.Stop(); err != nil {
+			return err
 		}
-		if err == nil {
-			err = buffered.Flush()
-		}
+		reply := shared.([]byte)
+		response.Header().Set("Content-Length", strconv.Itoa(len(reply)))
+		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
+		_, err = transport.CopyBulk(output, struct{ io.Reader }{bytes.NewReader(reply)}) // in pieces, each of which extends the deadline
 		return output.finish(err)
 	})
 }
 
-var answerWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferedAnswerBytes) }}
+// encodeAnswer returns the compressed reply to query.
+func (s *server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte, isOverloaded bool) ([]byte, error) {
+	var encoded bytes.Buffer
+	err := segment.EncodeWrites(&encoded, func(reply io.Writer) error {
+		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, bucket.Hash(), bucket.SizeBytes(), isOverloaded)); err != nil || len(query) == 0 {
+			return err
+		}
+		s.metrics.bucketQueries.Inc()
+		return bucket.WriteAnswer(reply, query)
+	})
+	return encoded.Bytes(), err
+}
 
 // startedWriter is the body of a response that may fail after it has begun.
 type startedWriter struct {

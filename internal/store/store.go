@@ -110,6 +110,7 @@ type server struct {
 	mirrors      mirrorSource
 	credits      creditPool
 	productions  singleflight.Group // of objects, by ID
+	answers      singleflight.Group // by bucket and query
 	problems     problemList
 	problemCount atomic.Uint64
 	replicaCount atomic.Int32 // 0 until the first settings
