@@ -81,19 +81,16 @@ func (l *lease) getPlacementKey(ledger chain.Sequence) uint64 {
 func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 	w := l.worker
 	for retries := w.startRetries(problemLookup); ; {
-		stores, _, storesChanged := w.getStores()
-		routes := storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint))
 		last := b.lastAddress.Load()
-		if index := slices.IndexFunc(routes, func(route storeclient.BucketRoute) bool { return last != nil && *last == route.Address }); index > 0 {
-			routes[0], routes[index] = routes[index], routes[0]
-		}
+		routes, storesChanged := b.listRoutes(l, last)
 		failure, fullCount := errNoConnectedStore, 0
 		if len(routes) == 0 {
 			w.metrics.lookupRetries.Inc()
 		}
 		for index, route := range routes {
-			answer, err := w.storeClient.QueryBucket(l.ctx, route, b.id.Hash, query)
-			if l.ctx.Err() == nil && (err != nil || last != nil && *last != route.Address) {
+			isLast := last != nil && *last == route.Address
+			answer, err := b.queryStore(l, route, query, last == nil && index == 0)
+			if l.ctx.Err() == nil && (err != nil || last != nil && !isLast) {
 				w.metrics.lookupRetries.Inc()
 			}
 			if errors.Is(err, storeclient.ErrDiskFull) {
@@ -102,8 +99,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			switch failure = err; {
 			case err == nil:
 				w.metrics.recordAnswer(len(query), answer.ReplyBytes)
-				b.sizeBytes.Store(answer.BucketBytes)
-				if last == nil || *last != route.Address {
+				if b.sizeBytes.Store(answer.BucketBytes); !isLast {
 					b.lastAddress.Store(&route.Address)
 				} else if answer.IsOverloaded {
 					b.startMove(l.getBackgroundContext(), w, routes[1:])
@@ -117,6 +113,8 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			if errors.Is(err, httpclient.ErrStalled) {
 				b.startMove(l.ctx, w, routes[index+1:])
 				break
+			} else if errors.Is(err, errRankingChanged) {
+				break
 			}
 		}
 		if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
@@ -124,6 +122,45 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 		}
 	}
 }
+
+// listRoutes returns the stores to ask, in order. The one at last, if not nil, is first even if it
+// is not listed as connected, since a new leader lists each store only once that has found it.
+func (b *remoteBucket) listRoutes(l *lease, last *string) (_ []storeclient.BucketRoute, storesChanged <-chan struct{}) {
+	stores, _, storesChanged := l.worker.getStores()
+	routes := storeclient.ListBucketRoutes(stores, l.getPlacementKey(b.id.Checkpoint))
+	if last == nil {
+		return routes, storesChanged
+	}
+	index := slices.IndexFunc(routes, func(route storeclient.BucketRoute) bool { return route.Address == *last })
+	if index < 0 {
+		return slices.Insert(routes, 0, storeclient.BucketRoute{Address: *last}), storesChanged
+	}
+	routes[0], routes[index] = routes[index], routes[0]
+	return routes, storesChanged
+}
+
+// queryStore asks one store. With isByRank, it stops waiting for that store's load once another ranks first.
+func (b *remoteBucket) queryStore(l *lease, route storeclient.BucketRoute, query []byte, isByRank bool) (storeclient.BucketAnswer, error) {
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	if isByRank {
+		go func() {
+			for ctx.Err() == nil {
+				routes, storesChanged := b.listRoutes(l, nil)
+				if len(routes) > 0 && routes[0].Address != route.Address {
+					cancel(errRankingChanged)
+				}
+				select {
+				case <-storesChanged:
+				case <-ctx.Done():
+				}
+			}
+		}()
+	}
+	return l.worker.storeClient.QueryBucket(ctx, route, b.id.Hash, query)
+}
+
+var errRankingChanged = errors.New("another store ranks first for the bucket")
 
 var errNoConnectedStore = errors.New("no store is connected")
 

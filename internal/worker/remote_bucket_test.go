@@ -3,6 +3,7 @@ package worker
 import (
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type lookupFixture struct {
 	isOverloaded, isLoading atomic.Bool
 	silentCount             atomic.Int32
 	isLoaded                chan struct{}
+	firstName               string
 }
 
 func newLookupFixture(t *testing.T) *lookupFixture {
@@ -36,10 +38,10 @@ func newLookupFixture(t *testing.T) *lookupFixture {
 	for _, name := range []string{"a", "b"} {
 		w.stores = append(w.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
 	}
-	firstName := protocol.RankStores(w.stores, 0)[0].Name
+	f.firstName = protocol.RankStores(w.stores, 0)[0].Name
 	for index := range w.stores {
 		handler := f.serveSecond
-		if w.stores[index].Name == firstName {
+		if w.stores[index].Name == f.firstName {
 			handler = f.serveFirst
 		}
 		w.stores[index].Address = base.serve(http.HandlerFunc(handler))
@@ -113,4 +115,37 @@ func TestLookupLeavesASilentStore(t *testing.T) {
 	f.silentCount.Store(1 << 30)
 	close(f.isLoaded)
 	f.requireAnswer("second")
+}
+
+// setFirstListed makes the worker's list of stores show the first store as connected or not.
+func (f *lookupFixture) setFirstListed(isListed bool) {
+	w := f.lease.worker
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stores = slices.Clone(w.stores)
+	first := &w.stores[slices.IndexFunc(w.stores, func(store protocol.StoreInfo) bool { return store.Name == f.firstName })]
+	first.Connected, first.Writable = isListed, isListed
+	close(w.storesChanged)
+	w.storesChanged = make(chan struct{})
+}
+
+func TestLookupsStayWithAStoreThatANewLeaderHasNotListedYet(t *testing.T) {
+	f := newLookupFixture(t)
+	close(f.isLoaded)
+	f.setFirstListed(false)
+	f.requireAnswer("first")
+}
+
+func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) {
+	f := newLookupFixture(t)
+	f.bucket = &remoteBucket{}
+	f.setFirstListed(false)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := f.bucket.query(f.lease, nil)
+		answers <- string(answer)
+	}()
+	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
+	f.setFirstListed(true)
+	requireEqual(t, "store that answered", "first", <-answers)
 }
