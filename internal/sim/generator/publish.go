@@ -51,7 +51,8 @@ func writeFile(path string, write func(io.Writer) error) (sizeBytes int64, err e
 	return sizeBytes, nil
 }
 
-func writeBytes(path string, data []byte) (int64, error) {
+// WriteBytes replaces path atomically with data, without a sync. It creates its parents and returns its size.
+func WriteBytes(path string, data []byte) (int64, error) {
 	return writeFile(path, func(file io.Writer) error {
 		_, err := file.Write(data)
 		return err
@@ -85,12 +86,12 @@ func (s Shard) writeCheckpoint(directory string, checkpoint chain.Batch) (totalB
 	if err != nil {
 		return 0, err
 	}
-	stateBytes, err := writeBytes(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, sequence)), checkpoint.Snapshot.State)
+	stateBytes, err := WriteBytes(filepath.Join(directory, archive.GetCheckpointPath(archive.CategoryHistory, sequence)), checkpoint.Snapshot.State)
 	return totalBytes + stateBytes, err
 }
 
 // WriteRootState announces a checkpoint whose files are written.
 func WriteRootState(directory string, state []byte) error {
-	_, err := writeBytes(filepath.Join(directory, archive.RootStatePath), state)
+	_, err := WriteBytes(filepath.Join(directory, archive.RootStatePath), state)
 	return err
 }

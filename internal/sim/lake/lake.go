@@ -34,20 +34,14 @@ func IsComplete(directory string, config sep54.Config) bool {
 
 // WriteBatch writes the batch of consecutive ledgers from first, each given as its LedgerCloseMeta.
 func WriteBatch(directory string, config sep54.Config, first chain.Sequence, records [][]byte) error {
-	return writeFile(filepath.Join(directory, config.GetPath(first)), sep54.EncodeBatch(first, records))
+	_, err := generator.WriteBytes(filepath.Join(directory, config.GetPath(first)), sep54.EncodeBatch(first, records))
+	return err
 }
 
 // WriteConfig writes the manifest, which marks a lake as complete.
 func WriteConfig(directory string, config sep54.Config) error {
-	return writeFile(filepath.Join(directory, sep54.ConfigPath), config.Encode())
-}
-
-// writeFile does not sync, because generated data can be generated again.
-func writeFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return err
-	}
-	return os.WriteFile(path, content, 0o666)
+	_, err := generator.WriteBytes(filepath.Join(directory, sep54.ConfigPath), config.Encode())
+	return err
 }
 
 // Generate closes the chain of manifest again and writes its meta into

@@ -2,6 +2,7 @@ package mirrorserver
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -27,8 +28,8 @@ type lake struct {
 	config sep54.Config
 }
 
-// openLake returns nil if directory is empty.
-func openLake(directory string) (*lake, error) {
+// openLake returns nil if directory is empty. The objects below LakePrefix in the archive's overlays take precedence.
+func openLake(directory string, overlays []string) (*lake, error) {
 	if directory == "" {
 		return nil, nil
 	}
@@ -37,7 +38,11 @@ func openLake(directory string) (*lake, error) {
 		return nil, fmt.Errorf("directory %s is not a data lake: %w", directory, err)
 	}
 	config, err := sep54.ParseConfig(data)
-	return &lake{fileSource{directories: []string{directory}}, config}, err
+	var directories []string
+	for _, overlay := range overlays {
+		directories = append(directories, filepath.Join(overlay, LakePrefix))
+	}
+	return &lake{fileSource{directories: append(directories, directory)}, config}, err
 }
 
 // parsePath returns the first ledger of the object at a path below LakePrefix, or 0 if it names none.
@@ -74,7 +79,7 @@ func (l *lake) mutateObject(path string, original []byte, fault scenario.FaultKi
 		if first == sep54.FirstLedger {
 			return nil, errNotApplicable
 		}
-		return os.ReadFile(filepath.Join(l.files.directories[0], l.config.GetPath(first-1)))
+		return l.files.readFile(context.Background(), l.config.GetPath(first-1))
 	case scenario.FaultTampered, scenario.FaultRecompressed:
 	default:
 		return nil, errNotApplicable

@@ -44,6 +44,8 @@ type Options struct {
 	PublishDirectory string
 	// RetentionLedgers is the number of ledgers that getLedgers serves; 0 selects the default.
 	RetentionLedgers int
+	// PublishLedger, unless it is nil, receives each ledger that closes after Open.
+	PublishLedger func(*chain.Ledger) error
 }
 
 // Close identifies a closed ledger.
@@ -184,6 +186,11 @@ func (n *Network) closeLedger(ctx context.Context, shouldPublish bool) error {
 	n.closes = appendBounded(n.closes, Close{ledger.Sequence, ledger.Hash, ledger.StateHash, time.Now()}, maxCloseCount)
 	n.mutex.Unlock()
 
+	if shouldPublish && n.options.PublishLedger != nil {
+		if err := n.options.PublishLedger(&ledger.Ledger); err != nil {
+			return err
+		}
+	}
 	n.checkpoint = append(n.checkpoint, ledger.Ledger)
 	if ledger.Snapshot == nil {
 		return nil

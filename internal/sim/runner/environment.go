@@ -59,10 +59,17 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 	}
 	archiveDirectory := generator.GetArchiveDirectory(directory)
 	e.reference = &checker.Reference{ArchiveDirectory: archiveDirectory, Passphrase: e.manifest.Passphrase, HasNoMeta: !engine.GetCapabilities(description.Cluster.Engine).Has(chain.CapabilityMeta)}
+	if e.mirrors.lakeDirectory, err = e.prepareLake(ctx, options, directory); err != nil {
+		return err
+	}
 	var liveDirectory string
 	if description.Live != nil || description.Trust == scenario.TrustNetwork || !description.Chain.Ledgers.IsCheckpoint() {
 		liveDirectory = filepath.Join(options.WorkDirectory, "live")
-		if e.network, err = network.Open(ctx, network.Options{Directory: directory, PublishDirectory: liveDirectory}); err != nil {
+		networkOptions := network.Options{Directory: directory, PublishDirectory: liveDirectory}
+		if err := e.addLiveLake(&networkOptions, description.GetLakeBatchSize()); err != nil {
+			return err
+		}
+		if e.network, err = network.Open(ctx, networkOptions); err != nil {
 			return err
 		}
 		listener, err := endpoint.Listen("127.0.0.1:0")
@@ -73,9 +80,6 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		serveContext, e.stopServing = context.WithCancel(ctx)
 		go endpoint.Serve(serveContext, listener, nil, e.network) //nolint:errcheck // a failure stalls the run
 		e.reference.NetworkURL = "http://" + listener.Addr().String()
-	}
-	if e.mirrors.lakeDirectory, err = e.prepareLake(ctx, options, directory); err != nil {
-		return err
 	}
 	overlays := make([]string, len(description.Mirrors))
 	forks := map[float64]string{}

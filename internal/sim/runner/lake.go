@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -30,6 +31,19 @@ func (e *environment) prepareLake(ctx context.Context, options *Options, chainDi
 	return directory, lake.Generate(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
 		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
 	})
+}
+
+// addLiveLake makes the lake, if there is one, grow with the network, whose endpoint keeps only the recent ledgers.
+func (e *environment) addLiveLake(options *network.Options, ledgersPerBatch int) error {
+	if ledgersPerBatch == 0 {
+		return nil
+	}
+	config := lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)
+	appender, err := lake.NewAppender(e.mirrors.lakeDirectory, filepath.Join(options.PublishDirectory, mirrorserver.LakePrefix), config, e.manifest.Tip)
+	if err == nil {
+		options.PublishLedger = appender.AppendLedger
+	}
+	return err
 }
 
 func getLakeURL(mirrorURL string) string {

@@ -163,12 +163,14 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	return scenario.OutcomeSynced, nil
 }
 
-// describeActivity leaves out the follower, which advances even when the history is stuck.
+// describeActivity leaves out the follower, which advances even when the history is stuck,
+// and the leases of a settled halt, which replay the same ledgers at each retry.
 func describeActivity(status *protocol.Status) string {
+	isHalted := status.Halt != nil && status.Halt.Settled
 	var replayedSum uint64
 	for _, worker := range status.Workers {
 		for _, lease := range worker.Leases {
-			if !lease.Kind.IsOpenEnded() && !lease.Loading {
+			if !lease.Kind.IsOpenEnded() && !lease.Loading && !isHalted {
 				replayedSum += uint64(lease.Replayed) + 1 - uint64(lease.Range.First)
 			}
 		}
