@@ -25,6 +25,8 @@ const (
 	smallDiskBytes = 256 << 20
 	fillerFileName = "filler"
 	sectorBytes    = 512
+	// damagedRecordMark differs by one bit from 0x80, the first byte of every bucket.
+	damagedRecordMark = 0x81
 )
 
 // listDiskDirectories returns the directories that a process writes to.
@@ -138,6 +140,10 @@ func damageFile(action, path string, seed uint64, regionBytes int64) (fs.FileInf
 		if _, err = file.ReadAt(content, offset); err == nil {
 			_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
 		}
+	}
+	// The only flip of a small bucket may be in its file's footer, which a store does not read again.
+	if err == nil && regionBytes == sectorBytes {
+		_, err = file.WriteAt([]byte{damagedRecordMark}, 0)
 	}
 	if err != nil {
 		return nil, err

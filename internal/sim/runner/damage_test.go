@@ -52,3 +52,19 @@ func TestFlippedBucketIsListedUntilItsStoreDiscardsIt(t *testing.T) {
 		t.Errorf("buckets of a store that is down: expected none, actual %v", actual)
 	}
 }
+
+func TestFlipsAlwaysChangeTheContentOfASmallBucket(t *testing.T) {
+	const contentBytes, fileBytes = 16, 128
+	original, path := append([]byte{0x80}, make([]byte, fileBytes-1)...), filepath.Join(t.TempDir(), "small.bucket")
+	for seed := range uint64(20) {
+		writeError := os.WriteFile(path, original, 0o600)
+		_, damageError := damageFile(scenario.ActionFlipBit, path, seed, sectorBytes)
+		damaged, readError := os.ReadFile(path)
+		if err := errors.Join(writeError, damageError, readError); err != nil {
+			t.Fatal(err)
+		}
+		if slices.Equal(damaged[:contentBytes], original[:contentBytes]) {
+			t.Errorf("seed %d: the first %d bytes are unchanged", seed, contentBytes)
+		}
+	}
+}
