@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/stellar/go-stellar-sdk/xdr"
+	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -26,6 +28,10 @@ const (
 // errNotApplicable reports a fault that would leave a file as it is, such as a
 // changed field in a file without records. The file is then served correctly.
 var errNotApplicable = errors.New("the fault does not apply to the file")
+
+// mutationSlots bounds the mutations that run at once. Each hedge or retry of a slow
+// one would otherwise start another, which outlasts its request and starves the process.
+var mutationSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2)))
 
 // mutationCache holds changed files by path. It is emptied when full.
 type mutationCache struct {
@@ -61,6 +67,13 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 		return &content{reader: io.NewSectionReader(file.reader.(io.ReaderAt), 0, sizeBytes), sizeBytes: sizeBytes}, nil
 	}
 	if data, found := s.mutated.get(reply.path); found {
+		return newMemoryContent(data), nil
+	}
+	if err := mutationSlots.Acquire(reply.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer mutationSlots.Release(1)
+	if data, found := s.mutated.get(reply.path); found { // from a request that was ahead in the queue
 		return newMemoryContent(data), nil
 	}
 	original, err := file.readAll()
