@@ -117,7 +117,10 @@ func findStore(status *protocol.Status, name string) (store protocol.StoreStatus
 
 func (p *commandProcess) terminate(t *testing.T) {
 	t.Helper()
-	requireNoError(t, p.Process.Signal(syscall.SIGTERM))
+	if err := p.Process.Signal(syscall.SIGTERM); err != nil {
+		p.waitForExit()
+		t.Fatalf("%v: send SIGTERM: %v; it ended with %v; output:\n%s", p.Args[1:], err, p.ProcessState, p.output.String())
+	}
 	p.requireExit(t, exitSuccess)
 }
 
