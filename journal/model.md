@@ -146,9 +146,18 @@ The predictions were recorded before their runs. 3.25 cores is an estimate from 
 | Run | `FLAGS` | Model | Measured |
 |---|---|---|---|
 | The fit | `--workers 175 --worker-cores 0.72` | 94.0 s; 46.6 GB from mirrors; 239 leases; 49 GB cached | 94.9 s; 47.1 GB; 244; 43 GB |
-| 100 one-core workers | `--workers 100 --worker-cores 0.72` | 129.0 s; 41.4 GB | |
-| 44 four-core workers | `--workers 44 --worker-cores 3.25` | 97.1 s; 40.8 GB | |
-| A clone with those, from 16 stores | `--workers 44 --worker-cores 3.25 --clone --source-mbit-s 29440` | 59.4 s | |
+| 100 one-core workers | `--workers 100 --worker-cores 0.72` | 129.0 s; 41.4 GB | 124.7 s (+3%); 42.7 GB |
+| 44 four-core workers | `--workers 44 --worker-cores 3.25` | 97.1 s; 40.8 GB | 71.7 s (**+35%**); 41.7 GB |
+| A clone with those, from 16 stores | `--workers 44 --worker-cores 3.25 --clone --source-mbit-s 29440` | 59.4 s | 62.2 s (-5%, by luck) |
+
+Each was run once. The committed model gives 97.3 s (+36%) for the four-core workers, since it gained the objects of level 10 before that run.
+
+That miss is the largest object, which was the model's critical path. Its compression took 30 s instead of the fit's 58, and the other large loads were faster too. The machines' idle kernel load had fallen between the two runs,
+and the code had changed a little; the causes were not separated. With that run's own costs (`--object-seconds-per-gb 21 --bucket-seconds-per-gb 21`) the model gives 72.1 s, which is a fit and no prediction. The defaults keep the slower costs,
+which move the two main projections of 48M ledgers by under 1%. The model lacks the cause: a task's speed on a store depends on that store's other load.
+
+The clone's total was near, but both of its terms were wrong. The model had 11 s of inflating the largest object and then 46.5 s of ingest at 230 MB/s a store. The new stores received 415 MB/s and had 97.5% after 31 s, and the rest was the one
+3 GB object. A clone now takes the longer of its floor and that object, at 43 s a compressed GB. It gives 56.7 s for the run, which is therefore fitted, and 0.90 instead of 0.91 hours for 48M ledgers.
 
 The first attempt gave 99.6 s and 52 GB cached, with 41 s a GB for an object and a second copy of every bucket. With free objects it gave 90.0 s: in the fitted run the 3 GB bucket of level 9, which one core
 loads and compresses, ends at about the same time as the workers. More workers alone would gain little.

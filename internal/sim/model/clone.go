@@ -5,15 +5,15 @@ import (
 )
 
 const (
-	// inflateSecondsPerGB is the time of one core to inflate and hash a compressed bucket.
-	inflateSecondsPerGB = 8.2
+	// cloneObjectSecondsPerGB is the elapsed time to fetch, prove and upload one object, beside the rest of a clone.
+	cloneObjectSecondsPerGB = 43
 	// firstObjectLevel is the first level whose snaps a node stores.
 	firstObjectLevel = 5
 )
 
 // projectClone projects a clone. A worker fetches each segment, proves it, builds its index and uploads it to every
-// replica. Segments are independent, so no schedule is simulated: the time is the floor, a start phase and a tail.
-// The large objects go first, so the uploads reach their full rate when the largest has been proven.
+// replica. Segments are independent, so no schedule is simulated: the time is the floor, or that of the
+// largest object if it is longer, and a tail. An object is serial work, and starts first.
 func projectClone(p *Parameters) Projection {
 	storedGB, replicas := p.getStoredGB(), float64(p.getReplicas())
 	workerSeconds, storeSeconds := storedGB*p.CloneSecondsPerGB, storedGB*replicas*p.StoreSecondsPerGB
@@ -27,7 +27,7 @@ func projectClone(p *Parameters) Projection {
 		largestBytes = max(largestBytes, c.getBucketBytes(object))
 	}
 	tailSeconds := workerSeconds * c.getLastSegmentShare()
-	projection.Seconds = p.StartupSeconds + largestBytes/1e9*inflateSecondsPerGB + projection.FloorSeconds + tailSeconds
+	projection.Seconds = p.StartupSeconds + max(projection.FloorSeconds, largestBytes/1e9*cloneObjectSecondsPerGB) + tailSeconds
 	projection.SourceBytes, projection.CoreSeconds = storedGB*1e9, workerSeconds+storeSeconds
 	return projection
 }

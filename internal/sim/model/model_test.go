@@ -78,3 +78,16 @@ func TestHeadersReduceTheCapacityOfALink(t *testing.T) {
 		t.Fatalf("payload of 1 Gbit/s: expected 117.5 MB/s, actual %.0f bytes a second", actual)
 	}
 }
+
+func TestCloneTakesItsFloorOrItsLargestObject(t *testing.T) {
+	p := newTestParameters()
+	p.IsClone, p.SnapshotGB = true, 12
+	for storeMbit, isObjectBound := range map[float64]bool{100: false, 1e6: true} {
+		p.StoreMbit, p.StoreDiskMB, p.SourceMbit, p.Workers, p.StoreCores = storeMbit, 1e6, 1e8, MaxWorkers, 1024
+		projection, err := Project(t.Context(), p)
+		excessSeconds := projection.Seconds - projection.FloorSeconds
+		if err != nil || isObjectBound && excessSeconds < 60 || !isObjectBound && excessSeconds > 15 {
+			t.Errorf("StoreMbit %v: expected isObjectBound %v, actual %.0f s above the floor, error %v", storeMbit, isObjectBound, excessSeconds, err)
+		}
+	}
+}
