@@ -53,6 +53,8 @@ and only the index of a file that another process holds is verified again. The e
 
 ### Fetching only the named entries: not built
 
+It was built later; see [Deep levels at the stores](deep-levels.md).
+
 The figures here are projected from the rates above. A chunk of `public-cluster.json` names some 700,000 entries, about 120 MB against a snapshot of up to 2.7 GB. But:
 
 | Obstacle | Size |
