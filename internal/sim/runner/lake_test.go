@@ -10,7 +10,6 @@ import (
 	"ledgersync/internal/sim/lake"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/network"
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/sep54"
 )
@@ -41,7 +40,7 @@ func TestMirrorServesLiveLedgersFromItsLake(t *testing.T) {
 			requireNoError(live.CloseLedger(t.Context()))
 		}
 		config := lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)
-		for sequence := chain.Sequence(sep54.FirstLedger); sequence <= liveTip; sequence++ {
+		for sequence := sep54.FirstLedger; sequence <= liveTip; sequence++ {
 			reply, batch := httptest.NewRecorder(), config.GetBatchRange(sequence)
 			mirror.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/"+mirrorserver.LakePrefix+config.GetPath(sequence), nil))
 			records, err := sep54.DecodeBatch(reply.Body, batch)
