@@ -228,3 +228,34 @@ At `72046b4`, so did a chain with bucket objects, `testnet-protocol-22` and `pub
 |---|---|
 | Format 1 has no stored settings, so a first leader with a lower `replicas` would delete copies | The leader takes the highest number of copies that a quarter of the stitched segments have, if that is higher. Raising every node to 2 was rejected: it doubles the disk use of a node that chose 1 |
 | The Kubernetes network policy admits only named ports, and the workers' new port had none | The manifests name it. They were not run in a cluster |
+
+## Deep levels at the stores, and data lakes
+
+All runs had emulated replay time, on 14 cores of a loaded machine, 10 to 18 at once. Odd seeds use the public mix. The data was on a tmpfs, except for seeds 301 to 400.
+
+| Commit | Scenarios | Result |
+|---|---|---|
+| `2400804` | Seeds 1 to 100, and 117 | 101 passed |
+| `3eac377` | Seeds 101 to 200 | 100 passed |
+| `e236156` | Seeds 201 to 300 | 100 passed |
+| `7c4377c` | The 59 named scenarios; seeds 301 to 400 | 159 passed |
+| `ef80332` | Seeds 401 to 520 | 117 passed; seeds 409, 457 and 477 halted and did not end |
+| `bac66c7` | Those three, and the 13 `lookup-*` and `clone-*` scenarios | 16 passed |
+| `2bc4ab8` | The 145 seeds up to 300 with a remote level | 145 passed |
+| `97d87f1` | 149 other seeds up to 520 with a remote level or a lake, and the 13 scenarios | 162 passed |
+
+| Found by | Cause | Fix and test |
+|---|---|---|
+| `lookup-flipped-cache`, with an unexpected fallback | A shallow follower loads the whole state at the next change of the deep levels, as designed, and was counted in `whole_snapshot_fallbacks_total`. That would also have satisfied the scenarios that require a fallback | It is logged and not counted. The scenario is the test |
+| Seeds 409, 457, 477 | The harness. Execution was made to fail at a live ledger. The lake ended with the generated chain, and the endpoint keeps 256 ledgers, so no source had the meta, and the halt was right | The lake grows with the network. A longer window was rejected: it would supply every ledger and hide the lakes' faults. `TestMirrorServesLiveLedgersFromItsLake` |
+| The same | The retries of the halt counted as progress, so the stall timeout never expired | They do not count. `TestRetriesOfASettledHaltAreNoActivity` |
+| Reading | A store that kept a damaged bucket failed only the final `verify`, which is skipped once a store is lost | It is a violation of its own. `TestFlippedBucketIsListedUntilItsStoreDiscardsIt` |
+| Seed 457, by that new check | A bucket of 16 bytes gets one flip, most likely in its file's footer, which the store does not read again. The damaged file was not kept, so that is inferred | The first byte is damaged too. `TestFlipsAlwaysChangeTheContentOfASmallBucket` |
+
+The three seeds depend on timing, so their later passes prove little. Seeds 41 and 117 did not fail again.
+
+Seen in passing runs, and left:
+
+- Seed 79 again had a failed data query while one store was down. In one of six repetitions it was sent 9 ms before the second store's kill and failed after it, which confirms the earlier guess for that seed.
+- Seed 218 has a fallback in every run. A chunk starts before the header walk has anchored an older checkpoint that its deep levels need, and loads a whole snapshot. Seeds 66 and 357 had fallbacks that were not examined.
+- Seed 131 takes 45 to 96 s. A deep bucket has no good copy, so one follower replays through every snapshot that lists it.
