@@ -47,7 +47,7 @@ func (s *server) newBucketFetch(request *http.Request) bucketlist.FetchFunc {
 			return err == nil || isDiskError || ctx.Err() != nil
 		}
 		if segments := s.segments.Load(); segments != nil {
-			if err := segments.ReadBucketObject(hash, consumeFile); isFinal(err) {
+			if err := segments.ReadBucketObject(hash, func(file io.Reader, _ int64) error { return consumeFile(file) }); isFinal(err) {
 				return err
 			}
 		}

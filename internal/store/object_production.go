@@ -37,6 +37,9 @@ func (s *server) handleObjectProduction(response http.ResponseWriter, request *h
 	isHeld := segments.HoldsObject(id)
 	if peer := request.URL.Query().Get(storeclient.PeerParameter); !isHeld && peer != "" {
 		err := s.runOnce("copy "+id.String(), func() error { return s.copyProducedObject(segments, peer, id) })
+		if fullError := segments.GetSpace().FullError; err != nil && fullError != nil {
+			return fullError // Loading the bucket would not help.
+		}
 		if isHeld = err == nil; !isHeld {
 			s.logger.Info("a peer did not supply an object", "id", id, "peer", peer, "error", err)
 		}
@@ -74,7 +77,7 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 			if segments.HoldsObject(id) {
 				return nil
 			}
-			return segments.CreateObject(id, func(file io.Writer) error {
+			return segments.CreateObject(id, 0, func(file io.Writer) error {
 				return archive.WriteBucketFile(backgroundWriter{s, io.MultiWriter(relay, file)}, bucket)
 			})
 		})
@@ -95,8 +98,8 @@ func (w *relayWriter) Write(data []byte) (int, error) {
 }
 
 func (s *server) copyProducedObject(segments *segmentstore.Store, address string, id segment.ObjectID) error {
-	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader) error {
-		return segments.CreateObject(id, func(file io.Writer) error {
+	return s.client.FetchProducedObject(s.ctx, address, id.String(), func(content io.Reader, sizeBytes int64) error {
+		return segments.CreateObject(id, sizeBytes, func(file io.Writer) error {
 			_, err := transport.CopyBulk(file, content)
 			return err
 		})
@@ -116,7 +119,9 @@ func (s *server) handleProducedObject(response http.ResponseWriter, request *htt
 			return output.finish(errors.Join(err, relay.err))
 		}
 	}
-	return output.finish(segments.ReadBucketObject(id.Hash, func(file io.Reader) error {
+	return output.finish(segments.ReadBucketObject(id.Hash, func(file io.Reader, sizeBytes int64) error {
+		output.isStarted = true
+		response.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
 		_, err := transport.CopyBulk(output, file)
 		return err
 	}))

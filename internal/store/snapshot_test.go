@@ -149,10 +149,10 @@ func TestSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
 		t.Fatalf("expected only the first store to load the bucket; the second has %q", files)
 	}
 	for _, info := range infos {
-		requireNoError(t, c.client.FetchProducedObject(t.Context(), info.Address, id, func(stored io.Reader) error {
+		requireNoError(t, c.client.FetchProducedObject(t.Context(), info.Address, id, func(stored io.Reader, sizeBytes int64) error {
 			actual, err := io.ReadAll(stored)
-			if !bytes.Equal(content, actual) {
-				t.Errorf("store %s: expected the bucket file of %d bytes, actual %d other bytes", info.Name, len(content), len(actual))
+			if !bytes.Equal(content, actual) || sizeBytes != int64(len(content)) {
+				t.Errorf("store %s: expected the bucket file of %d bytes, actual %d bytes announced as %d", info.Name, len(content), len(actual), sizeBytes)
 			}
 			return err
 		}))

@@ -10,9 +10,9 @@ import (
 )
 
 // CreateObject stores the object whose bucket file write produces from a proven bucket, and returns nil
-// once it is durable. It returns an error of write as it is. Other errors match those of package storeclient.
-func (s *Store) CreateObject(id segment.ObjectID, write func(file io.Writer) error) error {
-	if err := s.checkSpace(0); err != nil {
+// once it is durable. expectedBytes is the size of that file, if positive. It returns an error of write as it is. Other errors match those of package storeclient.
+func (s *Store) CreateObject(id segment.ObjectID, expectedBytes int64, write func(file io.Writer) error) error {
+	if err := s.checkSpace(expectedBytes); err != nil {
 		return err
 	}
 	path := s.getObjectPath(s.getTemporaryName())
@@ -45,7 +45,7 @@ func (s *Store) writeObjectFile(path string, id segment.ObjectID, write func(fil
 }
 
 // ReadBucketObject calls read with the bucket file of any object with hash, whose segment need not be held, or returns ErrNotHeld.
-func (s *Store) ReadBucketObject(hash chain.Hash, read func(file io.Reader) error) error {
+func (s *Store) ReadBucketObject(hash chain.Hash, read func(file io.Reader, sizeBytes int64) error) error {
 	var found segment.ObjectID
 	s.objects.mutex.Lock()
 	for id := range s.objects.sizes {
@@ -58,7 +58,9 @@ func (s *Store) ReadBucketObject(hash chain.Hash, read func(file io.Reader) erro
 		return ErrNotHeld
 	}
 	// Each read of the file checks whole pages.
-	return s.readObject(found, func(_, file *io.SectionReader) error { return read(bufio.NewReaderSize(file, objectReadBytes)) })
+	return s.readObject(found, func(_, file *io.SectionReader) error {
+		return read(bufio.NewReaderSize(file, objectReadBytes), file.Size())
+	})
 }
 
 const objectReadBytes = 1 << 20

@@ -140,9 +140,9 @@ func (c *Client) ProduceObject(ctx context.Context, route BucketRoute, id string
 	return strconv.ParseInt(string(reply), 10, 64)
 }
 
-// FetchProducedObject calls consume with the bucket file of an object. The store at address makes the object meanwhile, if it lacks it.
-func (c *Client) FetchProducedObject(ctx context.Context, address, id string, consume func(content io.Reader) error) error {
-	return c.fetch(ctx, address, ObjectsPath+"/"+id+ProducedSuffix, func(transfer *download) error { return consume(transfer) })
+// FetchProducedObject calls consume with the bucket file of an object. The store at address makes the object meanwhile, if it lacks it; sizeBytes is then negative.
+func (c *Client) FetchProducedObject(ctx context.Context, address, id string, consume func(content io.Reader, sizeBytes int64) error) error {
+	return c.fetch(ctx, address, ObjectsPath+"/"+id+ProducedSuffix, func(transfer *download) error { return consume(transfer, transfer.sizeBytes) })
 }
 
 // post returns the whole reply to an idempotent POST.
