@@ -41,7 +41,7 @@ It ran `public.json` on one core, without a network.
 ## Steps
 
 175 one-core workers and 16 stores on separate machines that ran nothing else, with seed 2701. One run for each row, so a difference below about 5 s says little. Every finished run had the digest `4951518a`.
-3b8b471 took 194.9, 201.8 and 206.0 s between these runs.
+3b8b471 took 194.9, 201.8, 206.0 and 217.4 s between these runs.
 
 | Step | Seconds | First snapshot loaded, median | What limited it |
 |---|---|---|---|
@@ -53,6 +53,7 @@ It ran `public.json` on one core, without a network.
 | The same with `remote_level` 6 | 107.2 | 27 s | The stores: they loaded 69 GB instead of 43, and 383 lookups were repeated |
 | The same with `remote_level` 8 | 100.5 | 25 s | The workers: a later start took 9.5 s instead of 6.1 |
 | Equal lookups share a reply; a silent store is asked again; lookups stay through a change of leader | 95.2 | 22 s | As two rows above. Sharing showed no gain in time |
+| The same, with no further change for speed | 89.8, 90.1 | Not recorded | Not examined |
 
 The steps of the second row were not timed apart. [Performance](../docs/performance.md#separate-machines) has the final runs.
 
@@ -64,7 +65,9 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
   went to a store without the bucket, and waited for its load. A tenth of the workers started after 45 s.
 - **Leaving a store at its first stall.** That turned 3 s of overload into a load of 20 to 70 s elsewhere. Both are now tried.
 - **Trusting a new leader's list of stores.** With a store and the leader killed after 45 s, the sync took 133.8 s. Six loads of about a gigabyte began on stores that had no reason to, and one chunk waited 79 s for one, although two other stores
-  had the bucket. The cause was inferred from the code: a new leader lists only the stores that have found it.
+  had the bucket. The cause was inferred from the code: a new leader lists only the stores that have found it. With lookups that stay at their store, the same faults gave 105.2 s.
+- **Copying an object of unknown size.** In a run on 8 GiB disks, 17 of 32 stores were down for minutes and the others filled up. The upload of the largest object then tried one full store after another, and each took part of the copy,
+  failed, and loaded the bucket to compress it. After 7 minutes it had passed 11 of them, and the run was abandoned. A copy now announces its size, and a full store refuses at once. That case was not run again, and has no test.
 - Two runs were void. In one, an empty compressed reply could not be decoded. The other used a stale binary.
 
 ## What remains
@@ -72,7 +75,7 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
 | Loss | Size | Not built |
 |---|---|---|
 | Workers wait for the stores' first loads | They are idle for about 60% of the first 20 s | Verifying signatures meanwhile, which is 16% of their work. Asking a snap's four inputs until it is ready |
-| The object of the largest bucket is loaded and then compressed, on a store that also ingests | It is ready after 84 to 95 s, and replay ends after about 88 | Compressing it as it arrives, without a cached copy |
+| The object of the largest bucket is loaded and then compressed, on a store that also ingests | It is ready after 84 to 95 s, and replay ends after about 88 s | Compressing it as it arrives, without a cached copy |
 | The last segments | A dense one takes a slow core 5 to 11 s | Smaller segments, which change the stored layout |
 | Lookups send each key to every bucket | 13 GB, beside 148 GB of uploads | Filters at the worker |
 | Clients wait behind lookups and compressions | Their p99 is worse than at 3b8b471 | Reserving a core of each store |

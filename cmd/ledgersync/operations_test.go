@@ -224,28 +224,43 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 
 // countingMirror serves an archive under a path prefix, with a latency.
 type countingMirror struct {
-	url                         string
-	requestCount, sentBytes     atomic.Int64
-	mutex                       sync.Mutex
-	activeCount, maxActiveCount int
+	url                     string
+	requestCount, sentBytes atomic.Int64
+	mutex                   sync.Mutex
+	// delays holds the start and end of the latency of each request that its client did not cancel. A server
+	// learns of a cancellation late, so that request may overlap the one that has taken its slot.
+	delays [][2]time.Time
+}
+
+func (m *countingMirror) getMaxConcurrency() (maxCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, started := range m.delays {
+		count := 0
+		for _, other := range m.delays {
+			if !other[0].After(started[0]) && other[1].After(started[0]) {
+				count++
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
 }
 
 func startCountingMirror(t *testing.T, source *generatortest.Chain, latency time.Duration) *countingMirror {
 	m := new(countingMirror)
-	addActive := func(delta int) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.activeCount += delta
-		m.maxActiveCount = max(m.maxActiveCount, m.activeCount)
-	}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		m.requestCount.Add(1)
-		addActive(1)
+		startTime := time.Now()
 		select {
 		case <-time.After(latency):
 		case <-request.Context().Done():
 		}
-		addActive(-1)
+		if request.Context().Err() == nil {
+			m.mutex.Lock()
+			m.delays = append(m.delays, [2]time.Time{startTime, time.Now()})
+			m.mutex.Unlock()
+		}
 		content, err := os.ReadFile(filepath.Join(source.ArchiveDirectory, strings.TrimPrefix(request.URL.Path, "/prefix/")))
 		if err != nil {
 			http.NotFound(writer, request)
@@ -275,10 +290,8 @@ func TestMirrorIsReplacedDuringASyncAndItsConcurrencyIsCapped(t *testing.T) {
 	if status := cluster.requireSynced(source); len(status.Mirrors) != 1 || removed.requestCount.Load() != expectedCount {
 		t.Errorf("expected one mirror and no request to the removed one, actual %+v and %d", status.Mirrors, removed.requestCount.Load()-expectedCount)
 	}
-	added.mutex.Lock()
-	defer added.mutex.Unlock()
-	if added.maxActiveCount != 2 {
-		t.Errorf("concurrent requests: expected 2, actual %d", added.maxActiveCount)
+	if count := added.getMaxConcurrency(); count != 2 {
+		t.Errorf("concurrent requests: expected 2, actual %d", count)
 	}
 }
 
