@@ -67,7 +67,7 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
 - **Trusting a new leader's list of stores.** With a store and the leader killed after 45 s, the sync took 133.8 s. Six loads of about a gigabyte began on stores that had no reason to, and one chunk waited 79 s for one, although two other stores
   had the bucket. The cause was inferred from the code: a new leader lists only the stores that have found it. With lookups that stay at their store, the same faults gave 105.2 s.
 - **Copying an object of unknown size.** In a run on 8 GiB disks, 17 of 32 stores were down for minutes and the others filled up. The upload of the largest object then tried one full store after another, and each took part of the copy,
-  failed, and loaded the bucket to compress it. After 7 minutes it had passed 11 of them, and the run was abandoned. A copy now announces its size, and a full store refuses at once. That case was not run again, and has no test.
+  failed, and loaded the bucket to compress it. After 7 minutes it had passed 11 of them, and the run was abandoned. A copy now announces its size, and a full store refuses at once. A unit test covers the refusal; the case was not run again on separate machines.
 - Two runs were void. In one, an empty compressed reply could not be decoded. The other used a stale binary.
 
 ## What remains
