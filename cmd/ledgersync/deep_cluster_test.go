@@ -112,7 +112,9 @@ func requireShallowChunks(t *testing.T, directory string) (fallbackCount int) {
 	if countLogLines(t, directory, shallowMarker) == 0 {
 		t.Fatal("no chunk has left its deep levels to the stores")
 	}
-	return countLogLines(t, directory, fallbackMarker)
+	fallbacks := findLogLines(t, directory, fallbackMarker)
+	t.Logf("fallbacks:\n%s", strings.Join(fallbacks, ""))
+	return len(fallbacks)
 }
 
 // Ledgers 700 to 2,700 create the accounts, which level 5 holds in one bucket from ledger 3,584 on.

@@ -16,17 +16,26 @@ import (
 	"ledgersync/internal/store/segmentstore"
 )
 
-// countLogLines returns how often text occurs in the logs of the node in directory.
-func countLogLines(t *testing.T, directory, text string) (count int) {
+// findLogLines returns the lines with text in the logs of the node in directory.
+func findLogLines(t *testing.T, directory, text string) (lines []string) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, cluster.LogDirectoryName, "*.log"))
 	requireNoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		requireNoError(t, err)
-		count += strings.Count(string(content), text)
+		for line := range strings.Lines(string(content)) {
+			if strings.Contains(line, text) {
+				lines = append(lines, line)
+			}
+		}
 	}
-	return count
+	return lines
+}
+
+func countLogLines(t *testing.T, directory, text string) int {
+	t.Helper()
+	return len(findLogLines(t, directory, text))
 }
 
 func requireEqualFiles(t *testing.T, description string, expected, actual map[string]chain.Hash) {

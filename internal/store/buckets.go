@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -84,6 +85,8 @@ func (s *server) useBucket(response http.ResponseWriter, request *http.Request, 
 		return err
 	case errors.Is(err, bucketcache.ErrNoSpace):
 		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrDiskFull, err)
+	case errors.Is(err, bucketcache.ErrStalled) || mirror.IsTransientFailure(err):
+		return fmt.Errorf("bucket %s: %w: %w", hash, storeclient.ErrMirrorsUnavailable, err)
 	}
 	// The worker asks the mirrors itself, and reports their answers.
 	return fmt.Errorf("bucket %s is %w: %w", hash, storeclient.ErrNotFound, err)

@@ -26,7 +26,7 @@ func (w *worker) replaceWithFallback(l *lease, err error) *lease {
 			slog.Info("the follower has reached a change of the deep levels and loads them", "first", assignment.Range.First, "cause", err)
 			break
 		}
-		if getFileFailure(err) != nil || errors.Is(err, storeclient.ErrNotFound) {
+		if getFileFailure(err) != nil || errors.Is(err, storeclient.ErrNotFound) || errors.Is(err, storeclient.ErrMirrorsUnavailable) {
 			w.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledgers %s are replayed from a whole snapshot: %w", assignment.Range, err))
 		} else {
 			slog.Info("replaying from a whole snapshot", "range", assignment.Range, "cause", err)

@@ -24,6 +24,7 @@ var (
 	problemDamage   = problemKind{"local file is damaged", protocol.PartyLocalDisk, 10 * time.Minute}
 	problemUpload   = problemKind{"no store accepts a segment", protocol.PartyCluster, time.Minute}
 	problemLookup   = problemKind{"no store answers for a deep bucket", protocol.PartyCluster, time.Minute}
+	problemMirrors  = problemKind{"no store can fetch a deep bucket", protocol.PartyMirror, 5 * time.Minute}
 	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
 )
 

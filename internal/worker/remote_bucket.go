@@ -77,13 +77,15 @@ func (l *lease) getPlacementKey(ledger chain.Sequence) uint64 {
 	return uint64(l.node.identity.SegmentSize.Index(ledger))
 }
 
-// query returns the bucket's answer. It retries until the bucket is found to have no good copy, or no store can hold it.
+// query returns the bucket's answer. It retries until the bucket is found to have no good copy, or no store can hold or fetch it.
 func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 	w := l.worker
+	outage := mirrorOutage{lease: l, hash: b.id.Hash}
+	defer outage.clearProblem()
 	for retries := w.startRetries(problemLookup); ; {
 		last := b.lastAddress.Load()
 		routes, storesChanged := b.listRoutes(l, last)
-		failure, fullCount := errNoConnectedStore, 0
+		failure, fullCount, unavailableCount := errNoConnectedStore, 0, 0
 		if len(routes) == 0 {
 			w.metrics.lookupRetries.Inc()
 		}
@@ -95,6 +97,8 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 			}
 			if errors.Is(err, storeclient.ErrDiskFull) {
 				fullCount++
+			} else if errors.Is(err, storeclient.ErrMirrorsUnavailable) {
+				unavailableCount++
 			}
 			switch failure = err; {
 			case err == nil:
@@ -117,7 +121,11 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 				break
 			}
 		}
-		if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
+		if unavailableCount > 0 && unavailableCount+fullCount == len(routes) {
+			if err := outage.waitAfter(failure); err != nil {
+				return nil, err
+			}
+		} else if !retries.waitAfter(l.ctx, storesChanged, fmt.Errorf("bucket %s: %w", b.id.Hash, failure)) {
 			return nil, context.Cause(l.ctx)
 		}
 	}
@@ -219,6 +227,12 @@ func (b *remoteBucket) produceObject(ctx context.Context, client *storeclient.Cl
 		return nil
 	}
 	_, err := client.ProduceObject(ctx, b.getRouteTo(address), b.id.String())
+	if errors.Is(err, storeclient.ErrMirrorsUnavailable) {
+		// The next attempt copies the object from the store that answers.
+		if _, err := b.query(b.replayer.lease.Load(), nil); err != nil {
+			return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
+		}
+	}
 	if errors.Is(err, storeclient.ErrNotFound) || errors.Is(err, storeclient.ErrDiskFull) {
 		return fmt.Errorf("%w: %w", bucketlist.ErrDeepUnavailable, err)
 	}

@@ -14,19 +14,22 @@ const (
 
 // retries paces the attempts of one request to the stores, and shows why it waits.
 type retries struct {
-	problems  *problemSet
-	kind      problemKind
-	startTime time.Time
-	backoff   time.Duration
+	problems *problemSet
+	kind     problemKind
+	// failingSince is the end of the first failed attempt, which may have waited long for credit or for a load.
+	failingSince time.Time
+	backoff      time.Duration
 }
 
 func (w *worker) startRetries(kind problemKind) *retries {
-	return &retries{problems: &w.problems, kind: kind, startTime: time.Now(), backoff: minStoreBackoff}
+	return &retries{problems: &w.problems, kind: kind, backoff: minStoreBackoff}
 }
 
 // waitAfter waits, after a failure, for the backoff or for a change of the stores. It reports whether ctx is still active.
 func (r *retries) waitAfter(ctx context.Context, storesChanged <-chan struct{}, failure error) bool {
-	if time.Since(r.startTime) > problemDelay && ctx.Err() == nil {
+	if r.failingSince.IsZero() {
+		r.failingSince = time.Now()
+	} else if time.Since(r.failingSince) > problemDelay && ctx.Err() == nil {
 		r.problems.raiseProblem(r.kind, failure)
 	}
 	select {

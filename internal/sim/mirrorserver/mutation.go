@@ -6,14 +6,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/stellar/go-stellar-sdk/xdr"
-	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
@@ -28,10 +26,6 @@ const (
 // errNotApplicable reports a fault that would leave a file as it is, such as a
 // changed field in a file without records. The file is then served correctly.
 var errNotApplicable = errors.New("the fault does not apply to the file")
-
-// mutationSlots bounds the mutations that run at once. Each hedge or retry of a slow
-// one would otherwise start another, which outlasts its request and starves the process.
-var mutationSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2)))
 
 // mutationCache holds changed files by path. It is emptied when full.
 type mutationCache struct {
@@ -66,15 +60,17 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 	}[fault]; isCut {
 		return &content{reader: io.NewSectionReader(file.reader.(io.ReaderAt), 0, sizeBytes), sizeBytes: sizeBytes}, nil
 	}
-	if data, found := s.mutated.get(reply.path); found {
-		return newMemoryContent(data), nil
-	}
-	if err := mutationSlots.Acquire(reply.ctx, 1); err != nil {
+	// A hedge or a retry of a slow request joins its mutation, which outlasts the request.
+	data, err, _ := s.mutations.Do(reply.path, func() (any, error) { return s.getMutatedContent(reply, file, fault, variation) })
+	if err != nil {
 		return nil, err
 	}
-	defer mutationSlots.Release(1)
-	if data, found := s.mutated.get(reply.path); found { // from a request that was ahead in the queue
-		return newMemoryContent(data), nil
+	return newMemoryContent(data.([]byte)), nil
+}
+
+func (s *Server) getMutatedContent(reply *response, file *content, fault scenario.FaultKind, variation uint64) ([]byte, error) {
+	if data, found := s.mutated.get(reply.path); found {
+		return data, nil
 	}
 	original, err := file.readAll()
 	if err != nil {
@@ -85,7 +81,7 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 	case reply.file.Category == categoryLake:
 		data, err = s.lake.mutateObject(reply.path, original, fault, variation)
 	case fault == scenario.FaultWrongCheckpoint:
-		data, err = s.readOtherFile(reply.ctx, reply.file, original)
+		data, err = s.readOtherFile(s.lifetime, reply.file, original)
 	case reply.file.Category == archive.CategoryHistory || reply.path == archive.RootStatePath:
 		data, err = mutateState(original, fault, variation)
 	case fault == scenario.FaultBitFlip:
@@ -99,7 +95,7 @@ func (s *Server) mutateFile(reply *response, file *content, fault scenario.Fault
 	if reply.path != archive.RootStatePath {
 		s.mutated.put(reply.path, data)
 	}
-	return newMemoryContent(data), nil
+	return data, nil
 }
 
 // readOtherFile returns a different valid file of the same category: that of an

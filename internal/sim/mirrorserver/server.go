@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"ledgersync/internal/platform/wait"
@@ -69,15 +70,16 @@ func NewOptions(description *scenario.Scenario, index int, directories ...string
 
 // Server is an http.Handler. It is safe for concurrent use.
 type Server struct {
-	options  Options
-	files    *fileSource
-	lake     *lake // nil if there is none
-	mutated  mutationCache
-	limiter  *rate.Limiter // nil without a bandwidth cap
-	counters counters
-	control  *http.ServeMux
-	lifetime context.Context
-	cancel   context.CancelFunc
+	options   Options
+	files     *fileSource
+	lake      *lake // nil if there is none
+	mutated   mutationCache
+	mutations singleflight.Group // by path
+	limiter   *rate.Limiter      // nil without a bandwidth cap
+	counters  counters
+	control   *http.ServeMux
+	lifetime  context.Context
+	cancel    context.CancelFunc
 
 	// initialCheckpoint is the newest published checkpoint at start-up.
 	initialCheckpoint chain.Sequence

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -36,6 +37,12 @@ func (e *NoGoodCopyError) Error() string {
 
 // IsMissing reports whether no mirror served any content, as for a file that is not published yet.
 func (e *NoGoodCopyError) IsMissing() bool { return !e.Failure.HasAnswer(protocol.AnswerInvalid) }
+
+// IsTransientFailure reports whether err is a [*NoGoodCopyError] in which some mirror gave no definite answer.
+func IsTransientFailure(err error) bool {
+	failure, isFailure := errors.AsType[*NoGoodCopyError](err)
+	return isFailure && failure.Failure.HasAnswer(protocol.AnswerTransient)
+}
 
 // consumerError marks an error of a verify callback that is not the mirror's fault.
 type consumerError struct{ error }

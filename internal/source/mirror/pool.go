@@ -113,6 +113,13 @@ func (p *Pool) Configure(config Config) error {
 	return nil
 }
 
+// GetTransientTimeout returns how long a file may fail without a definite answer.
+func (p *Pool) GetTransientTimeout() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.transientTimeout
+}
+
 // Close closes idle connections and ends background requests. Fetches end with their own contexts.
 func (p *Pool) Close() {
 	p.cancel()

@@ -23,8 +23,7 @@ import (
 )
 
 const (
-	// defaultStallTimeout abandons a fetch, so that the workers ask the mirrors
-	// themselves and report which of them fail.
+	// defaultStallTimeout abandons a fetch, so that the workers ask another store or the mirrors.
 	defaultStallTimeout = 20 * time.Second
 	// useTimeout is how long after its last use a bucket is safe from eviction by another.
 	// Evicting one that a running chunk queries would load it again for each request.
@@ -36,6 +35,8 @@ var (
 	ErrNotCached = errors.New("the bucket is not cached")
 	// ErrNoSpace also covers a disk that fails.
 	ErrNoSpace = errors.New("the bucket cache cannot hold the bucket")
+	// ErrStalled says nothing about the bucket: a later fetch may succeed.
+	ErrStalled = errors.New("no mirror sent data")
 )
 
 // Options configures a Cache.
@@ -240,7 +241,7 @@ func (c *Cache) watchFetches(ctx context.Context, abort context.CancelCauseFunc)
 		if count := c.progressCount.Load(); count != lastCount {
 			lastCount, idlePollCount = count, 0
 		} else if idlePollCount++; idlePollCount == pollsPerTimeout {
-			abort(fmt.Errorf("no mirror sent data for %v", c.options.StallTimeout))
+			abort(fmt.Errorf("%w for %v", ErrStalled, c.options.StallTimeout))
 		}
 	}
 }

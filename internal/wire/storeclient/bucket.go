@@ -74,8 +74,11 @@ func (c *Client) FetchBucket(ctx context.Context, routes []BucketRoute, hash cha
 	err := fmt.Errorf("fetch bucket %s: no store is connected: %w", hash, ErrNotFound)
 	for _, route := range routes {
 		path := fmt.Sprintf("%s/%s?%s=%s&%s", BucketsPath, hash, ScopeParameter, scope, route.encodePeer())
-		if err = c.fetch(ctx, route.Address, path, func(transfer *download) error { return consume(transfer) }); err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+		if err = c.fetch(ctx, route.Address, path, func(transfer *download) error { return consume(transfer) }); err == nil || ctx.Err() != nil {
 			break
+		}
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrMirrorsUnavailable) {
+			break // The caller asks the mirrors itself.
 		}
 	}
 	return err
@@ -108,7 +111,7 @@ type BucketAnswer struct {
 var answerDecoderPool = sync.Pool{New: func() any { return minlz.NewReader(nil) }}
 
 // QueryBucket returns the answer of a bucket to query, once the store has loaded it. An empty query only loads it.
-// ErrNotFound means that it has no good copy, and ErrDiskFull that this store cannot hold it. No error stands for an empty answer.
+// ErrNotFound means that it has no good copy; ErrDiskFull and ErrMirrorsUnavailable apply only to this store. No error stands for an empty answer.
 func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.Hash, query []byte) (BucketAnswer, error) {
 	compressed, err := c.post(ctx, route, fmt.Sprintf("%s/%s", BucketsPath, hash), query)
 	if err != nil {

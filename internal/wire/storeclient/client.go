@@ -56,6 +56,9 @@ var (
 	ErrInvalidSegment = errors.New("segment is damaged")
 	// ErrNotFound reports a file that the stores cannot supply.
 	ErrNotFound = errors.New("not found on the stores")
+	// ErrMirrorsUnavailable reports a bucket for which the mirrors gave this store no definite answer.
+	// Another store, or a later attempt, may succeed.
+	ErrMirrorsUnavailable = errors.New("the store gets no answer from the mirrors")
 	// ErrStalled reports a store that made no progress for the stall timeout.
 	ErrStalled = httpclient.ErrStalled
 )
@@ -67,6 +70,7 @@ var errorsByStatus = map[int]error{
 	http.StatusUnprocessableEntity: ErrInvalidSegment,
 	http.StatusFailedDependency:    ErrMissingObject,
 	http.StatusNotFound:            ErrNotFound,
+	http.StatusGatewayTimeout:      ErrMirrorsUnavailable,
 }
 
 // WriteError writes the response from which a Client recovers err.
