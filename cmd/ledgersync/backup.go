@@ -25,6 +25,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Write or extend a backup that sync --clone-from restores",
 		Long: `Backup copies what the node stores, meta included, up to its watermark. Running it
 again adds only what is absent. An interrupted backup is valid up to an earlier ledger.
+After it has written the backup, it exits 3 if the node is halted, and 1 if the node
+has not reached its target yet.
 
 The stores upload directly to a location within their --backup-location. Otherwise
 the data passes through this command.`,
@@ -66,8 +68,12 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
 		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s\n",
 		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest)
-	if err == nil && summary.IncompleteReason != "" {
-		_, err = fmt.Fprintf(command.OutOrStdout(), "The backup is incomplete: %s\n", statustext.Sanitize(summary.IncompleteReason))
+	if err != nil || summary.IncompleteReason == "" {
+		return err
+	}
+	err = fmt.Errorf("the backup is valid up to ledger %d, but incomplete: %s", summary.End.Ledger, statustext.Sanitize(summary.IncompleteReason))
+	if summary.IsNodeHalted {
+		return &exitError{exitNoGoodCopy, err}
 	}
 	return err
 }

@@ -119,7 +119,7 @@ func TestCheckAcceptsTheRestoreFlagsOfABackup(t *testing.T) {
 	startCommand(t, "check", "--clone-from", location, "--trusted-hash", formatLedgerHash(134, chain.Hash{1})).requireExit(t, exitFailure, "ledger 134")
 }
 
-func TestBackupOfAHaltedNodeSaysThatItIsIncomplete(t *testing.T) {
+func TestBackupOfAnUnfinishedNodeIsWrittenButFails(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 191, 1)
 	mirror := copyDirectory(t, source.ArchiveDirectory)
@@ -129,7 +129,17 @@ func TestBackupOfAHaltedNodeSaysThatItIsIncomplete(t *testing.T) {
 		status, err := node.client.GetStatus(t.Context())
 		return err == nil && status.Halt != nil && status.Watermark == 63
 	})
-	startCommand(t, "backup", "--node", node.url, "--output", t.TempDir()).requireExit(t, exitSuccess, "ledgers 1..63", "incomplete: the node halts at ledger 63, before its target 191")
+	output := t.TempDir()
+	startCommand(t, "backup", "--node", node.url, "--output", output).requireExit(t, exitNoGoodCopy, "ledgers 1..63", "incomplete: the node halts at ledger 63, before its target 191")
+	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
+
+	status, err := node.client.GetStatus(t.Context())
+	requireNoError(t, err)
+	status.State, status.Halt = protocol.StateSyncing, nil
+	syncingURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == "/v1/status" && json.NewEncoder(writer).Encode(status) == nil
+	})
+	startCommand(t, "backup", "--node", syncingURL, "--output", output).requireExit(t, exitFailure, "ledgers 1..63", "incomplete: the node is syncing")
 }
 
 // requireRepairOfAnUnlistedObject backs up the node at url, which has one segment with the object objectKey.

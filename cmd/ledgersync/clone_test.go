@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,7 @@ func TestClone(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T){
 		"from a node":                      f.testNodeSource,
+		"from a URL with a key":            f.testKeyInPath,
 		"to a ledger within a segment":     f.testPartialSegment,
 		"with arguments that cannot work":  f.testRefusals,
 		"from a damaged backup":            f.testDamagedBackup,
@@ -91,15 +93,44 @@ func (f *cloneFixture) testNodeSource(t *testing.T) {
 	}
 }
 
+func (f *cloneFixture) testKeyInPath(t *testing.T) {
+	const key = "Zk81xQp07aLm"
+	var hasFailed atomic.Bool
+	proxyURL := startInterceptingProxy(t, f.node.url, func(writer http.ResponseWriter, request *http.Request) bool {
+		path, hasKey := strings.CutPrefix(request.URL.Path, "/"+key)
+		if !hasKey || path == clonesource.SegmentsPath && !hasFailed.Swap(true) {
+			http.Error(writer, fmt.Sprintf(`{"message": "no route for %s"}`, request.URL.Path), http.StatusBadGateway)
+			return true
+		}
+		request.URL.Path = path
+		return false
+	})
+	directory := t.TempDir()
+	report, output := syncToTarget(t, directory, f.status, "--clone-from", proxyURL+"/"+key, "--clone-token-file", f.tokenFile, f.trustedHash, f.contentDigest)
+	output += startCommand(t, "check", "--clone-from", proxyURL+"/"+key, f.trustedHash).requireExit(t, exitFailure, "refuses the token")
+	output += startCommand(t, "backup", "--node", proxyURL+"/"+key, "--output", t.TempDir()).requireExit(t, exitFailure, "/v1/status")
+	if name := report.Provenance[0].ClonedFrom; !strings.HasPrefix(name, proxyURL+"/***") {
+		t.Errorf("source in the provenance: expected %s/*** and a hash, actual %s", proxyURL, name)
+	}
+	for _, name := range []string{"logs", "store-0/segments"} {
+		if files := listFilesContaining(t, filepath.Join(directory, name), []byte(key)); len(files) > 0 || strings.Contains(fmt.Sprint(output, report), key) {
+			t.Errorf("the key is in the output, the report or %v:\n%s", files, output)
+		}
+	}
+}
+
 func (f *cloneFixture) testPartialSegment(t *testing.T) {
 	top, err := f.node.client.GetHeader(t.Context(), 700)
 	requireNoError(t, err)
 	lower, err := f.node.client.GetHeader(t.Context(), 300)
 	requireNoError(t, err)
 	for _, source := range []string{f.backup, strings.Replace(f.node.url, "//", "//user:"+url.QueryEscape(sourceToken)+"@", 1)} {
-		report, _ := syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 700, HeaderHash: top.Hash, ContentDigest: top.ContentDigest},
+		report, output := syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 700, HeaderHash: top.Hash, ContentDigest: top.ContentDigest},
 			"--clone-from", source, "--trusted-hash", formatLedgerHash(700, top.Hash), "--content-digest", formatLedgerHash(300, lower.ContentDigest))
 		requireProvenance(t, report, "", "1..300 content_digest", "301..700 trusted_from_source")
+		if !regexp.MustCompile(`cloned +1\.\.300\n.*cloned, meta not proven +301\.\.700\n`).MatchString(output) {
+			t.Errorf("expected the output to mark the meta of 301..700 as not proven:\n%s", output)
+		}
 	}
 }
 

@@ -62,6 +62,9 @@ func formatProvenance(runs []chain.Provenance) (lines [][2]string) {
 		if run.ClonedFrom != "" {
 			name += ", cloned"
 		}
+		if run.MetaProvenBy == chain.ProofTrustedFromSource {
+			name += ", meta not proven"
+		}
 		if ranges[name] = append(ranges[name], run.Range.String()); len(ranges[name]) == 1 {
 			names = append(names, name)
 		}

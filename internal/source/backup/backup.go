@@ -59,6 +59,7 @@ type Summary struct {
 	BytesWritten                  int64
 	// IncompleteReason, if not empty, is why End is below the ledger that the node syncs to.
 	IncompleteReason string
+	IsNodeHalted     bool
 }
 
 type writer struct {
@@ -104,7 +105,8 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	transfers := *client
 	transfers.StallTimeout = stallTimeout
 	end := clonesource.Point{Ledger: status.Watermark, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}
-	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize, summary: Summary{End: end, IncompleteReason: getIncompleteReason(status)}}
+	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize}
+	w.summary = Summary{End: end, IncompleteReason: getIncompleteReason(status), IsNodeHalted: status.Halt != nil}
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
 	w.manifest.Identity = status.Identity
 	if err := w.readExisting(ctx); err != nil {

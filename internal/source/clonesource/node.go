@@ -56,18 +56,15 @@ func openNode(location string) (Source, error) {
 	}
 	node := &Node{address: *address}
 	token, _ := address.User.Password()
-	if node.Client, err = nodeclient.New(node.String(), token); err != nil {
+	address.User = nil
+	if node.Client, err = nodeclient.New(address.String(), token); err != nil {
 		return nil, errors.New("the URL is invalid, expected http://HOST:PORT or https://HOST:PORT without a query")
 	}
 	node.Client.StallTimeout = stallTimeout
 	return node, nil
 }
 
-func (n *Node) String() string {
-	address := n.address
-	address.User = nil
-	return address.String()
-}
+func (n *Node) String() string { return httpclient.GetDisplayURL(&n.address) }
 
 // GetArchiveURL implements Source.
 func (n *Node) GetArchiveURL() string { return n.address.String() + "/archive" }

@@ -46,7 +46,7 @@ type Origin interface {
 // Source is a node or a backup.
 type Source interface {
 	Origin
-	// String returns the URL without credentials.
+	// String returns the URL without credentials or keys. Only that of a backup can be opened again.
 	String() string
 	// GetArchiveURL returns the URL, with credentials, of a mirror that has at least the source's header files.
 	GetArchiveURL() string

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
@@ -30,8 +31,8 @@ func GetName(url string) string {
 	}
 	elements := strings.Split(name, "/")
 	for index := 3; index < len(elements); index++ { // after the scheme and the host
-		if strings.HasPrefix(elements[index], mirror.HiddenKeyPrefix) {
-			elements[index] = mirror.HiddenKeyPrefix
+		if strings.HasPrefix(elements[index], httpclient.HiddenKeyPrefix) {
+			elements[index] = httpclient.HiddenKeyPrefix
 		}
 	}
 	return strings.Join(elements, "/")

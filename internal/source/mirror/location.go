@@ -1,14 +1,13 @@
 package mirror
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
 	"strings"
-	"unicode"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
 )
 
@@ -16,7 +15,6 @@ import (
 type location struct {
 	name      string   // the URL without credentials
 	address   string   // set for an HTTP mirror; name with the keys of its path
-	pathKeys  []string // the elements of address that name hides
 	directory string   // set for a local mirror
 	base      *url.URL // set for an HTTP or S3 mirror; without user information
 	user      *url.Userinfo
@@ -88,23 +86,7 @@ func parseURL(text string) (*location, error) {
 	user := parsed.User
 	parsed.User, parsed.Fragment = nil, ""
 	parsed.Path, parsed.RawPath = strings.TrimRight(parsed.Path, "/"), strings.TrimRight(parsed.RawPath, "/")
-	origin, elements := parsed.Scheme+"://"+parsed.Host, strings.Split(parsed.EscapedPath(), "/")
-	var keys []string
-	for index, element := range elements {
-		if mayBeKey(element) { // The hash distinguishes mirrors that differ only here.
-			hash := sha256.Sum256([]byte(element))
-			keys, elements[index] = append(keys, element), fmt.Sprintf("%s%x", HiddenKeyPrefix, hash[:4])
-		}
-	}
-	return &location{name: origin + strings.Join(elements, "/"), address: origin + parsed.EscapedPath(), pathKeys: keys, base: parsed, user: user}, nil
-}
-
-// HiddenKeyPrefix starts each path element of a name that replaces a key.
-const HiddenKeyPrefix = "***"
-
-// mayBeKey reports whether a path element may be the API key of a provider. The directories of an archive or a lake are short or lower-case words.
-func mayBeKey(element string) bool {
-	return len(element) >= 8 && strings.ContainsFunc(element, unicode.IsUpper) || len(element) >= 16 && strings.ContainsFunc(element, unicode.IsDigit)
+	return &location{name: httpclient.GetDisplayURL(parsed), address: httpclient.GetOrigin(parsed) + parsed.EscapedPath(), base: parsed, user: user}, nil
 }
 
 // redactInvalidURL removes whatever may be a credential from text that did not parse.
@@ -131,11 +113,8 @@ func redactInvalidURL(text string) string {
 // describeError returns the text of err without the credentials of l.
 func (l *location) describeError(err error) string {
 	text := err.Error()
-	if l.base != nil && l.base.RawQuery != "" {
-		text = strings.ReplaceAll(text, l.base.RawQuery, "***")
-	}
-	for _, key := range l.pathKeys {
-		text = strings.ReplaceAll(text, key, HiddenKeyPrefix)
+	if l.base != nil {
+		text = httpclient.HideKeys(text, l.base)
 	}
 	return sanitizeReason(text)
 }

@@ -52,6 +52,9 @@ func New(nodeURL, token string) (*Client, error) {
 	baseURL, err := url.Parse(nodeURL)
 	if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" || baseURL.RawQuery != "" || baseURL.Fragment != "" {
 		withoutCredentials := nodeURL[strings.LastIndex(nodeURL, "@")+1:]
+		if err == nil {
+			withoutCredentials = httpclient.HideKeys(withoutCredentials, baseURL)
+		}
 		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", withoutCredentials)
 	}
 	transport := httpclient.NewTransport()
@@ -79,6 +82,14 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("HTTP status %d: %q", e.StatusCode, e.Message)
 }
 
+// readStatusError decodes a reply that has failed. A proxy's message may quote the URL.
+func (c *Client) readStatusError(response *http.Response) *StatusError {
+	failure := &StatusError{StatusCode: response.StatusCode}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body need not be JSON.
+	failure.Message = httpclient.HideKeys(failure.Message, c.baseURL)
+	return failure
+}
+
 // Get calls consume with the body of a successful reply to path, which may have
 // a query. If the body breaks off, it calls consume again with a new one. Any
 // other error of consume ends the call.
@@ -101,7 +112,7 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 			deadline = time.Now().Add(c.RetryTimeout)
 		}
 		if !isTransient || !time.Now().Before(deadline) {
-			return fmt.Errorf("%s %s: %w", method, target.Redacted(), err)
+			return fmt.Errorf("%s %s: %w", method, httpclient.HideKeys(target.Redacted(), c.baseURL), err)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
@@ -128,8 +139,7 @@ func (c *Client) attemptRequest(ctx context.Context, method, target string, cont
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		failure := &StatusError{StatusCode: response.StatusCode}
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body is not JSON.
+		failure := c.readStatusError(response)
 		switch response.StatusCode {
 		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 			return true, failure

@@ -2,7 +2,6 @@ package nodeclient
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -36,9 +35,7 @@ func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadClo
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		failure := &StatusError{StatusCode: response.StatusCode}
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body is not JSON.
-		return nil, 0, failure
+		return nil, 0, c.readStatusError(response)
 	}
 	return stall.OwnBody(response.Body), response.ContentLength, nil
 }

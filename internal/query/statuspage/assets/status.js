@@ -205,6 +205,8 @@ function renderNode(node, samples) {
   setContent("hashes", createFieldList([
     ["Header hash", createCode(node.header_hash)], ["State hash", createCode(node.state_hash)], ["Content digest", createCode(node.content_digest)],
   ]));
-  setContent("provenance", createTable(["Ledgers", "Closed by", "Cloned from"], (node.provenance ?? []).map(({ range, method, cloned_from: origin }) =>
-    [formatRange(range), formatLabel(method), origin ?? ""])));
+  setContent("provenance", createTable(["Ledgers", "Closed by", "Cloned from", "Not proven"], (node.provenance ?? []).map((run) => {
+    const unproven = [[run.meta_proven_by, "meta"], [run.pending_merges_proven_by, "pending merges"]].filter(([proof]) => proof === "trusted_from_source");
+    return [formatRange(run.range), formatLabel(run.method), run.cloned_from ?? "", unproven.map(([, name]) => name).join(", ")];
+  })));
 }
