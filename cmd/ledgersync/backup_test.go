@@ -71,6 +71,9 @@ func startPausedBackup(t *testing.T, nodeURL, location string, matches func(*htt
 }
 
 func TestSlowerOfTwoBackupsToS3Fails(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	server := s3test.Start(t)
 	server.SetEnvironment(t)
 	node := startFollowingNode(t)

@@ -16,10 +16,11 @@ import (
 )
 
 // The chain is synthetic, because a generated one needs minutes to grow a bucket that becomes an object.
+// It has no transactions, since a clone without a content digest would reject their synthetic meta.
 func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	t.Parallel()
 	ledgers := chain.Range{First: 1, Last: 63}
-	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1, BucketBytes: 33 << 20})
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	if len(objects) == 0 {
 		t.Fatal("expected a segment with an object")
@@ -37,9 +38,7 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	_, err = backup.WriteSegment(t.Context(), files, ledgers, mirror, t.TempDir()) // for its header file
 	requireNoError(t, err)
 
-	// Synthetic meta contradicts its results, so only a content digest accepts it.
-	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase,
-		"--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63))}
+	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase}
 	output := t.TempDir()
 	first := startCommand(t, listSyncArguments(directory, append(trust, "--mirror", mirror.Path, "--stores", "2", "--replicas", "1", "--backup-location", output))...)
 	url := first.waitForOutput(t, endpointMarker)

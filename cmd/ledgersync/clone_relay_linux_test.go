@@ -10,8 +10,11 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// The location of the backup depends on the working directory, which differs for the workers. The test is therefore not parallel.
+// The location of the backup depends on the working directory, which differs for the workers.
 func TestRestoreFromABackupThatWorkersCannotRead(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	source, directory := generatortest.Generate(t, 1087, 2), t.TempDir()
 	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
 	node.waitForLedger(t, 1087)

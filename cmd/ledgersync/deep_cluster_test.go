@@ -71,6 +71,9 @@ func TestShallowChunksOfThePublicMixNeverWaitForALookup(t *testing.T) {
 }
 
 func TestOneWorkerRunsSeveralShallowChunks(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	source := generateShallowChain(t, 5)
 	c := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--remote-level", "5", "--workers", "1")
 	c.startStore("store")
@@ -89,6 +92,9 @@ func TestOneWorkerRunsSeveralShallowChunks(t *testing.T) {
 }
 
 func TestChunksFallBackIfTheBucketCacheIsTooSmall(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	source := generateShallowChain(t, 5)
 	c := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--remote-level", "5", "--workers", "4")
 	t.Setenv("LEDGERSYNC_BUCKET_CACHE_MB", "1")

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +19,9 @@ import (
 // childVariable makes the test binary run as ledgersync. It lacks the prefix of the configuration variables, so children inherit it.
 const childVariable = "RUN_AS_LEDGERSYNC"
 
+// subprocessVariable is set in a process that runInSubprocess has started.
+const subprocessVariable = "RUN_AS_TEST_SUBPROCESS"
+
 // testTimeout only bounds a test that has already failed.
 const testTimeout = 3 * time.Minute
 
@@ -25,8 +30,48 @@ func TestMain(m *testing.M) {
 		main()
 	}
 	os.Setenv(childVariable, "1")
-	os.Setenv("GORACE", "halt_on_error=1") // a race in a child then ends it, which fails the test
-	os.Exit(m.Run())
+	if err := runAndCheckChildren(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(exitFailure)
+	}
+}
+
+// runAndCheckChildren runs the tests, and returns the data races of their child processes.
+// Those are reported to files, because a supervisor restarts a child that a race has ended.
+func runAndCheckChildren(m *testing.M) error {
+	directory, err := os.MkdirTemp("", "race-reports")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	// By default each process sleeps for a second before it exits.
+	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0 log_path="+filepath.Join(directory, "report"))
+	m.Run()
+	reports, err := os.ReadDir(directory)
+	for _, report := range reports {
+		content, readErr := os.ReadFile(filepath.Join(directory, report.Name()))
+		err = errors.Join(err, readErr, fmt.Errorf("FAIL: the race detector stopped a child process:\n%s", content))
+	}
+	return err
+}
+
+// runInSubprocess makes a test parallel that changes the environment or the working directory, by running
+// it in a process of its own. It returns false in that process. Otherwise the test has finished.
+func runInSubprocess(t *testing.T) bool {
+	t.Helper()
+	if os.Getenv(subprocessVariable) != "" {
+		return false
+	}
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-test.timeout="+(3*testTimeout).String())
+	command.Env = append(os.Environ(), childVariable+"=", subprocessVariable+"=1")
+	switch output, err := command.CombinedOutput(); {
+	case err == nil && bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
+		t.Skipf("%s", output)
+	case err != nil || !bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")):
+		t.Fatalf("the process of the test ended with %v:\n%s", command.ProcessState, output)
+	}
+	return true
 }
 
 type lockedBuffer struct {
@@ -52,6 +97,7 @@ type commandProcess struct {
 	output    lockedBuffer // standard output and standard error
 	exited    chan struct{}
 	interrupt context.CancelFunc
+	isAwaited bool // waitForExit was called
 }
 
 func startCommand(t *testing.T, arguments ...string) *commandProcess {
@@ -76,6 +122,9 @@ func startCommandWithFile(t *testing.T, file *os.File, arguments ...string) *com
 		close(process.exited)
 	}()
 	t.Cleanup(func() {
+		if t.Failed() && process.hasExited() && !process.isAwaited {
+			t.Logf("%v ended with %v; output:\n%s", arguments, process.ProcessState, process.output.String())
+		}
 		cancel()
 		<-process.exited
 	})
@@ -83,16 +132,21 @@ func startCommandWithFile(t *testing.T, file *os.File, arguments ...string) *com
 }
 
 // waitForExit waits for the end of the command, and interrupts it after testTimeout.
-func (p *commandProcess) waitForExit() {
-	defer time.AfterFunc(testTimeout, p.interrupt).Stop()
+func (p *commandProcess) waitForExit() (wasInterrupted bool) {
+	timer := time.AfterFunc(testTimeout, p.interrupt)
 	<-p.exited
+	p.isAwaited = true
+	return !timer.Stop()
 }
 
 // requireExit waits for the end of the command and checks its exit code and output.
 func (p *commandProcess) requireExit(t *testing.T, expectedCode int, expectedTexts ...string) string {
 	t.Helper()
-	p.waitForExit()
+	wasInterrupted := p.waitForExit()
 	output := p.output.String()
+	if wasInterrupted { // An interrupted command may exit with the expected code.
+		t.Fatalf("%v did not end within %v; output:\n%s", p.Args[1:], testTimeout, output)
+	}
 	if actual := p.ProcessState.ExitCode(); actual != expectedCode {
 		t.Fatalf("%v: exit code: expected %d, actual %d; output:\n%s", p.Args[1:], expectedCode, actual, output)
 	}

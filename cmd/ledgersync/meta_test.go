@@ -222,6 +222,9 @@ func TestMetaThatTheStateRefutesHaltsUnlessItIsTrusted(t *testing.T) {
 }
 
 func TestLakeInS3IsWrittenAndRead(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	server := s3test.Start(t)
 	server.SetEnvironment(t)
 	n, location := buildRecordedNetwork(t, "standalone-protocol-22"), server.GetURL(s3test.PrivateBucket, "lake")

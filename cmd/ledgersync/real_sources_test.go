@@ -22,6 +22,9 @@ import (
 )
 
 func TestLakeIsExportedThroughThrottlingAndReadAnonymously(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	server := s3test.Start(t)
 	server.SetEnvironment(t)
 	source := generatortest.Generate(t, 127, 1)

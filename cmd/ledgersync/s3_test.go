@@ -11,6 +11,9 @@ import (
 )
 
 func TestS3HoldsAnExportAndABackup(t *testing.T) {
+	if runInSubprocess(t) {
+		return
+	}
 	server := s3test.Start(t)
 	server.SetEnvironment(t)
 	source, location := generatortest.Generate(t, 319, 2), server.GetURL(s3test.PrivateBucket, "archive")

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"ledgersync/internal/testutil"
 )
 
 func TestNeedlessHedgeEndsBeforeTheFile(t *testing.T) {
@@ -37,4 +39,34 @@ func TestNeedlessHedgeEndsBeforeTheFile(t *testing.T) {
 		}
 	})))
 	requireNoError(t, bucket.fetch(t, pool))
+}
+
+// No request ends or is cancelled while they are counted, so the count is that of the requests in flight.
+func TestHedgesStayWithinTheConcurrencyCap(t *testing.T) {
+	t.Parallel()
+	const maxConcurrency, holdDuration = 2, 2 * time.Second // ten times the hedge delay
+	bucket, released := newTestBucket(t, 100), make(chan struct{})
+	var requestCount atomic.Int32
+	config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		<-released
+		bucket.serve(writer, request)
+	}))
+	config.Mirrors[0].MaxConcurrency = maxConcurrency
+	pool := newPool(t, config)
+	var group sync.WaitGroup
+	for range 2 * maxConcurrency {
+		group.Go(func() {
+			if err := bucket.fetch(t, pool); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	testutil.WaitUntil(t, "every slot is in use", func() bool { return requestCount.Load() >= maxConcurrency })
+	time.Sleep(holdDuration)
+	if actual := requestCount.Load(); actual != maxConcurrency {
+		t.Errorf("requests in flight: expected %d, actual %d", maxConcurrency, actual)
+	}
+	close(released)
+	group.Wait()
 }
