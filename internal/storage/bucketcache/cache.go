@@ -193,10 +193,15 @@ func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucket
 	if err != nil {
 		return nil, err
 	}
-	ctx, abort := context.WithCancelCause(activity.WithObserver(c.ctx, func() { c.progressCount.Add(1) }))
+	ctx, abort := context.WithCancelCause(c.ctx)
 	defer abort(nil)
 	go c.watchFetches(ctx, abort)
-	return directory.OpenServed(ctx, hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	noteProgress := func() {
+		if ctx.Err() == nil { // The bucket keeps the observer, and calls it whenever it is served or scrubbed.
+			c.progressCount.Add(1)
+		}
+	}
+	return directory.OpenServed(activity.WithObserver(ctx, noteProgress), hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		err := fetch(ctx, hash, func(content io.Reader) error {
 			startTime, admitted := time.Now(), &admittedReader{cache: c, content: content, abort: abort}
 			err := consume(admitted)

@@ -218,6 +218,22 @@ func TestStalledFetchIsAbandoned(t *testing.T) {
 	f.requireFiles(0)
 }
 
+func TestReadOfACachedBucketIsNotProgressOfAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1<<20)
+		f.requireResult(f.addBucket(), f.fetch, nil)
+		f.requireResult(f.addBucket(), func(ctx context.Context, _ chain.Hash, _ func(io.Reader) error) error {
+			for range 60 {
+				time.Sleep(time.Second)
+				if err := f.Scrub(ctx, io.Discard); err != nil {
+					return err
+				}
+			}
+			return errors.New("the fetch was not abandoned")
+		}, bucketcache.ErrStalled)
+	})
+}
+
 func TestFetchMayWaitWhileOthersAdvance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1<<20)
