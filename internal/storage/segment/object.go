@@ -124,7 +124,7 @@ func CheckObject(id ObjectID, object io.Reader) error {
 		pipe.CloseWithError(err)
 		copyResult <- err
 	}()
-	err := DecodeFile(file, func(content io.Reader) error {
+	err := decodeFileWith(file, archive.NewParallelDecompressor, func(content io.Reader) error {
 		return ReadConcurrently(content, func(content io.Reader) error {
 			return CopyBlocks(io.Discard, archive.NewBucketReader(content, id.Hash))
 		})

@@ -84,13 +84,17 @@ func IsArchiveFile(prefix []byte) bool { return len(prefix) == 0 || prefix[0] !=
 
 // DecodeFile calls consume with the content of a stored file in either encoding. It verifies no hash.
 func DecodeFile(stored io.Reader, consume func(content io.Reader) error) error {
+	return decodeFileWith(stored, func(input io.Reader) io.ReadCloser { return archive.NewDecompressor(input) }, consume)
+}
+
+func decodeFileWith(stored io.Reader, newDecompressor func(io.Reader) io.ReadCloser, consume func(content io.Reader) error) error {
 	input := bufio.NewReaderSize(stored, 0) // larger reads bypass the minimal buffer
 	prefix, err := input.Peek(1)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	if IsArchiveFile(prefix) {
-		content := archive.NewDecompressor(input)
+		content := newDecompressor(input)
 		defer content.Close()
 		return consume(content)
 	}
