@@ -1,8 +1,13 @@
 package main
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/source/backup"
@@ -10,6 +15,7 @@ import (
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -51,6 +57,9 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	status := clone.waitForLedger(t, 63)
 	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess, "2 segment copies")
 
+	for id, content := range objects {
+		requireRefusalOfAWrongObject(t, url, trust, id, content)
+	}
 	requireRepairOfAnUnlistedObject(t, url, objectKey)
 	startCommand(t, "backup", "--node", url, "--output", output).requireExit(t, exitSuccess)
 	flipMiddleByte(t, filepath.Join(output, objectKey))
@@ -61,4 +70,50 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	}
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
 	syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 63, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}, append(trust, "--clone-from", output)...)
+}
+
+// requireRefusalOfAWrongObject clones through a proxy of url that sends another bucket under valid page checksums, and holds
+// its end back until a store has received the start. It returns once the clone has the true object.
+func requireRefusalOfAWrongObject(t *testing.T, url string, trust []string, id segment.ObjectID, object []byte) {
+	file, err := segment.OpenObject(id, bytes.NewReader(object), int64(len(object)))
+	requireNoError(t, err)
+	content, err := io.ReadAll(file)
+	requireNoError(t, err)
+	content[len(content)-1]++
+	var forged bytes.Buffer
+	requireNoError(t, segment.WriteObject(&forged, id, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	}))
+	directory, isStarted := t.TempDir(), make(chan struct{})
+	var isForging atomic.Bool
+	isForging.Store(true)
+	proxyURL := startInterceptingProxy(t, url, func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != clonesource.ObjectsPath || !isForging.Load() {
+			return false
+		}
+		writer.Header().Set("Content-Length", strconv.Itoa(forged.Len()))
+		_, _ = writer.Write(forged.Bytes()[:forged.Len()-segment.ObjectPageBytes])
+		select {
+		case <-isStarted:
+			_, _ = writer.Write(forged.Bytes()[forged.Len()-segment.ObjectPageBytes:])
+		case <-request.Context().Done():
+		}
+		return true
+	})
+	listFiles := func(suffix string) []string {
+		paths, err := filepath.Glob(filepath.Join(directory, "store-*", "objects", "*"+suffix))
+		requireNoError(t, err)
+		return paths
+	}
+	clone := startNodeIn(t, directory, "", append(trust, "--clone-from", proxyURL, "--stores", "2")...)
+	testutil.WaitUntil(t, "both replicas receive the object before its end is fetched", func() bool { return len(listFiles(".partial")) == 2 })
+	close(isStarted)
+	clone.waitForOutput(t, "object "+id.String())
+	if paths := listFiles(".bucket"); len(paths) > 0 {
+		t.Fatalf("expected no committed object, actual %v", paths)
+	}
+	isForging.Store(false)
+	clone.waitForLedger(t, 63)
+	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess, "2 segment copies")
 }

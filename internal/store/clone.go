@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"ledgersync/internal/source/clonesource"
@@ -36,4 +37,12 @@ func (s *server) serveCloneRelay(writer http.ResponseWriter, request *http.Reque
 		}
 		return source, err
 	})
+}
+
+func (s *server) handleSpareBytes(response http.ResponseWriter, request *http.Request) error {
+	segments, err := s.waitForSegments(request.Context())
+	if err == nil {
+		_, _ = fmt.Fprint(response, segments.GetSpareBytes()) // fails only if the client is gone
+	}
+	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -107,7 +106,7 @@ func (j *cloneJob) tryCandidate(candidate *cloneCandidate) error {
 	return err
 }
 
-// cloneFrom stores the ledgers of the request, and then says so in the result. Nothing is uploaded before it is proven.
+// cloneFrom stores the ledgers of the request, and then says so in the result. No store commits anything before it is proven.
 func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 	j.setStage(stageInput)
 	segments, err := clonesource.FetchSegments(j.ctx, files, clonesource.GetNeededLedgers(j.request), "")
@@ -139,10 +138,7 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 	})
 	segments.Close()
 	for i := 0; i < len(uploads) && err == nil; i++ {
-		if err = j.fetchObjects(files.Origin, uploads[i]); err == nil {
-			j.setStage(stageOutput)
-			err = j.uploadSegment(j.ctx, uploads[i].ledgers, uploads[i].content)
-		}
+		err = j.uploadWithObjects(files.Origin, uploads[i])
 	}
 	j.result.IsStored = err == nil && !j.result.NeedsAnchors
 	return err
@@ -227,23 +223,23 @@ func (j *cloneJob) prepareUpload(upload *cloneUpload, held *clonesource.Segment,
 	return held.CopyWithProvenance(upload.content, j.node.identity.Engine, held.GetProvenance(j.request, sourceName))
 }
 
-// fetchObjects proves each object while it arrives, on a core of its own.
-func (j *cloneJob) fetchObjects(origin clonesource.Files, upload *cloneUpload) error {
-	group, ctx := errgroup.WithContext(j.ctx)
-	upload.content.objects = map[segment.ObjectID]*spool{}
+// uploadWithObjects uploads the objects of a segment while they arrive and are proven, and then the segment.
+func (j *cloneJob) uploadWithObjects(origin clonesource.Files, upload *cloneUpload) error {
+	ctx, cancel := context.WithCancel(j.ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	for _, id := range upload.objects {
-		object := j.worker.spooler.newSpool(j.ctx) // Objects would take all the memory of the segments.
-		upload.content.objects[id] = object
-		group.Go(func() error {
-			return j.useCore(ctx, func() error {
-				body, _, err := origin.OpenObject(ctx, id, 0)
-				if err != nil {
-					return err
-				}
-				defer body.Close()
-				return segment.CheckObject(id, io.TeeReader(io.LimitReader(body, maxFetchedBytes), fetchCounter{object, j}))
-			})
-		})
+		object, err := openClonedObject(ctx, origin, id, j.worker.spooler.newSpool(ctx)) // Objects would take all the memory of the segments.
+		if err != nil {
+			return err
+		}
+		defer object.close()
+		upload.content.clonedObjects = append(upload.content.clonedObjects, object)
 	}
+	for _, object := range upload.content.clonedObjects {
+		group.Go(func() error { return object.prove(fetchCounter{j}) })
+	}
+	j.setStage(stageOutput)
+	group.Go(func() error { return j.uploadSegment(ctx, upload.ledgers, upload.content) })
 	return group.Wait()
 }

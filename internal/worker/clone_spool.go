@@ -9,16 +9,13 @@ import (
 	"ledgersync/internal/storage/segment"
 )
 
-// fetchCounter counts the bytes from a source on their way to a spool.
-type fetchCounter struct {
-	destination *spool
-	job         *cloneJob
-}
+// fetchCounter is an io.Writer that counts the bytes from a source.
+type fetchCounter struct{ job *cloneJob }
 
 func (w fetchCounter) Write(content []byte) (int, error) {
 	w.job.noteActivity()
 	w.job.cloner.fetchedBytes.Add(uint64(len(content)))
-	return w.destination.Write(content)
+	return len(content), nil
 }
 
 // spooledFiles keeps each segment of an Origin in a spool, where it cannot change after its check.
@@ -47,7 +44,7 @@ func (f *spooledFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io
 	defer body.Close()
 	f.hasAnswered = true
 	content := f.job.cloner.spooler.newSpool(ctx)
-	if err := segment.CopyBlocks(fetchCounter{content, f.job}, io.LimitReader(body, maxFetchedBytes)); err != nil {
+	if err := segment.CopyBlocks(io.MultiWriter(fetchCounter{f.job}, content), io.LimitReader(body, maxFetchedBytes)); err != nil {
 		content.release()
 		return nil, 0, err
 	}

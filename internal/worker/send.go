@@ -15,6 +15,11 @@ func (l *lease) sendSegment(ctx context.Context, address string, content *spool,
 			return err
 		}
 	}
+	for _, object := range content.clonedObjects {
+		if err := object.upload(ctx, l.worker.storeClient, address, onGranted); err != nil {
+			return err
+		}
+	}
 	upload := prefixedSpool{content}
 	return l.worker.storeClient.UploadSegment(ctx, address, upload, upload.getSizeBytes(), onGranted)
 }

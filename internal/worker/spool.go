@@ -54,6 +54,8 @@ type spool struct {
 	objects map[segment.ObjectID]*spool
 	// remoteObjects holds those that a store makes itself.
 	remoteObjects []*remoteBucket
+	// clonedObjects holds those that are still arriving from a clone source. The spool does not own them.
+	clonedObjects []*clonedObject
 }
 
 // newSpool returns an empty spool. ctx bounds the wait for disk space.

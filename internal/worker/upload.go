@@ -91,7 +91,7 @@ func (l *lease) uploadSegment(ctx context.Context, ledgers chain.Range, content 
 		case err == nil:
 			err = errNoWritableStore
 		default:
-			ctx = l.getBackgroundContext() // a repeated attempt is not progress
+			ctx = activity.WithObserver(ctx, func() {}) // a repeated attempt is not progress
 		}
 		retries.waitAfter(ctx, storesChanged, fmt.Errorf("segment %s: %w", ledgers, err))
 	}

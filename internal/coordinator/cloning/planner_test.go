@@ -161,3 +161,12 @@ func TestRangeWaitsForTheAnchorsOfItsHistory(t *testing.T) {
 	p.SetCoverage(0, 127) // The node's own segments need no anchor.
 	p.requirePlan(true, "128..255")
 }
+
+func TestRequestsOfAWorkerGrowWithItsSuccesses(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127, 255, 383, 511, 639, 767)
+	p.DisconnectWorker("worker-b")
+	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 767)
+	p.requirePlan(true, "1..127", "128..255", "256..383")
+	p.finish(p.last[0], stored)
+	p.requirePlan(true, "384..511", "512..639")
+}

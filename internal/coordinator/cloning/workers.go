@@ -24,6 +24,7 @@ const (
 // worker is a connected worker.
 type worker struct {
 	coreCount    int
+	storedCount  int // requests that have succeeded
 	activity     uint64
 	activityTime time.Time // of the latest report that showed progress or no request
 	failureCount int       // consecutive reports with only transient failures
@@ -31,6 +32,11 @@ type worker struct {
 }
 
 func (w *worker) isStalled(now time.Time) bool { return now.Sub(w.activityTime) > stallTimeout }
+
+// getRequestLimit grows with each success. Uploads pace the later fetches, but the first ones all start at once and fill the source's links.
+func (w *worker) getRequestLimit() int {
+	return min(w.coreCount+1+w.storedCount, requestsPerCore*w.coreCount)
+}
 
 // ApplyReport records the state of the named worker, and adopts its running requests.
 func (p *Planner) ApplyReport(now time.Time, name string, report *protocol.CloneReport) {
@@ -44,7 +50,9 @@ func (p *Planner) ApplyReport(now time.Time, name string, report *protocol.Clone
 	}
 	w.coreCount, w.activity = report.Cores, report.Activity
 	for i := range report.Results {
-		p.applyResult(now, name, &report.Results[i])
+		if p.applyResult(now, name, &report.Results[i]); report.Results[i].IsStored {
+			w.storedCount++
+		}
 	}
 	if slices.ContainsFunc(report.Results, func(result protocol.CloneResult) bool { return !result.IsTransient }) {
 		w.failureCount, w.retryTime = 0, time.Time{}
@@ -99,7 +107,7 @@ func (p *Planner) listFreeWorkers(now time.Time) (free freeWorkers) {
 		if w.isStalled(now) {
 			continue
 		}
-		load := &workerLoad{name: name, limit: requestsPerCore * w.coreCount, largeLimit: max(1, w.coreCount/coresPerLargeRequest)}
+		load := &workerLoad{name: name, limit: w.getRequestLimit(), largeLimit: max(1, w.coreCount/coresPerLargeRequest)}
 		if loads[name] = load; w.failureCount > 0 {
 			load.limit = min(load.limit, requestsPerCore)
 		}
