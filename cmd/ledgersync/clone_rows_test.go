@@ -52,7 +52,7 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 }
 
 // Before protocol 12 a state file may name any bucket as a pending merge, so the stitched state file decides which rows are needed.
-func TestRepairChecksClonedRowsAgainstTheStitchedStateFile(t *testing.T) {
+func TestClonedRowsAreCheckedAgainstTheNodesOwnStateFile(t *testing.T) {
 	t.Parallel()
 	parameters := generatortest.NewPublicParameters(511, 2)
 	parameters.Upgrades = parameters.Upgrades[:1]
@@ -86,4 +86,10 @@ func TestRepairChecksClonedRowsAgainstTheStitchedStateFile(t *testing.T) {
 	repaired.waitForLedger(t, ledgers.Last)
 	requireSameArchive(t, source.ArchiveDirectory, repaired.url)
 	repaired.waitForOutput(t, "which has no row")
+
+	// A new node leases both segments at once, so its worker has only the source's state file.
+	clone := startNode(t, "", append(arguments, "--clone-from", proxyURL)...)
+	clone.waitForLedger(t, ledgers.Last)
+	requireSameArchive(t, source.ArchiveDirectory, clone.url)
+	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess)
 }

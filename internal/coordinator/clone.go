@@ -210,6 +210,7 @@ func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) 
 		s.prefix.replicatedLedger = 0
 	}
 	s.applyRunningDigest(store, report.RunningDigest)
+	s.applyRowChecks(time.Now(), report.CheckedRows)
 }
 
 // sendCommand lets change add to the next command of the named store, if that is connected.

@@ -212,6 +212,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
+	l.stores.requestRowChecks(now)
 	if err := l.checkContentDigest(now); err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ type prefix struct {
 	// replicatedLedger is that of protocol.StoreCommand.Replicated.
 	replicatedLedger chain.Sequence
 	digestCheck      digestCheck
+	rowChecks        rowChecks
 	// rejected holds the aligned ranges whose segments were deleted as wrong since the last stitchSegments.
 	rejected []int
 }
@@ -43,7 +44,7 @@ func newPrefix(size chain.SegmentSize, problems *problemLog) *prefix {
 	anchors := new(trust.Anchors)
 	return &prefix{
 		size: size, anchors: anchors, table: inventory.NewTable(size, 1), stitcher: stitcher.New(size, anchors.Check),
-		problems: problems, unavailable: roaring.New(),
+		problems: problems, unavailable: roaring.New(), rowChecks: rowChecks{byIndex: map[int]*rowCheck{}},
 	}
 }
 
@@ -86,16 +87,22 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 	for _, index := range changed {
 		covered, isFull := p.table.GetCoverage(int(index), inventory.Existing)
 		replays.SetCoverage(int(index), covered, isFull)
-		p.clones.SetCoverage(int(index), covered)
+		if p.clones.SetCoverage(int(index), covered); covered < p.size.Range(int(index)).Last {
+			delete(p.rowChecks.byIndex, int(index)+1) // Its replacement may have another state file.
+		}
 		p.updateAvailability(int(index))
 		p.replicatedLedger = min(p.replicatedLedger, p.size.Range(int(index)).First-1)
 	}
-	isDue := len(changed) > 0 || p.hasFloorRaised
-	p.hasFloorRaised = false
+	isDue := len(changed) > 0 || p.hasFloorRaised || p.rowChecks.hasResults
+	p.hasFloorRaised, p.rowChecks.hasResults = false, false
 	for index := -1; isDue && index < len(p.stitcher.GetReceipts()); {
 		index = len(p.stitcher.GetReceipts())
+		segments := p.table.FindStitchableChain(index, p.floor.Ledger)
+		if p.rowChecks.isWaiting = p.findOpenRowCheck(index, segments) != nil; p.rowChecks.isWaiting {
+			break
+		}
 		var path []*chain.Receipt
-		for _, segment := range p.table.FindStitchableChain(index, p.floor.Ledger) {
+		for _, segment := range segments {
 			path = append(path, segment.Receipt)
 		}
 		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.Extend(path...)); failed {

@@ -23,6 +23,7 @@ type session struct {
 	inventoryRequests chan protocol.InventoryRequest
 	isRecordDue       atomic.Bool
 	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
+	rowChecks         rowCheckResults
 
 	// Used only by applyCommand.
 	unpublished *protocol.Record // failed to write, and is tried again with each command
@@ -99,6 +100,9 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	}
 	if command.ReadDigest != 0 && segments != nil {
 		s.background.Go(func() { s.readRunningDigest(segments, command.ReadDigest) })
+	}
+	if len(command.CheckRows) > 0 && segments != nil {
+		s.background.Go(func() { s.checkRows(segments, command.CheckRows) })
 	}
 	if command.Drained && !s.isDrained {
 		s.reader.SetMember(false)
@@ -191,7 +195,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 		}
 		if isInventorySent {
 			report.Copied, report.Changes = s.copies.takeResults(), subscription.TakeChanges()
-			report.RunningDigest = s.runningDigest.Swap(nil)
+			report.RunningDigest, report.CheckedRows = s.runningDigest.Swap(nil), s.rowChecks.take()
 		}
 	}
 }

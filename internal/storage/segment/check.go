@@ -26,7 +26,7 @@ type CheckOptions struct {
 type CheckResult struct {
 	// UploadPrefix is what Writer.GetUploadPrefix returns for the segment.
 	UploadPrefix []byte
-	// HasUnprovenMerges is true if a state file may name pending merges with shadows, which no hash covers.
+	// HasUnprovenMerges is true if a state file, or the one before the segment, may name pending merges with shadows, which no hash covers.
 	HasUnprovenMerges bool
 }
 

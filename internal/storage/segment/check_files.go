@@ -123,12 +123,37 @@ func (c *contentChecker) checkNewBuckets(state *archive.State, rows []fileRow) (
 			return err
 		}
 	}
-	for _, hash := range state.ListNewBuckets(previous) {
-		if !slices.ContainsFunc(rows, func(row fileRow) bool { return row.hash == hash }) {
-			return newCorruptionError("the new buckets of checkpoint %d include %s, which has no row", state.CurrentLedger, hash)
-		}
+	if hash := findBucketWithoutRow(state, previous, rows); !hash.IsZero() {
+		return newCorruptionError("the new buckets of checkpoint %d include %s, which has no row", state.CurrentLedger, hash)
 	}
 	return nil
+}
+
+func findBucketWithoutRow(state, previous *archive.State, rows []fileRow) chain.Hash {
+	for _, hash := range state.ListNewBuckets(previous) {
+		if !slices.ContainsFunc(rows, func(row fileRow) bool { return row.hash == hash && row.checkpoint == state.CurrentLedger }) {
+			return hash
+		}
+	}
+	return chain.Hash{}
+}
+
+// FindBucketWithoutRow returns a bucket that is new at the checkpoint after previous and has no row there, or the zero hash.
+func (r *Reader) FindBucketWithoutRow(previous *archive.State) (chain.Hash, error) {
+	file, err := r.OpenFile(archive.File{Category: archive.CategoryHistory, Checkpoint: previous.CurrentLedger + chain.CheckpointLedgers})
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	content, err := archive.ReadStateFile(file)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	state, err := archive.ParseState(content)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	rows, err := r.readFileRows()
+	return findBucketWithoutRow(state, previous, rows), err
 }
 
 // readPreviousState returns the state before the segment, without the pending merges that checkPendingMerges
@@ -148,7 +173,7 @@ func (c *contentChecker) readPreviousState(checkpoint chain.Sequence) (*archive.
 				return nil, err
 			}
 		}
-		if !hasShadows {
+		if c.hasUnprovenMerges = c.hasUnprovenMerges || hasShadows; !hasShadows {
 			state.Levels[level].Next = archive.Next{}
 		}
 	}

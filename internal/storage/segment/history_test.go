@@ -69,7 +69,7 @@ func TestEveryRowOfTheWriterPassesAndNoForgedOne(t *testing.T) {
 		result, err := checkRows(t, source, file)
 		requireNoError(t, err)
 		var hasPending bool
-		for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
+		for checkpoint := max(ledgers.First-1, chain.CheckpointLedgers-1); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 			state, err := archive.ParseState(source.Snapshots[checkpoint].State)
 			requireNoError(t, err)
 			hasPending = state.ClearPendingMerges() || hasPending

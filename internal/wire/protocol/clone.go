@@ -55,6 +55,12 @@ type CloneReport struct {
 	Activity, FetchedBytes uint64
 }
 
+// RowCheck is the result for one segment of StoreCommand.CheckRows.
+type RowCheck struct {
+	Segment chain.Range
+	Failure string // empty if no row is missing
+}
+
 // CloneStatus describes a clone in progress.
 type CloneStatus struct {
 	// Sources names the nodes, backups and directories, without credentials.

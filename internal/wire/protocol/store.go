@@ -64,6 +64,8 @@ type StoreReport struct {
 	Copied []CopyResult
 	// RunningDigest answers StoreCommand.ReadDigest, if the store holds that ledger.
 	RunningDigest *RunningDigest
+	// CheckedRows answers StoreCommand.CheckRows, as far as the store could check them.
+	CheckedRows []RowCheck `json:",omitempty"`
 }
 
 // RunningDigest is the running digest of one ledger of a segment.
@@ -120,6 +122,8 @@ type StoreCommand struct {
 	SetAside []chain.Range
 	// ReadDigest, unless it is 0, asks for the running digest of a ledger.
 	ReadDigest chain.Sequence
+	// CheckRows asks whether the first checkpoint of each segment has a row for every bucket that the node's previous state file lacks.
+	CheckRows []chain.Range `json:",omitempty"`
 	// Drained tells the store that it has left the membership and may be stopped.
 	Drained bool
 	// Waiting, if not empty, is why the store cannot join. It then receives only Settings, Digests and Publish.

@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+const (
+	// rowCheckWindow is how many aligned ranges beyond the stitched ones are checked at once.
+	rowCheckWindow = 512
+	// rowCheckTimeout is when a check without a result is requested again.
+	rowCheckTimeout = 2 * time.Second
+)
+
+// rowChecks holds a cloned segment back until a store has compared its rows with the previous state file as this node stores it.
+// The worker had the source's copy of that file. No hash covers its pending merges with shadows, and each excuses the absence of a row.
+type rowChecks struct {
+	byIndex map[int]*rowCheck // by aligned range
+	// isWaiting is true while the next segment to stitch lacks its result, and hasResults after one has arrived.
+	isWaiting, hasResults bool
+}
+
+type rowCheck struct {
+	receipt     *chain.Receipt
+	requestTime time.Time
+	isPassed    bool
+}
+
+// findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.
+func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowCheck {
+	checkpoint := p.size.Range(index).First.Checkpoint()
+	pathIndex := slices.IndexFunc(path, func(segment *inventory.Segment) bool { return segment.Range.Contains(checkpoint) })
+	if index == 0 || checkpoint <= p.getStitchedLedger() || pathIndex < 0 {
+		return nil
+	}
+	receipt := path[pathIndex].Receipt
+	if receipt == nil || !slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.PendingMergesProvenBy != "" }) {
+		return nil
+	}
+	check := p.rowChecks.byIndex[index]
+	if check == nil || check.receipt != receipt {
+		check = &rowCheck{receipt: receipt}
+		p.rowChecks.byIndex[index] = check
+	}
+	if check.isPassed {
+		return nil
+	}
+	return check
+}
+
+// requestRowChecks asks the holders of the segments that the stitcher waits for.
+func (s *storeSet) requestRowChecks(now time.Time) {
+	p := s.prefix
+	next := len(p.stitcher.GetReceipts())
+	maps.DeleteFunc(p.rowChecks.byIndex, func(index int, _ *rowCheck) bool { return index < next })
+	for index := next; p.rowChecks.isWaiting && index < next+rowCheckWindow; index++ {
+		check := p.findOpenRowCheck(index, p.table.FindStitchableChain(index, p.floor.Ledger))
+		if covered, _ := p.table.GetCoverage(index, inventory.Durable); check != nil && now.Sub(check.requestTime) > rowCheckTimeout {
+			check.requestTime = now
+			for name, store := range s.members {
+				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, check.receipt.Range) {
+					s.sendCommand(name, func(command *protocol.StoreCommand) {
+						command.CheckRows = append(command.CheckRows, check.receipt.Range)
+					})
+				}
+			}
+		} else if covered < p.size.Range(index).Last {
+			return // The later segments lack a previous one.
+		}
+	}
+}
+
+// applyRowChecks has a segment replayed if it lacks a row.
+func (s *storeSet) applyRowChecks(now time.Time, results []protocol.RowCheck) {
+	p := s.prefix
+	for _, result := range results {
+		index := p.size.Index(result.Segment.First)
+		check := p.rowChecks.byIndex[index]
+		if check == nil || check.receipt.Range != result.Segment || result.Segment.First.Checkpoint() <= p.getStitchedLedger() {
+			continue
+		}
+		if check.isPassed = result.Failure == ""; !check.isPassed {
+			delete(p.rowChecks.byIndex, index)
+			message := fmt.Sprintf("clone of ledgers %s from %s: %s", result.Segment, check.receipt.Provenance[0].ClonedFrom, result.Failure)
+			p.addProblem(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, result.Segment)
+			p.rejectSegment(result.Segment)
+			p.clones.RejectRange(result.Segment)
+		}
+		p.rowChecks.hasResults = true
+		s.wakeStep.Notify()
+	}
+}
