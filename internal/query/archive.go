@@ -73,10 +73,8 @@ func selectAccess(request *http.Request) reader.Access {
 		return reader.AccessRandom
 	case request.Method == http.MethodHead:
 		return reader.AccessSize
-	case byteRange == "" || strings.Contains(byteRange, ","):
+	case byteRange == "" || strings.Contains(byteRange, ",") || strings.HasPrefix(byteRange, "bytes=0-"):
 		return reader.AccessSequential
-	case strings.HasPrefix(byteRange, "bytes=0-"):
-		return reader.AccessPrefix
 	}
 	return reader.AccessRandom
 }

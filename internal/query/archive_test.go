@@ -112,7 +112,7 @@ func TestRequestsThatNeedNoWholeFileDoNotWaitForOne(t *testing.T) {
 	}{
 		{http.MethodHead, "", reader.AccessSize},
 		{http.MethodHead, "bytes=5-", reader.AccessSize},
-		{http.MethodGet, "bytes=0-8388607", reader.AccessPrefix},
+		{http.MethodGet, "bytes=0-8388607", reader.AccessSequential},
 		{http.MethodGet, "bytes=1-2,5-6", reader.AccessSequential},
 	} {
 		backend, response := &accessBackend{}, httptest.NewRecorder()

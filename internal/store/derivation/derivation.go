@@ -79,12 +79,12 @@ type Deriver struct {
 	loads singleflight.Group[segment.ObjectID, []byte]
 	cache *contentCache
 
-	measurements     singleflight.Group[chain.Hash, int64]
-	measurementSlots *semaphore.Weighted
-	measuredSizes    *lru.Cache[chain.Hash, int64]
+	measurements  singleflight.Group[chain.Hash, int64]
+	measuredSizes *lru.Cache[chain.Hash, int64]
 
-	spools     spoolTable
-	spoolSlots *semaphore.Weighted
+	spools spoolTable
+	// A merge that ends within maxSerialBucketBytes has one of boundedSlots, so that it never waits for a longer one.
+	boundedSlots, unboundedSlots *semaphore.Weighted
 
 	// maxMemoryBucketBytes and maxSerialBucketBytes are the constants of those names, except in tests.
 	maxMemoryBucketBytes, maxSerialBucketBytes int64
@@ -95,7 +95,7 @@ func New(options Options) *Deriver {
 	slotCount := int64(max(runtime.GOMAXPROCS(0)/coresPerMerge, 1))
 	d := &Deriver{
 		options: options, memory: semaphore.NewWeighted(options.MemoryBytes), cache: newContentCache(options.CacheBytes),
-		measurementSlots: semaphore.NewWeighted(slotCount), spoolSlots: semaphore.NewWeighted(slotCount), spools: spoolTable{files: map[spoolKey]*spool{}},
+		boundedSlots: semaphore.NewWeighted(slotCount), unboundedSlots: semaphore.NewWeighted(slotCount), spools: spoolTable{files: map[spoolKey]*spool{}},
 		maxMemoryBucketBytes: maxMemoryBucketBytes, maxSerialBucketBytes: archive.MaxSerialBucketBytes,
 	}
 	d.measuredSizes, _ = lru.New[chain.Hash, int64](maxMeasuredCount) // fails only for a size below 1

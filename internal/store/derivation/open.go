@@ -56,9 +56,7 @@ type Access uint8
 const (
 	// AccessRandom waits until the whole file is on the disk.
 	AccessRandom Access = iota
-	// AccessPrefix is AccessRandom if that takes a bounded time and the disk has space, and otherwise AccessSequential.
-	AccessPrefix
-	// AccessSequential allows a File with WriteStream, whose first byte does not wait for the whole bucket.
+	// AccessSequential is AccessRandom if that takes a bounded time and the disk has space. Otherwise it gives a File with WriteStream.
 	AccessSequential
 	// AccessSize allows an empty File, for which nothing is derived.
 	AccessSize
@@ -95,16 +93,30 @@ func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding 
 	if encoding == EncodingFast {
 		return d.openSpool(ctx, bucket, encoding, 0)
 	}
-	contentBytes, err := d.measureBucket(ctx, bucket)
-	if err != nil {
-		return File{}, err
-	}
-	if access == AccessRandom || (access == AccessPrefix && contentBytes <= d.maxSerialBucketBytes) {
-		if file, err := d.openSpool(ctx, bucket, encoding, contentBytes); access == AccessRandom || !errors.Is(err, errNoSpace) {
+	return d.openLargeArchiveFile(ctx, bucket, access)
+}
+
+// openLargeArchiveFile needs the size of a merge to select the gzip writer, and only the merge shows it. It therefore
+// starts a spool with the serial writer, which is the result unless the content exceeds maxSerialBucketBytes.
+func (d *Deriver) openLargeArchiveFile(ctx context.Context, bucket segment.BucketInfo, access Access) (File, error) {
+	for {
+		contentBytes, _ := d.measuredSizes.Get(bucket.Hash)
+		if access == AccessSequential && contentBytes > d.maxSerialBucketBytes {
+			return d.openStream(ctx, bucket, EncodingArchive, contentBytes)
+		}
+		file, err := d.openSpool(ctx, bucket, EncodingArchive, contentBytes)
+		switch {
+		case errors.Is(err, errTooLarge):
+			d.measuredSizes.Add(bucket.Hash, d.maxSerialBucketBytes+1)
+		case err != nil && ctx.Err() == nil && access == AccessSequential: // A stream needs no disk.
+			if contentBytes, err = d.measureBucket(ctx, bucket); err != nil {
+				return File{}, err
+			}
+			return d.openStream(ctx, bucket, EncodingArchive, contentBytes)
+		default:
 			return file, err
 		}
 	}
-	return d.openStream(ctx, bucket, encoding, contentBytes)
 }
 
 func (d *Deriver) openInMemory(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {
@@ -123,6 +135,7 @@ func (d *Deriver) openInMemory(ctx context.Context, bucket segment.BucketInfo, e
 }
 
 // openStream opens the inputs of a merge. The caller accounts for the memory of the result.
+// With EncodingArchive and a contentBytes of 0, for an unknown size, the stream fails with errTooLarge above maxSerialBucketBytes.
 func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, contentBytes int64) (File, error) {
 	release, err := d.reserveMemory(ctx, bucket)
 	if err != nil {
@@ -141,6 +154,9 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 		var merger sync.WaitGroup
 		defer merger.Wait()
 		content := startWriter(&merger, func(pipe io.Writer) error {
+			if encoding == EncodingArchive && contentBytes == 0 {
+				pipe = &limitedWriter{output: pipe, remainingBytes: d.maxSerialBucketBytes}
+			}
 			return writeProven(ctx, pipe, bucket, func(output io.Writer) error { return mergeInputs(output, inputs) })
 		})
 		defer content.Close()
@@ -150,16 +166,16 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 }
 
 // measureBucket returns the size of a merge, or any value above maxSerialBucketBytes for a larger one.
-// That selects the gzip writer before the first byte, so it merges up to that much and discards it.
+// It merges up to that much and discards it, so it needs no disk space.
 func (d *Deriver) measureBucket(ctx context.Context, bucket segment.BucketInfo) (int64, error) {
 	if sizeBytes, isKnown := d.measuredSizes.Get(bucket.Hash); isKnown {
 		return sizeBytes, nil
 	}
 	sizeBytes, _, err := d.measurements.Do(ctx, bucket.Hash, func(ctx context.Context) (int64, error) {
-		if err := d.measurementSlots.Acquire(ctx, 1); err != nil {
+		if err := d.boundedSlots.Acquire(ctx, 1); err != nil {
 			return 0, err
 		}
-		defer d.measurementSlots.Release(1)
+		defer d.boundedSlots.Release(1)
 		release, err := d.reserveMemory(ctx, bucket)
 		if err != nil {
 			return 0, err

@@ -59,17 +59,50 @@ func newStreamingDeriver(t *testing.T, source Source) *Deriver {
 
 func TestLargeBucketIsStreamedWithoutDiskSpace(t *testing.T) {
 	f := newLargeMergeFixture(t)
-	d := newStreamingDeriver(t, f.source)
-	d.options.FS, d.options.GetSpareBytes = nil, nil
-	for _, bucket := range f.merges {
-		for _, access := range []Access{AccessSequential, AccessPrefix} {
-			file, err := d.Open(t.Context(), bucket, EncodingArchive, access)
+	for _, maxSerialBytes := range []int64{2000, archive.MaxSerialBucketBytes} {
+		d := newStreamingDeriver(t, f.source)
+		d.maxSerialBucketBytes, d.options.GetSpareBytes = maxSerialBytes, func() int64 { return 0 }
+		for _, bucket := range f.merges {
+			file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
 			requireNoError(t, err)
 			var actual bytes.Buffer
 			if err := file.WriteStream(&actual); err != nil || !bytes.Equal(actual.Bytes(), f.getFile(bucket)) {
-				t.Errorf("%+v with access %d differs from the archive's file; error %v", bucket, access, err)
+				t.Errorf("%+v with a serial limit of %d differs from the archive's file; error %v", bucket, maxSerialBytes, err)
 			}
 		}
+	}
+}
+
+func TestBucketForTheSerialWriterIsMergedOnce(t *testing.T) {
+	f := newLargeMergeFixture(t)
+	bucket := f.merges[len(f.merges)-1]
+	var openCount atomic.Int32
+	d := newStreamingDeriver(t, observedSource{f.source, func(context.Context) { openCount.Add(1) }})
+	d.maxSerialBucketBytes = archive.MaxSerialBucketBytes
+	_, err := d.newJob().openMergeInputs(t.Context(), bucket)
+	requireNoError(t, err)
+	inputCount := openCount.Swap(0)
+	file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
+	requireNoError(t, err)
+	// The attempt in memory opens the inputs too.
+	if file.SectionReader == nil || openCount.Load() > 2*inputCount {
+		t.Fatalf("expected a whole file after at most %d opened inputs, actual %v after %d", 2*inputCount, file.SectionReader, openCount.Load())
+	}
+	if actual, err := io.ReadAll(file); err != nil || !bytes.Equal(actual, f.getFile(bucket)) {
+		t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
+	}
+}
+
+func TestBucketForTheParallelWriterIsStreamedAndLeavesNoFile(t *testing.T) {
+	f := newLargeMergeFixture(t)
+	d, bucket := newStreamingDeriver(t, f.source), f.merges[0]
+	file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
+	if err != nil || file.WriteStream == nil || d.spools.sizeBytes.Load() != 0 {
+		t.Fatalf("expected a stream and no spool, actual %d spooled bytes and error %v", d.spools.sizeBytes.Load(), err)
+	}
+	var actual bytes.Buffer
+	if err := file.WriteStream(&actual); err != nil || !bytes.Equal(actual.Bytes(), f.getFile(bucket)) {
+		t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
 	}
 }
 
@@ -188,7 +221,7 @@ func TestSpoolsTakeAtMostHalfOfTheSpareSpace(t *testing.T) {
 	if heldBytes == 0 || heldBytes > spareBytes/2 || len(refused) == 0 || fileSystem.GetOpenFileCount() != len(f.merges)-len(refused) {
 		t.Fatalf("%d of %d spare bytes in %d open files, and %d refusals", heldBytes, spareBytes, fileSystem.GetOpenFileCount(), len(refused))
 	}
-	if file, err := d.Open(ctx, refused[0], EncodingArchive, AccessPrefix); err != nil || file.WriteStream == nil {
+	if file, err := d.Open(ctx, refused[0], EncodingArchive, AccessSequential); err != nil || file.WriteStream == nil {
 		t.Errorf("a prefix without space: expected a stream, actual error %v", err)
 	}
 	cancel()

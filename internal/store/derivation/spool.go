@@ -55,7 +55,7 @@ type spoolTable struct {
 	fileCount int
 }
 
-// openSpool returns the file of a merge, which concurrent requests share. contentBytes is as for Encoding.writeFile.
+// openSpool returns the file of a merge, which concurrent requests share. contentBytes is as for openStream.
 func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, contentBytes int64) (File, error) {
 	t, key := &d.spools, spoolKey{bucket.Hash, encoding}
 	t.mutex.Lock()
@@ -115,10 +115,14 @@ func (t *spoolTable) waitForSpool(ctx context.Context, current *spool) (File, er
 }
 
 func (d *Deriver) writeSpool(ctx context.Context, target *spool, path string, bucket segment.BucketInfo, contentBytes int64) (err error) {
-	if err := d.spoolSlots.Acquire(ctx, 1); err != nil {
+	slots := d.unboundedSlots
+	if target.key.encoding == EncodingArchive && contentBytes <= d.maxSerialBucketBytes {
+		slots = d.boundedSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer d.spoolSlots.Release(1)
+	defer slots.Release(1)
 	stream, err := d.openStream(ctx, bucket, target.key.encoding, contentBytes)
 	if err != nil {
 		return err

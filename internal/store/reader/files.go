@@ -70,7 +70,6 @@ type Access = derivation.Access
 // The kinds of access. All but AccessRandom allow a File without a ReadSeeker.
 const (
 	AccessRandom     = derivation.AccessRandom
-	AccessPrefix     = derivation.AccessPrefix
 	AccessSequential = derivation.AccessSequential
 	AccessSize       = derivation.AccessSize
 )
