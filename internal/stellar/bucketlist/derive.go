@@ -116,6 +116,15 @@ func (q *cursorQueue) advance(cursor *streamCursor) error {
 // shadows and with tombstones, as levels 0 to 9 merge from protocol 12. Its memory does not
 // depend on their sizes. The caller checks the hash of the output.
 func MergeStreams(output io.Writer, inputs []io.Reader) error {
+	return mergeStreams(output, inputs, false)
+}
+
+// MergeLastLevelStreams is MergeStreams without tombstones, as level 10 merges.
+func MergeLastLevelStreams(output io.Writer, inputs []io.Reader) error {
+	return mergeStreams(output, inputs, true)
+}
+
+func mergeStreams(output io.Writer, inputs []io.Reader, dropDead bool) error {
 	var queue cursorQueue
 	var version uint32
 	for age, input := range inputs {
@@ -145,7 +154,7 @@ func MergeStreams(output io.Writer, inputs []io.Reader) error {
 			equal = append(equal, cursor)
 			net.add(Change{Kind: cursor.current.getKind(), Data: cursor.current.getPayload()})
 		}
-		if net.exists {
+		if net.exists && (net.Kind != Dead || !dropDead) {
 			block = append(appendRecordHeader(block, net.Kind, len(net.Data)), net.Data...)
 		}
 		queue = queue[:copy(queue, queue[len(equal):])]

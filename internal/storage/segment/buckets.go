@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -10,11 +11,12 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// The levels whose buckets may be merges of the previous checkpoint's. Level 10 drops
-// tombstones, and the smaller levels change several times within a checkpoint.
 const (
+	// minMergedLevel is the smallest level whose buckets may be merges of the previous
+	// checkpoint's. The smaller levels change several times within a checkpoint.
 	minMergedLevel = 3
-	maxMergedLevel = archive.LevelCount - 2
+	// lastLevel never spills, and drops tombstones.
+	lastLevel = archive.LevelCount - 1
 	// minStoredSnapLevel is the smallest level whose snap buckets are always stored. It bounds a derivation.
 	minStoredSnapLevel = 5
 )
@@ -40,7 +42,20 @@ type BucketInfo struct {
 	Checkpoint chain.Sequence
 	Storage    BucketStorage
 	SizeBytes  int64 // uncompressed; 0 for StorageInline and StorageMerge
-	Level      int   // of StorageMerge
+	// Level and IsHotArchive locate a bucket with StorageMerge.
+	Level        int
+	IsHotArchive bool
+}
+
+// DropsTombstones reports whether the merge of a bucket with StorageMerge omits them.
+func (b *BucketInfo) DropsTombstones() bool { return b.Level == lastLevel }
+
+// getLevels returns the list of state that has a bucket with StorageMerge. An absent hot archive is empty.
+func (b *BucketInfo) getLevels(state *archive.State) *archive.Levels {
+	if b.IsHotArchive {
+		return cmp.Or(state.HotArchive, new(archive.Levels))
+	}
+	return &state.Levels
 }
 
 // IsDerived reports whether the bucket's content is computed on request.
@@ -57,33 +72,34 @@ func getCommitIndex(level int, checkpoint chain.Sequence) int {
 
 // IsStoredMerge reports whether a full segment stores the curr that a level has received by a merge without shadows as of checkpoint.
 func IsStoredMerge(level int, checkpoint chain.Sequence) bool {
-	return level > maxMergedLevel || level >= minStoredSnapLevel && getCommitIndex(level, checkpoint) == 3
+	return level == lastLevel || level >= minStoredSnapLevel && getCommitIndex(level, checkpoint) == 3
 }
 
 // ListMergeInputs returns the non-empty inputs of a bucket with StorageMerge, oldest first.
 // previous is the state of the checkpoint before b.Checkpoint.
 func (b *BucketInfo) ListMergeInputs(previous *archive.State) []chain.Hash {
-	own, upper, commitIndex := previous.Levels[b.Level], previous.Levels[b.Level-1], getCommitIndex(b.Level, b.Checkpoint)
+	levels := b.getLevels(previous)
+	own, upper, commitIndex := levels[b.Level], levels[b.Level-1], getCommitIndex(b.Level, b.Checkpoint)
 	newer := []chain.Hash{upper.Snap}
 	if b.Level == minMergedLevel { // It receives two merges in each checkpoint.
 		newer = append(newer, upper.Curr)
 	}
-	if commitIndex >= len(newer) {
+	if commitIndex >= len(newer) || b.Level == lastLevel {
 		newer = slices.Insert(newer, 0, own.Curr)
 	}
 	return slices.DeleteFunc(newer, chain.Hash.IsZero)
 }
 
-// isMergeOfPrevious reports whether the curr of level in state, if it was merged without
-// shadows, is the merge of ListMergeInputs.
-func isMergeOfPrevious(state *archive.State, level int) bool {
-	checkpoint := state.CurrentLedger
+// isMergeOfPrevious reports whether b is the curr of its level in state and, if it
+// was merged without shadows, the merge of ListMergeInputs.
+func (b *BucketInfo) isMergeOfPrevious(state *archive.State) bool {
+	checkpoint, level, levels := state.CurrentLedger, b.Level, b.getLevels(state)
 	switch {
-	case level < minMergedLevel || level > maxMergedLevel:
+	case level < minMergedLevel || levels[level].Curr != b.Hash:
 		return false
 	case level == minMergedLevel:
 		// The first of its two merges has no shadows either if the one pending into the next level has none.
-		return checkpoint >= 3*chain.CheckpointLedgers && state.Levels[level+1].Next.State == archive.NextClear
+		return checkpoint >= 3*chain.CheckpointLedgers && levels[level+1].Next.State == archive.NextClear
 	}
 	commitLedger := checkpoint.CheckpointRange().First
 	return commitLedger%(1<<(2*level-1)) == 0
@@ -115,7 +131,7 @@ func hasNoShadows(bucket chain.Bucket) bool {
 func (r *fileRow) getBucketInfo() BucketInfo {
 	info := BucketInfo{Hash: r.hash, Checkpoint: r.checkpoint, Storage: BucketStorage(r.kind - kindBucket)}
 	if r.kind == kindMergedBucket { // Nothing can check the size in its row.
-		info.Level = int(r.offset)
+		info.Level, info.IsHotArchive = int(r.offset%archive.LevelCount), r.offset >= archive.LevelCount
 	} else if r.kind != kindBucket {
 		info.SizeBytes = r.sizeBytes
 	}

@@ -129,11 +129,12 @@ func TestMergesOfRealArchivesFollowFromThePreviousState(t *testing.T) {
 			for _, bucket := range source.Snapshots[checkpoint].NewBuckets {
 				contents[bucket.Hash()] = bucket.(segmenttest.Bucket)
 				level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })
-				if previous == nil || !segment.IsMergeOfPrevious(state, level) || !bucketlist.HasNoShadows(contents[bucket.Hash()]) {
+				info := &segment.BucketInfo{Hash: bucket.Hash(), Checkpoint: checkpoint, Level: level}
+				if previous == nil || !segment.IsMergeOfPrevious(info, state) || !bucketlist.HasNoShadows(contents[bucket.Hash()]) {
 					continue
 				}
 				var inputs []io.Reader
-				for _, hash := range (&segment.BucketInfo{Checkpoint: checkpoint, Level: level}).ListMergeInputs(previous) {
+				for _, hash := range info.ListMergeInputs(previous) {
 					inputs = append(inputs, bytes.NewReader(contents[hash]))
 				}
 				var merged bytes.Buffer

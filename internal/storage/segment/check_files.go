@@ -215,12 +215,13 @@ func (c *contentChecker) checkLedgerDerivation(row *fileRow) error {
 
 // checkMerge computes nothing: a merge without shadows that the schedule commits gives the anchored hash.
 func (c *contentChecker) checkMerge(row *fileRow) error {
-	level := int(row.offset)
-	if !isMergeOfPrevious(c.state, level) || c.state.Levels[level].Curr != row.hash {
+	bucket := row.getBucketInfo()
+	level := bucket.Level
+	if !bucket.isMergeOfPrevious(c.state) {
 		return newCorruptionError("%s is not a merge into level %d at checkpoint %d", row.getFile().Path(), level, row.checkpoint)
 	}
-	if c.IsFull && level == minStoredSnapLevel && getCommitIndex(level, row.checkpoint) == 3 {
-		return newCorruptionError("%s becomes a snap of level %d, which bounds derivations, but is not stored", row.getFile().Path(), level)
+	if c.IsFull && (bucket.IsHotArchive || level == lastLevel || level == minStoredSnapLevel && getCommitIndex(level, row.checkpoint) == 3) {
+		return newCorruptionError("%s of level %d bounds derivations, but is not stored", row.getFile().Path(), level)
 	}
 	hasShadows, err := c.hasShadows(getCommittedInputLedger(level, row.checkpoint))
 	if err == nil && hasShadows {

@@ -23,7 +23,7 @@ func RewriteChecksums(file []byte) {
 
 // Functions under test.
 var (
-	IsMergeOfPrevious = isMergeOfPrevious
+	IsMergeOfPrevious = (*BucketInfo).isMergeOfPrevious
 	IsInMeta          = isInMeta
 	CompressBlock     = compressBlock
 	DecompressBlock   = decompressBlock

@@ -35,7 +35,7 @@ func (r *Reader) checkFileRow(row *fileRow) error {
 	case row.kind <= kindBucket:
 		return r.checkExtent(row.extent)
 	case row.kind != kindMergedBucket && (row.sizeBytes < 0 || row.sizeBytes > archive.MaxBucketBytes) || !own.Contains(row.checkpoint) ||
-		(row.kind == kindMergedBucket && (row.offset < minMergedLevel || row.offset > maxMergedLevel)):
+		(row.kind == kindMergedBucket && (row.offset%archive.LevelCount < minMergedLevel || row.offset >= 2*archive.LevelCount)):
 		return newCorruptionError("%s has invalid size %d, checkpoint %d or level %d", row.getFile().Path(), row.sizeBytes, row.checkpoint, row.offset)
 	}
 	return nil

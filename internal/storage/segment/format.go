@@ -138,7 +138,7 @@ const (
 	// The rows of the remaining kinds have the uncompressed size of their bucket and no extent.
 	kindObject
 	kindLedgerBucket // offset is the first ledger << 32 | the last ledger
-	kindMergedBucket // offset is the level; readers ignore the size
+	kindMergedBucket // offset is the level, plus archive.LevelCount in the hot archive; readers ignore the size
 )
 
 // fileRow is a row of the file table. An inline bucket that is new at several

@@ -59,8 +59,8 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 					return nil, err
 				}
 			}
-			if level := w.findMergedLevel(state, bucket); level > 0 {
-				row.kind, row.extent = kindMergedBucket, extent{offset: int64(level)}
+			if merged, isFound := w.findMergedRow(state, bucket); isFound {
+				*row = merged
 				continue
 			}
 			if bucket.SizeBytes() > maxTrivialBucketBytes {
@@ -94,15 +94,19 @@ func (w *Writer) appendFileTasks(tasks []task, snapshot *chain.Snapshot) ([]task
 // isStateProven reports whether the meta of every ledger that the segment has of the newest checkpoint is proven.
 func (w *Writer) isStateProven() bool { return w.lastUnproven < w.footer.Last.CheckpointRange().First }
 
-// findMergedLevel returns the level at which bucket need not be stored because it is a merge, or 0.
+// findMergedRow returns the row of a bucket that need not be stored because it is a merge.
 // From bucketlist.MinDeepLevel on that does not depend on its size, which a writer may not know.
-func (w *Writer) findMergedLevel(state *archive.State, bucket chain.Bucket) int {
-	level := slices.IndexFunc(state.Levels[:], func(level archive.Level) bool { return level.Curr == bucket.Hash() })
-	isTrivial := level < bucketlist.MinDeepLevel && bucket.SizeBytes() <= maxTrivialBucketBytes
-	if !isMergeOfPrevious(state, level) || isTrivial || (IsStoredMerge(level, state.CurrentLedger) && !w.options.IsTemporary) || !hasNoShadows(bucket) {
-		return 0
+func (w *Writer) findMergedRow(state *archive.State, bucket chain.Bucket) (_ fileRow, isFound bool) {
+	levels := state.Levels[:]
+	if state.HotArchive != nil {
+		levels = slices.Concat(levels, state.HotArchive[:])
 	}
-	return level
+	row := fileRow{kind: kindMergedBucket, checkpoint: state.CurrentLedger, hash: bucket.Hash()}
+	row.offset = int64(slices.IndexFunc(levels, func(level archive.Level) bool { return level.Curr == row.hash }))
+	info := row.getBucketInfo()
+	isTrivial := info.Level < bucketlist.MinDeepLevel && bucket.SizeBytes() <= maxTrivialBucketBytes
+	isStored := !w.options.IsTemporary && (info.IsHotArchive || IsStoredMerge(info.Level, row.checkpoint))
+	return row, info.isMergeOfPrevious(state) && !isTrivial && !isStored && hasNoShadows(bucket)
 }
 
 // NeedsObject reports whether a stored bucket of sizeBytes has a file of its own.

@@ -96,7 +96,7 @@ func (j *job) deriveContent(ctx context.Context, output io.Writer, bucket segmen
 		if err != nil {
 			return err
 		}
-		return mergeInputs(output, inputs)
+		return mergeInputs(output, bucket, inputs)
 	})
 }
 
@@ -197,8 +197,8 @@ func (j *job) openInput(ctx context.Context, hash chain.Hash, checkpoint chain.S
 	return []input{{content: content}}, err
 }
 
-// mergeInputs decodes each stored input on a goroutine of its own.
-func mergeInputs(output io.Writer, inputs []input) error {
+// mergeInputs writes bucket, and decodes each stored input on a goroutine of its own.
+func mergeInputs(output io.Writer, bucket segment.BucketInfo, inputs []input) error {
 	var decoders sync.WaitGroup
 	defer decoders.Wait()
 	readers := make([]io.Reader, len(inputs))
@@ -212,6 +212,9 @@ func mergeInputs(output io.Writer, inputs []input) error {
 		})
 		defer content.Close()
 		readers[i] = content
+	}
+	if bucket.DropsTombstones() {
+		return bucketlist.MergeLastLevelStreams(output, readers)
 	}
 	return bucketlist.MergeStreams(output, readers)
 }

@@ -157,7 +157,7 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 			if encoding == EncodingArchive && contentBytes == 0 {
 				pipe = &limitedWriter{output: pipe, remainingBytes: d.maxSerialBucketBytes}
 			}
-			return writeProven(ctx, pipe, bucket, func(output io.Writer) error { return mergeInputs(output, inputs) })
+			return writeProven(ctx, pipe, bucket, func(output io.Writer) error { return mergeInputs(output, bucket, inputs) })
 		})
 		defer content.Close()
 		return encoding.writeFile(output, content, contentBytes)

@@ -108,6 +108,26 @@ func NewChain(t testing.TB, parameters Parameters) *Chain {
 	return c
 }
 
+// NewCheckpoint returns a chain of the empty ledgers of the checkpoint of state, with its snapshot.
+func NewCheckpoint(t testing.TB, state *archive.State, newBuckets []chain.Bucket) *Chain {
+	t.Helper()
+	checkpoint, source := state.CurrentLedger, rand.NewChaCha8([32]byte{})
+	c := &Chain{NetworkID: archive.ComputeNetworkID(Passphrase), Snapshots: map[chain.Sequence]*chain.Snapshot{checkpoint: {State: state.Encode(), NewBuckets: newBuckets}}}
+	builder := ledgerBuilder{t: t, networkID: c.NetworkID, source: source, random: rand.New(source)}
+	for sequence := checkpoint.CheckpointRange().First; sequence <= checkpoint; sequence++ {
+		c.Ledgers = append(c.Ledgers, builder.buildLedger(sequence, state.ComputeHash(), 0))
+	}
+	return c
+}
+
+// WriteTemporarySegment is WriteSegment for a short segment at the tip.
+func (c *Chain) WriteTemporarySegment(t testing.TB, ledgers chain.Range) []byte {
+	t.Helper()
+	options := c.GetWriterOptions(ledgers.First)
+	options.IsTemporary = true
+	return c.writeSegment(t, ledgers, options)
+}
+
 // GetRange returns the ledgers of c.
 func (c *Chain) GetRange() chain.Range {
 	return chain.Range{First: c.Ledgers[0].Sequence, Last: c.Ledgers[len(c.Ledgers)-1].Sequence}
