@@ -6,17 +6,23 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
-// copyConcurrency is enough for the copies of small segments to share their syncs.
-const copyConcurrency = 16
+const (
+	// copyConcurrency is enough for the copies of small segments to share their syncs.
+	copyConcurrency = 16
+	minWriteBackoff = time.Second
+	maxWriteBackoff = time.Minute
+)
 
 // copyQueue holds the copies that wait or run, and the results that are not reported yet.
 type copyQueue struct {
@@ -25,6 +31,9 @@ type copyQueue struct {
 	mutex   sync.Mutex
 	tasks   map[chain.Range]*copyTask
 	results []protocol.CopyResult
+	// failureCount is the number of backoffs since a copy last succeeded. No copy starts before resumeTime.
+	failureCount int
+	resumeTime   time.Time
 }
 
 type copyTask struct{ cancel context.CancelFunc }
@@ -68,6 +77,31 @@ func (q *copyQueue) finishTask(ledgers chain.Range, task *copyTask, err error) {
 	q.results = append(q.results, result)
 }
 
+// runCopy calls copySegment once it has a slot and the backoff has ended. The leader's backoff is for each segment, but a
+// failed write, as under a quota or on a read-only disk, would recur for every other one, so it delays them all.
+func (q *copyQueue) runCopy(ctx context.Context, copySegment func() error) error {
+	if err := q.slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer q.slots.Release(1)
+	q.mutex.Lock()
+	resumeTime := q.resumeTime
+	q.mutex.Unlock()
+	if !wait.Sleep(ctx, time.Until(resumeTime)) {
+		return ctx.Err()
+	}
+	err := copySegment()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now := time.Now(); err == nil {
+		q.failureCount = 0
+	} else if segmentstore.IsWriteFailure(err) && !now.Before(q.resumeTime) {
+		q.failureCount++
+		q.resumeTime = now.Add(wait.ComputeBackoff(minWriteBackoff, maxWriteBackoff, q.failureCount))
+	}
+	return err
+}
+
 func (q *copyQueue) takeResults() (results []protocol.CopyResult) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -87,11 +121,11 @@ func (s *server) startCopy(sessionContext context.Context, segments *segmentstor
 	s.background.Go(func() {
 		defer cancel()
 		detach := context.AfterFunc(sessionContext, cancel)
-		err := s.copies.slots.Acquire(ctx, 1)
-		if detach(); err == nil {
-			err = s.copySegment(ctx, segments, request)
-			s.copies.slots.Release(1)
-		}
+		defer detach()
+		err := s.copies.runCopy(ctx, func() error {
+			detach()
+			return s.copySegment(ctx, segments, request)
+		})
 		s.copies.finishTask(request.Range, task, err)
 		if err != nil {
 			s.requestReport()
@@ -110,7 +144,7 @@ func (s *server) copySegment(ctx context.Context, segments *segmentstore.Store, 
 				return s.putSegment(segments, originCopy, content, sizeBytes)
 			})
 		}
-		if err == nil || errors.Is(err, storeclient.ErrDiskFull) {
+		if err == nil || errors.Is(err, storeclient.ErrDiskFull) || segmentstore.IsWriteFailure(err) {
 			return err
 		}
 		err = fmt.Errorf("fetch from %s: %w", source.Name, err)

@@ -4,9 +4,11 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -55,5 +57,32 @@ func TestCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
 	view := stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > 0 })
 	if expected := (protocol.CopyResult{Range: segmentSize.Range(0)}); len(view.copied) != 1 || view.copied[0] != expected {
 		t.Fatalf("expected only the result %+v, actual %+v", expected, view.copied)
+	}
+}
+
+func TestFailedWriteDelaysTheCopiesOfOtherSegments(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []error{syscall.EDQUOT, syscall.EROFS} {
+		t.Run(cause.Error(), func(t *testing.T) {
+			t.Parallel()
+			c, source := newCluster(t), newChain(t, 2)
+			stores := c.startStores(2)
+			stores[0].uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
+			var failureTime atomic.Pointer[time.Time]
+			stores[1].options.FS.(*memfs.FS).SetFault(func(operation, path string) error {
+				if operation == "open" && strings.Contains(path, "/segments/") && failureTime.CompareAndSwap(nil, new(time.Now())) {
+					return cause
+				}
+				return nil
+			})
+			for index := range 2 {
+				stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: segmentSize.Range(index), Sources: []protocol.Member{stores[0].Member}}}})
+				stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > index })
+			}
+			elapsed := time.Since(*failureTime.Load())
+			if stores[1].waitForSegments(segmentSize.Range(1)); elapsed < time.Second {
+				t.Errorf("expected the next copy at least 1 s after the failure, actual %v", elapsed)
+			}
+		})
 	}
 }

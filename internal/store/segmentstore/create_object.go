@@ -12,18 +12,20 @@ import (
 // CreateObject stores the object whose bucket file write produces from a proven bucket, and returns nil
 // once it is durable. expectedBytes is the size of that file, if positive. It returns an error of write as it is. Other errors match those of package storeclient.
 func (s *Store) CreateObject(id segment.ObjectID, expectedBytes int64, write func(file io.Writer) error) error {
-	if err := s.checkSpace(expectedBytes); err != nil {
+	space, err := s.reserveSpace(expectedBytes)
+	if err != nil {
 		return err
 	}
+	defer space.release()
 	path := s.getObjectPath(s.getTemporaryName())
-	sizeBytes, err := s.writeObjectFile(path, id, write)
+	sizeBytes, err := s.writeObjectFile(path, id, func(file io.Writer) error { return write(io.MultiWriter(space, file)) })
 	if err == nil {
 		err = s.publishObject(path, objectFile{id, sizeBytes})
 	}
 	if err != nil {
 		_ = s.options.FS.Remove(path) // otherwise the next Open removes it
 	}
-	return s.classifyPutError(err, sizeBytes)
+	return s.classifyPutError(err, space.sizeBytes)
 }
 
 func (s *Store) writeObjectFile(path string, id segment.ObjectID, write func(file io.Writer) error) (sizeBytes int64, _ error) {

@@ -26,6 +26,12 @@ type diskError struct{ error }
 
 func (e diskError) Unwrap() error { return e.error }
 
+// IsWriteFailure reports whether err, from a call that stores a file, is a failed write to the local disk.
+func IsWriteFailure(err error) bool {
+	_, isDiskError := errors.AsType[diskError](err)
+	return isDiskError
+}
+
 type diskWriter struct{ file io.Writer }
 
 func (w diskWriter) Write(data []byte) (int, error) {
@@ -43,11 +49,13 @@ func (w diskWriter) Write(data []byte) (int, error) {
 // Order: write a temporary file while validating, sync it, rename it, sync the
 // directory, add it to the index, report it.
 func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
-	if err := s.checkSpace(sizeHintBytes); err != nil {
+	space, err := s.reserveSpace(sizeHintBytes)
+	if err != nil {
 		return err
 	}
+	defer space.release()
 	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
-	receipt, added, run, err := s.receive(temporaryPath, source)
+	receipt, added, run, err := s.receive(temporaryPath, source, space)
 	var isPublished bool
 	if err == nil {
 		isPublished, err = s.publish(temporaryPath, receipt, added, run)
@@ -55,7 +63,7 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	if !isPublished {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
 	}
-	return s.classifyPutError(err, sizeHintBytes)
+	return s.classifyPutError(err, space.sizeBytes)
 }
 
 func (s *Store) getTemporaryName() string {
@@ -64,8 +72,7 @@ func (s *Store) getTemporaryName() string {
 
 // classifyPutError maps err to the errors of package storeclient, and reports a fault of the disk.
 func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
-	_, isDiskError := errors.AsType[diskError](err)
-	switch {
+	switch isDiskError := IsWriteFailure(err); {
 	case isDiskError && vfs.IsDiskFull(err):
 		return s.markFull(sizeHintBytes, err)
 	case isDiskError:
@@ -79,7 +86,7 @@ func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
 }
 
 // receive leaves a validated and synced segment at path.
-func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, added *entry, run []byte, err error) {
+func (s *Store) receive(path string, source io.Reader, space *reservation) (receipt *chain.Receipt, added *entry, run []byte, err error) {
 	if run, source, err = segment.SplitUpload(source); err != nil {
 		return nil, nil, nil, err
 	}
@@ -90,7 +97,7 @@ func (s *Store) receive(path string, source io.Reader) (receipt *chain.Receipt, 
 		return nil, nil, nil, diskError{err}
 	}
 	defer file.Close() // Sync has reported any write error
-	info, sizeBytes, err := segment.CopyValidated(diskWriter{vfs.NewUncachedWriter(file)}, source)
+	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(space, diskWriter{vfs.NewUncachedWriter(file)}), source)
 	if err == nil {
 		err = s.checkIdentity(&info)
 	}

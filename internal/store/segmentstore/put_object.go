@@ -50,9 +50,11 @@ func (s *Store) putObject(added objectFile, offset int64, source io.Reader, need
 	if offset < 0 || offset >= added.sizeBytes || offset%segment.ObjectPageBytes != 0 {
 		return fmt.Errorf("offset %d is not the start of a page of an object of %d bytes", offset, added.sizeBytes)
 	}
-	if err := s.checkSpace(added.sizeBytes - offset); err != nil {
+	space, err := s.reserveSpace(added.sizeBytes - offset)
+	if err != nil {
 		return err
 	}
+	defer space.release()
 	path := s.getObjectPath(added.getName(partialSuffix))
 	s.objects.mutex.Lock()
 	isBusy := s.objects.writing[added] != nil
@@ -73,11 +75,11 @@ func (s *Store) putObject(added objectFile, offset int64, source io.Reader, need
 	default: // The other sender may be paused.
 		path = s.getObjectPath(s.getTemporaryName())
 	}
-	err := s.receiveObject(path, added, offset, io.LimitReader(source, added.sizeBytes-offset), needsProof)
+	err = s.receiveObject(path, added, offset, io.TeeReader(io.LimitReader(source, added.sizeBytes-offset), space), needsProof)
 	if err == nil {
 		err = s.publishObject(path, added)
 	}
-	if _, isDiskError := errors.AsType[diskError](err); err != nil && (isBusy || isDiskError || errors.Is(err, segment.ErrCorrupt)) {
+	if err != nil && (isBusy || IsWriteFailure(err) || errors.Is(err, segment.ErrCorrupt)) {
 		_ = s.options.FS.Remove(path) // otherwise it is removed as an orphan
 	}
 	if offset > 0 && errors.Is(err, segment.ErrCorrupt) { // The earlier part may be at fault.

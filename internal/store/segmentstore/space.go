@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,6 +17,8 @@ const (
 	reservedBytes = 8 << 20
 	// minFullDuration paces the attempts under a quota, which the free space does not show.
 	minFullDuration = 500 * time.Millisecond
+	// reservationStepBytes is what a file of unknown size reserves at a time.
+	reservationStepBytes = 1 << 20
 )
 
 // Space is the condition of the disk.
@@ -31,6 +34,8 @@ type spaceState struct {
 	fullError    error
 	fullSince    time.Time
 	refusedBytes int64 // the size of the segment that did not fit
+	// unwrittenBytes is the sum of the reservations, less what they have written.
+	unwrittenBytes atomic.Int64
 }
 
 // GetSpace returns the condition of the disk. A full disk accepts segments
@@ -53,7 +58,7 @@ func (s *Store) GetSpace() Space {
 
 // computeRequiredBytes returns the free space from which a file of sizeBytes may be written.
 func (s *Store) computeRequiredBytes(sizeBytes int64) uint64 {
-	return uint64(max(sizeBytes, 0) + reservedBytes + s.index.GetRequiredBytes())
+	return uint64(max(sizeBytes, 0) + reservedBytes + s.space.unwrittenBytes.Load() + s.index.GetRequiredBytes())
 }
 
 // GetSpareBytes returns the free space that is not reserved, or 0 if it is unknown.
@@ -62,20 +67,54 @@ func (s *Store) GetSpareBytes() int64 {
 	return int64(freeBytes - min(freeBytes, s.computeRequiredBytes(0)))
 }
 
-func (s *Store) checkSpace(sizeBytes int64) error {
+// reservation is the space of one file that is being written. Without it, files that each fit would together fill the
+// disk, fail, free their space and be admitted again. Its methods belong to one goroutine.
+type reservation struct {
+	store                   *Store
+	sizeBytes, writtenBytes int64
+}
+
+// reserveSpace admits a file of sizeBytes, which is at most 0 if it is unknown. Unless it fails, the caller must call release.
+func (s *Store) reserveSpace(sizeBytes int64) (*reservation, error) {
 	if space := s.GetSpace(); space.FullError != nil {
-		return space.FullError
+		return nil, space.FullError
 	}
+	r := &reservation{store: s}
+	return r, r.grow(max(sizeBytes, 0))
+}
+
+func (r *reservation) grow(addedBytes int64) error {
+	s := r.store
+	s.space.unwrittenBytes.Add(addedBytes)
 	// If the free space is unknown, the write decides.
-	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < s.computeRequiredBytes(sizeBytes) {
-		return s.markFull(sizeBytes, fmt.Errorf("%s free", humanize.IBytes(freeBytes)))
+	if freeBytes, err := s.options.FS.GetFreeBytes(s.options.Directory); err == nil && freeBytes < s.computeRequiredBytes(0) {
+		s.space.unwrittenBytes.Add(-addedBytes)
+		return s.markFull(r.sizeBytes+addedBytes, fmt.Errorf("%s free", humanize.IBytes(freeBytes)))
 	}
+	r.sizeBytes += addedBytes
 	return nil
 }
+
+// Write counts data as written, and grows the reservation if data exceeds it.
+func (r *reservation) Write(data []byte) (int, error) {
+	if missingBytes := r.writtenBytes + int64(len(data)) - r.sizeBytes; missingBytes > 0 {
+		if err := r.grow(max(missingBytes, min(r.sizeBytes, reservationStepBytes))); err != nil {
+			return 0, err
+		}
+	}
+	r.writtenBytes += int64(len(data))
+	r.store.space.unwrittenBytes.Add(-int64(len(data)))
+	return len(data), nil
+}
+
+func (r *reservation) release() { r.store.space.unwrittenBytes.Add(r.writtenBytes - r.sizeBytes) }
 
 func (s *Store) markFull(sizeBytes int64, cause error) error {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
+	if s.space.fullError != nil { // Concurrent writes fail together, and the largest must fit before any is repeated.
+		sizeBytes = max(sizeBytes, s.space.refusedBytes)
+	}
 	s.space.refusedBytes, s.space.fullSince = sizeBytes, time.Now()
 	s.space.fullError = fmt.Errorf("%w: no space left in %s (%w); the next segment and the index need %s, and uploads resume once that is free",
 		storeclient.ErrDiskFull, s.options.Directory, cause, humanize.IBytes(s.computeRequiredBytes(sizeBytes)))

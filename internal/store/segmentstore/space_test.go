@@ -55,3 +55,55 @@ func TestObjectThatDoesNotFitIsRefusedBeforeItIsWritten(t *testing.T) {
 		t.Fatalf("large object: expected no write and ErrDiskFull, actual %t and %v", isWritten, err)
 	}
 }
+
+// openStoreWithSpareBytes returns a store whose disk has spareBytes beside the reserve.
+func openStoreWithSpareBytes(t *testing.T, spareBytes int64) *Store {
+	fileSystem := memfs.New()
+	s := openTestStore(t, fileSystem, protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64})
+	t.Cleanup(func() { s.Close() })
+	fileSystem.SetCapacity(reservedBytes + spareBytes)
+	return s
+}
+
+func TestConcurrentFilesAreAdmittedOnlyIfAllFit(t *testing.T) {
+	const sizeBytes = 1 << 20
+	s := openStoreWithSpareBytes(t, sizeBytes*5/2)
+	// createObjects writes half of an object, creates the next one, and then finishes its own.
+	var createObjects func(index byte) error
+	errorsByIndex := map[byte]error{}
+	createObjects = func(index byte) error {
+		return s.CreateObject(segment.ObjectID{Checkpoint: 63, Hash: chain.Hash{index}}, sizeBytes, func(file io.Writer) error {
+			_, err := file.Write(make([]byte, sizeBytes/2))
+			if index < 3 {
+				errorsByIndex[index+1] = createObjects(index + 1)
+			}
+			_, lastError := file.Write(make([]byte, sizeBytes/2))
+			return errors.Join(err, lastError)
+		})
+	}
+	if err := createObjects(1); err != nil || errorsByIndex[2] != nil || !errors.Is(errorsByIndex[3], storeclient.ErrDiskFull) {
+		t.Fatalf("expected two objects and a refusal, actual %v and %v", err, errorsByIndex)
+	}
+	if unwrittenBytes := s.space.unwrittenBytes.Load(); unwrittenBytes != 0 {
+		t.Errorf("%d bytes stay reserved", unwrittenBytes)
+	}
+}
+
+func TestObjectOfUnknownSizeThatDidNotFitKeepsTheStoreFull(t *testing.T) {
+	const spareBytes = 4 << 20
+	s := openStoreWithSpareBytes(t, spareBytes)
+	writtenBytes := 0
+	err := s.CreateObject(segment.ObjectID{Checkpoint: 63, Hash: chain.Hash{1}}, 0, func(file io.Writer) (err error) {
+		for byteCount := 0; err == nil; writtenBytes += byteCount {
+			byteCount, err = file.Write(make([]byte, 64<<10))
+		}
+		return err
+	})
+	if !errors.Is(err, storeclient.ErrDiskFull) || writtenBytes > spareBytes {
+		t.Errorf("expected ErrDiskFull within %d bytes, actual %v after %d", spareBytes, err, writtenBytes)
+	}
+	s.space.fullSince = s.space.fullSince.Add(-minFullDuration)
+	if s.GetSpace().FullError == nil {
+		t.Error("the store accepts files again, although no space was freed")
+	}
+}
