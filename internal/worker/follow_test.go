@@ -141,6 +141,25 @@ func TestPollScheduleSpendsFewRequestsNearEachClose(t *testing.T) {
 	}
 }
 
+func TestPollScheduleFindsTheFirstClosesPromptly(t *testing.T) {
+	const interval = 5 * time.Second
+	for phase := time.Duration(1); phase < interval; phase += 70 * time.Millisecond {
+		var schedule pollSchedule
+		now := time.Unix(1, 0)
+		for index, closeTime := 0, now.Add(phase); index < 10; index, closeTime = index+1, closeTime.Add(interval) {
+			for now.Before(closeTime) {
+				now = now.Add(schedule.getDelay(now))
+			}
+			if schedule.recordArrival(now, 1); now.Sub(closeTime) > initialPollInterval {
+				t.Fatalf("close %d, the first after %v: expected a latency of at most %v, actual %v", index, phase, initialPollInterval, now.Sub(closeTime))
+			}
+		}
+	}
+	var stopped pollSchedule
+	stopped.getDelay(time.Unix(1, 0))
+	requireEqual(t, "delay if no ledger has closed for a minute", maxPollInterval, stopped.getDelay(time.Unix(61, 0)))
+}
+
 func TestFollowerWhoseUploadsFailShowsNoProgress(t *testing.T) {
 	f := newFixture(t, 300)
 	live := f.startNetwork(0)

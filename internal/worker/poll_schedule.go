@@ -10,6 +10,10 @@ const (
 	maxPollInterval = time.Second
 	// pollsPerClose is the number of polls from the earliest to the usual close time.
 	pollsPerClose = 4
+	// Until a time between closes is known, polls are initialPollInterval apart. They slow
+	// down to one for each initialBackoffDivisor of the time waited, in case the network has stopped.
+	initialPollInterval   = 250 * time.Millisecond
+	initialBackoffDivisor = 32
 	// closeGapCount is the number of recent times between closes that predict the next.
 	closeGapCount = 8
 )
@@ -35,13 +39,13 @@ func (s *pollSchedule) getDelay(now time.Time) time.Duration {
 	if s.lastArrival.IsZero() {
 		s.lastArrival = now
 	}
-	var earliest, usual time.Duration
-	if len(s.gaps) > 0 {
-		sorted := slices.Sorted(slices.Values(s.gaps))
-		// A poll before the shortest gap lets the schedule follow a network that speeds up.
-		earliest, usual = sorted[(len(sorted)-1)/4]*23/25, sorted[(len(sorted)-1)/2]
-	}
 	elapsed := now.Sub(s.lastArrival)
+	if len(s.gaps) == 0 {
+		return min(max(min(elapsed/2, initialPollInterval), elapsed/initialBackoffDivisor, minPollInterval), maxPollInterval)
+	}
+	sorted := slices.Sorted(slices.Values(s.gaps))
+	// A poll before the shortest gap lets the schedule follow a network that speeds up.
+	earliest, usual := sorted[(len(sorted)-1)/4]*23/25, sorted[(len(sorted)-1)/2]
 	if elapsed < earliest {
 		return min(earliest-elapsed, 5*maxPollInterval)
 	}
