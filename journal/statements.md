@@ -66,7 +66,31 @@ The same benchmark on all of both chains, from memory-backed files, with 32 shar
 | 10,000 past balances: median and worst | 0.63 and 0.71 s of 5 (21) | 0.93 and **1.15** s of 9 (81) |
 
 A request for balances on `public.json` takes 9 core-seconds: 47% reading and decompressing ledgers, 28% walking their meta and 15% searching the index. It got
-about 10 cores. Reusing the block buffers, or ending the walk after the account's last occurrence, would each save about a tenth (projected); neither was built.
+about 10 cores. Reusing the block buffers, or ending the walk after the account's last occurrence, would each save about a tenth (projected).
+
+### On four cores
+
+A deployed store has four cores, on which the request took 1.8 s. The same four requests, whose replies had the same digest in every version, were repeated after each
+change. Other tenants of the host moved the CPU time of one version by 20%, so each gain is taken from the profile, relative to decompression, which no change touched.
+
+| Change | Core-seconds saved, of 6.5 |
+|---|---|
+| The store that holds a ledger extracts the entries, in a reused buffer, and does not cache the ledger | 1.0 |
+| Only the transactions that contain a requested account are parsed | 1.4 |
+| Key sets are sorted, and searched run by run, with one read for a partition's filter and one cursor | 0.8 |
+| The transaction set is not copied out of the meta | 0.2 |
+
+In three alternating rounds the four requests took 1.73 to 1.94 s and 6.1 to 7.0 core-seconds before, and 0.79 to 1.10 s and 2.8 to 3.7 after, at a load of 40 to 55 on the other cores.
+Half of the rest is MinLZ's decoder, which is the floor for this format: the last change of an entry can be anywhere in its ledger. With several stores, the
+decompression is now divided among them, and only entries cross the network; that was tested for its answers, but not timed.
+
+To skip a transaction, its start must be known, and meta has no offsets. Searching for the entry's bytes is not safe, since a contract or a data entry can store a
+forged one. A transaction's meta starts with its hash, which the results list, so one pass finds all hashes and the accounts. If each hash occurs once, it is the true start.
+Otherwise, as when a pre-authorized transaction is consumed, the whole ledger is parsed. The pass reads one word in 28 bytes. Its first version probed an
+open-addressing table for each word, and took 0.96 core-seconds, mostly in mispredicted branches; a 16 KiB bitmap in front of the table made that 0.45.
+
+On the same cores the busiest account's statement had 137,000 movements a second, with the client on those cores too. A memo's first page took 2.6 ms at the median and 31 ms at p99 for that
+account, and 6.1 and 50 ms for a deposit account, whose page is 200 ledgers. Neither path was changed.
 
 ## In a spreadsheet
 

@@ -53,7 +53,7 @@ func (h *Handler) getAccount(ctx context.Context, request *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	if reply.Entry = found[account][0].entry; reply.Entry == nil {
+	if reply.Entry = found[account][0].Entry; reply.Entry == nil {
 		return nil, newNotFoundError("account %s does not exist at ledger %d", reply.ID, reply.Ledger)
 	}
 	// ledgerview has parsed each entry, so its Must accessors succeed.
@@ -83,10 +83,10 @@ func getLastModified(entry xdr.LedgerEntryView) chain.Sequence {
 func describeBalances(versions []entryVersion, hasXDR bool) []balance {
 	balances := make([]balance, 0, len(versions))
 	for _, version := range versions {
-		if version.entry == nil {
+		if version.Entry == nil {
 			continue
 		}
-		asset, stroops := ledgerview.GetBalanceAsset(version.key), ledgerview.GetBalance(version.key, version.entry)
+		asset, stroops := ledgerview.GetBalanceAsset(version.Key), ledgerview.GetBalance(version.Key, version.Entry)
 		described := balance{AssetType: decoded.GetAssetType(asset), Balance: movement.FormatAmount(stroops), Stroops: stroops}
 		if asset.IsIssued() {
 			described.AssetCode, described.AssetIssuer = asset.GetCode(), movement.NewAccountAddress(asset.GetKey()).String()
@@ -94,10 +94,10 @@ func describeBalances(versions []entryVersion, hasXDR bool) []balance {
 			described.LiquidityPoolID = chain.Hash(asset.GetKey()).String()
 		}
 		if asset != ledgerview.NativeAsset {
-			line := xdr.LedgerEntryView(version.entry).MustData().MustTrustLine()
+			line := xdr.LedgerEntryView(version.Entry).MustData().MustTrustLine()
 			described.Limit, described.IsAuthorized = movement.FormatAmount(line.MustLimit().MustValue()), new(xdr.TrustLineFlags(line.MustFlags().MustValue()).IsAuthorized())
 			if hasXDR {
-				described.Entry = version.entry
+				described.Entry = version.Entry
 			}
 		}
 		balances = append(balances, described)

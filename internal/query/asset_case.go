@@ -31,7 +31,7 @@ func (h *Handler) checkAccountAssetCase(ctx context.Context, account [32]byte, a
 	if asset == "" || !asset.IsIssued() {
 		return nil
 	}
-	if version, err := h.findVersion(ctx, ledgerview.EncodeBalanceKey(account, asset), asOf); err != nil || version.ledger != 0 {
+	if version, err := h.findVersion(ctx, ledgerview.EncodeBalanceKey(account, asset), asOf); err != nil || version.Ledger != 0 {
 		return err
 	}
 	found, err := h.findBalanceEntries(ctx, [][32]byte{account}, asOf)
@@ -40,7 +40,7 @@ func (h *Handler) checkAccountAssetCase(ctx context.Context, account [32]byte, a
 	}
 	variants := asset.ListCaseVariants()
 	for _, version := range found[account] {
-		if held := ledgerview.GetBalanceAsset(version.key); slices.Contains(variants, held) {
+		if held := ledgerview.GetBalanceAsset(version.Key); slices.Contains(variants, held) {
 			return newAssetCaseError("the account has not", asset, held, asOf)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/storage/index"
+	"ledgersync/internal/store/reader"
 )
 
 const (
@@ -113,7 +114,7 @@ func (h *Handler) getBalances(ctx context.Context, request *http.Request) (any, 
 		if entryCount += len(found[account]); entryCount > maxEntriesPerRequest {
 			return nil, newEntryCountError()
 		}
-		reply.Accounts[index] = accountBalances{addresses[index], found[account][0].entry != nil, describeBalances(found[account], false)}
+		reply.Accounts[index] = accountBalances{addresses[index], found[account][0].Entry != nil, describeBalances(found[account], false)}
 	}
 	return reply, nil
 }
@@ -210,17 +211,14 @@ func (h *Handler) readHolders(ctx context.Context, asset ledgerview.Asset, candi
 	if err != nil {
 		return nil, err
 	}
-	suffix := []byte(asset)
-	matches := func(candidate []byte) bool {
-		return bytes.HasSuffix(candidate, suffix) && ledgerview.IsBalanceKey(candidate) && ledgerview.GetBalanceAsset(candidate) == asset
-	}
-	versions, err := h.readVersions(ctx, newest, maxBulkReads, func(chain.Sequence) func([]byte) bool { return matches })
+	encodedAsset := []byte(asset)
+	versions, err := h.readVersions(ctx, newest, maxBulkReads, func(selection *reader.BalanceSelection, _ index.Key) { selection.Asset = encodedAsset })
 	lines := map[index.Holder][]holderReply{}
-	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.entry == nil }) {
-		owner, _ := ledgerview.GetOwner(version.key)
-		holder := index.NewEntryKey(version.key).GetHolder()
+	for _, version := range slices.DeleteFunc(versions, func(version entryVersion) bool { return version.Entry == nil }) {
+		owner, _ := ledgerview.GetOwner(version.Key)
+		holder := index.NewEntryKey(version.Key).GetHolder()
 		lines[holder] = append(lines[holder], holderReply{
-			movement.NewAccountAddress(owner).String(), describeBalances([]entryVersion{version}, false)[0], getLastModified(version.entry),
+			movement.NewAccountAddress(owner).String(), describeBalances([]entryVersion{version}, false)[0], getLastModified(version.Entry),
 		})
 	}
 	return lines, err

@@ -89,13 +89,13 @@ func (h *Handler) getContractBalance(ctx context.Context, request *http.Request)
 // findArchivableEntry sets the entry and the state of reply. An evicted entry has its last live value.
 func (h *Handler) findArchivableEntry(ctx context.Context, ledgerKey []byte, reply *contractBalanceReply) error {
 	version, err := h.findVersion(ctx, ledgerKey, reply.Ledger)
-	if err != nil || version.ledger == 0 {
+	if err != nil || version.Ledger == 0 {
 		return err
 	}
-	if reply.Entry = version.entry; version.entry == nil {
-		isEvicted, err := h.isEvictedBy(ctx, version.ledger, ledgerKey)
+	if reply.Entry = version.Entry; version.Entry == nil {
+		isEvicted, err := h.isEvictedBy(ctx, version.Ledger, ledgerKey)
 		if reply.State = "evicted"; isEvicted && err == nil {
-			reply.Entry, err = h.findEntry(ctx, ledgerKey, version.ledger-1)
+			reply.Entry, err = h.findEntry(ctx, ledgerKey, version.Ledger-1)
 		}
 		return err
 	}

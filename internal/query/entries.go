@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,11 +16,14 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
+	"ledgersync/internal/store/reader"
 )
 
 const (
 	// searchBatchSize is the number of key sets in one call to the stores.
 	searchBatchSize = 256
+	// readBatchSize is the most ledgers in one call to the stores. Reading them must take less than the delay of a hedged request.
+	readBatchSize = 8
 	// maxBulkReads replaces maxParallelReads in a request for many accounts, which has costOfBulkReads.
 	maxBulkReads = 2 * maxParallelReads
 	// maxEntriesPerRequest bounds the entries, removed ones included, that one request holds.
@@ -49,15 +53,11 @@ func (h *Handler) readFinalEntries(ctx context.Context, sequence chain.Sequence,
 // findEntry returns the LedgerEntry with ledgerKey after ledger asOf, or nil if there is none.
 func (h *Handler) findEntry(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) ([]byte, error) {
 	version, err := h.findVersion(ctx, ledgerKey, asOf)
-	return version.entry, err
+	return version.Entry, err
 }
 
-// entryVersion is the result of the newest change of an entry.
-type entryVersion struct {
-	key    []byte         // LedgerKey
-	entry  []byte         // LedgerEntry; nil after a removal or an eviction
-	ledger chain.Sequence // 0 if the entry has never existed
-}
+// entryVersion is the result of the newest change of an entry. Its Ledger is 0 if the entry has never existed.
+type entryVersion = reader.EntryVersion
 
 func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.Sequence) (entryVersion, error) {
 	for sequence, err := range h.backend.SearchLedgers(ctx, index.NewEntryKey(ledgerKey), chain.Range{First: 1, Last: asOf}, index.Descending, 1) {
@@ -66,14 +66,14 @@ func (h *Handler) findVersion(ctx context.Context, ledgerKey []byte, asOf chain.
 		}
 		entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool { return bytes.Equal(candidate, ledgerKey) })
 		if entry, isChanged := entries[string(ledgerKey)]; isChanged || err != nil {
-			return entryVersion{ledgerKey, bytes.Clone(entry), sequence}, err
+			return entryVersion{Key: ledgerKey, Entry: bytes.Clone(entry), Ledger: sequence}, err
 		}
 	}
 	entry, err := h.findGenesisEntry(ledgerKey)
 	if entry == nil {
-		return entryVersion{key: ledgerKey}, err
+		return entryVersion{Key: ledgerKey}, err
 	}
-	return entryVersion{ledgerKey, entry, 1}, nil
+	return entryVersion{Key: ledgerKey, Entry: entry, Ledger: 1}, nil
 }
 
 // findGenesisEntry is findEntry for the state after ledger 1, which no meta describes.
@@ -97,11 +97,12 @@ func (h *Handler) findGenesisEntry(ledgerKey []byte) ([]byte, error) {
 	return *root, nil
 }
 
-// searchNewest is Backend.SearchNewest in parallel batches.
+// searchNewest is Backend.SearchNewest in parallel batches, each of which has neighboring keys.
 func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error) {
 	if len(keySets) <= searchBatchSize {
 		return h.backend.SearchNewest(ctx, keySets, asOf)
 	}
+	keySets = slices.SortedFunc(slices.Values(keySets), func(a, b index.KeySet) int { return cmp.Compare(a.Key.Prefix, b.Key.Prefix) })
 	var mutex sync.Mutex
 	newest := make(map[index.Key]chain.Sequence, len(keySets))
 	group, ctx := errgroup.WithContext(ctx)
@@ -123,31 +124,36 @@ func (h *Handler) searchNewest(ctx context.Context, keySets []index.KeySet, asOf
 	return newest, group.Wait()
 }
 
-// readVersions returns, in key order, the entries that changed in the ledgers that
-// newest gives for their index keys. It reads each ledger once. A ledger's matcher confirms a
-// LedgerKey, and should reject most others, which saves hashing them.
+// readVersions returns, in key order, the balance entries that changed in the ledgers that newest gives for their
+// index keys. It reads each ledger once. addFilter adds what confirms a hit for key to the selection of its ledger.
 func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.Sequence, parallelCount int,
-	getMatcher func(chain.Sequence) func(ledgerKey []byte) bool) ([]entryVersion, error) {
+	addFilter func(selection *reader.BalanceSelection, key index.Key)) ([]entryVersion, error) {
+	sequences := slices.Compact(slices.Sorted(maps.Values(newest)))
+	selections := make([]reader.BalanceSelection, len(sequences))
+	for key, sequence := range newest {
+		ledgerIndex, _ := slices.BinarySearch(sequences, sequence)
+		selection := &selections[ledgerIndex]
+		selection.Ledger, selection.Keys = sequence, append(selection.Keys, key)
+		addFilter(selection, key)
+	}
 	var mutex sync.Mutex
 	versions := make([]entryVersion, 0, len(newest))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCount)
-	for _, sequence := range slices.Compact(slices.Sorted(maps.Values(newest))) {
+	for batch := range slices.Chunk(selections, min(1+len(selections)/parallelCount, readBatchSize)) {
 		group.Go(func() error {
-			matches := getMatcher(sequence)
-			entries, err := h.readFinalEntries(ctx, sequence, func(candidate []byte) bool {
-				return matches(candidate) && newest[index.NewEntryKey(candidate)] == sequence
-			})
+			if err := cmp.Or(ctx.Err(), reserveMemory(ctx, 0)); err != nil {
+				return err
+			}
+			found, err := h.backend.ReadBalances(ctx, batch)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for ledgerKey, entry := range entries {
-				versions = append(versions, entryVersion{[]byte(ledgerKey), bytes.Clone(entry), sequence}) // a copy does not retain the ledger
-			}
+			versions = append(versions, found...)
 			return err
 		})
 	}
 	err := group.Wait()
-	slices.SortFunc(versions, func(a, b entryVersion) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(versions, func(a, b entryVersion) int { return bytes.Compare(a.Key, b.Key) })
 	return versions, err
 }
 
@@ -159,7 +165,7 @@ func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, a
 	for _, account := range accounts {
 		if _, isRepeated := found[account]; !isRepeated {
 			ledgerKey := ledgerview.EncodeBalanceKey(account, ledgerview.NativeAsset)
-			found[account] = []entryVersion{{key: ledgerKey}}
+			found[account] = []entryVersion{{Key: ledgerKey}}
 			keySets = append(keySets, index.NewEntrySet(ledgerKey), index.NewTrustLineSet(account))
 			for _, keys := range keySets[len(keySets)-2:] {
 				owners[keys.Key.Prefix] = append(owners[keys.Key.Prefix], account)
@@ -170,27 +176,18 @@ func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, a
 	if err != nil {
 		return nil, err
 	}
-	// A busy account changes in most ledgers, but only one of them has its newest change.
-	ownersByLedger := map[chain.Sequence][][32]byte{}
-	for key, sequence := range newest {
-		ownersByLedger[sequence] = append(ownersByLedger[sequence], owners[key.Prefix]...)
-	}
 	parallelCount := maxParallelReads
 	if len(accounts) > 1 {
 		parallelCount = maxBulkReads
 	}
-	versions, err := h.readVersions(ctx, newest, parallelCount, func(sequence chain.Sequence) func([]byte) bool {
-		changedOwners := ownersByLedger[sequence]
-		return func(candidate []byte) bool {
-			owner, _ := ledgerview.GetOwner(candidate)
-			return ledgerview.IsBalanceKey(candidate) && slices.Contains(changedOwners, owner)
-		}
+	versions, err := h.readVersions(ctx, newest, parallelCount, func(selection *reader.BalanceSelection, key index.Key) {
+		selection.Owners = append(selection.Owners, owners[key.Prefix]...)
 	})
 	if err != nil {
 		return nil, err
 	}
 	for _, version := range versions {
-		if owner, _ := ledgerview.GetOwner(version.key); ledgerview.GetBalanceAsset(version.key) == ledgerview.NativeAsset {
+		if owner, _ := ledgerview.GetOwner(version.Key); ledgerview.GetBalanceAsset(version.Key) == ledgerview.NativeAsset {
 			found[owner][0] = version
 		} else {
 			found[owner] = append(found[owner], version)
@@ -198,11 +195,11 @@ func (h *Handler) findBalanceEntries(ctx context.Context, accounts [][32]byte, a
 	}
 	for _, entries := range found {
 		switch native := &entries[0]; {
-		case native.ledger != 0:
-		case newest[index.NewEntryKey(native.key)] != 0: // the newest hit was that of another entry with the same index key
-			*native, err = h.findVersion(ctx, native.key, asOf)
+		case native.Ledger != 0:
+		case newest[index.NewEntryKey(native.Key)] != 0: // the newest hit was that of another entry with the same index key
+			*native, err = h.findVersion(ctx, native.Key, asOf)
 		default:
-			native.entry, err = h.findGenesisEntry(native.key)
+			native.Entry, err = h.findGenesisEntry(native.Key)
 		}
 		if err != nil {
 			return nil, err

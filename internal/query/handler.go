@@ -66,6 +66,7 @@ type Backend interface {
 	FindTransactionUpTo(ctx context.Context, hash chain.Hash, last chain.Sequence) (*reader.Transaction, error)
 	SearchLedgers(ctx context.Context, key index.Key, within chain.Range, order index.Order, batchSize int) iter.Seq2[chain.Sequence, error]
 	SearchNewest(ctx context.Context, keySets []index.KeySet, asOf chain.Sequence) (map[index.Key]chain.Sequence, error)
+	ReadBalances(ctx context.Context, selections []reader.BalanceSelection) ([]reader.EntryVersion, error)
 	SearchHolders(ctx context.Context, asset ledgerview.Asset, after index.Holder, asOf chain.Sequence, limit int) ([]index.Holder, error)
 	SelectHeldAssets(ctx context.Context, assets []ledgerview.Asset, asOf chain.Sequence) ([]ledgerview.Asset, error)
 	OpenArchiveFile(ctx context.Context, file archive.File, access reader.Access) (*reader.File, error)

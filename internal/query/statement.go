@@ -150,13 +150,13 @@ func (h *Handler) findBalanceRows(ctx context.Context, request *statementRequest
 		return nil, err
 	}
 	versions, balances := found[request.account.Key], statement.Balances{}
-	if rowType == statement.TypeClosingBalance && versions[0].entry == nil && versions[0].ledger == 0 {
+	if rowType == statement.TypeClosingBalance && versions[0].Entry == nil && versions[0].Ledger == 0 {
 		return nil, newNotFoundError("account %s does not exist at or before ledger %d", request.account.Unmux(), sequence)
 	}
 	for _, version := range versions {
-		asset := ledgerview.GetBalanceAsset(version.key)
-		balances[asset] = ledgerview.GetBalance(version.key, version.entry)
-		if rowType == statement.TypeClosingBalance && (version.entry != nil || version.ledger >= request.ledgers.First || asset == ledgerview.NativeAsset) {
+		asset := ledgerview.GetBalanceAsset(version.Key)
+		balances[asset] = ledgerview.GetBalance(version.Key, version.Entry)
+		if rowType == statement.TypeClosingBalance && (version.Entry != nil || version.Ledger >= request.ledgers.First || asset == ledgerview.NativeAsset) {
 			assets = append(assets, asset)
 		}
 	}

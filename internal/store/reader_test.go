@@ -74,6 +74,7 @@ func findAccountHistory(t testing.TB, source *segmenttest.Chain) (account [32]by
 
 func requireAllReads(t *testing.T, s *testStore, source *segmenttest.Chain) {
 	t.Helper()
+	requireBalances(t, s, source)
 	ctx, all := t.Context(), source.GetRange()
 	for sequence := all.First; sequence <= all.Last; sequence += 17 {
 		requireTransactions(t, s, source, sequence)

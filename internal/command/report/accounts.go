@@ -18,12 +18,12 @@ import (
 
 // CheckAccount returns an error unless text is a G... address.
 func CheckAccount(text string) error {
-	if secretPattern.MatchString(text) {
+	if strkey.IsValidEd25519PublicKey(text) {
+		return nil
+	} else if secretPattern.MatchString(text) {
 		return errors.New("it has a secret key, expected an account ID that starts with G")
-	} else if !strkey.IsValidEd25519PublicKey(text) {
-		return fmt.Errorf("%.80q is not an account ID, expected 56 characters that start with G and end with a valid checksum", text)
 	}
-	return nil
+	return fmt.Errorf("%.80q is not an account ID, expected 56 characters that start with G and end with a valid checksum", text)
 }
 
 // RemoveDuplicates keeps the first occurrence of each account. It also returns, once each, those that occur again.
@@ -49,6 +49,14 @@ var (
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
 	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
 )
+
+// countAddresses returns the number of matches of addressPattern, which is much slower than the test for a valid account ID.
+func countAddresses(field string) int {
+	if strkey.IsValidEd25519PublicKey(field) {
+		return 1
+	}
+	return len(addressPattern.FindAllStringIndex(field, -1))
+}
 
 // row is a record of the file that has some text.
 type row struct {
@@ -114,7 +122,7 @@ func readRows(content []byte) (rows []row, err error) {
 			if _, err := ledgerview.ParseAsset(fields[index]); err == nil {
 				continue // the issuer in CODE:ISSUER is part of a name
 			}
-			for range addressPattern.FindAllStringIndex(fields[index], -1) {
+			for range countAddresses(fields[index]) {
 				current.addressIndexes = append(current.addressIndexes, index)
 			}
 		}
@@ -163,7 +171,7 @@ func (r row) getAccount(index int) (string, error) {
 		return "", fmt.Errorf("the row has only %d columns", len(r.fields))
 	}
 	field := r.fields[index]
-	if count := len(addressPattern.FindAllStringIndex(field, -1)); count > 1 {
+	if count := countAddresses(field); count > 1 {
 		return "", fmt.Errorf("it has %d accounts, expected one on each line", count)
 	} else if strings.HasPrefix(field, "#") && count > 0 {
 		return "", errors.New("a comment has an account; remove the # to include the account, or the line to omit it")

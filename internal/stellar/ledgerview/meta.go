@@ -69,10 +69,18 @@ func (w *metaWalker) walkLedger() {
 	version, _, set := w.ReadMetaStart()
 	w.sequentialCount = set.SequentialCount
 	for index := range int(w.ReadUint32()) {
+		if version == 2 {
+			w.ReadAtMost(0, "ExtensionPoint version")
+		}
 		if w.change.TransactionIndex = index; !w.walkTransaction(version) {
 			return
 		}
 	}
+	w.walkLedgerEnd(version)
+}
+
+// walkLedgerEnd reads what follows the transactions.
+func (w *metaWalker) walkLedgerEnd(version uint32) {
 	for range w.ReadUint32() {
 		xdrcursor.ReadValue[xdr.LedgerUpgradeView](&w.Cursor)
 		w.walkChanges(StageUpgrade)
@@ -88,10 +96,8 @@ func (w *metaWalker) walkLedger() {
 	}
 }
 
+// walkTransaction starts at the transaction's result.
 func (w *metaWalker) walkTransaction(ledgerMetaVersion uint32) bool {
-	if ledgerMetaVersion == 2 {
-		w.ReadAtMost(0, "ExtensionPoint version")
-	}
 	xdrcursor.ReadValue[xdr.TransactionResultPairView](&w.Cursor)
 	feeChanges := w.walkChanges(StageFee)
 	start := w.Cursor
@@ -241,15 +247,21 @@ func (w *metaWalker) getRank() Stage {
 // LedgerCloseMeta, changes and whose LedgerKey matches. It maps the LedgerKey to
 // the LedgerEntry, or to nil if the ledger removed or evicted the entry.
 func GetFinalEntries(meta []byte, matches func(key []byte) bool) (map[string][]byte, error) {
+	walker := metaWalker{Cursor: meta}
+	entries := walker.collectFinalEntries(matches)
+	return entries, walker.tryWalkLedger()
+}
+
+// collectFinalEntries returns the map that the walk then fills, as for GetFinalEntries.
+func (w *metaWalker) collectFinalEntries(matches func(key []byte) bool) map[string][]byte {
 	entries := map[string][]byte{}
 	ranks := map[string]Stage{}
-	walker := metaWalker{Cursor: meta}
-	walker.VisitChange = func(change *Change) {
-		if matches(change.Key) && walker.getRank() >= ranks[string(change.Key)] && !isShorterExtension(change, entries[string(change.Key)]) {
-			entries[string(change.Key)], ranks[string(change.Key)] = change.After, walker.getRank()
+	w.VisitChange = func(change *Change) {
+		if matches(change.Key) && w.getRank() >= ranks[string(change.Key)] && !isShorterExtension(change, entries[string(change.Key)]) {
+			entries[string(change.Key)], ranks[string(change.Key)] = change.After, w.getRank()
 		}
 	}
-	return entries, walker.tryWalkLedger()
+	return entries
 }
 
 // isShorterExtension reports whether change extends a TTL by less than current

@@ -171,10 +171,12 @@ func checkSnapshot(t failer, snapshot *Snapshot, segments []SegmentID, within ch
 			slices.Reverse(ledgers)
 		}
 	}
-	actualNewest := map[Key]chain.Sequence{}
+	var keySets []KeySet
 	for account := range testAccountCount {
-		requireNoError(t, snapshot.SearchNewest(NewTrustLineSet(getTestHash(account)), within.Last, actualNewest))
+		keySets = append(keySets, NewTrustLineSet(getTestHash(account)))
 	}
+	actualNewest, err := snapshot.SearchNewest(keySets, within.Last)
+	requireNoError(t, err)
 	if !maps.Equal(actualNewest, newest) {
 		t.Fatalf("trust lines as of %d: expected %v, actual %v", within.Last, newest, actualNewest)
 	}

@@ -43,30 +43,32 @@ func (s KeySet) Contains(key Key) bool {
 	return key.Prefix == s.Key.Prefix && (s.FixedWords < 1 || key.Suffix[0] == s.Key.Suffix[0]) && (s.FixedWords < 2 || key.Suffix[1] == s.Key.Suffix[1])
 }
 
-// SearchNewest sets, in newest, the newest covered ledger at or below asOf of each
-// key of keys. Its cost depends on the number of keys, not on their entries.
-func (s *Snapshot) SearchNewest(keys KeySet, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
-	runs, err := s.selectRuns(keys.Key.Prefix, chain.Range{First: 1, Last: asOf})
-	if err != nil {
-		return err
-	}
-	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(b.span.Last, a.span.Last) })
-	for _, current := range runs {
-		if keys.FixedWords == len(keys.Key.Suffix) && newest[keys.Key] >= current.span.Last {
-			break
+// SearchNewest returns the newest covered ledger at or below asOf of each key of keySets. Its cost depends on the
+// number of keys, not on their entries. Sets in the order of their prefixes share the reads of filters and fences.
+func (s *Snapshot) SearchNewest(keySets []KeySet, asOf chain.Sequence) (map[Key]chain.Sequence, error) {
+	newest, within := make(map[Key]chain.Sequence, len(keySets)), chain.Range{First: 1, Last: asOf}
+	var buffer []byte
+	var candidates []KeySet
+	for _, current := range slices.SortedFunc(slices.Values(s.runs), func(a, b *run) int { return cmp.Compare(b.span.Last, a.span.Last) }) {
+		candidates = candidates[:0]
+		for _, keys := range keySets {
+			isFinal := keys.FixedWords == len(keys.Key.Suffix) && newest[keys.Key] >= current.span.Last
+			if !isFinal && current.isSearchable(keys.Key.Prefix, within) {
+				candidates = append(candidates, keys)
+			}
 		}
-		if err := s.collectNewest(current, keys, asOf, newest); err != nil {
-			return s.index.handleReadError(current, err)
+		scan := newCursor(current.runReader, false)
+		err := current.visitMatches(&buffer, candidates, func(keys KeySet) error { return s.collectNewest(scan, keys, asOf, newest) })
+		if scan.release(); err != nil {
+			return nil, s.index.handleReadError(current, err)
 		}
 	}
-	return nil
+	return newest, nil
 }
 
 // collectNewest scans keys backward and seeks over the entries of each key
 // that are above asOf or below its newest change.
-func (s *Snapshot) collectNewest(current *run, keys KeySet, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
-	scan := newCursor(current.runReader, false)
-	defer scan.release()
+func (s *Snapshot) collectNewest(scan *cursor, keys KeySet, asOf chain.Sequence, newest map[Key]chain.Sequence) error {
 	target := Entry{Key: keys.Key, Ledger: asOf}
 	for word := max(keys.FixedWords, 0); word < len(target.Key.Suffix); word++ {
 		target.Key.Suffix[word] = math.MaxUint64

@@ -136,17 +136,28 @@ func (r *runReader) findPartition(target *Entry) int {
 	return sort.Search(len(r.partitions), func(i int) bool { return target.isLess(&r.partitions[i].first) }) - 1
 }
 
+// findFilter returns the partition whose filter has prefix if the run does, or nil.
+func (r *runReader) findFilter(prefix uint64) *partition {
+	// If any partition holds the prefix, the last one that starts at or below it does.
+	if next := sort.Search(len(r.partitions), func(i int) bool { return prefix < r.partitions[i].first.Key.Prefix }); next > 0 {
+		return &r.partitions[next-1]
+	}
+	return nil
+}
+
+// getLineOffset returns the offset of the line for prefix within the partition's filter.
+func (p *partition) getLineOffset(prefix uint64) int64 {
+	return int64(filterProbe(prefix).getLine(int(p.filterLineCount))) * filterLineBytes
+}
+
 // mayContain returns false only if no key of the run has the given prefix.
 func (r *runReader) mayContain(buffer *[]byte, prefix uint64) (bool, error) {
-	// If any partition holds the prefix, the last one that starts at or below it does.
-	index := sort.Search(len(r.partitions), func(i int) bool { return prefix < r.partitions[i].first.Key.Prefix }) - 1
-	if index < 0 {
+	current := r.findFilter(prefix)
+	if current == nil {
 		return false, nil
 	}
-	current, probe := &r.partitions[index], filterProbe(prefix)
-	offset := current.getFilterOffset() + int64(probe.getLine(int(current.filterLineCount)))*filterLineBytes
-	line, err := r.readBlock(buffer, offset, filterLineBytes)
-	return err == nil && probe.hasBits(line), err
+	line, err := r.readBlock(buffer, current.getFilterOffset()+current.getLineOffset(prefix), filterLineBytes)
+	return err == nil && filterProbe(prefix).hasBits(line), err
 }
 
 // verifyFilters checks the blocks that a scan of the entries does not read.

@@ -70,8 +70,8 @@ func TestBusyKeySpansPartitions(t *testing.T) {
 		entries, expected = append(entries, Entry{busy, ledger}), append(expected, ledger)
 	}
 	snapshot, source := newSingleRunSnapshot(t, entries)
-	actual := map[Key]chain.Sequence{}
-	requireNoError(t, snapshot.SearchNewest(NewTrustLineSet(getTestHash(1)), 60_000, actual))
+	actual, err := snapshot.SearchNewest([]KeySet{NewTrustLineSet(getTestHash(1))}, 60_000)
+	requireNoError(t, err)
 	if expected := (map[Key]chain.Sequence{busy: 60_000, entries[0].Key: entries[0].Ledger}); !maps.Equal(actual, expected) {
 		t.Errorf("trust lines: expected %v, actual %v", expected, actual)
 	}
@@ -114,7 +114,7 @@ func FuzzRun(f *testing.F) {
 			}
 			snapshot := &Snapshot{covered: newTestCoverage(allLedgers)}
 			err = errors.Join(scan.err, reader.verifyFilters(io.Discard),
-				snapshot.collectNewest(newRun(reader, nil), NewTrustLineSet(getTestHash(2)), 5, map[Key]chain.Sequence{}))
+				snapshot.collectNewest(newCursor(reader, false), NewTrustLineSet(getTestHash(2)), 5, map[Key]chain.Sequence{}))
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, errNewerRules) {
 			t.Fatalf("unclassified error: %v", err)

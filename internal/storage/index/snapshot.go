@@ -63,12 +63,17 @@ func (s *Snapshot) Release() {
 // GetCoverage returns exactly the ledgers that the searches of s cover.
 func (s *Snapshot) GetCoverage() Coverage { return s.covered }
 
+// isSearchable reports whether the run overlaps a range, and was written under the present rules for prefix.
+func (r *run) isSearchable(prefix uint64, within chain.Range) bool {
+	return r.span.Last >= within.First && within.Last >= r.span.First && (!r.isOutdated() || Key{Prefix: prefix}.HasStableRules())
+}
+
 // selectRuns returns the runs that may have an entry with prefix within a range.
 func (s *Snapshot) selectRuns(prefix uint64, within chain.Range) ([]*run, error) {
 	var selected []*run
 	var buffer []byte
 	for _, current := range s.runs {
-		if current.span.Last < within.First || within.Last < current.span.First || (current.isOutdated() && !(Key{Prefix: prefix}).HasStableRules()) {
+		if !current.isSearchable(prefix, within) {
 			continue
 		}
 		isCandidate, err := current.mayContain(&buffer, prefix)

@@ -124,7 +124,8 @@ func (r *fieldReader) readField(sizeBytes uint32) []byte {
 }
 
 // parseRecord returns the ledger at offset in a decompressed block, which it aliases.
-func parseRecord(block []byte, offset uint32, sequence chain.Sequence) (chain.Ledger, error) {
+// Transactions that are stored in the meta must be copied, so they are nil unless needsTransactions is true.
+func parseRecord(block []byte, offset uint32, sequence chain.Sequence, needsTransactions bool) (chain.Ledger, error) {
 	reader := fieldReader{remaining: block}
 	reader.readField(offset)
 	sizes := reader.readField(recordHeaderBytes)
@@ -141,7 +142,7 @@ func parseRecord(block []byte, offset uint32, sequence chain.Sequence) (chain.Le
 		reader.remaining = meta
 		reader.readField(metaVersionBytes)
 		header = reader.readField(headerSize)
-		if transactionsSize > 0 {
+		if transactionsSize > 0 && needsTransactions {
 			set := reader.readField(transactionsSize - setPrefixBytes - setSuffixBytes)
 			transactions = binary.BigEndian.AppendUint32(make([]byte, 0, setPrefixBytes+len(set)+setSuffixBytes), uint32(sequence))
 			transactions = binary.BigEndian.AppendUint32(append(transactions, set...), 0)

@@ -151,7 +151,7 @@ func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte
 			}
 			loaded = row.block
 		}
-		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i))
+		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i), true)
 		if err != nil || !visit(ledger, row.Summary) {
 			return err
 		}

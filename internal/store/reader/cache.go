@@ -28,7 +28,7 @@ const (
 type ledgerCache struct {
 	shardCapacityBytes int64
 	shards             [cacheShardCount]cacheShard
-	largestLedgerBytes atomic.Int64 // of all that were offered
+	largestLedgerBytes atomic.Int64 // of all that were read
 }
 
 type cacheShard struct {
@@ -58,10 +58,14 @@ func (r *Reader) GetLargestLedgerBytes() int64 {
 	return cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes)
 }
 
-func (c *ledgerCache) add(ledger *Ledger) {
+func (c *ledgerCache) recordSize(ledger *Ledger) {
 	if sizeBytes := max(ledger.GetMemoryBytes(), sharedBlockBytes); sizeBytes > c.largestLedgerBytes.Load() {
 		c.largestLedgerBytes.Store(sizeBytes) // a lost race is corrected by a later read
 	}
+}
+
+func (c *ledgerCache) add(ledger *Ledger) {
+	c.recordSize(ledger)
 	shard := &c.shards[ledger.Sequence%cacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -20,11 +20,9 @@ type newestReply struct{ Entries []index.Entry }
 var searchNewestOperation = operation[newestRequest, newestReply]{"SearchNewest", execution.searchNewest}
 
 func (e execution) searchNewest(request *newestRequest) (*newestReply, error) {
-	newest := map[index.Key]chain.Sequence{}
-	for _, keys := range request.KeySets {
-		if err := e.snapshot.SearchNewest(keys, request.AsOf, newest); err != nil {
-			return nil, err
-		}
+	newest, err := e.snapshot.SearchNewest(request.KeySets, request.AsOf)
+	if err != nil {
+		return nil, err
 	}
 	reply := &newestReply{make([]index.Entry, 0, len(newest))}
 	for key, ledger := range newest {

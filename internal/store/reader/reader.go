@@ -99,6 +99,7 @@ func (r *Reader) Close() {
 // RegisterHandlers adds the procedures that the readers of other stores call.
 func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	readLedgersOperation.register(mux, r)
+	readBalancesOperation.register(mux, r)
 	findTimeOperation.register(mux, r)
 	readFileOperation.register(mux, r)
 	findBucketOperation.register(mux, r)
