@@ -104,6 +104,7 @@ const minPreparedHeapBytes = 128 << 20
 // prepareForQueries prepares the process for a store that already has data, whose clients may be waiting.
 func (o *storeOptions) prepareForQueries(budgetBytes int64) {
 	machine.ReserveDescriptors()
+	machine.AddSpareThreads()
 	// A full cache and its garbage take about 2.5 times --cache-mb, if the budget allows it. Less data cannot fill it.
 	if heapBytes := measureDirectory(o.directory, min(int64(o.cacheMB)<<20*5/2, budgetBytes)); heapBytes >= minPreparedHeapBytes {
 		machine.PrepareHeap(heapBytes)

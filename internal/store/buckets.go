@@ -122,9 +122,11 @@ func (s *server) handleBucket(response http.ResponseWriter, request *http.Reques
 	}
 	return s.useBucket(response, request, hash, fetch, func(bucket *bucketlist.ServedBucket) error {
 		output := &startedWriter{Writer: transport.NewDownloadResponse(response, request)}
-		return output.finish(segment.EncodeWrites(output, func(content io.Writer) error {
-			_, err := bucket.WriteTo(content)
-			return err
+		return output.finish(s.runScheduled(priorityReply, output, func(output io.Writer) error {
+			return segment.EncodeWrites(output, func(content io.Writer) error {
+				_, err := bucket.WriteTo(content)
+				return err
+			})
 		}))
 	})
 }
@@ -139,13 +141,11 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	// A query that waits for the bucket says nothing about how fast this store answers.
-	isOverloaded := len(query) > 0 && s.credits.isOverloaded()
 	defer s.credits.takePriorityCredit()()
 	return s.useBucket(response, request, hash, s.newBucketFetch(request), func(bucket *bucketlist.ServedBucket) error {
 		keepAlive := transport.StartKeepAlive(response, func() bool { return true }) // A busy store may take longer than the client's stall timeout.
 		// The chunks that have waited for a bucket all ask for its offers at once, and share one reply.
-		shared, err, _ := s.answers.Do(string(hash[:])+string(query), func() (any, error) { return s.encodeAnswer(bucket, query, isOverloaded) })
+		shared, err, _ := s.answers.Do(string(hash[:])+string(query), func() (any, error) { return s.encodeAnswer(bucket, query) })
 		if keepAlive.Stop(); err != nil {
 			return err
 		}
@@ -158,10 +158,16 @@ func (s *server) handleBucketQuery(response http.ResponseWriter, request *http.R
 }
 
 // encodeAnswer returns the compressed reply to query.
-func (s *server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte, isOverloaded bool) ([]byte, error) {
+func (s *server) encodeAnswer(bucket *bucketlist.ServedBucket, query []byte) ([]byte, error) {
+	startTime, task := time.Now(), s.cores.NewTask()
+	defer task.Release()
+	if len(query) > 0 {
+		task.Acquire(priorityReply)
+	}
+	queueTime := time.Since(startTime)
 	var encoded bytes.Buffer
 	err := segment.EncodeWrites(&encoded, func(reply io.Writer) error {
-		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, bucket.Hash(), bucket.SizeBytes(), isOverloaded)); err != nil || len(query) == 0 {
+		if _, err := reply.Write(storeclient.AppendAnswerHeader(nil, bucket.Hash(), bucket.SizeBytes(), queueTime)); err != nil || len(query) == 0 {
 			return err
 		}
 		s.metrics.bucketQueries.Inc()

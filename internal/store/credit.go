@@ -88,10 +88,3 @@ func (p *creditPool) hasWaitingUpload() bool {
 	defer p.mutex.Unlock()
 	return len(p.queue) > 0
 }
-
-// isOverloaded reports whether the unfinished queries alone exceed the capacity.
-func (p *creditPool) isOverloaded() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.priorityBytes > p.capacityBytes
-}

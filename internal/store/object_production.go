@@ -4,11 +4,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"time"
 
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/storage/segment"
@@ -78,7 +76,7 @@ func (s *server) compressObject(response http.ResponseWriter, request *http.Requ
 				return nil
 			}
 			return segments.CreateObject(id, 0, func(file io.Writer) error {
-				return archive.WriteBucketFile(backgroundWriter{s, io.MultiWriter(relay, file)}, bucket)
+				return s.runScheduled(priorityObject, io.MultiWriter(relay, file), func(output io.Writer) error { return archive.WriteBucketFile(output, bucket) })
 			})
 		})
 	})
@@ -125,21 +123,4 @@ func (s *server) handleProducedObject(response http.ResponseWriter, request *htt
 		_, err := transport.CopyBulk(output, file)
 		return err
 	}))
-}
-
-// backgroundWriter fails once the server stops, and slows down while queries overload it.
-type backgroundWriter struct {
-	server *server
-	output io.Writer
-}
-
-func (w backgroundWriter) Write(data []byte) (int, error) {
-	const overloadDelay = 50 * time.Millisecond
-	if runtime.Gosched(); w.server.credits.isOverloaded() {
-		wait.Sleep(w.server.ctx, overloadDelay)
-	}
-	if err := w.server.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
 }

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
@@ -109,6 +109,7 @@ type server struct {
 	bucketCache  *bucketcache.Cache
 	mirrors      mirrorSource
 	credits      creditPool
+	cores        *coreslot.Pool
 	productions  singleflight.Group // of objects, by ID
 	answers      singleflight.Group // by bucket and query
 	problems     problemList
@@ -188,7 +189,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
 		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
-		credits: creditPool{capacityBytes: creditBytesPerCore * int64(runtime.GOMAXPROCS(0))},
+		cores: coreslot.NewPool(machine.GetCoreCount()), credits: creditPool{capacityBytes: creditBytesPerCore * int64(machine.GetCoreCount())},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
 	if err != nil {
@@ -207,7 +208,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 		return nil, err
 	}
 	s.bucketCache = bucketcache.New(bucketcache.Options{
-		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), ReportDamage: s.reportDiskError,
+		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), Cores: s.cores, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
 		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,

@@ -49,7 +49,7 @@ func newOutageFixture(t *testing.T, transientTimeout time.Duration) *outageFixtu
 		store := &w.stores[slices.IndexFunc(w.stores, func(store protocol.StoreInfo) bool { return store.Name == member.Name })]
 		store.Address = base.serve(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 			if f.canFetch[rank].Load() {
-				writeAnswer(response, "", false)
+				writeAnswer(response, "", 0)
 				return
 			}
 			f.failureCount.Add(1)

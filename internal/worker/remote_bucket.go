@@ -20,6 +20,10 @@ import (
 	"ledgersync/internal/wire/storeclient"
 )
 
+// loadTimePerByte is what a store takes to load a bucket from a peer. A worker leaves a store once its queries
+// have waited that long for a core there, so a burst causes no load and a lasting overload costs at most twice the optimum.
+const loadTimePerByte = 10 * time.Nanosecond
+
 // remoteBucket is a deep bucket that the stores hold for a replayer. It implements chain.RemoteBucket.
 //
 // The first store of the segment in which the bucket is new answers for it, since it needs the
@@ -29,6 +33,8 @@ type remoteBucket struct {
 	id         segment.ObjectID
 	hasShadows bool
 	sizeBytes  atomic.Int64
+	// queueTime is the sum of BucketAnswer.QueueTime since the last move, in nanoseconds.
+	queueTime atomic.Int64
 	// isMoving is true while another store loads the bucket to relieve an overloaded or silent one.
 	isMoving atomic.Bool
 	// lastAddress is the store to ask first, which has the bucket. A store that returns after a failure would have to load the bucket again.
@@ -105,7 +111,7 @@ func (b *remoteBucket) query(l *lease, query []byte) ([]byte, error) {
 				w.metrics.recordAnswer(len(query), answer.ReplyBytes)
 				if b.sizeBytes.Store(answer.BucketBytes); !isLast {
 					b.lastAddress.Store(&route.Address)
-				} else if answer.IsOverloaded {
+				} else if b.queueTime.Add(int64(answer.QueueTime)) > answer.BucketBytes*int64(loadTimePerByte) {
 					b.startMove(l.getBackgroundContext(), w, routes[1:])
 				}
 				retries.clearProblem()
@@ -182,6 +188,7 @@ func (b *remoteBucket) startMove(ctx context.Context, w *worker, routes []storec
 		for _, route := range routes {
 			if _, err := w.storeClient.QueryBucket(ctx, b.getRouteTo(route.Address), b.id.Hash, nil); err == nil {
 				b.lastAddress.Store(&route.Address)
+				b.queueTime.Store(0)
 				return
 			}
 		}

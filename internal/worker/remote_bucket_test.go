@@ -16,15 +16,16 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// lookupFixture is a bucket on two stores, each of which answers with its name. The second needs isLoaded.
+// lookupFixture is a bucket that takes a second to load, on two stores, each of which answers with its name. The second needs isLoaded.
 type lookupFixture struct {
-	t                       *testing.T
-	lease                   *lease
-	bucket                  *remoteBucket
-	isOverloaded, isLoading atomic.Bool
-	silentCount             atomic.Int32
-	isLoaded                chan struct{}
-	firstName               string
+	t           *testing.T
+	lease       *lease
+	bucket      *remoteBucket
+	isLoading   atomic.Bool
+	queueTime   atomic.Int64
+	silentCount atomic.Int32
+	isLoaded    chan struct{}
+	firstName   string
 }
 
 func newLookupFixture(t *testing.T) *lookupFixture {
@@ -50,9 +51,9 @@ func newLookupFixture(t *testing.T) *lookupFixture {
 	return f
 }
 
-func writeAnswer(response http.ResponseWriter, records string, isOverloaded bool) {
+func writeAnswer(response http.ResponseWriter, records string, queueTime time.Duration) {
 	_ = segment.EncodeWrites(response, func(reply io.Writer) error {
-		_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, 1, isOverloaded), records...))
+		_, err := reply.Write(append(storeclient.AppendAnswerHeader(nil, chain.Hash{}, int64(time.Second/loadTimePerByte), queueTime), records...))
 		return err
 	})
 }
@@ -62,7 +63,7 @@ func (f *lookupFixture) serveFirst(response http.ResponseWriter, request *http.R
 		<-request.Context().Done()
 		return
 	}
-	writeAnswer(response, "first", f.isOverloaded.Load())
+	writeAnswer(response, "first", time.Duration(f.queueTime.Load()))
 }
 
 func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.Request) {
@@ -70,7 +71,7 @@ func (f *lookupFixture) serveSecond(response http.ResponseWriter, request *http.
 	for {
 		select {
 		case <-f.isLoaded:
-			writeAnswer(response, "second", false)
+			writeAnswer(response, "second", 0)
 			return
 		case <-request.Context().Done():
 			return
@@ -93,9 +94,10 @@ func (f *lookupFixture) requireAnswer(expected string) {
 
 func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
 	f := newLookupFixture(t)
+	f.queueTime.Store(int64(400 * time.Millisecond))
 	f.requireAnswer("first")
-	requireEqual(t, "the second store loads without a cause", false, f.isLoading.Load())
-	f.isOverloaded.Store(true)
+	f.requireAnswer("first")
+	requireEqual(t, "the second store loads before the queries have waited as long", false, f.bucket.isMoving.Load() || f.isLoading.Load())
 	f.requireAnswer("first")
 	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 	f.requireAnswer("first")

@@ -33,7 +33,7 @@ func getHeadroomBytes() int64 { return min(GetMemoryBytes()/headroomDivisor, max
 func PrepareHeap(sizeBytes int64) {
 	block := make([]byte, min(sizeBytes, GetMemoryBytes()/preparedHeapDivisor))
 	var group sync.WaitGroup
-	for part := range slices.Chunk(block, len(block)/runtime.GOMAXPROCS(0)+1) {
+	for part := range slices.Chunk(block, len(block)/GetCoreCount()+1) {
 		group.Go(func() {
 			for offset := 0; offset < len(part); offset += os.Getpagesize() {
 				part[offset] = 1

@@ -5,9 +5,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"runtime/debug"
 	"sync"
+
+	"ledgersync/internal/platform/machine"
 
 	"github.com/klauspost/compress/flate"
 )
@@ -60,7 +61,7 @@ type parallelCompressor struct {
 
 func newParallelCompressor(output io.Writer) *parallelCompressor {
 	_, err := io.WriteString(output, gzipHeader)
-	maxCount := min(int64(runtime.GOMAXPROCS(0)), debug.SetMemoryLimit(-1)/limitBytesPerBlock, maxParallelBlocks)
+	maxCount := min(int64(machine.GetCoreCount()), debug.SetMemoryLimit(-1)/limitBytesPerBlock, maxParallelBlocks)
 	return &parallelCompressor{output: output, maxRunningCount: int(maxCount), err: err}
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
@@ -47,16 +48,19 @@ type Options struct {
 	// StallTimeout ends a fetch that makes no progress for that long, unless
 	// others do, behind which it may be queued. Zero means 20 s.
 	StallTimeout time.Duration
+	// Cores schedules the loads. The priority of each is the number of calls that wait for it.
+	Cores *coreslot.Pool
 	// ReportDamage receives the cause whenever a file is discarded as damaged.
 	ReportDamage func(error)
 }
 
-// entry is a bucket that is cached or being fetched. Cache.mutex guards its fields.
+// entry is a bucket that is cached or being fetched. Cache.mutex guards its fields that are not atomic.
 type entry struct {
-	done   chan struct{} // closed when bucket or err is set
-	bucket *bucketlist.ServedBucket
-	err    error
-	usedAt time.Time
+	waiterCount atomic.Int32
+	done        chan struct{} // closed when bucket or err is set
+	bucket      *bucketlist.ServedBucket
+	err         error
+	usedAt      time.Time
 }
 
 // Cache is safe for concurrent use.
@@ -117,17 +121,23 @@ func (c *Cache) Use(ctx context.Context, hash chain.Hash, fetch bucketlist.Fetch
 		if err != nil {
 			return err
 		}
-		select {
-		case <-cached.done:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if cached.err != nil {
-			return cached.err
+		if err := cached.waitForLoad(ctx); err != nil {
+			return err
 		}
 		if isHeld, err := c.useEntry(cached, use); isHeld {
 			return err
 		}
+	}
+}
+
+func (e *entry) waitForLoad(ctx context.Context) error {
+	e.waiterCount.Add(1)
+	defer e.waiterCount.Add(-1)
+	select {
+	case <-e.done:
+		return e.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
@@ -170,7 +180,7 @@ func (c *Cache) findOrFetch(hash chain.Hash, fetch bucketlist.FetchFunc) (*entry
 
 func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) {
 	startTime := time.Now()
-	bucket, err := c.loadBucket(hash, fetch)
+	bucket, err := c.loadBucket(added, hash, fetch)
 	if _, isDiskError := errors.AsType[*bucketlist.DiskError](err); isDiskError {
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
@@ -186,7 +196,7 @@ func (c *Cache) fillEntry(added *entry, hash chain.Hash, fetch bucketlist.FetchF
 	slog.Debug("bucket loaded", "hash", hash, "bytes", bucket.SizeBytes(), "duration", time.Since(startTime))
 }
 
-func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
+func (c *Cache) loadBucket(added *entry, hash chain.Hash, fetch bucketlist.FetchFunc) (*bucketlist.ServedBucket, error) {
 	c.removeLeftovers()
 	// The directory deletes a file as soon as it is released.
 	directory, err := bucketlist.OpenDirectory(c.options.Directory, bucketlist.DirectoryOptions{MaxUnreferencedBytes: 1, ReportDamage: c.options.ReportDamage})
@@ -203,7 +213,8 @@ func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucket
 	}
 	return directory.OpenServed(activity.WithObserver(ctx, noteProgress), hash, func(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
 		err := fetch(ctx, hash, func(content io.Reader) error {
-			startTime, admitted := time.Now(), &admittedReader{cache: c, content: content, abort: abort}
+			startTime, admitted := time.Now(), &admittedReader{cache: c, entry: added, task: c.options.Cores.NewTask(), content: content, abort: abort}
+			defer admitted.task.Release()
 			err := consume(admitted)
 			slog.Debug("bucket received", "hash", hash, "bytes", admitted.sizeBytes, "duration", time.Since(startTime), "error", err)
 			return err
@@ -215,9 +226,11 @@ func (c *Cache) loadBucket(hash chain.Hash, fetch bucketlist.FetchFunc) (*bucket
 	})
 }
 
-// admittedReader makes room for the content of a bucket as it arrives, and aborts its fetch if there is none.
+// admittedReader reads the content of a bucket while its load has a core. It makes room for the content, and aborts the fetch if there is none.
 type admittedReader struct {
 	cache     *Cache
+	entry     *entry
+	task      *coreslot.Task
 	content   io.Reader
 	abort     context.CancelCauseFunc
 	sizeBytes int64
@@ -225,6 +238,7 @@ type admittedReader struct {
 
 func (r *admittedReader) Read(buffer []byte) (int, error) {
 	c := r.cache
+	r.task.AcquireForBlock(int(r.entry.waiterCount.Load()))
 	count, err := r.content.Read(buffer)
 	r.sizeBytes += int64(count)
 	c.progressCount.Add(1)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/bucketcache"
@@ -38,6 +39,7 @@ func newFixture(t *testing.T, capacityBytes int64) *fixture {
 		t.Fatal(err)
 	}
 	f.Cache = bucketcache.New(bucketcache.Options{
+		Cores:     coreslot.NewPool(2),
 		Directory: f.directory, CapacityBytes: capacityBytes, StallTimeout: 2 * time.Second, ReportDamage: func(error) { f.damageCount.Add(1) },
 	})
 	t.Cleanup(f.Close)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
 )
 
@@ -137,7 +137,7 @@ func (x *Index) loadRuns() {
 	pending := x.listSegments(needsRun)
 	x.mutex.Unlock()
 	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	group.SetLimit(max(machine.GetCoreCount()/2, 1))
 	for _, id := range pending {
 		if x.ctx.Err() != nil {
 			break

@@ -11,13 +11,13 @@ package derivation
 import (
 	"context"
 	"io"
-	"runtime"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"resenje.org/singleflight"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
@@ -92,7 +92,7 @@ type Deriver struct {
 
 // New returns a Deriver.
 func New(options Options) *Deriver {
-	slotCount := int64(max(runtime.GOMAXPROCS(0)/coresPerMerge, 1))
+	slotCount := int64(max(machine.GetCoreCount()/coresPerMerge, 1))
 	d := &Deriver{
 		options: options, memory: semaphore.NewWeighted(options.MemoryBytes), cache: newContentCache(options.CacheBytes),
 		boundedSlots: semaphore.NewWeighted(slotCount), unboundedSlots: semaphore.NewWeighted(slotCount), spools: spoolTable{files: map[spoolKey]*spool{}},

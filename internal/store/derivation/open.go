@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/segment"
 )
@@ -146,7 +146,7 @@ func (d *Deriver) openStream(ctx context.Context, bucket segment.BucketInfo, enc
 	if err != nil {
 		return File{}, wrapError(bucket, err)
 	}
-	file := File{MemoryBytes: streamingBytes/2 + compressorBytesPerCore*int64(runtime.GOMAXPROCS(0))}
+	file := File{MemoryBytes: streamingBytes/2 + compressorBytesPerCore*int64(machine.GetCoreCount())}
 	for _, current := range inputs {
 		file.MemoryBytes += int64(cap(current.content))
 	}

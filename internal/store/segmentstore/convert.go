@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 )
@@ -36,7 +36,7 @@ func (s *Store) ConvertSegments(ctx context.Context) (convertedCount int) {
 	var replacedCount atomic.Int64
 	var firstError atomic.Pointer[error]
 	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)/conversionCoreDivisor, 1))
+	group.SetLimit(max(machine.GetCoreCount()/conversionCoreDivisor, 1))
 	for _, held := range entries {
 		if ctx.Err() != nil {
 			break

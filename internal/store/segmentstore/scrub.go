@@ -7,13 +7,13 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -108,7 +108,7 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 	})
 	checks := make([]Check, len(entries))
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(machine.GetCoreCount())
 	for i, held := range entries {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {

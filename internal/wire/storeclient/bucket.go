@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/minio/minlz"
 
@@ -20,7 +21,7 @@ import (
 // A store supplies a bucket from its cache, from a peer's cache, from any store's segment or from the mirrors, in this order.
 const (
 	// BucketsPath takes a GET of BucketsPath+"/HASH", for the whole bucket, and a POST of a bucketlist query.
-	// The reply to that is a MinLZ stream of the hash, the bucket's size as a little-endian 64-bit number, and the answer.
+	// The reply to that is a MinLZ stream of the hash, two little-endian 64-bit numbers and the answer. They are BucketBytes and QueueTime of BucketAnswer.
 	BucketsPath = "/store/buckets"
 	// ScopeParameter, in a GET, is a BucketScope.
 	ScopeParameter = "scope"
@@ -31,7 +32,7 @@ const (
 
 	// MaxQueryBytes bounds the body of a POST.
 	MaxQueryBytes     = 256 << 20
-	answerHeaderBytes = len(chain.Hash{}) + 8 + 1
+	answerHeaderBytes = len(chain.Hash{}) + 8 + 8
 )
 
 // BucketScope is how far a store looks for a bucket.
@@ -91,12 +92,9 @@ func (c *Client) FetchSegmentBucket(ctx context.Context, address string, hash ch
 }
 
 // AppendAnswerHeader appends what precedes the answer to a query.
-func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64, isOverloaded bool) []byte {
+func AppendAnswerHeader(destination []byte, hash chain.Hash, bucketBytes int64, queueTime time.Duration) []byte {
 	destination = binary.LittleEndian.AppendUint64(append(destination, hash[:]...), uint64(bucketBytes))
-	if isOverloaded {
-		return append(destination, 1)
-	}
-	return append(destination, 0)
+	return binary.LittleEndian.AppendUint64(destination, uint64(queueTime))
 }
 
 // BucketAnswer is the reply to a query.
@@ -104,8 +102,8 @@ type BucketAnswer struct {
 	Records []byte
 	// BucketBytes is the size of the whole bucket, and ReplyBytes that of the compressed reply.
 	BucketBytes, ReplyBytes int64
-	// IsOverloaded is true if the store has more queries than it can answer without a queue.
-	IsOverloaded bool
+	// QueueTime is how long the query waited for a core of the store.
+	QueueTime time.Duration
 }
 
 var answerDecoderPool = sync.Pool{New: func() any { return minlz.NewReader(nil) }}
@@ -130,7 +128,11 @@ func (c *Client) QueryBucket(ctx context.Context, route BucketRoute, hash chain.
 	if len(reply) < answerHeaderBytes || chain.Hash(reply) != hash {
 		return BucketAnswer{}, fmt.Errorf("the reply of store %s, of %d bytes, is not from bucket %s", route.Address, len(reply), hash)
 	}
-	return BucketAnswer{reply[answerHeaderBytes:], int64(binary.LittleEndian.Uint64(reply[len(hash):])), int64(len(compressed)), reply[answerHeaderBytes-1] != 0}, nil
+	numbers := reply[len(hash):]
+	return BucketAnswer{
+		Records: reply[answerHeaderBytes:], BucketBytes: int64(binary.LittleEndian.Uint64(numbers)), ReplyBytes: int64(len(compressed)),
+		QueueTime: time.Duration(binary.LittleEndian.Uint64(numbers[8:])),
+	}, nil
 }
 
 // ProduceObject returns the size of the object with id once the store has it. The store copies it from

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"context"
+	"io"
+	"math"
+
+	"ledgersync/internal/platform/coreslot"
+)
+
+// The priorities of the work that shares server.cores. The load of a bucket lies between them: its
+// priority is the number of requests that wait for it. Clients' queries and uploads take no slot.
+const (
+	// priorityObject is for a compression, which begins long before its segment needs it.
+	priorityObject = 0
+	// priorityReply is for what is read from a loaded bucket, which costs much less than a load.
+	priorityReply = math.MaxInt
+)
+
+// scheduledWriter accepts each write once its task has a slot, and fails once ctx has ended.
+type scheduledWriter struct {
+	ctx      context.Context
+	task     *coreslot.Task
+	priority int
+	output   io.Writer
+}
+
+func (w scheduledWriter) Write(data []byte) (int, error) {
+	w.task.AcquireForBlock(w.priority)
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
+}
+
+// runScheduled calls write, which computes what it writes, with output behind the slots of the store's cores.
+func (s *server) runScheduled(priority int, output io.Writer, write func(io.Writer) error) error {
+	task := s.cores.NewTask()
+	defer task.Release()
+	return write(scheduledWriter{s.ctx, task, priority, output})
+}
