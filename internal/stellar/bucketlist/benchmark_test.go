@@ -2,7 +2,9 @@ package bucketlist
 
 import (
 	"crypto/sha256"
+	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
@@ -95,4 +97,31 @@ func BenchmarkMerge(b *testing.B) {
 			sha256.Sum256(description.older.data)
 		}
 	})
+}
+
+// BenchmarkWriteAnswer asks a bucket that exceeds the CPU's caches for 20,000 keys at a time, of which it has a quarter.
+func BenchmarkWriteAnswer(b *testing.B) {
+	const recordCount, keyCount = 4 << 20, 20_000
+	changes, tags := make([]Change, recordCount), make([]selector, recordCount)
+	for number := range changes {
+		changes[number] = Change{Live, newAccountEntry(number, 1)}
+		parsed, _ := parseEntryKey(changes[number].Data)
+		tags[number] = selector(parsed.computeTag())
+	}
+	served, _ := openServedBucket(b, changes)
+	random, queries := rand.New(rand.NewPCG(1, 1)), make([][]byte, 256)
+	for index := range queries {
+		selectors := make([]selector, keyCount)
+		for position := range selectors {
+			if selectors[position] = tags[random.IntN(recordCount)]; position%4 != 0 {
+				selectors[position] ^= 3 << tagHashBits // another account, with the same parity
+			}
+		}
+		slices.Sort(selectors)
+		queries[index] = encodeQuery(0, selectors)
+	}
+	for index := 0; b.Loop(); index++ {
+		requireNoError(b, served.WriteAnswer(io.Discard, queries[index%len(queries)]))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
 }

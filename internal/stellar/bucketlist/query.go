@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime/debug"
 
+	"ledgersync/internal/platform/cpucache"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -103,14 +104,22 @@ func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
 	}
 	for entryType := range uint64(entryTypeCount) {
 		if binary.LittleEndian.Uint64(query)&(1<<entryType) != 0 {
-			b.visitProvenRange(entryType<<tagFieldBits, (entryType+1)<<tagFieldBits, func(current record, _ tag) { appendRecord(current) })
+			low := entryType << tagFieldBits
+			b.visitProvenRange(b.findPrefix(low), low, low+1<<tagFieldBits, func(current record, _ tag) { appendRecord(current) })
 		}
 	}
-	for query = query[queryWordBytes:]; len(query) > 0 && err == nil; query = query[queryWordBytes:] {
-		asked := selector(binary.LittleEndian.Uint64(query))
-		if asked.isPrefix() || b.verifiedFilter.mayContain(computeFilterHash(tag(asked))) {
+	var lookups [warmBatchSize]warmLookup
+	for query = query[queryWordBytes:]; len(query) > 0 && err == nil; {
+		var admitted []warmLookup
+		admitted, query = b.admitSelectors(lookups[:0], query)
+		locateRecords(admitted)
+		for index := range admitted {
+			b.lookupView.loadNeighbours(admitted[index].start)
+		}
+		for index := range admitted {
+			asked := selector(admitted[index].tag)
 			prefix := tag(asked).getPrefix()
-			b.lookupView.visitProvenRange(prefix, prefix+1, func(current record, keyTag tag) {
+			b.lookupView.visitProvenRange(admitted[index].start, prefix, prefix+1, func(current record, keyTag tag) {
 				if asked.isPrefix() || keyTag == tag(asked) {
 					appendRecord(current)
 				}
@@ -123,10 +132,36 @@ func (b *ServedBucket) WriteAnswer(output io.Writer, query []byte) (err error) {
 	return err
 }
 
+// admitSelectors fills the capacity of lookups, at most, with the next selectors that the filter admits, and returns the unread ones.
+func (b *ServedBucket) admitSelectors(lookups []warmLookup, selectors []byte) (_ []warmLookup, unread []byte) {
+	for len(selectors) > 0 && len(lookups) < cap(lookups)/2 {
+		batch := selectors[:min(len(selectors), queryWordBytes*(cap(lookups)-len(lookups)))]
+		selectors = selectors[len(batch):]
+		for offset := 0; offset < len(batch) && len(b.verifiedFilter) > 0; offset += queryWordBytes {
+			cpucache.LoadValue(b.verifiedFilter.getWord(computeFilterHash(tag(binary.LittleEndian.Uint64(batch[offset:])))))
+		}
+		for ; len(batch) > 0; batch = batch[queryWordBytes:] {
+			if asked := tag(binary.LittleEndian.Uint64(batch)); selector(asked).isPrefix() || b.verifiedFilter.mayContain(computeFilterHash(asked)) {
+				lookups = append(lookups, warmLookup{tag: asked, source: b.lookupView})
+			}
+		}
+	}
+	return lookups, selectors
+}
+
+// loadNeighbours brings the record at recordIndex and those on both sides into the CPU's caches, unless a damaged index misplaces them.
+func (b *bucket) loadNeighbours(recordIndex int) {
+	const maxBytes = 1 << 10
+	start, end := b.slots[max(recordIndex-1, 0)].getOffset(), b.slots[min(recordIndex+2, b.getRecordCount())].getOffset()
+	if start <= end && end <= len(b.data) {
+		cpucache.LoadBytes(b.data[start:min(end, start+maxBytes)])
+	}
+}
+
 // visitProvenRange visits the records whose prefixes are in [low, high), and panics if the file is damaged.
-// The index only suggests where they start. The proof that none is missing is that they lie, without
+// start, from the index, only suggests the first. The proof that none is missing is that they lie, without
 // a gap, between two records outside the range, and that all of those match their checksums.
-func (b *bucket) visitProvenRange(low, high uint64, visit func(record, tag)) {
+func (b *bucket) visitProvenRange(start int, low, high uint64, visit func(record, tag)) {
 	require := func(isIntact bool) {
 		if !isIntact {
 			panic(fmt.Errorf("the index of bucket %s contradicts its records", b.hash))
@@ -138,7 +173,7 @@ func (b *bucket) visitProvenRange(low, high uint64, visit func(record, tag)) {
 		require(keyTag == b.slots[recordIndex].tag)
 		return current, keyTag
 	}
-	start, count := b.findPrefix(low), b.getRecordCount()
+	count := b.getRecordCount()
 	if start > 0 {
 		_, before := readProven(start - 1)
 		require(before.getPrefix() < low)

@@ -23,6 +23,17 @@ type servedFixture struct {
 	queries, answers [][]byte
 }
 
+func openServedBucket(t testing.TB, changes []Change) (served *ServedBucket, content []byte) {
+	sorted := buildTestBucket(t, changes...)
+	defer sorted.Release()
+	content = slices.Clone(sorted.data)
+	hash := chain.Hash(sha256.Sum256(content))
+	served, err := openTestDirectory(t, DirectoryOptions{}).OpenServed(t.Context(), hash, (&bucketServer{contents: map[chain.Hash][]byte{hash: content}}).fetchBucket)
+	requireNoError(t, err)
+	t.Cleanup(served.Release)
+	return served, content
+}
+
 func newServedFixture(t *testing.T, recordCount int) *servedFixture {
 	var changes []Change
 	f := &servedFixture{queries: [][]byte{encodeQuery(1<<xdr.LedgerEntryTypeAccount, nil), encodeQuery(1<<xdr.LedgerEntryTypeData|residentTypes, nil)}}
@@ -44,15 +55,10 @@ func newServedFixture(t *testing.T, recordCount int) *servedFixture {
 			changes = append(changes, change)
 		}
 	}
-	sorted := buildTestBucket(t, changes...)
-	defer sorted.Release()
-	content := sorted.data
-	hash, directory := chain.Hash(sha256.Sum256(content)), openTestDirectory(t, DirectoryOptions{})
+	var content []byte
 	var err error
-	f.served, err = directory.OpenServed(t.Context(), hash, (&bucketServer{contents: map[chain.Hash][]byte{hash: content}}).fetchBucket)
-	requireNoError(t, err)
-	t.Cleanup(f.served.Release)
-	f.file, err = os.OpenFile(directory.getBucketPath(hash), os.O_RDWR, 0)
+	f.served, content = openServedBucket(t, changes)
+	f.file, err = os.OpenFile(f.served.file.getPath(), os.O_RDWR, 0)
 	requireNoError(t, err)
 	t.Cleanup(func() { f.file.Close() })
 	f.intact, err = io.ReadAll(f.file)

@@ -11,12 +11,13 @@ import (
 // warmBatchSize bounds the lookups whose cache misses overlap.
 const warmBatchSize = 64
 
-// warmLookup is one lookup of Warm.
+// warmLookup is one lookup of Warm or WriteAnswer.
 type warmLookup struct {
 	tag         tag
 	filterHash  filterHash
 	source      *bucket // the newest whose filter admits tag
 	search      interpolation
+	start       int // the result of findPrefix
 	recordIndex int
 }
 
@@ -67,8 +68,8 @@ func (b *bucket) claimLookups(lookups []warmLookup) []warmLookup {
 	return lookups[claimedCount:]
 }
 
-// warmRecords reads the slots and the record that findRecord would for each of lookups.
-func warmRecords(lookups []warmLookup) {
+// locateRecords sets the start of each of lookups.
+func locateRecords(lookups []warmLookup) {
 	for index := range lookups {
 		lookups[index].search = lookups[index].source.startInterpolation(lookups[index].tag.getPrefix())
 	}
@@ -80,9 +81,16 @@ func warmRecords(lookups []warmLookup) {
 		}
 	}
 	for index := range lookups {
+		lookups[index].start = lookups[index].source.findPrefix(lookups[index].tag.getPrefix())
+	}
+}
+
+// warmRecords reads the slots and the record that findRecord would for each of lookups.
+func warmRecords(lookups []warmLookup) {
+	locateRecords(lookups)
+	for index := range lookups {
 		lookup := &lookups[index]
-		prefix, slots := lookup.tag.getPrefix(), lookup.source.slots
-		start := lookup.source.findPrefix(prefix)
+		prefix, slots, start := lookup.tag.getPrefix(), lookup.source.slots, lookup.start
 		lookup.recordIndex = -1
 		for recordIndex := start; recordIndex < min(start+maxScannedSlotCount, len(slots)-1) && slots[recordIndex].tag.getPrefix() == prefix; recordIndex++ {
 			if slots[recordIndex].tag == lookup.tag {
