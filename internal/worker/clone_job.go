@@ -113,12 +113,8 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 	if err != nil {
 		return err
 	}
+	defer segments.Close()
 	var uploads []*cloneUpload
-	defer func() {
-		for _, upload := range uploads {
-			upload.content.release()
-		}
-	}()
 	history := j.newHistory(files.Origin, sourceName)
 	j.setStage(stageEngine)
 	err = j.useCore(j.ctx, func() (err error) {
@@ -131,12 +127,11 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 		}
 		err = j.checkUnprovenMeta(j.ctx, segments)
 		for i := 0; i < len(segments) && err == nil && segments[i].GetRange().First <= j.request.Range.Last; i++ {
-			uploads = append(uploads, &cloneUpload{content: j.cloner.spooler.newSpool(j.ctx)})
+			uploads = append(uploads, &cloneUpload{content: getSpool(segments[i])})
 			err = j.prepareUpload(uploads[i], segments[i], sourceName)
 		}
 		return err
 	})
-	segments.Close()
 	for i := 0; i < len(uploads) && err == nil; i++ {
 		err = j.uploadWithObjects(files.Origin, uploads[i])
 	}
@@ -208,6 +203,7 @@ type cloneUpload struct {
 	objects []segment.ObjectID
 }
 
+// prepareUpload puts the provenance into the spool of held, which cannot be read afterwards.
 func (j *cloneJob) prepareUpload(upload *cloneUpload, held *clonesource.Segment, sourceName string) error {
 	upload.ledgers = chain.Range{First: held.GetRange().First, Last: min(held.GetRange().Last, j.request.Range.Last)}
 	upload.content.prefix = held.UploadPrefix
@@ -220,7 +216,13 @@ func (j *cloneJob) prepareUpload(upload *cloneUpload, held *clonesource.Segment,
 			upload.objects = append(upload.objects, id)
 		}
 	}
-	return held.CopyWithProvenance(upload.content, j.node.identity.Engine, held.GetProvenance(j.request, sourceName))
+	end := j.cloner.spooler.newSpool(j.ctx)
+	defer end.release()
+	keptBytes, err := held.CopyEndWithProvenance(end, j.node.identity.Engine, held.GetProvenance(j.request, sourceName))
+	if err != nil {
+		return err
+	}
+	return upload.content.replaceEnd(keptBytes, end)
 }
 
 // uploadWithObjects uploads the objects of a segment while they arrive and are proven, and then the segment.

@@ -50,3 +50,17 @@ func (f *spooledFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io
 	}
 	return spooledFile{io.NewSectionReader(content, 0, content.sizeBytes), content}, content.sizeBytes, nil
 }
+
+// getSpool returns the spool of a segment from spooledFiles. The segment owns it.
+func getSpool(held *clonesource.Segment) *spool {
+	file, _, _ := held.File.Outer()
+	return file.(spooledFile).content
+}
+
+// replaceEnd replaces the bytes of s from offset with those of end.
+func (s *spool) replaceEnd(offset int64, end *spool) error {
+	blockCount := (offset + spoolBlockBytes - 1) / spoolBlockBytes
+	(&spool{spooler: s.spooler, blocks: s.blocks[blockCount:]}).release()
+	s.blocks, s.sizeBytes = s.blocks[:blockCount], offset
+	return segment.CopyBlocks(s, io.NewSectionReader(end, 0, end.sizeBytes))
+}

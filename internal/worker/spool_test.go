@@ -31,6 +31,14 @@ func TestSpoolReturnsWhatWasWritten(t *testing.T) {
 			}
 			sizeBytes += pieceBytes
 		}
+		if rapid.Bool().Draw(r, "replaces the end") {
+			keptBytes, end := rapid.IntRange(0, sizeBytes).Draw(r, "kept bytes"), s.newSpool(t.Context())
+			defer end.release()
+			sizeBytes = rapid.IntRange(keptBytes, len(content)).Draw(r, "new size")
+			if _, err := end.Write(content[keptBytes:sizeBytes]); err != nil || s.replaceEnd(int64(keptBytes), end) != nil {
+				r.Fatal("the replacement failed")
+			}
+		}
 		offset := rapid.IntRange(0, sizeBytes).Draw(r, "offset")
 		actual, err := io.ReadAll(io.NewSectionReader(s, int64(offset), int64(len(content))))
 		if err != nil || !bytes.Equal(actual, content[offset:sizeBytes]) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -124,8 +125,8 @@ func (r *fieldReader) readField(sizeBytes uint32) []byte {
 }
 
 // parseRecord returns the ledger at offset in a decompressed block, which it aliases.
-// Transactions that are stored in the meta must be copied, so they are nil unless needsTransactions is true.
-func parseRecord(block []byte, offset uint32, sequence chain.Sequence, needsTransactions bool) (chain.Ledger, error) {
+// Transactions that are stored in the meta are copied into buffer, which may grow. Without a buffer they are nil.
+func parseRecord(block []byte, offset uint32, sequence chain.Sequence, buffer *[]byte) (chain.Ledger, error) {
 	reader := fieldReader{remaining: block}
 	reader.readField(offset)
 	sizes := reader.readField(recordHeaderBytes)
@@ -142,9 +143,10 @@ func parseRecord(block []byte, offset uint32, sequence chain.Sequence, needsTran
 		reader.remaining = meta
 		reader.readField(metaVersionBytes)
 		header = reader.readField(headerSize)
-		if transactionsSize > 0 && needsTransactions {
+		if transactionsSize > 0 && buffer != nil {
 			set := reader.readField(transactionsSize - setPrefixBytes - setSuffixBytes)
-			transactions = binary.BigEndian.AppendUint32(make([]byte, 0, setPrefixBytes+len(set)+setSuffixBytes), uint32(sequence))
+			*buffer = slices.Grow((*buffer)[:0], setPrefixBytes+len(set)+setSuffixBytes)
+			transactions = binary.BigEndian.AppendUint32(*buffer, uint32(sequence))
 			transactions = binary.BigEndian.AppendUint32(append(transactions, set...), 0)
 		}
 	}

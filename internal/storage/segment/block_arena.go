@@ -12,6 +12,8 @@ import (
 type blockArena struct {
 	buffers   [][]byte
 	usedCount int
+	// transactions is the buffer of parseRecord.
+	transactions []byte
 }
 
 var arenaPool = sync.Pool{New: func() any { return new(blockArena) }}
@@ -43,7 +45,7 @@ func (a *blockArena) readLedgers(r *Reader, ledgers chain.Range, isTransient boo
 		r.PrefetchLedgers(ledgers, maxBlockBytes)
 		rows, err := r.readLedgerRows(ledgers)
 		if err == nil {
-			err = visitRows(ledgers.First, rows, loadBlock, func(ledger chain.Ledger, _ Summary) bool { return yield(ledger, nil) })
+			err = visitRows(ledgers.First, rows, loadBlock, nil, func(ledger chain.Ledger, _ Summary) bool { return yield(ledger, nil) })
 		}
 		if err != nil {
 			yield(chain.Ledger{}, err)

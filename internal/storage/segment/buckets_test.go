@@ -82,6 +82,11 @@ func TestProvenanceIsStoredAndReplaceable(t *testing.T) {
 		var copied bytes.Buffer
 		requireNoError(t, original.CopyWithProvenance(&copied, original.Info().Engine, cloned))
 		requireNoError(t, checkFile(t, copied.Bytes()))
+		var end bytes.Buffer
+		keptBytes, err := original.CopyEndWithProvenance(&end, original.Info().Engine, cloned)
+		if err != nil || !bytes.Equal(slices.Concat(test.file[:keptBytes], end.Bytes()), copied.Bytes()) || (keptBytes == 0) != (info.FormatVersion == 1) {
+			t.Errorf("end of the copy of version %d: %d bytes kept, %d written, error %v", info.FormatVersion, keptBytes, end.Len(), err)
+		}
 		actual, _, err := segment.CopyValidated(io.Discard, &copied)
 		if err != nil || !actual.Receipt.Equal(&info.Receipt) || !reflect.DeepEqual(actual.Receipt.Provenance, cloned) || actual.FormatVersion != segment.FormatVersion {
 			t.Errorf("copy of version %d: %+v, error %v", info.FormatVersion, actual, err)

@@ -95,7 +95,7 @@ func (r *Reader) checkContent(c *contentChecker) error {
 	// Only an unfinished span refers to earlier ledgers.
 	loadBlock := func(part extent) ([]byte, error) { return arena.loadBlock(r, part, c.spans.open == nil) }
 	var checkErr error
-	err = visitRows(expected.Range.First, rows, loadBlock, func(ledger chain.Ledger, summary Summary) bool {
+	err = visitRows(expected.Range.First, rows, loadBlock, &arena.transactions, func(ledger chain.Ledger, summary Summary) bool {
 		if checkErr = c.checkLedger(&ledger, summary); checkErr != nil {
 			checkErr = newCorruptionError("ledger %d: %w", ledger.Sequence, checkErr)
 		} else if ledger.Sequence.IsCheckpoint() {

@@ -12,6 +12,20 @@ import (
 // and with another provenance. If provenance ends before the segment does, so does the copy,
 // which keeps the bytes of the later ledgers but no reference to them. It decompresses only those ledgers.
 func (r *Reader) CopyWithProvenance(output io.Writer, engine string, provenance []chain.Provenance) error {
+	return r.writeCopy(output, 0, engine, provenance)
+}
+
+// CopyEndWithProvenance is CopyWithProvenance without the first keptBytes, which equal those of the file of r. It does not verify those.
+func (r *Reader) CopyEndWithProvenance(output io.Writer, engine string, provenance []chain.Provenance) (keptBytes int64, _ error) {
+	var pageCount int64
+	if r.footer.Identity == newIdentity(r.footer.Identity.First) {
+		pageCount = r.footer.DataEnd / pagePayloadBytes
+	}
+	return pageCount * pageBytes, r.writeCopy(output, pageCount*pagePayloadBytes, engine, provenance)
+}
+
+// writeCopy writes the pages of a copy from the content at offset, which starts a page within the data.
+func (r *Reader) writeCopy(output io.Writer, offset int64, engine string, provenance []chain.Provenance) error {
 	if len(provenance) == 0 || !r.footer.getRange().Contains(provenance[len(provenance)-1].Range.Last) || len(engine) > engineNameBytes {
 		return fmt.Errorf("copy segment %s: invalid engine %q or provenance %v", r.footer.getRange(), engine, provenance)
 	}
@@ -22,9 +36,11 @@ func (r *Reader) CopyWithProvenance(output io.Writer, engine string, provenance 
 	copied.Identity, copied.TableOffset, copied.Engine = newIdentity(copied.Identity.First), copied.DataEnd, [engineNameBytes]byte{}
 	copy(copied.Engine[:], engine)
 	pages := newPageWriter(output, copied.Identity.First)
-	_, _ = pages.Write(appendStruct(nil, copied.Identity)) // Write errors are sticky.
+	if pages.offset = offset; offset == 0 {
+		_, _ = pages.Write(appendStruct(nil, copied.Identity)) // Write errors are sticky.
+	}
 	for _, part := range []extent{
-		{offset: headerBytes, sizeBytes: r.footer.DataEnd - headerBytes},
+		{offset: pages.offset, sizeBytes: r.footer.DataEnd - pages.offset},
 		{offset: r.footer.TableOffset, sizeBytes: int64(copied.getRange().Count()) * ledgerRowBytes},
 		{offset: r.footer.getFileTableOffset(), sizeBytes: int64(copied.FileCount) * fileRowBytes},
 	} {

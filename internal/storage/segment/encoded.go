@@ -59,5 +59,5 @@ func (e *EncodedLedgers) VisitLedgers(visit func(chain.Ledger, Summary) bool) er
 			return nil, newCorruptionError("encoded ledgers have only %d blocks", len(e.Blocks))
 		}
 		return decodeBlock(nil, e.Blocks[blockCount-1], part)
-	}, visit)
+	}, nil, visit)
 }

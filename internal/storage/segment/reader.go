@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -136,11 +137,12 @@ func (r *Reader) visitLedgers(ledgers chain.Range, visit func(chain.Ledger, Summ
 	if err != nil {
 		return err
 	}
-	return visitRows(ledgers.First, rows, r.readBlock, visit)
+	return visitRows(ledgers.First, rows, r.readBlock, nil, visit)
 }
 
-// visitRows calls loadBlock for the decompressed content of each distinct block of rows, in order.
-func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte, error), visit func(chain.Ledger, Summary) bool) (err error) {
+// visitRows calls loadBlock for the decompressed content of each distinct block of rows, in order. If buffer is not nil,
+// the transactions of each ledger overwrite those of the previous one in it.
+func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte, error), buffer *[]byte, visit func(chain.Ledger, Summary) bool) (err error) {
 	var loaded extent
 	var block []byte
 	for i := range len(rows) / ledgerRowBytes {
@@ -151,7 +153,7 @@ func visitRows(first chain.Sequence, rows []byte, loadBlock func(extent) ([]byte
 			}
 			loaded = row.block
 		}
-		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i), true)
+		ledger, err := parseRecord(block, row.recordOffset, first+chain.Sequence(i), cmp.Or(buffer, new([]byte)))
 		if err != nil || !visit(ledger, row.Summary) {
 			return err
 		}

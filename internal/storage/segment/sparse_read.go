@@ -22,7 +22,7 @@ func (r *Reader) VisitMeta(sequences []chain.Sequence, visit func(*chain.Ledger)
 			}
 			loaded = row.block
 		}
-		ledger, err := parseRecord(block, row.recordOffset, sequence, false)
+		ledger, err := parseRecord(block, row.recordOffset, sequence, nil)
 		if err == nil {
 			err = visit(&ledger)
 		}
