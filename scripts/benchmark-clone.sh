@@ -4,6 +4,7 @@
 #   scripts/benchmark-clone.sh CHAIN_DIRECTORY WORK_DIRECTORY [ROUNDS]
 #
 # CHAIN_DIRECTORY is the output of sim generate. $LEDGERSYNC names the binary.
+# If $BASELINE names another one, that also clones in each round, and the steps after the rounds are omitted.
 set -euo pipefail
 readonly chain=$1 rounds=${3:-3} ledgersync=${LEDGERSYNC:-ledgersync}
 work=$(mktemp -d -p "$2")
@@ -36,12 +37,20 @@ url=$(sed -n 's/^Query endpoint: //p' "$work/source.log")
 digest=$(awk '/^watermark/ {ledger = $2} /^content digest/ {print ledger ":" $3}' "$work/source.log")
 echo "stored bytes: $(du -cb "$work/source/store-0/"{segments,objects} 2>/dev/null | tail -1 | cut -f1)"
 
-for _ in $(seq "$rounds"); do
+# measure_clone LABEL BINARY
+measure_clone() {
+  local ticks
   ticks=$(get_source_cpu_ticks)
-  measure clone "$ledgersync" sync --data "$work/clone" --clone-from "$url" --content-digest "$digest" --mirror "$chain/archive" "${common[@]}" --exit-when-synced
+  measure "$1" "$2" sync --data "$work/clone" --clone-from "$url" --content-digest "$digest" --mirror "$chain/archive" "${common[@]}" --exit-when-synced
   echo "  source cpu: $(($(get_source_cpu_ticks) - ticks))0 ms; mirror: $(awk '/^file:/ {print $2, $3}' "$work/output")"
   rm -rf "$work/clone"
+}
+
+for _ in $(seq "$rounds"); do
+  [[ -z ${BASELINE:-} ]] || measure_clone "baseline clone" "$BASELINE"
+  measure_clone clone "$ledgersync"
 done
+[[ -z ${BASELINE:-} ]] || exit 0
 measure "clone without a content digest" "$ledgersync" sync --data "$work/clone" --clone-from "$url" "${common[@]}" --exit-when-synced
 rm -rf "$work/clone"
 measure backup "$ledgersync" backup --node "$url" --output "$work/backup"

@@ -209,7 +209,7 @@ func (p *Planner) isLarge(index int) bool {
 }
 
 // iterateRanges yields the indexes of the aligned ranges up to end that may be needed, some twice. Those
-// that can hold the largest buckets come first, since the check of one bucket cannot be divided among cores.
+// that can hold the largest buckets come first, since one bucket is a single stream with a single hash.
 func (p *Planner) iterateRanges(end chain.Sequence) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		lowest := int64(p.size.Range(p.firstNeeded).First)

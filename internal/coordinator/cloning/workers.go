@@ -12,7 +12,7 @@ import (
 const (
 	// requestsPerCore keeps a core busy while other segments arrive or are uploaded.
 	requestsPerCore = 3
-	// coresPerLargeRequest is about what the inflate and the hash of an object use.
+	// coresPerLargeRequest is about what the inflate and the hash of an object use at the speed of an upload.
 	coresPerLargeRequest = 2
 	// stallTimeout is how long a worker's requests may show no progress before they are
 	// offered to others. It exceeds the time after which a worker gives up on a source.

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
+
+	"ledgersync/internal/platform/machine"
 )
 
 const (
@@ -131,7 +132,7 @@ func (d *parallelDecompressor) acceptPiece() bool {
 		d.current = nil
 	}
 	for joinCount := 0; ; joinCount++ {
-		for hasMore := true; hasMore && len(d.running) <= min(runtime.GOMAXPROCS(0), maxParallelPieces); {
+		for hasMore := true; hasMore && len(d.running) <= min(machine.GetCoreCount(), maxParallelPieces); {
 			hasMore = d.startPiece()
 		}
 		if len(d.running) == 0 {
