@@ -38,6 +38,11 @@ func (m *limitMeter) decay(elapsed time.Duration) {
 	}
 }
 
+// getComputeShare returns the part of the chunks' time, apart from snapshot loads, in which they did not wait.
+func (m *limitMeter) getComputeShare() float64 {
+	return m.replay / max(m.input+m.uploads+m.replay, progressInterval.Seconds())
+}
+
 // findLimit returns "" if no chunk has run recently. Snapshots come from the stores' own data if isSnapshotStored, and else from the mirrors.
 func (m *limitMeter) findLimit(isSnapshotStored bool) protocol.Limit {
 	mirrors, stores := m.input+m.snapshots, m.uploads

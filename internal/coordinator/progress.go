@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 		return
 	}
 	current := l.takeMeasurement(now, target)
-	if len(current.remaining.chunks) > 0 && !m.isSizingInput && len(l.options.CloneSources) == 0 { // a clone should leave the mirrors alone
+	if len(current.remaining.Chunks) > 0 && !m.isSizingInput && len(l.options.CloneSources) == 0 { // a clone should leave the mirrors alone
 		m.isSizingInput = true
 		l.background.Go(func() { m.inputEstimate.Store(l.survey.measureInput(l.ctx)) })
 	}
@@ -68,7 +69,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	// Behind a halt or an outage of the mirrors, the sync ends only after a repair.
 	if len(l.condition.dueBlocks) == 0 && !current.isOutage {
 		if m.Limit == protocol.LimitMirrors && current.estimate != nil && l.isCompetingForInput() {
-			current.remaining.sharedBytes = current.remaining.work * bytesPerWork
+			current.remaining.sharedBytes = current.remaining.Work * bytesPerWork
 		}
 		m.SecondsLeft = m.history.forecastSeconds(current.remaining)
 	}
@@ -87,27 +88,12 @@ func (l *leader) takeMeasurement(now time.Time, target chain.Sequence) *measurem
 		inventoryCount: l.stores.inventoryCount, mirrorBytes: l.mirrorUse.sumBytes() + l.workers.clonedBytes,
 		hasWork: l.condition.hasWork, isOutage: l.findMirrorOutage(now, listMirrors(&l.nodeSettings)) != nil,
 	}
-	estimate, fraction := l.workers.estimate, l.progress.Fraction
-	if current.estimate != nil {
-		estimate = *current.estimate
-		_, fraction = l.workers.scheduler.MeasureCommittedBy(estimate, target)
+	estimate := *cmp.Or(current.estimate, &l.workers.estimate)
+	current.remaining = backlog{Backlog: l.workers.scheduler.MeasureBacklog(now, estimate, target), computeShare: l.limit.getComputeShare()}
+	current.work = estimate.GetWorkThrough(target) - current.remaining.Work
+	for _, chunk := range current.remaining.Chunks {
+		current.chunkStarts[chunk.First] = true
 	}
-	targetWork, remaining := estimate.GetWorkThrough(target), &current.remaining
-	current.work = fraction * targetWork
-	for _, worker := range l.workers.scheduler.ListWorkers() {
-		previousCount := len(remaining.chunks)
-		for _, lease := range worker.Leases {
-			if lease.Kind == protocol.LeaseReplay {
-				current.chunkStarts[lease.Range.First] = true
-				current.work += estimate.GetWork(chain.Range{First: lease.Uploaded + 1, Last: lease.Replayed})
-				remaining.chunks = append(remaining.chunks, chunkBacklog{estimate.GetWork(chain.Range{First: lease.Replayed + 1, Last: lease.Range.Last}), lease.Loading})
-			}
-		}
-		if len(remaining.chunks) == previousCount {
-			remaining.idleCount++
-		}
-	}
-	remaining.work = max(0, targetWork-current.work)
 	return current
 }
 
@@ -122,8 +108,8 @@ func (m *progressMeter) addMeasurement(current *measurement) {
 	if current.inventoryCount == previous.inventoryCount {
 		step.ledgers, step.work = current.ledgers-previous.ledgers, current.work-previous.work
 	}
-	for _, chunk := range current.remaining.chunks {
-		if chunk.isLoading {
+	for _, chunk := range current.remaining.Chunks {
+		if chunk.IsLoading {
 			step.loadSeconds += step.seconds
 		} else {
 			step.replaySeconds += step.seconds

@@ -5,9 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
+
+func newBacklog(chunkWorks ...float64) (remaining backlog) {
+	for _, work := range chunkWorks {
+		remaining.Work, remaining.Chunks = remaining.Work+work, append(remaining.Chunks, scheduler.ChunkBacklog{Work: work})
+	}
+	return remaining
+}
 
 // steadySync feeds a meter with one chunk that replays 100 ledgers a second, and always has 100 s left.
 type steadySync struct {
@@ -18,7 +26,7 @@ type steadySync struct {
 func (s *steadySync) advance(elapsed time.Duration, ledgers float64) (rate, secondsLeft float64) {
 	c := &s.current
 	c.time, c.ledgers, c.work, c.hasWork = c.time.Add(elapsed), c.ledgers+ledgers, c.work+2*ledgers, true
-	c.remaining = backlog{work: 20000, chunks: []chunkBacklog{{work: 20000}}}
+	c.remaining = newBacklog(20000)
 	s.addMeasurement(new(*c))
 	return s.history.getLedgerRate(), s.history.forecastSeconds(c.remaining)
 }
@@ -79,13 +87,13 @@ func TestPauseLeavesTheRealRateOrAnUnknownOne(t *testing.T) {
 }
 
 func TestPlanSharesWorkOnlyWhereALoadPays(t *testing.T) {
-	uneven := backlog{work: 100, chunks: []chunkBacklog{{work: 90}, {work: 10}}}
+	uneven := newBacklog(90, 10)
 	for _, test := range []struct {
 		backlog
 		loadSeconds, expected float64
 	}{
 		{uneven, 0, 50}, {uneven, 20, 60}, {uneven, 200, 90},
-		{backlog{work: 100, chunks: []chunkBacklog{{work: 40, isLoading: true}}, idleCount: 1}, 10, 62.5},
+		{backlog{Backlog: scheduler.Backlog{Work: 100, Chunks: []scheduler.ChunkBacklog{{Work: 40, IsLoading: true}}, IdleSlotCount: 1}}, 10, 62.5},
 	} {
 		if actual := test.planSeconds(1, test.loadSeconds); math.Abs(actual-test.expected) > 0.01 {
 			t.Errorf("%+v: actual %v", test, actual)
@@ -98,9 +106,31 @@ func TestForecastGivesTheBandwidthOfLoadsToSharedMirrors(t *testing.T) {
 	for range 100 { // three quarters of the bytes are snapshots
 		history.addStep(progressSum{seconds: 1, work: 10, mirrorBytes: 40 * bytesPerWork, replaySeconds: 1}, true)
 	}
-	remaining := backlog{work: 4000, chunks: []chunkBacklog{{work: 1000}, {work: 1000}, {work: 1000}, {work: 1000}}, sharedBytes: 4000 * bytesPerWork}
+	remaining := newBacklog(1000, 1000, 1000, 1000)
+	remaining.sharedBytes = 4000 * bytesPerWork
 	if actual := history.forecastSeconds(remaining); math.Abs(actual-100) > 1 {
 		t.Errorf("expected 100 s, actual %v", actual)
+	}
+}
+
+func TestForecastAddsTheComputeTimeOfTheLargestSegment(t *testing.T) {
+	var history progressHistory
+	for range 100 {
+		history.addStep(progressSum{seconds: 1, work: 20, replaySeconds: 2}, true)
+	}
+	remaining := newBacklog(200, 200)
+	remaining.Chunks[0].SegmentWork, remaining.Chunks[1].SegmentWork = 30, 80
+	for waits, expected := range map[protocol.WorkerWaits]float64{
+		{Replay: time.Minute, Snapshots: time.Hour}:                           28,
+		{Replay: time.Minute, Mirrors: 2 * time.Minute, Uploads: time.Minute}: 22,
+		{}: 20,
+	} {
+		var meter limitMeter
+		meter.addWorkerWaits(protocol.WorkerWaits{}, waits)
+		remaining.computeShare = meter.getComputeShare()
+		if actual := history.forecastSeconds(remaining); math.Abs(actual-expected) > 0.01 {
+			t.Errorf("%+v: expected %v s, actual %v", waits, expected, actual)
+		}
 	}
 }
 
