@@ -9,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/xdrcursor"
 )
 
 const (
@@ -35,12 +37,20 @@ func AppendKey(destination, entry []byte) ([]byte, error) {
 // CompareKeys orders two LedgerKeys as buckets do: by entry type, then by the
 // values of the key fields. If either is malformed they are compared bytewise.
 func CompareKeys(a, b []byte) int {
+	if len(a) >= 4 && isOrderedBytewise(xdr.LedgerEntryType(binary.BigEndian.Uint32(a))) {
+		return bytes.Compare(a, b)
+	}
 	first, firstErr := parseKey(a)
 	second, secondErr := parseKey(b)
 	if firstErr != nil || secondErr != nil {
 		return bytes.Compare(a, b)
 	}
 	return first.compare(second)
+}
+
+// isOrderedBytewise reports whether the encoded keys of entryType have the order of their values.
+func isOrderedBytewise(entryType xdr.LedgerEntryType) bool {
+	return entryType != xdr.LedgerEntryTypeData && entryType != xdr.LedgerEntryTypeContractData
 }
 
 func parseKey(data []byte) (key, error) {
@@ -81,8 +91,8 @@ func parseKeyFields(entryType xdr.LedgerEntryType, body []byte) (key, error) {
 	case xdr.LedgerEntryTypeAccount, xdr.LedgerEntryTypeClaimableBalance:
 		size = accountIDSizeBytes
 	case xdr.LedgerEntryTypeTrustline:
-		size = accountIDSizeBytes
-		variable, err = xdr.TrustLineAssetView(body[min(size, len(body)):]).Raw()
+		size, err = xdrcursor.MeasureTrustLineAsset(body[min(accountIDSizeBytes, len(body)):])
+		size += accountIDSizeBytes
 	case xdr.LedgerEntryTypeOffer:
 		size = accountIDSizeBytes + 8
 	case xdr.LedgerEntryTypeData:
@@ -111,17 +121,13 @@ func (k key) compare(other key) int {
 		return cmp.Compare(k.entryType, other.entryType)
 	}
 	order := bytes.Compare(k.fields, other.fields)
-	if order == 0 {
-		return 0
-	}
 	// The encoded order differs from the value order for variable-length and signed fields.
-	switch k.entryType {
-	case xdr.LedgerEntryTypeData:
-		if bytes.Equal(k.fields[:accountIDSizeBytes], other.fields[:accountIDSizeBytes]) {
-			return bytes.Compare(k.getDataName(), other.getDataName())
-		}
-	case xdr.LedgerEntryTypeContractData:
+	switch {
+	case order == 0 || isOrderedBytewise(k.entryType):
+	case k.entryType == xdr.LedgerEntryTypeContractData:
 		return compareContractData(k.fields, other.fields)
+	case bytes.Equal(k.fields[:accountIDSizeBytes], other.fields[:accountIDSizeBytes]):
+		return bytes.Compare(k.getDataName(), other.getDataName())
 	}
 	return order
 }

@@ -149,7 +149,7 @@ func (p *parser) readChanges() []Change {
 		if change.Type == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
 			change.Key = xdrcursor.ReadValue[xdr.LedgerKeyView](&p.Cursor)
 		} else {
-			change.Entry = xdrcursor.ReadValue[xdr.LedgerEntryView](&p.Cursor)
+			change.Entry = p.ReadEntry()
 			keyStart := len(l.keys)
 			var err error
 			if l.keys, err = bucketlist.AppendKey(l.keys, change.Entry); err != nil {

@@ -162,7 +162,7 @@ func (w *metaWalker) walkChanges(stage Stage) []byte {
 		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryRemoved {
 			key = xdrcursor.ReadValue[xdr.LedgerKeyView](&w.Cursor)
 		} else {
-			entry = xdrcursor.ReadValue[xdr.LedgerEntryView](&w.Cursor)
+			entry = w.ReadEntry()
 		}
 		if changeType == xdr.LedgerEntryChangeTypeLedgerEntryState || w.VisitChange == nil {
 			state = entry
