@@ -2,11 +2,11 @@ package bucketlist
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sort"
 	"sync"
 
 	"ledgersync/internal/stellar/archive"
@@ -55,6 +55,14 @@ type streamCursor struct {
 	age     int // 0 for the oldest input
 	current record
 	key     key
+	prefix  uint64 // of key
+}
+
+func (c *streamCursor) compare(other *streamCursor) int {
+	if c.prefix != other.prefix {
+		return cmp.Compare(c.prefix, other.prefix)
+	}
+	return c.key.compare(other.key)
 }
 
 var streamReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, blockSizeBytes/4) }}
@@ -90,13 +98,16 @@ func (c *streamCursor) readRecord() error {
 }
 
 func (c *streamCursor) advance() (err error) {
-	if err = c.readRecord(); err == nil && c.current != nil {
-		c.key, err = parsePayloadKey(c.current.getKind(), c.current.getPayload())
+	if err = c.readRecord(); err != nil || c.current == nil {
+		return err
+	}
+	if c.key, err = parsePayloadKey(c.current.getKind(), c.current.getPayload()); err == nil {
+		c.prefix = c.key.computePrefix()
 	}
 	return err
 }
 
-// cursorQueue holds the cursors that have a record, by key and then by age.
+// cursorQueue holds the cursors that have a record, in descending order of key and then age. The next is the last.
 type cursorQueue []*streamCursor
 
 // advance moves cursor, which is not in q, to its next record and inserts it.
@@ -104,11 +115,12 @@ func (q *cursorQueue) advance(cursor *streamCursor) error {
 	if err := cursor.advance(); err != nil || cursor.current == nil {
 		return err
 	}
-	index := sort.Search(len(*q), func(i int) bool {
-		order := (*q)[i].key.compare(cursor.key)
-		return order > 0 || (order == 0 && (*q)[i].age > cursor.age)
-	})
-	*q = slices.Insert(*q, index, cursor)
+	// A scan from the end is short, because the largest input usually has the next key too.
+	cursors, index := append(*q, nil), len(*q)
+	for ; index > 0 && cmp.Or(cursors[index-1].compare(cursor), cursors[index-1].age-cursor.age) < 0; index-- {
+		cursors[index] = cursors[index-1]
+	}
+	cursors[index], *q = cursor, cursors
 	return nil
 }
 
@@ -147,8 +159,8 @@ func mergeStreams(output io.Writer, inputs []io.Reader, dropDead bool) error {
 	block := appendMetadata(buffer[:0], version)
 	for equal := make([]*streamCursor, 0, len(inputs)); len(queue) > 0; equal = equal[:0] {
 		var net netChange
-		for _, cursor := range queue {
-			if len(equal) > 0 && cursor.key.compare(equal[0].key) != 0 {
+		for _, cursor := range slices.Backward(queue) {
+			if len(equal) > 0 && cursor.compare(equal[0]) != 0 {
 				break
 			}
 			equal = append(equal, cursor)
@@ -157,7 +169,7 @@ func mergeStreams(output io.Writer, inputs []io.Reader, dropDead bool) error {
 		if net.exists && (net.Kind != Dead || !dropDead) {
 			block = append(appendRecordHeader(block, net.Kind, len(net.Data)), net.Data...)
 		}
-		queue = queue[:copy(queue, queue[len(equal):])]
+		queue = queue[:len(queue)-len(equal)]
 		for _, cursor := range equal {
 			if err := queue.advance(cursor); err != nil {
 				return err

@@ -67,7 +67,7 @@ func (s *changeSorter) compareChanges(a, b uint64) int {
 
 // sortChanges sorts order as integers, which needs no call for a comparison, and then each run of equal high bits by key.
 func (s *changeSorter) sortChanges() error {
-	slices.Sort(s.order)
+	sortElements(s.order)
 	for start, end := 0, 1; start < len(s.order); start, end = end, end+1 {
 		for end < len(s.order) && s.order[start]^s.order[end] <= s.indexMask {
 			end++

@@ -154,6 +154,11 @@ func computeParity(word uint64) uint64 { return uint64(bits.OnesCount64(word) & 
 func (t tag) getPrefix() uint64 { return uint64(t) >> tagHashBits }
 
 func (k key) computeTag() tag {
+	value := k.computePrefix()<<tagHashBits | xxhash.Sum64(k.fields)>>(64-tagHashBits)
+	return tag(value ^ computeParity(value))
+}
+
+func (k key) computePrefix() uint64 {
 	var leading uint64
 	switch k.entryType {
 	case xdr.LedgerEntryTypeConfigSetting:
@@ -165,7 +170,5 @@ func (k key) computeTag() tag {
 	default:
 		leading = binary.BigEndian.Uint64(k.fields[4:]) // after a union discriminant that is always 0
 	}
-	prefix := uint64(k.entryType)<<tagFieldBits | leading>>(64-tagFieldBits)
-	value := prefix<<tagHashBits | xxhash.Sum64(k.fields)>>(64-tagHashBits)
-	return tag(value ^ computeParity(value))
+	return uint64(k.entryType)<<tagFieldBits | leading>>(64-tagFieldBits)
 }

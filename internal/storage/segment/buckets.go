@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -126,6 +127,26 @@ func hasNoShadows(bucket chain.Bucket) bool {
 	var start prefixWriter
 	_, _ = bucket.WriteTo(&start)
 	return bucketlist.HasNoShadows(start.prefix)
+}
+
+// comparingWriter fails at the first write that does not continue the expected bytes.
+type comparingWriter struct{ expected []byte }
+
+var errContentDiffers = errors.New("the content differs")
+
+func (w *comparingWriter) Write(content []byte) (int, error) {
+	var isEqual bool
+	if w.expected, isEqual = bytes.CutPrefix(w.expected, content); !isEqual {
+		return 0, errContentDiffers
+	}
+	return len(content), nil
+}
+
+// hasContent is cheaper than hashing content. It reports false if bucket cannot be read, which storing it then reports.
+func hasContent(bucket chain.Bucket, content []byte) bool {
+	comparer := comparingWriter{expected: content}
+	_, err := bucket.WriteTo(&comparer)
+	return err == nil && len(comparer.expected) == 0
 }
 
 func (r *fileRow) getBucketInfo() BucketInfo {

@@ -113,7 +113,7 @@ func (w *Writer) findMergedRow(state *archive.State, bucket chain.Bucket) (_ fil
 func NeedsObject(sizeBytes int64) bool { return sizeBytes > maxDeferredBytes }
 
 // prepareBucket returns the write function of the task that completes row. The bucket is
-// left to its ledgers only if they give its hash, so no defect of the meta can lose it. With a nil state it is stored.
+// left to its ledgers only if they give its content, so no defect of the meta can lose it. With a nil state it is stored.
 func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive.State) (func(io.Writer) error, error) {
 	if NeedsObject(bucket.SizeBytes()) && w.options.CreateObject != nil {
 		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
@@ -132,7 +132,7 @@ func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive
 		if source.getContent != nil {
 			derived := fileRow{kind: kindLedgerBucket, checkpoint: row.checkpoint, hash: row.hash}
 			derived.offset, derived.sizeBytes = int64(source.ledgers.First)<<32|int64(source.ledgers.Last), bucket.SizeBytes()
-			if content, err := source.getContent(); err == nil && checkLedgerBucket(&derived, content) == nil {
+			if content, err := source.getContent(); err == nil && hasContent(bucket, content) {
 				*row = derived
 				return nil
 			}
