@@ -5,6 +5,7 @@ package movement
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -85,27 +86,45 @@ type Transaction struct {
 
 // Parse decodes a transaction and, if it has meta, derives its movements.
 func Parse(stored *ledgerview.Transaction, networkID chain.Hash) (*Transaction, error) {
-	t := &Transaction{Stored: stored, networkID: networkID}
-	if err := t.decode(); err != nil {
+	return NewParser(networkID).Parse(stored)
+}
+
+// Parser reuses the memory of one Transaction. It is not safe for concurrent use.
+type Parser struct {
+	transaction Transaction
+	decoder     *xdr.BytesDecoder
+	visitor     ledgerview.MetaVisitor // fills transaction
+}
+
+// NewParser returns a Parser for the transactions of one network.
+func NewParser(networkID chain.Hash) *Parser {
+	p := &Parser{transaction: Transaction{networkID: networkID}, decoder: xdr.NewBytesDecoder()}
+	t := &p.transaction
+	p.visitor = ledgerview.MetaVisitor{
+		VisitChange: func(change *ledgerview.Change) { t.Changes = append(slices.Grow(t.Changes, 4), *change) },
+		VisitEvent:  func(_ int, event xdr.ContractEventView) { t.contractEvents = append(t.contractEvents, event) },
+	}
+	return p
+}
+
+// Parse is the function Parse with a result that is valid until the next call.
+func (p *Parser) Parse(stored *ledgerview.Transaction) (*Transaction, error) {
+	t := &p.transaction
+	*t = Transaction{Stored: stored, networkID: t.networkID, Movements: t.Movements[:0], Changes: t.Changes[:0], contractEvents: t.contractEvents[:0]}
+	if err := t.decode(p.decoder, p.visitor); err != nil {
 		return nil, fmt.Errorf("decode transaction %s: %w", stored.Hash, err)
 	}
 	return t, nil
 }
 
-func (t *Transaction) decode() error {
-	decoder := xdr.NewBytesDecoder()
+func (t *Transaction) decode(decoder *xdr.BytesDecoder, visitor ledgerview.MetaVisitor) error {
 	if _, err := decoder.DecodeBytes(&t.Envelope, t.Stored.Envelope); err != nil {
 		return err
 	}
 	if _, err := decoder.DecodeBytes(&t.Result, t.Stored.Result); err != nil || t.Stored.Meta == nil {
 		return err
 	}
-	t.Changes = make([]ledgerview.Change, 0, 4)
-	err := t.Stored.VisitMeta(ledgerview.MetaVisitor{
-		VisitChange: func(change *ledgerview.Change) { t.Changes = append(t.Changes, *change) },
-		VisitEvent:  func(_ int, event xdr.ContractEventView) { t.contractEvents = append(t.contractEvents, event) },
-	})
-	if err != nil {
+	if err := t.Stored.VisitMeta(visitor); err != nil {
 		return err
 	}
 	t.addFee()
@@ -150,7 +169,7 @@ func (t *Transaction) addFee() {
 		amount = -getBalanceDelta(&t.Changes[0])
 	}
 	if amount > 0 {
-		t.Movements = append(make([]Movement, 0, 2), Movement{
+		t.Movements = append(slices.Grow(t.Movements, 2), Movement{
 			Type: TypeFee, Event: EventFee, Stage: ledgerview.StageFee, OperationIndex: -1,
 			Asset: ledgerview.NativeAsset, From: NewMuxedAddress(t.Envelope.FeeAccount()), Amount: amount,
 		})

@@ -33,6 +33,11 @@ type checker struct {
 	// baseFees is nil until a Soroban transaction needs it.
 	baseFees    []int64
 	differences differences
+	parser      *movement.Parser
+}
+
+func newChecker(networkID chain.Hash, version uint32, record []byte) *checker {
+	return &checker{version: version, record: record, differences: differences{}, parser: movement.NewParser(networkID)}
 }
 
 // Check returns an error if the meta of ledger contradicts its transactions and results.
@@ -42,9 +47,9 @@ func Check(ledger *chain.Ledger, networkID chain.Hash, version uint32, hasUpgrad
 	if err != nil {
 		return err
 	}
-	c := checker{version: version, record: ledger.Transactions, differences: differences{}}
+	c := newChecker(networkID, version, ledger.Transactions)
 	for index := range transactions {
-		if err := c.checkTransaction(&transactions[index], networkID); err != nil {
+		if err := c.checkTransaction(&transactions[index]); err != nil {
 			return fmt.Errorf("transaction %s: %w", transactions[index].Hash, err)
 		}
 	}
@@ -56,11 +61,11 @@ func Check(ledger *chain.Ledger, networkID chain.Hash, version uint32, hasUpgrad
 
 // CheckClassic is Check for one transaction that is no Soroban transaction.
 func CheckClassic(stored *ledgerview.Transaction, networkID chain.Hash, version uint32) error {
-	return (&checker{version: version, differences: differences{}}).checkTransaction(stored, networkID)
+	return newChecker(networkID, version, nil).checkTransaction(stored)
 }
 
-func (c *checker) checkTransaction(stored *ledgerview.Transaction, networkID chain.Hash) error {
-	transaction, err := movement.Parse(stored, networkID)
+func (c *checker) checkTransaction(stored *ledgerview.Transaction) error {
+	transaction, err := c.parser.Parse(stored)
 	if err != nil {
 		return err
 	}
