@@ -8,8 +8,12 @@ import (
 // Bounds of a batch. Larger batches cost less for each signature (journal/signatures.md).
 const (
 	minBatchSignatures = 256
-	maxBatchSignatures = 4096
+	maxBatchSignatures = 8192
 )
+
+// maxSharingThreads is the concurrency of a process that has one core, or shares its cores. With more
+// threads a batch has half the size, so that more signatures are verified while the ledgers execute.
+const maxSharingThreads = 2
 
 // threadsPerBatch is the concurrency that justifies one more, smaller batch.
 // A process with few threads shares its cores with other workers, and there
@@ -60,8 +64,11 @@ type Deferred struct {
 // NewDeferred returns a Deferred for about expectedCount signatures.
 func (p *Pool) NewDeferred(expectedCount int) *Deferred {
 	d := &Deferred{pool: p, batchSize: maxBatchSignatures}
+	if cap(p.slots) > maxSharingThreads {
+		d.batchSize /= 2
+	}
 	if batchCount := cap(p.slots) / threadsPerBatch; batchCount > 1 {
-		d.batchSize = min(max(expectedCount/batchCount, minBatchSignatures), maxBatchSignatures)
+		d.batchSize = min(max(expectedCount/batchCount, minBatchSignatures), d.batchSize)
 	}
 	return d
 }
