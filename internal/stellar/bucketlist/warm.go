@@ -41,7 +41,7 @@ func (l *List) Warm(ledgerKeys [][]byte) {
 		for index := range cmp.Or(l.deep.FirstLevel, LevelCount) {
 			pending = l.levels[index].snap.claimLookups(l.levels[index].curr.claimLookups(pending))
 		}
-		pending = l.deep.overlay.claimLookups(pending)
+		pending = l.deep.remote.getResident().claimLookups(l.deep.overlay.claimLookups(pending))
 		warmRecords(lookups[:len(lookups)-len(pending)])
 	}
 }

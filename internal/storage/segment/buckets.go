@@ -1,8 +1,8 @@
 package segment
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
