@@ -150,7 +150,7 @@ func (h *deepHistory) compareSession(t *testing.T, random *rand.Rand, start, las
 		if isRebased || isSpillLedger(whole.Ledger(), options.FirstLevel-1) || random.Uint32N(uint32(last-start)) < 20 {
 			requireEqualReads(t, random, h.keys, whole, shallow)
 			counts.overlays += min(shallow.deep.overlay.getRecordCount(), 1)
-			counts.rotations += min(len(shallow.deep.remote.previous.offsets), 1)
+			counts.rotations += min(shallow.deep.remote.previous.count, 1)
 		}
 	}
 }

@@ -67,11 +67,11 @@ func (r *remoteState) removeCached(selectors []selector, table *answerTable) (mi
 	missing = selectors[:0]
 	for part := range slices.Chunk(selectors, selectorsPerLock) {
 		r.mutex.Lock()
+		r.current.warmSlots(part)
+		r.pinned.warmSlots(part)
+		r.previous.warmSlots(part)
 		for _, asked := range part {
-			if _, isKnown := table.offsets[asked]; isKnown {
-				continue
-			}
-			if _, isKnown := r.pinned.offsets[asked]; isKnown {
+			if table.getOffset(asked) != 0 || r.pinned.getOffset(asked) != 0 {
 				continue
 			}
 			if records, isKnown := r.previous.find(asked); isKnown {

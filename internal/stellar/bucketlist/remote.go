@@ -1,13 +1,13 @@
 package bucketlist
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/platform/cpucache"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -35,38 +35,6 @@ type remoteState struct {
 	// Once current has half of maxCacheBytes, it replaces previous. An answer that is prefetched again moves to current.
 	pinned, current, previous answerTable
 }
-
-// answerTable holds the live records of each selector that was asked for.
-type answerTable struct {
-	offsets map[selector]uint32
-	// records holds, at each offset, a 32-bit size and that many bytes of records. It is only appended to.
-	records []byte
-}
-
-// answerOverheadBytes is the memory of an element of answerTable.offsets, at a typical load.
-const answerOverheadBytes = 28
-
-func (t *answerTable) find(asked selector) (records []byte, isKnown bool) {
-	offset, isKnown := t.offsets[asked]
-	if offset == 0 {
-		return nil, isKnown
-	}
-	return t.records[offset+4:][:binary.NativeEndian.Uint32(t.records[offset:])], true
-}
-
-func (t *answerTable) add(asked selector, records []byte) {
-	if t.offsets == nil {
-		t.offsets, t.records = map[selector]uint32{}, make([]byte, 4) // Offset 0 stands for no record.
-	}
-	if len(records) == 0 {
-		t.offsets[asked] = 0
-		return
-	}
-	t.offsets[asked] = uint32(len(t.records))
-	t.records = append(binary.NativeEndian.AppendUint32(t.records, uint32(len(records))), records...)
-}
-
-func (t *answerTable) getSizeBytes() int { return answerOverheadBytes*len(t.offsets) + cap(t.records) }
 
 func openRemoteState(directory *Directory, checkpoint chain.Sequence, options *DeepOptions) (*remoteState, error) {
 	parts, err := options.Source.OpenParts(checkpoint)
@@ -96,6 +64,24 @@ func (r *remoteState) findCached(asked selector) (records []byte, isKnown bool) 
 		}
 	}
 	return nil, false
+}
+
+// warmAnswers reads what findCached would for the keys of lookups, as far as they were prefetched.
+func (r *remoteState) warmAnswers(lookups []warmLookup) {
+	selectors := make([]selector, 0, warmBatchSize)
+	for index := range lookups {
+		if !isResident(lookups[index].tag.getPrefix()) {
+			selectors = append(selectors, selector(lookups[index].tag))
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.current.warmSlots(selectors)
+	for _, asked := range selectors {
+		if offset := r.current.getOffset(asked); offset > emptyAnswerOffset {
+			cpucache.LoadBytes(r.current.records[offset:min(int(offset)+typicalRecordSizeBytes, len(r.current.records))])
+		}
+	}
 }
 
 // getRecords returns live records that include those of a selector. It waits for them if they were not prefetched.
@@ -173,6 +159,9 @@ func (r *remoteState) fetchRecords(selectors []selector, table *answerTable, isM
 		r.previous, r.current = r.current, answerTable{}
 	}
 	for index, asked := range selectors {
+		if index%warmBatchSize == 0 {
+			table.warmSlots(selectors[index:min(index+warmBatchSize, len(selectors))])
+		}
 		found[index] = removeTombstones(found[index])
 		table.add(asked, found[index])
 	}

@@ -43,6 +43,9 @@ func (l *List) Warm(ledgerKeys [][]byte) {
 		}
 		pending = l.deep.remote.getResident().claimLookups(l.deep.overlay.claimLookups(pending))
 		warmRecords(lookups[:len(lookups)-len(pending)])
+		if l.IsShallow() {
+			l.deep.remote.warmAnswers(pending)
+		}
 	}
 }
 
