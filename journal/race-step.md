@@ -24,7 +24,7 @@ The simulated mirror also ran one recompression for each hedge, and a limit on t
 
 | Cause | Measured | Change |
 |---|---|---|
-| Seven tests change the environment or the working directory, so they ran one at a time before all others | 97 s without the race detector; about 300 s of the failed run | Each runs in a process of its own |
+| Seven tests change the environment or the working directory, so they ran one at a time before all others | 97 s without the race detector | Each runs in a process of its own |
 | Instrumented inner loops of libraries | Generating two small chains took 35 core-s, and 17 without the instrumentation of the compression and curve libraries | The end-to-end tests leave deflate and the curve arithmetic uninstrumented. They then miss a race on a buffer that only those loops access; all other packages' tests keep it |
 | The race runtime sleeps for 1 s at each exit | Not timed apart | `atexit_sleep_ms=0` |
 | Three other packages shared the cores | Not timed apart | The end-to-end tests run last, alone |
