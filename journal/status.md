@@ -67,6 +67,49 @@ The following 13 runs came after the last change. The previous estimate was reco
 The mean rose from 52% to 75%. **The goal of every sample is still missed.** Behind capped mirrors the rest is the number of future splits, which the leader cannot know;
 the best fitted sums reached 70% there. Runs of hours, in which the tail matters less, were not measured.
 
+### On separate machines
+
+On `public-cluster.json` with 175 workers that estimate was never within 25%, and reached 0 with 20 to 33 s of 95 to go. There were two causes.
+
+- **Work was counted twice.** It was the committed segments plus each lease's ledgers between `uploaded` and `replayed`. But `uploaded` waits for the slowest upload, such as that of a segment
+  whose object a store is still compressing, while later segments are committed. In the worst run, about a quarter of the work was in both terms.
+- **Segments are indivisible.** With the count corrected, the estimate was still 8 to 14 s short throughout. Most of that is the end, in which workers are idle while the last segments, of 3 to 8 s each, finish.
+
+The status samples of those runs have too few leases to recompute a forecast. So each lease was reconstructed from the logs of the leader and the workers, with progress in
+proportion to its machine's user time, and with no waits for mirrors or stores. Their share of the work follows the real one within about 0.03. Those columns are therefore **emulated**.
+
+| Run | Workers | As shown | Counted once | And with the tail |
+|---|---|---|---|---|
+| Three that the tail was chosen on | 175, 175, 100 | 0, 0, 68% | 15, 21, 63% | 89, 87, 98% |
+| 9 workers killed | 175 | 0% | 26% | 92% |
+| Four cores each | 44 | Not sampled | 95% | 95% |
+| `--remote-level` 6; 8 | 175 | 28%; not sampled | 67; 36% | 100; 97% |
+| Two of earlier commits | 175 | 0, 48% | 0, 39% | 27, 89% |
+| The leader and a store fail | 175 | Not sampled | 0% | 21% |
+
+The seven runs after the first row rose from a mean of 38% to 74%. If their chunks had waited for 30% of the time, it would be 71%.
+
+| Tail | Result |
+|---|---|
+| The mean time of a snapshot load | 85 to 93% on the three, but 14 to 52% behind capped mirrors, where an idle worker's bandwidth goes to the others |
+| A plan with each chunk's own rate | 55 to 95% on the three |
+| The largest segment | 89 to 98% on the three; 36 to 97% behind capped mirrors |
+| That, times the share of the time in which chunks compute | The same on the three. Nine new runs on one machine fell from 82% to 72%, and one with 23 large segments to 5% |
+| **That, times (n-1)/(n+1) for n chunks, and at most the end of the longest chunk** | Those nine: 79%, recomputed |
+
+Eight further runs on four cores of a loaded machine came after the last change. They lasted 41 to 110 s.
+
+| Limit | Counted once, recomputed | With the tail, as shown |
+|---|---|---|
+| Server's cap | 88, 100, 47% | 85, 67, 61% |
+| `max_mbit_s` | 65, 49% | 61, 52% |
+| CPU | 98, 100, 94% | 96, 91, 86% |
+
+So the tail costs 5 points on one machine, where a finished worker's cores go to the others, and gains 36 on separate machines. **The goal of every sample is still missed.** Behind capped mirrors the
+error remains the future splits, whose loads took up to a quarter of a run each.
+
+A clone of `large-state` on four cores took 144 s, and every sample was within 25%. The clone on separate machines had none, because half of its time was one object of 3 GB, which the estimate does not see.
+
 ### Pauses
 
 A pause of 60 s counted as slow progress: 4 ledgers a second. Time in which neither work nor bytes advance for over 5 s is now left out of every window, and meanwhile

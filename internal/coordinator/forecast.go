@@ -25,8 +25,8 @@ type backlog struct {
 }
 
 // forecastSeconds returns the time until the end of the sync, or 0 if that is unknown. It is the geometric mean of two
-// forecasts that agree in the steady state and err in opposite ways near its start and end, plus the time of the
-// last segment. journal/status.md has the measurements.
+// forecasts that agree in the steady state and err in opposite ways near its start and end, plus the tail
+// that both omit. journal/status.md has the measurements.
 func (h *progressHistory) forecastSeconds(remaining backlog) float64 {
 	age, recent := h.getAge(), h.sumWindow(max(rateWindow, h.getAge()/4))
 	if !h.isCurrent() || recent.work <= 0 || age < maxForecastDelay && h.total.work < minForecastShare*(h.total.work+remaining.Work) {
@@ -42,15 +42,23 @@ func (h *progressHistory) forecastSeconds(remaining backlog) float64 {
 		extrapolated = remaining.sharedBytes / longer.mirrorBytes * longer.seconds
 	}
 	secondsPerWork := longer.replaySeconds / longer.work
-	planned := remaining.planSeconds(secondsPerWork, h.total.loadSeconds/max(1, h.total.chunkCount))
-	// Both assume that work can be divided at will. The largest segment ends last, when it no longer competes for mirrors or stores.
-	largest := slices.MaxFunc(remaining.Chunks, func(a, b scheduler.ChunkBacklog) int { return cmp.Compare(a.SegmentWork, b.SegmentWork) })
-	return math.Sqrt(extrapolated*planned) + largest.SegmentWork*secondsPerWork*remaining.computeShare
+	planned, unsplit := remaining.planSeconds(secondsPerWork, h.total.loadSeconds/max(1, h.total.chunkCount))
+	return min(math.Sqrt(extrapolated*planned)+remaining.getTailWork()*secondsPerWork, unsplit)
 }
 
-// planSeconds returns the earliest time by which the workers can finish, if each takes
-// over from the slowest once its own chunk ends, and must first load a snapshot for that.
-func (b backlog) planSeconds(secondsPerWork, loadSeconds float64) float64 {
+// getTailWork returns the work by which the last chunk ends after the first, because a segment cannot be divided. The ends of n
+// chunks span (n-1)/(n+1) of the largest segment on average. Only its computation counts, since the last chunks share no mirror or store.
+func (b backlog) getTailWork() float64 {
+	largest := slices.MaxFunc(b.Chunks, func(first, second scheduler.ChunkBacklog) int {
+		return cmp.Compare(first.SegmentWork, second.SegmentWork)
+	})
+	chunkCount := float64(len(b.Chunks))
+	return largest.SegmentWork * b.computeShare * (chunkCount - 1) / (chunkCount + 1)
+}
+
+// planSeconds returns the earliest time by which the workers can finish, if each takes over from the slowest once
+// its own chunk ends, and must first load a snapshot for that. unsplit is an upper bound: the time if none takes over.
+func (b backlog) planSeconds(secondsPerWork, loadSeconds float64) (planned, unsplit float64) {
 	endTimes, unleasedWork := make([]float64, b.IdleSlotCount), b.Work
 	for _, chunk := range b.Chunks {
 		seconds := chunk.Work * secondsPerWork
@@ -67,7 +75,10 @@ func (b backlog) planSeconds(secondsPerWork, loadSeconds float64) float64 {
 		}
 		return spareSeconds >= 0
 	}
-	low, high := 0.0, slices.Max(endTimes)+unleasedSeconds+loadSeconds
+	if unsplit = slices.Max(endTimes); unleasedWork >= 1 { // less is a rounding error
+		unsplit += loadSeconds + unleasedSeconds
+	}
+	low, high := 0.0, unsplit
 	for range 30 {
 		if middle := (low + high) / 2; isFeasible(middle) {
 			high = middle
@@ -75,5 +86,5 @@ func (b backlog) planSeconds(secondsPerWork, loadSeconds float64) float64 {
 			low = middle
 		}
 	}
-	return high
+	return high, unsplit
 }

@@ -95,7 +95,7 @@ func TestPlanSharesWorkOnlyWhereALoadPays(t *testing.T) {
 		{uneven, 0, 50}, {uneven, 20, 60}, {uneven, 200, 90},
 		{backlog{Backlog: scheduler.Backlog{Work: 100, Chunks: []scheduler.ChunkBacklog{{Work: 40, IsLoading: true}}, IdleSlotCount: 1}}, 10, 62.5},
 	} {
-		if actual := test.planSeconds(1, test.loadSeconds); math.Abs(actual-test.expected) > 0.01 {
+		if actual, _ := test.planSeconds(1, test.loadSeconds); math.Abs(actual-test.expected) > 0.01 {
 			t.Errorf("%+v: actual %v", test, actual)
 		}
 	}
@@ -113,23 +113,27 @@ func TestForecastGivesTheBandwidthOfLoadsToSharedMirrors(t *testing.T) {
 	}
 }
 
-func TestForecastAddsTheComputeTimeOfTheLargestSegment(t *testing.T) {
+func TestForecastAddsATailUpToTheEndOfTheLongestChunk(t *testing.T) {
 	var history progressHistory
 	for range 100 {
-		history.addStep(progressSum{seconds: 1, work: 20, replaySeconds: 2}, true)
+		history.addStep(progressSum{seconds: 1, work: 30, replaySeconds: 3}, true)
 	}
-	remaining := newBacklog(200, 200)
-	remaining.Chunks[0].SegmentWork, remaining.Chunks[1].SegmentWork = 30, 80
-	for waits, expected := range map[protocol.WorkerWaits]float64{
-		{Replay: time.Minute, Snapshots: time.Hour}:                           28,
-		{Replay: time.Minute, Mirrors: 2 * time.Minute, Uploads: time.Minute}: 22,
-		{}: 20,
+	computing := protocol.WorkerWaits{Replay: time.Minute, Snapshots: time.Hour}
+	for _, test := range []struct {
+		backlog
+		waits    protocol.WorkerWaits
+		expected float64
+	}{
+		{newBacklog(100, 200, 300), computing, 24},
+		{newBacklog(100, 200, 300), protocol.WorkerWaits{Replay: time.Minute, Mirrors: 2 * time.Minute, Uploads: time.Minute}, 21},
+		{newBacklog(100, 200, 300), protocol.WorkerWaits{}, 20},
+		{newBacklog(180, 200, 220), computing, 22},
 	} {
 		var meter limitMeter
-		meter.addWorkerWaits(protocol.WorkerWaits{}, waits)
-		remaining.computeShare = meter.getComputeShare()
-		if actual := history.forecastSeconds(remaining); math.Abs(actual-expected) > 0.01 {
-			t.Errorf("%+v: expected %v s, actual %v", waits, expected, actual)
+		meter.addWorkerWaits(protocol.WorkerWaits{}, test.waits)
+		test.Chunks[0].SegmentWork, test.Chunks[1].SegmentWork, test.computeShare = 30, 80, meter.getComputeShare()
+		if actual := history.forecastSeconds(test.backlog); math.Abs(actual-test.expected) > 0.01 {
+			t.Errorf("%+v: actual %v s", test, actual)
 		}
 	}
 }
