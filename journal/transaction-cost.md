@@ -3,7 +3,7 @@
 ## Problem
 
 A sync on one machine is limited by its cores, as is one on many one-core workers. The goal was 0.8 times the time of 3b8b471 on `public.json` and `large-state.json`.
-**It is missed: 0.90 and 0.97**, with 0.90 and 0.92 times the CPU time. All figures are measured, on 32-core AMD EPYC virtual machines.
+**It is missed: 0.90 and 0.97**, with 0.90 and 0.92 times the CPU time, and still after a [second pass](#second-pass). All figures are measured, on 32-core AMD EPYC virtual machines.
 
 Shares of all CPU time in one `perf` profile of each chain, under other load:
 
@@ -84,3 +84,78 @@ ledgersync sim run --scenario public.json --chain public --no-data-check --clean
 
 The ranges of the wall times overlap except on `standard`, and the last, quietest pair on `public` gives 0.96 / 0.94. Each chain gave one digest in all runs. `public` and `standard` ran with
 their faults, including two killed workers, and ended synced and following. During the sync of `public`, a live ledger was durable after 0.4 to 1.1 s at the median and 3.1 to 4.7 s at most, in both versions.
+
+## Second pass
+
+A profile of `large-state` with 30 workers, on a machine that ran nothing else, in percent of all CPU time:
+
+| `remote_level` | Signatures | Loading buckets | Applying | Index and derivation check | Merges | Inflate, in all parts | SHA-256, in all parts | Page faults |
+|---|---|---|---|---|---|---|---|---|
+| 11 | 19 | 14 | 10 | 9 | 9 | 14 | 11 | 5 |
+| 6 | 19 | 6 | 9 | 9 | 6 | 11 | 10 | 4 |
+
+To resolve 1% on a loaded machine, a test program fetched, replayed and wrote one chunk with a local worker's settings, and two versions of it shared one core.
+There were four such pairs for each change: two chunks of 2,048 late ledgers of `public`, and two of 1,536 of `large-state`. Cells are core-seconds before and after.
+Pairs that ran at different times cannot be compared. Every pair wrote segments and index runs with equal checksums.
+
+| Change | `public` | `large-state` | Gain |
+|---|---|---|---|
+| Accounts, trust lines and offers are measured without the SDK's views, and most keys are compared without parsing | 11.37 to 11.10; 11.31 to 11.19 | 10.55 to 10.46; 11.59 to 11.60 | 1.0% |
+| A counting pass sorts a fresh bucket; stream merges compare prefixes; the writer compares a derived bucket's bytes instead of hashing them. Not timed apart | 14.16 to 13.91; 16.40 to 16.31 | 13.08 to 13.00; 12.24 to 12.34 | 0.5%, within the noise |
+| Batches of 8,192 signatures instead of 4,096, on up to two threads | 10.69 to 10.34; 10.72 to 10.57 | 13.18 to 13.20; 12.37 to 12.00 | 1.9% |
+| Level 7 remote: the resident offers are read ahead. The program also answered the lookups, and this includes reading ahead there | 12.28 to 11.96; 13.75 to 13.38 | 12.59 to 12.28; 17.01 to 16.84 | 2.2% |
+| Level 7 remote: answers are in a table that can be read ahead, instead of a Go map | 11.15 to 11.17; 12.11 to 12.18 | 10.68 to 10.41; 11.62 to 11.18 | None; 3.2% |
+
+Not kept, with the ratio of the CPU times in each pair:
+
+| Option | Ratios | Note |
+|---|---|---|
+| Huge pages for the Go heap | 1.08, 1.08 | `large-state` only. Wrong guess: that the TLB caused much of the misses' cost. User time did not fall |
+| 128 MiB of heap ballast | 1.01, 1.00 | `large-state` only. Page faults rose, so they are first touches and not the scavenger's |
+| An entry cache of 12 MiB instead of 28 | 1.00 in all | Of 3 MiB: 1.01, 1.01, 0.99, 0.99 |
+| A key cache of 64 MiB instead of 16 | 1.00, 1.00, 1.00, 0.99 | |
+| Batches of 16,384 signatures | 1.01, 0.99, 0.99, 1.00 | |
+| Scanning 256 slots of one account instead of 32 before bisecting | 1.00, 1.00, 1.00, 0.98 | |
+| Reading ahead the values that exceed a cache entry | 1.00, 0.99, 1.00, 1.00 | |
+| 8,192 recent keys and accounts in the index builder instead of 1,024 | 1.00, 1.00, 1.01, 1.01 | |
+| Digest, index and compression of each block in one pass | 1.00, 1.01, 1.01, 1.03 | |
+
+### Why a remote level can be faster on one machine
+
+Runs of `large-state` in rotation, as seconds / core-seconds. The last run of each of the first two rows was profiled, and the very first was on a cold machine.
+
+| `remote_level` | Runs |
+|---|---|
+| 11 | 44.7 / 954; 40.7 / 698; 27.3 |
+| 6 | 28.2 / 727; 24.4 / 698; 27.6 |
+| 7 | 26.8 / 738 |
+| 11, with 16 workers | 34.2 / 639 |
+
+Wrong guess: that it saves CPU time. The lookups and the store's own loads cost what the workers save. The slow runs at level 11 stood still for seconds and reported the store's disk as
+their limit, and no run with a remote level did. The cause is inferred: the kernel writes back the workers' bucket files, and the store's syncs wait behind them.
+So the better level depends on the disk and the free memory, and not on the chain alone. `sync` does not choose: where the disk keeps up the times are equal, and level 11 also computes the deep merges.
+
+### Proving meta
+
+`BenchmarkProveChain` in core-µs a transaction, in pairs that shared a core: 31.9 to 29.2, 29.1 to 26.6 and 36.6 to 32.1. The gain of 10% comes from the measuring above and from reusing
+a decoded transaction's memory. Alternating on four cores of a loaded machine it is within the noise: 27.6, 30.6 and 29.9 against 28.5, 22.6 and 30.1. **The goal of 25 is not reliably met.**
+Reading a ledger's entries ahead gained nothing. The SDK's decoding of envelopes and results is 17% of what remains.
+
+### Against 3b8b471
+
+The command above with the seed 9127, alternating. The host withheld 542, 103 and 19 s from the rounds of 3b8b471, and 23, 12 and 4 s from the others. The disk limited every run of `large-state`.
+
+| Chain | 3b8b471 | d350de0 | Ratio of the medians | Of the last, quietest pair |
+|---|---|---|---|---|
+| `public` | 52.2 / 1,160; 40.0 / 1,081; 34.1 / 993 | 32.0 / 881; 33.0 / 918; 31.1 / 894 | 0.80 / 0.83 | 0.91 / 0.90 |
+| `large-state` | 46.3 / 869; 43.4 / 755; 45.6 / 746 | 37.6 / 697; 39.3 / 684; 38.8 / 645 | 0.85 / 0.90 | 0.85 / 0.86 |
+
+The median of `public` owes much to the host, so **the goal of 0.8 remains missed**. All runs that ended at the same ledger gave the same digest.
+
+The largest remaining gains are projected, and the first two need code that the project leaves to libraries:
+
+| Work | Saving |
+|---|---|
+| Square roots and point additions with AVX-512 IFMA, which needs assembly | About 10% |
+| An inflater that loads 64 bits at a time, like the one that [was removed](deflate.md) | Up to half of 14% on `large-state`, and of 4% on `public` |
+| Merging a snapshot's deep `curr` from buckets that other local workers load, instead of fetching it | About 7% on `large-state`, but the loads would wait for each other |
