@@ -81,6 +81,8 @@ change. Other tenants of the host moved the CPU time of one version by 20%, so e
 | The transaction set is not copied out of the meta | 0.2 |
 
 In three alternating rounds the four requests took 1.73 to 1.94 s and 6.1 to 7.0 core-seconds before, and 0.79 to 1.10 s and 2.8 to 3.7 after, at a load of 40 to 55 on the other cores.
+Three more rounds on a new node gave 1.61 to 2.16 s and 0.71 to 1.06 s. The benchmark's own requests had medians of 0.95 and 1.07 s, and the command took 1.07 to 1.35 s, so **`public.json` is at the goal, not within it**.
+On `large-state.json` three requests fell from 1.48 to 1.77 s to 0.73 to 0.89 s, and the command took 0.98 to 1.04 s.
 Half of the rest is MinLZ's decoder, which is the floor for this format: the last change of an entry can be anywhere in its ledger. With several stores, the
 decompression is now divided among them, and only entries cross the network; that was tested for its answers, but not timed.
 
@@ -90,7 +92,7 @@ Otherwise, as when a pre-authorized transaction is consumed, the whole ledger is
 open-addressing table for each word, and took 0.96 core-seconds, mostly in mispredicted branches; a 16 KiB bitmap in front of the table made that 0.45.
 
 On the same cores the busiest account's statement had 137,000 movements a second, with the client on those cores too. A memo's first page took 2.6 ms at the median and 31 ms at p99 for that
-account, and 6.1 and 50 ms for a deposit account, whose page is 200 ledgers. Neither path was changed.
+account, and 6.1 and 50 ms for a deposit account, whose page is up to 200 ledgers. On `large-state.json` the figures were 360,000 movements a second, and 4 and 10 ms. Neither path was changed.
 
 ## In a spreadsheet
 

@@ -108,7 +108,7 @@ Eight further runs on four cores of a loaded machine came after the last change.
 So the tail costs 5 points on one machine, where a finished worker's cores go to the others, and gains 36 on separate machines. **The goal of every sample is still missed.** Behind capped mirrors the
 error remains the future splits, whose loads took up to a quarter of a run each.
 
-A clone of `large-state` on four cores took 144 s, and every sample was within 25%. The clone on separate machines had none, because half of its time was one object of 3 GB, which the estimate does not see.
+All of `public` on those cores took 199 s, and scored 99%. A clone of `large-state` on four cores took 144 s, and every sample was within 25%. The clone on separate machines had none, because half of its time was one object of 3 GB, which the estimate does not see.
 
 ### Pauses
 
