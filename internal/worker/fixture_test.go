@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -53,14 +54,19 @@ func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 
 // fakeStore keeps the segments that it receives. It supplies no snapshot files.
 type fakeStore struct {
-	indexBytes atomic.Int64 // of all uploads
-	mutex      sync.Mutex
-	segments   map[chain.Range][]byte
-	receipts   map[chain.Range]chain.Receipt
-	refusal    error
+	indexBytes  atomic.Int64 // of all uploads
+	objectCount atomic.Int32
+	mutex       sync.Mutex
+	segments    map[chain.Range][]byte
+	receipts    map[chain.Range]chain.Receipt
+	refusal     error
 }
 
 func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if strings.HasPrefix(request.URL.Path, storeclient.ObjectsPath) {
+		s.receiveObject(writer, request)
+		return
+	}
 	if request.Method != http.MethodPut {
 		storeclient.WriteError(writer, storeclient.ErrNotFound)
 		return
@@ -79,6 +85,25 @@ func (s *fakeStore) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	}
 	s.segments[info.Receipt.Range], s.receipts[info.Receipt.Range] = content.Bytes(), info.Receipt
 	s.indexBytes.Add(int64(len(run)))
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// receiveObject counts the objects whose pages and trailer are intact.
+func (s *fakeStore) receiveObject(writer http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPut {
+		_, _ = io.WriteString(writer, "0") // the offset
+		return
+	}
+	content, readError := io.ReadAll(request.Body)
+	id, err := segment.ParseObjectID(path.Base(request.URL.Path))
+	if err = cmp.Or(readError, err); err == nil {
+		_, err = segment.OpenObject(id, bytes.NewReader(content), int64(len(content)))
+	}
+	if err != nil {
+		storeclient.WriteError(writer, err)
+		return
+	}
+	s.objectCount.Add(1)
 	writer.WriteHeader(http.StatusNoContent)
 }
 

@@ -11,8 +11,7 @@ import (
 	"ledgersync/internal/storage/segment"
 )
 
-// These bound the queue of small batches; a byteBudget bounds that of large ones. A follower
-// keeps closing ledgers while a large bucket of its full segment is compressed.
+// These bound the queue of small batches; a byteBudget bounds that of large ones.
 const (
 	maxQueuedBatches         = 16
 	maxQueuedFollowerBatches = 1024
@@ -59,6 +58,8 @@ type segmentSink struct {
 	// These belong to the goroutine.
 	full         *openSegment // starts at the aligned start
 	replacements *uploadQueue // of the full segments that replace short ones
+	// deferredObjects writes the objects of the batch that is being appended to full.
+	deferredObjects []func() error
 }
 
 // startSink starts a sink whose first ledger starts an aligned range and follows start.
@@ -157,8 +158,9 @@ func (s *segmentSink) writeBatches() {
 	for batch := range s.batches {
 		if s.lease.ctx.Err() == nil {
 			s.abortOnError(s.appendFull(batch))
+		} else {
+			batch.Snapshot.Release()
 		}
-		batch.Snapshot.Release()
 		s.budget.releaseBytes(batch.reservedBytes)
 		if !batch.isInShortSegments {
 			s.unwrittenBatches.Done()
@@ -172,9 +174,16 @@ func (s *segmentSink) abortOnError(err error) {
 	}
 }
 
+// appendFull releases the snapshot of batch. At the tip it does not wait for objects, since the
+// ledgers that close while gigabytes are compressed would exhaust the budget and stop the follower.
 func (s *segmentSink) appendFull(batch queuedBatch) error {
 	segmentSize, last := s.lease.node.identity.SegmentSize, batch.Ledgers[len(batch.Ledgers)-1].Sequence
-	err := s.appendBatch(&s.full, batch.Batch, segment.WriterOptions{Start: batch.start})
+	options := segment.WriterOptions{Start: batch.start}
+	if batch.isInShortSegments {
+		options.DeferObject = func(write func() error) { s.deferredObjects = append(s.deferredObjects, write) }
+	}
+	err := s.appendBatch(&s.full, batch.Batch, options)
+	s.startDeferredObjects(batch.Snapshot)
 	if err != nil || last != segmentSize.Range(segmentSize.Index(last)).Last {
 		return err
 	}
@@ -184,6 +193,21 @@ func (s *segmentSink) appendFull(batch queuedBatch) error {
 	}
 	_, err = s.finishSegment(&s.full, uploads)
 	return err
+}
+
+// startDeferredObjects writes them in the background, and then releases snapshot, which has their buckets.
+func (s *segmentSink) startDeferredObjects(snapshot *chain.Snapshot) {
+	writes := s.deferredObjects
+	if s.deferredObjects = nil; len(writes) == 0 {
+		snapshot.Release()
+		return
+	}
+	s.full.spool.objectWriters.Go(func() {
+		defer snapshot.Release()
+		for _, write := range writes {
+			s.abortOnError(write())
+		}
+	})
 }
 
 // appendBatch appends to *target. If that is nil, it opens it with options, which it completes.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -17,7 +18,10 @@ import (
 type blockingBucket struct {
 	segmenttest.Bucket
 	isReleased chan struct{}
+	sizeBytes  int64
 }
+
+func (b blockingBucket) SizeBytes() int64 { return b.sizeBytes }
 
 func (b blockingBucket) WriteTo(output io.Writer) (int64, error) {
 	content := bytes.NewReader(b.Bucket)
@@ -30,20 +34,25 @@ func (b blockingBucket) WriteTo(output io.Writer) (int64, error) {
 }
 
 func TestLedgersAtTheTipDoNotWaitForAStoredMerge(t *testing.T) {
+	t.Run("within the segment", func(t *testing.T) { requireTipPassesStoredMerge(t, 1<<20, 1<<30) })
+	t.Run("an object, with a budget of one ledger", func(t *testing.T) { requireTipPassesStoredMerge(t, 64<<20, 1) })
+}
+
+func requireTipPassesStoredMerge(t *testing.T, bucketBytes, budgetBytes int64) {
 	// The curr of level 5 that is new at this checkpoint becomes a snap, so the full segment stores it.
 	const first, checkpoint, last = 1536, 1599, 1663
 	f := newFixture(t, last)
 	source := segmenttest.ReplayChain(t, f.chain, last)
 	buckets, isReleased := source.Snapshots[checkpoint].NewBuckets, make(chan struct{})
 	largest := slices.MaxFunc(buckets, func(a, b chain.Bucket) int { return int(a.SizeBytes() - b.SizeBytes()) })
-	buckets[slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.Hash() == largest.Hash() })] = blockingBucket{largest.(segmenttest.Bucket), isReleased}
+	buckets[slices.IndexFunc(buckets, func(bucket chain.Bucket) bool { return bucket.Hash() == largest.Hash() })] = blockingBucket{largest.(segmenttest.Bucket), isReleased, bucketBytes}
 
 	w, err := newWorker(f.options, f.memory, f.fs)
 	requireNoError(t, err)
 	requireNoError(t, w.applyCommand(t.Context(), &protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}))
 	defer w.node.close()
 	l := newLease(t.Context(), w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: first}})
-	sink := startSink(l, newByteBudget(1<<30), source.GetWriterOptions(first).Start)
+	sink := startSink(l, newByteBudget(budgetBytes), source.GetWriterOptions(first).Start)
 	for sequence := chain.Sequence(first); sequence <= last; sequence++ {
 		sink.addBatch(source.GetBatch(chain.Range{First: sequence, Last: sequence}), sequence)
 	}
@@ -57,4 +66,5 @@ func TestLedgersAtTheTipDoNotWaitForAStoredMerge(t *testing.T) {
 	if requireNoError(t, context.Cause(l.ctx)); !slices.Contains(f.stores[0].listRanges(), full) || l.uploaded.Load() != last {
 		t.Fatalf("expected the full segment and progress %d, actual progress %d", last, l.uploaded.Load())
 	}
+	requireEqual(t, "the store has an object", segment.NeedsObject(bucketBytes), f.stores[0].objectCount.Load() == 1)
 }

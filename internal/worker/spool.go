@@ -52,6 +52,8 @@ type spool struct {
 	prefix []byte
 	// objects holds the large buckets of a segment, which a store needs first.
 	objects map[segment.ObjectID]*spool
+	// objectWriters counts the goroutines that are still writing objects.
+	objectWriters sync.WaitGroup
 	// remoteObjects holds those that a store makes itself.
 	remoteObjects []*remoteBucket
 	// clonedObjects holds those that are still arriving from a clone source. The spool does not own them.
@@ -172,6 +174,7 @@ func (s *spool) ReadAt(buffer []byte, spoolOffset int64) (int, error) {
 
 // release frees the memory and the file.
 func (s *spool) release() {
+	s.objectWriters.Wait()
 	for _, object := range s.objects {
 		object.release()
 	}

@@ -54,6 +54,7 @@ func (q *uploadQueue) startUpload(ledgers chain.Range, content *spool) {
 	go func() {
 		defer close(done)
 		defer l.uploadCount.Add(-1)
+		content.objectWriters.Wait() // A failure has aborted the lease, so nothing is sent.
 		if err := l.uploadSegment(ctx, ledgers, content); err != nil {
 			l.abort(fmt.Errorf("upload segment %s: %w", ledgers, err))
 		}

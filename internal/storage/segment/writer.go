@@ -38,6 +38,8 @@ type WriterOptions struct {
 	// CreateObject returns the output of a large bucket's object, which is complete when the calling
 	// Append returns. If CreateObject is nil, such a bucket is stored within the segment.
 	CreateObject func(ObjectID) (io.Writer, error)
+	// DeferObject, if not nil, receives the function that writes such an object, which Append then does not wait for. The caller keeps the bucket until it returns.
+	DeferObject func(write func() error)
 	// ReferenceObject is called instead for a chain.RemoteBucket, whose object the caller
 	// has another process make. It may be nil if no such bucket is appended.
 	ReferenceObject func(chain.RemoteBucket)

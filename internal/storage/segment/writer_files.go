@@ -119,9 +119,14 @@ func (w *Writer) prepareBucket(row *fileRow, bucket chain.Bucket, state *archive
 		id := ObjectID{Checkpoint: row.checkpoint, Hash: row.hash}
 		row.kind, row.sizeBytes = kindObject, bucket.SizeBytes()
 		file, err := w.options.CreateObject(id)
-		return func(io.Writer) error {
+		write := func() error {
 			return WriteObject(file, id, func(content io.Writer) error { return writeBucket(content, bucket) })
-		}, err
+		}
+		if err == nil && w.options.DeferObject != nil {
+			w.options.DeferObject(write)
+			return func(io.Writer) error { return nil }, nil
+		}
+		return func(io.Writer) error { return write() }, err
 	}
 	return func(output io.Writer) error {
 		var source span
