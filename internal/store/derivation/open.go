@@ -104,7 +104,7 @@ func (d *Deriver) openLargeArchiveFile(ctx context.Context, bucket segment.Bucke
 		if access == AccessSequential && contentBytes > d.maxSerialBucketBytes {
 			return d.openStream(ctx, bucket, EncodingArchive, contentBytes)
 		}
-		file, err := d.openSpool(ctx, bucket, EncodingArchive, contentBytes)
+		file, err := d.openArchiveSpool(ctx, bucket, contentBytes)
 		switch {
 		case errors.Is(err, errTooLarge):
 			d.measuredSizes.Add(bucket.Hash, d.maxSerialBucketBytes+1)
@@ -117,6 +117,34 @@ func (d *Deriver) openLargeArchiveFile(ctx context.Context, bucket segment.Bucke
 			return file, err
 		}
 	}
+}
+
+// openArchiveSpool is openSpool. The serial writer is slower than a merge, so if the size is unknown
+// and the inputs allow one above maxSerialBucketBytes, a second merge finds that out sooner.
+func (d *Deriver) openArchiveSpool(ctx context.Context, bucket segment.BucketInfo, contentBytes int64) (File, error) {
+	if contentBytes > 0 {
+		return d.openSpool(ctx, bucket, EncodingArchive, contentBytes)
+	}
+	var measurement sync.WaitGroup
+	defer measurement.Wait()
+	measurementContext, endMeasurement := context.WithCancel(ctx)
+	defer endMeasurement()
+	spoolContext, endSpool := context.WithCancelCause(ctx)
+	measurement.Go(func() { // The spool reports any error.
+		sizeBytes, err := d.newJob().estimateInputBytes(measurementContext, bucket, d.maxSerialBucketBytes)
+		if err == nil && sizeBytes > d.maxSerialBucketBytes {
+			sizeBytes, err = d.measureBucket(measurementContext, bucket)
+		}
+		if err == nil && sizeBytes > d.maxSerialBucketBytes {
+			endSpool(errTooLarge)
+		}
+	})
+	file, err := d.openSpool(spoolContext, bucket, EncodingArchive, 0)
+	if err != nil {
+		endSpool(err)
+		err = context.Cause(spoolContext)
+	}
+	return file, err
 }
 
 func (d *Deriver) openInMemory(ctx context.Context, bucket segment.BucketInfo, encoding Encoding) (File, error) {

@@ -82,11 +82,13 @@ func TestBucketForTheSerialWriterIsMergedOnce(t *testing.T) {
 	_, err := d.newJob().openMergeInputs(t.Context(), bucket)
 	requireNoError(t, err)
 	inputCount := openCount.Swap(0)
+	_, err = d.newJob().estimateInputBytes(t.Context(), bucket, d.maxSerialBucketBytes)
+	requireNoError(t, err)
+	maxCount := 2*inputCount + openCount.Swap(0) // The attempt in memory opens the inputs too.
 	file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
 	requireNoError(t, err)
-	// The attempt in memory opens the inputs too.
-	if file.SectionReader == nil || openCount.Load() > 2*inputCount {
-		t.Fatalf("expected a whole file after at most %d opened inputs, actual %v after %d", 2*inputCount, file.SectionReader, openCount.Load())
+	if file.SectionReader == nil || openCount.Load() > maxCount {
+		t.Fatalf("expected a whole file after at most %d opened inputs, actual %v after %d", maxCount, file.SectionReader, openCount.Load())
 	}
 	if actual, err := io.ReadAll(file); err != nil || !bytes.Equal(actual, f.getFile(bucket)) {
 		t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
@@ -97,9 +99,10 @@ func TestBucketForTheParallelWriterIsStreamedAndLeavesNoFile(t *testing.T) {
 	f := newLargeMergeFixture(t)
 	d, bucket := newStreamingDeriver(t, f.source), f.merges[0]
 	file, err := d.Open(t.Context(), bucket, EncodingArchive, AccessSequential)
-	if err != nil || file.WriteStream == nil || d.spools.sizeBytes.Load() != 0 {
-		t.Fatalf("expected a stream and no spool, actual %d spooled bytes and error %v", d.spools.sizeBytes.Load(), err)
+	if err != nil || file.WriteStream == nil {
+		t.Fatalf("expected a stream, actual %+v and error %v", file, err)
 	}
+	testutil.WaitUntil(t, "no file is left", func() bool { return d.spools.sizeBytes.Load() == 0 })
 	var actual bytes.Buffer
 	if err := file.WriteStream(&actual); err != nil || !bytes.Equal(actual.Bytes(), f.getFile(bucket)) {
 		t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
