@@ -83,8 +83,8 @@ type Deriver struct {
 	measuredSizes *lru.Cache[chain.Hash, int64]
 
 	spools spoolTable
-	// A merge that ends within maxSerialBucketBytes has one of boundedSlots, so that it never waits for a longer one.
-	boundedSlots, unboundedSlots *semaphore.Weighted
+	// A request that merges at most maxSerialBucketBytes has one of boundedSlots, so that it never waits for a longer one.
+	boundedSlots, unboundedSlots *slotPool
 
 	// maxMemoryBucketBytes and maxSerialBucketBytes are the constants of those names, except in tests.
 	maxMemoryBucketBytes, maxSerialBucketBytes int64
@@ -92,10 +92,10 @@ type Deriver struct {
 
 // New returns a Deriver.
 func New(options Options) *Deriver {
-	slotCount := int64(max(machine.GetCoreCount()/coresPerMerge, 1))
+	slotCount := max(machine.GetCoreCount()/coresPerMerge, 1)
 	d := &Deriver{
 		options: options, memory: semaphore.NewWeighted(options.MemoryBytes), cache: newContentCache(options.CacheBytes),
-		boundedSlots: semaphore.NewWeighted(slotCount), unboundedSlots: semaphore.NewWeighted(slotCount), spools: spoolTable{files: map[spoolKey]*spool{}},
+		boundedSlots: &slotPool{freeCount: slotCount}, unboundedSlots: &slotPool{freeCount: slotCount}, spools: spoolTable{files: map[spoolKey]*spool{}},
 		maxMemoryBucketBytes: maxMemoryBucketBytes, maxSerialBucketBytes: archive.MaxSerialBucketBytes,
 	}
 	d.measuredSizes, _ = lru.New[chain.Hash, int64](maxMeasuredCount) // fails only for a size below 1

@@ -82,41 +82,63 @@ func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding 
 			return File{}, wrapError(bucket, err)
 		}
 	}
-	if !d.measuredSizes.Contains(bucket.Hash) {
+	// The inputs of a deeper merge may take seconds even if the result fits in memory.
+	isAttempted := bucket.Level < maxLevelFromMeta && !d.measuredSizes.Contains(bucket.Hash)
+	if isAttempted {
 		if file, err := d.openInMemory(ctx, bucket, encoding); !errors.Is(err, errTooLarge) {
 			return file, err
 		}
 	}
-	if access == AccessSize {
-		return File{}, nil
+	file, contentBytes, err := d.openWithinBound(ctx, bucket, encoding, access, isAttempted)
+	for errors.Is(err, errTooLarge) { // It recurs if the request joins the spool of the serial writer before that ends.
+		file, err = d.openSpool(ctx, bucket, encoding, contentBytes)
 	}
-	if encoding == EncodingFast {
-		return d.openSpool(ctx, bucket, encoding, 0)
-	}
-	return d.openLargeArchiveFile(ctx, bucket, access)
+	return file, err
 }
 
-// openLargeArchiveFile needs the size of a merge to select the gzip writer, and only the merge shows it. It therefore
-// starts a spool with the serial writer, which is the result unless the content exceeds maxSerialBucketBytes.
-func (d *Deriver) openLargeArchiveFile(ctx context.Context, bucket segment.BucketInfo, access Access) (File, error) {
-	for {
-		contentBytes, _ := d.measuredSizes.Get(bucket.Hash)
-		if access == AccessSequential && contentBytes > d.maxSerialBucketBytes {
-			return d.openStream(ctx, bucket, EncodingArchive, contentBytes)
-		}
-		file, err := d.openArchiveSpool(ctx, bucket, contentBytes)
-		switch {
-		case errors.Is(err, errTooLarge):
-			d.measuredSizes.Add(bucket.Hash, d.maxSerialBucketBytes+1)
-		case err != nil && ctx.Err() == nil && access == AccessSequential: // A stream needs no disk.
-			if contentBytes, err = d.measureBucket(ctx, bucket); err != nil {
-				return File{}, err
-			}
-			return d.openStream(ctx, bucket, EncodingArchive, contentBytes)
-		default:
-			return file, err
+// openWithinBound is the part of Open that merges at most maxSerialBucketBytes, in one of boundedSlots. If
+// the caller must wait for more, it returns errTooLarge and the contentBytes for openSpool.
+//
+// Only the merge shows its size, which selects the gzip writer. It therefore starts a
+// spool with the serial writer, which is the result unless the content exceeds that bound.
+func (d *Deriver) openWithinBound(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, access Access, exceedsMemory bool) (file File, contentBytes int64, err error) {
+	if err := d.boundedSlots.acquireSlot(ctx); err != nil {
+		return File{}, 0, err
+	}
+	defer d.boundedSlots.releaseSlot()
+	if file, isFound := d.spools.openCompleteSpool(ctx, spoolKey{bucket.Hash, encoding}); isFound {
+		return file, 0, nil
+	}
+	if !exceedsMemory && !d.measuredSizes.Contains(bucket.Hash) {
+		if file, err = d.openInMemory(ctx, bucket, encoding); !errors.Is(err, errTooLarge) {
+			return file, 0, err
 		}
 	}
+	if access == AccessSize {
+		return File{}, 0, nil
+	}
+	if encoding == EncodingFast {
+		return File{}, 0, errTooLarge
+	}
+	if contentBytes, _ = d.measuredSizes.Get(bucket.Hash); contentBytes <= d.maxSerialBucketBytes {
+		file, err = d.openArchiveSpool(ctx, bucket, contentBytes)
+		switch {
+		case errors.Is(err, errTooLarge):
+			contentBytes = d.maxSerialBucketBytes + 1
+			d.measuredSizes.Add(bucket.Hash, contentBytes)
+		case err == nil || ctx.Err() != nil || access == AccessRandom:
+			return file, 0, err
+		default: // A stream needs no disk.
+			if contentBytes, err = d.measureBucket(ctx, bucket); err != nil {
+				return File{}, 0, err
+			}
+		}
+	}
+	if access == AccessRandom {
+		return File{}, contentBytes, errTooLarge
+	}
+	file, err = d.openStream(ctx, bucket, EncodingArchive, contentBytes)
+	return file, 0, err
 }
 
 // openArchiveSpool is openSpool. The serial writer is slower than a merge, so if the size is unknown
@@ -200,10 +222,6 @@ func (d *Deriver) measureBucket(ctx context.Context, bucket segment.BucketInfo) 
 		return sizeBytes, nil
 	}
 	sizeBytes, _, err := d.measurements.Do(ctx, bucket.Hash, func(ctx context.Context) (int64, error) {
-		if err := d.boundedSlots.Acquire(ctx, 1); err != nil {
-			return 0, err
-		}
-		defer d.boundedSlots.Release(1)
 		release, err := d.reserveMemory(ctx, bucket)
 		if err != nil {
 			return 0, err

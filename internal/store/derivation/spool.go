@@ -115,14 +115,12 @@ func (t *spoolTable) waitForSpool(ctx context.Context, current *spool) (File, er
 }
 
 func (d *Deriver) writeSpool(ctx context.Context, target *spool, path string, bucket segment.BucketInfo, contentBytes int64) (err error) {
-	slots := d.unboundedSlots
-	if target.key.encoding == EncodingArchive && contentBytes <= d.maxSerialBucketBytes {
-		slots = d.boundedSlots
+	if target.key.encoding == EncodingFast || contentBytes > d.maxSerialBucketBytes { // Otherwise its requests have boundedSlots.
+		if err := d.unboundedSlots.acquireSlot(ctx); err != nil {
+			return err
+		}
+		defer d.unboundedSlots.releaseSlot()
 	}
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer slots.Release(1)
 	stream, err := d.openStream(ctx, bucket, target.key.encoding, contentBytes)
 	if err != nil {
 		return err
