@@ -26,3 +26,30 @@ starts a large file with a range from byte 0 and accepts the whole file instead,
 | CPU time for two requests that are cancelled after 0.7 s | 15.9 s | 1.8 s |
 
 The second row is the worst case of the repeated merge.
+
+## Compressing during the first merge
+
+The first merge now feeds the serial writer and a temporary file, which is the reply unless the content passes 256 MiB. `large-commit`, one store on 5 cores of a loaded machine, three alternating runs.
+Cells are the seconds to the first and to the last byte.
+
+| Version | 216 MB | 1,078 MB |
+|---|---|---|
+| Merge, discard, stream | 2.0-2.3; 4.7-6.1 | 1.7-2.6; 10.2-12.0 |
+| Compress at once | Not run | 4.2-4.5; 12.8-13.3 |
+| **The same, and a second merge that only measures, if the inputs exceed 256 MiB** | 3.7; **3.9-4.0** | 2.0-2.2; 9.8-10.5 |
+
+Wrong guess: that the serial writer keeps up with a merge. It takes twice as long, which every larger bucket then waited for. The second merge ends it early, and the large bucket costs about 1.7 s more CPU time than before.
+
+## Clients that give up
+
+20 clients ask for 20 different deep buckets, half a second apart. Each retries after 10 s without a byte, as the mirror client does. Two merges run at once. One run each, of 60 s.
+
+| Version | Clients served | The last after | Store's CPU time |
+|---|---|---|---|
+| Merge, discard, stream | 20 | 61 s | 287 s |
+| Compress at once | 3 | | 311 s |
+| The newest request gets the next slot | 18 | | 279 s |
+| **Also one slot for all work before the first byte** | 20 | 29 s | 118 s |
+
+In order of arrival, each request got its slot just before its timeout. The attempt in memory had no slot, and it derives the inputs of a level 5 bucket from meta, which is most of the work.
+Under a lasting overload an old request now waits until its client gives up.

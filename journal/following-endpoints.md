@@ -21,3 +21,16 @@ against a limit of 20, ignored `Retry-After`, and sent 18 requests a second whil
 - **A slow endpoint.** Measured once each on a loaded machine, behind a proxy that takes 0.5 s for each ledger of a page. Following 1 s closes, the lag was 113 ledgers after 90 s
   and growing; with the rule above it was 1 from 50 s on. As the meta source of 255 ledgers, the sync had not ended after 120 s, and now takes 23 s. If the proxy serves one
   ledger at a time over all requests, concurrent pages of one ledger time out too, so that timeout also lowers the pool's concurrency: 199 s, against a floor of 127.
+
+## Live ledgers during a sync
+
+In a one-machine sync of `public`, the slowest live ledger was durable after 3 to 5 s. Timestamps in the follower, with 5 workers on 5 cores of a loaded machine, one run:
+
+| Step | Time |
+|---|---|
+| Loading the snapshot | 4.8 s |
+| Closing the 131 ledgers from the start of the aligned range, until their upload | 7.2 s more. `getLedgers` took 0.3 to 1.1 s for each page of 4 MiB, and executing 3.7 s in all, beside a chunk |
+| Each later ledger | 0.1 to 0.7 s, most of it until the next poll. An upload took 6 to 90 ms |
+
+So the slow ledgers are those that close while the follower catches up, and none waits behind bulk uploads. Two things changed, and the sync was not timed again: until two closes are known, polls are
+250 ms apart instead of up to 1 s, and a page is decoded in 13 ms instead of 45. The catch-up still exceeds 1 s. Taking its checkpoints from the mirrors was not built: from protocol 20 the follower needs the endpoint's meta anyway.

@@ -103,5 +103,40 @@ released the bucket that it replaces, and waited for `munmap` and the deletion o
 | The same runs: median and p99 of 350 ledgers, through the upload of that bucket | 131 and 368; 138 and 371 ms | 128 and 323; 123 and 334 ms |
 | `AddBatch` alone, for a commit of 3.17 GB over as much, on tmpfs | 1.43, 1.00, 1.56 s | 47, 56, 49 µs |
 
-No whole node was run with a bucket above 1.15 GB. Two cases still depend on the size, from the code: a follower that starts less than one merge's duration
-before the commit waits for that merge, and the short segment that ends a checkpoint must store a new bucket of level 10 or of the hot archive.
+### On a whole node
+
+`large-commit.json` was sized for over 2 GB at ledger 24,576. Wrong guess: that bucket ends at ledger 10,923, not 14,000, and has 1.83 GB. The same chain's live ledger 98,304 commits
+2.61 GB, so the network was run up to there. It resumes from its last published checkpoint.
+
+```sh
+ledgersync sim generate --scenario scenarios/large-commit.json --output chain
+ledgersync sim network --data chain --close-interval 1ms      # until checkpoint 98,047; then sync a node to it
+ledgersync sim network --data chain --close-interval 250ms --listen 127.0.0.1:8100 &
+ledgersync sync --data node --workers 2 --mirror http://127.0.0.1:8100/archive --network http://127.0.0.1:8100
+```
+
+From the close of a ledger until `/v1/ledgers` has it. All processes on 5 cores of a loaded machine, on tmpfs, one run each.
+
+| Commit | The follower reached the tip | The commit's ledger | The end of its checkpoint; of its segment | All ledgers after the follower's start |
+|---|---|---|---|---|
+| 1.83 GB | 49 s earlier | 67 ms | 61; 65 ms | 450: median 31, p99 417, at most 916 ms |
+| 1.83 GB | 3 s earlier | 597 ms | 80 ms; not run | |
+| 2.61 GB | 45 s earlier | **50 ms** | 50; 44 ms | 502: median 29, p99 141, at most 974 ms |
+| 2.61 GB | 2 s earlier | **2,691 ms** | Not run | 8 ledgers took over 1 s |
+
+The maximum of the first row follows a pause of the simulated network, which stops for 8 to 11 s to publish the bucket. That pause also covers much of the follower's own compression.
+
+The last row is a miss, and stays. The merge takes about 6 s after a load of 15 s, and only a node's first follower is exposed, since a later one has another beside it.
+
+| Option for the last row | Verdict |
+|---|---|
+| Compute only the hash first, and look entries up in the inputs meanwhile | Not built. SHA-256 of 2.6 GB alone takes over 1 s, so it only narrows the interval |
+| Count the merge as part of the load | Not built. More ledgers would be late, under another name |
+| Report the ledger before its state hash is computed | Rejected: it breaks promise 2 |
+
+Two other waits were read from the code, and are shown only by tests:
+
+- The short segment that ends a checkpoint stored a new bucket of level 10 or of the hot archive. It now leaves them to derivation, like every other merge. Uploading the bucket during
+  the 63 ledgers after its commit would have needed no new rows, but would still depend on its size.
+- The writer of the full segment compressed the bucket before it took the next ledger. The ledgers behind it have a budget of 1/32 of the heap, which is a few large ones, and then the follower stopped.
+  Objects are now written beside it.

@@ -60,3 +60,6 @@ arrival although it went on to larger ledgers, and parallel reads outlived their
 
 The reported 3.5 GB for history clients did not occur on 3 cores, so the waiting is shown only by its test. Eight fast clients of `/v1/ledgers` got 4,992
 replies in 6 s, against 2,414.
+
+A second attempt used `large-commit`, with 600 transactions a ledger, on 5 cores, with `query_memory_mb = 512`. 64, 1,000 and 2,000 slow clients paged an account that is in most transactions, and 256 a rarer one, with
+`limit=200`. The peak resident memory was 1.4 and 1.6 GB, with mapped files. Under the defaults, 2,000 slow readers of `/v1/ledgers` held 4.3 GB, against a heap limit of about 6 GB.

@@ -48,3 +48,21 @@ An exponential backoff for each blocked range was rejected: the rate still grows
 still costs one lease for each range, at full speed, since later chunks must finish.
 
 The state of a blocked repair stays `repairing`, because ledgers below the watermark are unavailable. `halt` names the file, and is settled when nothing else can run.
+
+## Copies to a full disk
+
+The leader backs off for each segment, and a store with thousands of missing segments always has 32 that are due. The store was meant to end that by reporting a full disk, but it
+accepted files again after 0.5 s if the free space looked sufficient:
+
+| Cause | Change |
+|---|---|
+| Concurrent files that each fit filled the disk together, with the index's reserve | Each reserves what it has yet to write |
+| An object of unknown size failed, and was remembered as needing 0 bytes | Its reservation grows as it is written, and is what must be free |
+| A quota, a lack of inodes or a read-only disk, which the free space does not show | A failed write delays all copies of that store, by 1 to 60 s |
+
+A backoff for each store at the leader was built first and dropped: it cannot tell the cause, and 300 segments with a failing source then held every slot.
+
+Measured once each with real processes: `public-small` in segments of 64 ledgers, two stores, one on a tmpfs with 40 inodes. Failed copies in 40 s fell from 1,120 to 96. With more inodes the sync ended after 30 and 26 s.
+The first two rows are shown only by tests.
+
+The first 14,591 ledgers of `large-state` with `remote_level = 6` have an object of 100 MB. With two of four stores on disks of 95 MiB, the sync took 17.4 s before and 18.2 s now, with one digest and no failed copy.

@@ -94,8 +94,10 @@ func TestObjectOfUnknownSizeThatDidNotFitKeepsTheStoreFull(t *testing.T) {
 	s := openStoreWithSpareBytes(t, spareBytes)
 	writtenBytes := 0
 	err := s.CreateObject(segment.ObjectID{Checkpoint: 63, Hash: chain.Hash{1}}, 0, func(file io.Writer) (err error) {
-		for byteCount := 0; err == nil; writtenBytes += byteCount {
+		for err == nil {
+			var byteCount int
 			byteCount, err = file.Write(make([]byte, 64<<10))
+			writtenBytes += byteCount
 		}
 		return err
 	})
