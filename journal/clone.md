@@ -123,7 +123,7 @@ port, so there is one path that proves. The planner does not use the scheduler o
 | An object stays in its segment's lease, on a core of its own | Only every fourth commit of a level is stored, and then every shallower level has a first commit, which is not. So without shadows a segment has one large object. Separate leases would have to pin the stores |
 | Levels 10 to 6 in turn, stored commits first, and one lease from level 7 on for two cores | The earlier order took multiples of 8,192 from the top, whatever their level. Without the bound, the first worker to connect takes the twelve largest |
 | The first leases wait up to 2 s for the source's other stores | The first view had only the configured store, which would have relayed the largest objects |
-| An object is spooled, not streamed to the stores | A stream would hold a store's credit at the speed of one inflate. Not measured |
+| An object is spooled, not streamed to the stores | A stream would hold a store's credit at the speed of one inflate. Not measured, and [later reversed](#the-largest-object) |
 
 Measured on the 32-core EPYC with a load average of 100 to 160 from other programs, so seconds are only comparable within a row. One store on each side, in memory, on the first 53,247 ledgers
 of `large-state.json` (5.1 GB stored, 8.4M transactions) and the first 323,583 of `public.json` (5.4 GB, 8.0M), with a content digest. The clones alternated, and all digests were equal.
@@ -194,3 +194,51 @@ On 70,000 ledgers of the public mix (280,000 transactions; 8 cores, load average
 
 The check of a segment's first checkpoint counted every `next` of the previous state file as a known bucket, so a source could withhold any row at any protocol. Only merges with shadows
 count now. Where there are shadows the first clone can still be deceived, and `verify` finds the missing row. Its repair used to accept the same forgery again; it now reads the stitched state file first.
+
+### Two versions of one state file
+
+A worker has only the source's copy of the previous state file, since leases run in any order. The coordinator now stitches a segment with unproven merges only after one of its stores has compared
+the rows of its first checkpoint with the node's own copy. Up to 512 ranges are checked at once, so the watermark does not wait for one round trip a segment.
+
+| Option | Result |
+|---|---|
+| The lease waits for the previous segment | A serial chain through all history before protocol 12. Not built |
+| Prove each pending output from the anchored state file at its commit | Only from level 4, and only if the commit is already anchored. It would also refuse honest state files that came from mirrors, as with `--engine none`. Not built |
+| **Compare with the stored state file before stitching** | Chosen: it tests exactly that the bucket is stored, at every level |
+
+By reading the code, one case remains. A source states a false pending merge consistently, and then withholds the next segment. Replay omits the row of the true output, which no cloned segment has either.
+The faulty segments are stitched by then, and only the second option would have refused them.
+
+## The largest object
+
+On 16 stores, 97.5% of 100 GB took 31 s and one object of 3 GB took until 62 s. It was fetched and proven, and only then uploaded. The figures below are from 6 cores of a machine with a load average of 30 to 110.
+None of these changes was measured on separate machines.
+
+| Change | Reason, and effect |
+|---|---|
+| Uploads read the spool while it grows, and get the last byte after the proof | A store needs no change: it cannot commit a short body, and it proves an object itself if a later sender resumes the part. The earlier objection, that a stream holds credit, costs 2 MiB of 8 a core |
+| An unproven size is sent only if it is at most half of the store's spare space | A store that refuses a size counts as full until that size fits, so a source could have disabled it |
+| The inflate splits our own gzip at its flush markers | An object of 1.15 GB took 7.0 to 7.2 s, and then 1.7 to 1.8 s with the same 8 core-seconds (with the pipes); 1.7 and 1.7 s without them. A piece counts only if the inflater's last block ends exactly at its end. A false marker joins two pieces, and any other stream falls back to one core |
+| Rejected: append a final block to each piece and require the end of the stream | A crafted block can swallow those bytes, and the serial reader would then see other content |
+| The object keeps a core of its own | Without one, the 1.15 GB object of a saturated `sync` was stored after 15.5 to 19 s, against 11 to 16.5 s before these changes. With it, 11 to 13 s: a worker of `sync` gets at most one of the busy cores |
+| No pipes between the stages of the check | The wrong guess for that delay was the scheduler's latency at each pipe. Removing them gave 16 and 19 s against 18 and 18.5, which is noise. Kept, since it has two goroutines fewer |
+| The fetch runs at most 32 MiB ahead of the fastest upload, and a worker starts with one lease a core, plus one | For the source's worst second, a p99 of 697 ms against 107. The guess is that 528 leases and 88 objects, all starting at once, filled its links. Not measured |
+
+## CPU time on one machine
+
+Whole chains on 6 cores, which both versions saturate, with the source on the same cores. Old and new alternated. The load of the other cores moved single runs by 15%.
+
+| Chain | 3b8b471: seconds; core-seconds | After: seconds; core-seconds |
+|---|---|---|
+| `large-state` | 35.8, 28.2, 31.4; 184, 146, 164 | 33.6, 29.1, 33.7; 187, 163, 188 |
+| `public` | 48.1, 46.5, 40.0; 247, 240, 214 | 50.9, 41.0, 45.5; 279, 228, 254 |
+
+To cancel that drift, two clones of `public` ran at the same time. The core-seconds were **1.16 times** those of 3b8b471 before, and **1.12 times** after (one run each).
+
+| Change | Gain, by the profile of the workers |
+|---|---|
+| Upload from the spool that received the segment, with only its last pages rewritten | 2% |
+| One buffer for the transactions of all ledgers | 2% |
+
+What 3b8b471 did not do is the derivation of small buckets, 17% of a worker's time, and the upload with its TLS, about 7% of all. The rest is common: SHA-256 is 28%, and decompression 11%. A wrong guess was that
+keeping a span's blocks made decompression miss the cache: its share against the digest is the same in both versions. Not built: SHA-256 of 16 ledgers at once, for an estimated 10%, which needs assembly.

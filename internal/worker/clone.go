@@ -29,7 +29,7 @@ const (
 // cloner runs the leases that take ledgers from a clone source. It is safe for concurrent use.
 type cloner struct {
 	worker *worker
-	// cores admits the checks of segments. That of an object often waits for the network, and takes none.
+	// cores admits the checks of segments and of objects.
 	cores     *semaphore.Weighted
 	coreCount int
 	// borrowedBytes is what the heap takes from the arena of replay while leases run.

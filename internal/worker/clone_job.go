@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -227,6 +228,14 @@ func (j *cloneJob) prepareUpload(upload *cloneUpload, held *clonesource.Segment,
 
 // uploadWithObjects uploads the objects of a segment while they arrive and are proven, and then the segment.
 func (j *cloneJob) uploadWithObjects(origin clonesource.Files, upload *cloneUpload) error {
+	releaseCore := func() {}
+	if len(upload.objects) > 0 { // With a share of a core beside the checks of segments, the largest object would be the tail.
+		if err := j.cloner.cores.Acquire(j.ctx, 1); err != nil {
+			return err
+		}
+		releaseCore = sync.OnceFunc(func() { j.cloner.cores.Release(1) })
+		defer releaseCore()
+	}
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -238,10 +247,17 @@ func (j *cloneJob) uploadWithObjects(origin clonesource.Files, upload *cloneUplo
 		defer object.close()
 		upload.content.clonedObjects = append(upload.content.clonedObjects, object)
 	}
+	var proofs sync.WaitGroup
 	for _, object := range upload.content.clonedObjects {
-		group.Go(func() error { return object.prove(fetchCounter{j}) })
+		proofs.Add(1)
+		group.Go(func() error {
+			defer proofs.Done()
+			return object.prove(fetchCounter{j})
+		})
 	}
-	j.setStage(stageOutput)
 	group.Go(func() error { return j.uploadSegment(ctx, upload.ledgers, upload.content) })
+	proofs.Wait()
+	releaseCore()
+	j.setStage(stageOutput)
 	return group.Wait()
 }

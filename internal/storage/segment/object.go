@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -113,24 +114,48 @@ func (w *payloadWriter) Write(pages []byte) (int, error) {
 	return len(pages), err
 }
 
+// yieldWriter passes each write to the consumer of an iterator.
+type yieldWriter func([]byte) bool
+
+func (yield yieldWriter) Write(content []byte) (int, error) {
+	if !yield(content) {
+		return 0, io.ErrClosedPipe
+	}
+	return len(content), nil
+}
+
+// pullReader reads the slices that next returns.
+type pullReader struct {
+	next   func() ([]byte, bool)
+	unread []byte
+}
+
+func (r *pullReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		var hasMore bool
+		if r.unread, hasMore = r.next(); !hasMore {
+			return 0, io.EOF
+		}
+	}
+	count := copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
 // CheckObject reads a whole object and checks its pages and the hash of its bucket.
 // A mismatch matches ErrCorrupt; an error of object is passed on.
 func CheckObject(id ObjectID, object io.Reader) error {
-	file, pipe := io.Pipe()
-	payload := &payloadWriter{output: pipe, trailerBytes: len(id.getTrailer(0))}
-	copyResult := make(chan error, 1)
-	go func() {
-		err := CopyObjectPages(payload, object, id, 0)
-		pipe.CloseWithError(err)
-		copyResult <- err
-	}()
-	err := decodeFileWith(file, archive.NewParallelDecompressor, func(content io.Reader) error {
-		return ReadConcurrently(content, func(content io.Reader) error {
-			return CopyBlocks(io.Discard, archive.NewBucketReader(content, id.Hash))
-		})
+	// Only the inflate runs on other threads. On busy cores, each pipe between the stages would wait for the scheduler at every block.
+	payload := &payloadWriter{trailerBytes: len(id.getTrailer(0))}
+	var copyError error
+	next, stop := iter.Pull(func(yield func([]byte) bool) {
+		payload.output = yieldWriter(yield)
+		copyError = CopyObjectPages(payload, object, id, 0)
 	})
-	_ = file.Close() // never fails
-	if copyError := <-copyResult; copyError != nil && !errors.Is(copyError, io.ErrClosedPipe) {
+	err := decodeFileWith(&pullReader{next: next}, archive.NewParallelDecompressor, func(content io.Reader) error {
+		return CopyBlocks(io.Discard, archive.NewBucketReader(content, id.Hash))
+	})
+	if stop(); copyError != nil && !errors.Is(copyError, io.ErrClosedPipe) {
 		return copyError
 	}
 	if err == nil && string(payload.pending) != string(id.getTrailer(payload.writtenBytes)) {
