@@ -32,5 +32,6 @@ In a one-machine sync of `public`, the slowest live ledger was durable after 3 t
 | Closing the 131 ledgers from the start of the aligned range, until their upload | 7.2 s more. `getLedgers` took 0.3 to 1.1 s for each page of 4 MiB, and executing 3.7 s in all, beside a chunk |
 | Each later ledger | 0.1 to 0.7 s, most of it until the next poll. An upload took 6 to 90 ms |
 
-So the slow ledgers are those that close while the follower catches up, and none waits behind bulk uploads. Two things changed, and the sync was not timed again: until two closes are known, polls are
-250 ms apart instead of up to 1 s, and a page is decoded in 13 ms instead of 45. The catch-up still exceeds 1 s. Taking its checkpoints from the mirrors was not built: from protocol 20 the follower needs the endpoint's meta anyway.
+So the slow ledgers are those that close while the follower catches up, and none waits behind bulk uploads. Two things changed: until two closes are known, polls are
+250 ms apart instead of up to 1 s, and a page is decoded in 13 ms instead of 45. In one further run the catch-up took 5.4 s, which still misses the goal, and later ledgers 0.2 to 0.3 s.
+Taking its checkpoints from the mirrors was not built: from protocol 20 the follower needs the endpoint's meta anyway.
