@@ -1,6 +1,9 @@
 package stitcher
 
-import "ledgersync/internal/stellar/chain"
+import (
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/stellar/chain"
+)
 
 // ListProvenance returns how the ledgers of the prefix up to last were obtained, in ascending order and at most limit elements.
 // Receipts of format 1 have no provenance, and count as closed by defaultMethod.
@@ -26,6 +29,7 @@ func (s *Stitcher) ListProvenance(last chain.Sequence, limit int, defaultMethod 
 func (s *Stitcher) extendProvenance(joined *chain.Receipt) {
 	for _, run := range joined.Provenance {
 		if run.Range.First = max(run.Range.First, s.watermark.Ledger+1); run.Range.Count() > 0 {
+			run.ClonedFrom = httpclient.GetDisplayName(run.ClonedFrom) // The catalog of an earlier version has the keys in a source's path.
 			s.provenance = chain.AppendProvenance(s.provenance, run)
 		}
 	}

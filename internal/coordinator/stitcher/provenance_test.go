@@ -36,3 +36,14 @@ func TestProvenanceIsCoalescedAndKeepsTheFirstCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestProvenanceHidesAKeyThatTheCatalogRecorded(t *testing.T) {
+	s, ledgers := New(64, func(chain.Anchor) error { return nil }), chain.Range{First: 1, Last: 63}
+	stored := chain.Provenance{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "https://node.example/SecretKey123"}
+	if err := s.Extend(&chain.Receipt{Range: ledgers, CheckpointDigests: make([]chain.Hash, 1), Provenance: []chain.Provenance{stored}}); err != nil {
+		t.Fatal(err)
+	}
+	if expected, actual := "https://node.example/***badd4461", s.ListProvenance(63, 1, chain.MethodExecuted)[0].ClonedFrom; actual != expected {
+		t.Errorf("expected ClonedFrom %q, actual %q", expected, actual)
+	}
+}

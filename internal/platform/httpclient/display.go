@@ -23,6 +23,18 @@ func GetDisplayURL(address *url.URL) string {
 	return GetOrigin(address) + strings.Join(elements, "/")
 }
 
+// GetDisplayName returns the GetDisplayURL of name if that is an HTTP URL, and otherwise name. It is idempotent.
+func GetDisplayName(name string) string {
+	if !strings.HasPrefix(name, "http://") && !strings.HasPrefix(name, "https://") {
+		return name
+	}
+	address, err := url.Parse(name)
+	if err != nil {
+		return HiddenKeyPrefix
+	}
+	return GetDisplayURL(address)
+}
+
 // HideKeys returns text, which may quote address, without the query of address and the keys in its path.
 func HideKeys(text string, address *url.URL) string {
 	if address.RawQuery != "" {

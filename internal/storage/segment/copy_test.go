@@ -35,3 +35,23 @@ func TestCheckBuildsTheRunOfTheSegment(t *testing.T) {
 		t.Errorf("expected a run of %d bytes, actual %d and error %v", len(expected), len(actual), err)
 	}
 }
+
+func TestReceiptHidesAKeyThatTheSegmentRecorded(t *testing.T) {
+	ledgers := chain.Range{First: 1, Last: 63}
+	original := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}).OpenSegment(t, ledgers)
+	for stored, expected := range map[string]string{
+		"https://node.example/v1/SecretKey123": "https://node.example/v1/***badd4461",
+		"https://node.example/v1/***badd4461":  "https://node.example/v1/***badd4461",
+		"http://node.example:8000":             "http://node.example:8000",
+		"s3://backups/StellarPublic":           "s3://backups/StellarPublic",
+		"/backups/StellarPublic":               "/backups/StellarPublic",
+	} {
+		var file bytes.Buffer
+		segmenttest.RequireNoError(t, original.CopyWithProvenance(&file, "replay", []chain.Provenance{{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: stored}}))
+		copied, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
+		segmenttest.RequireNoError(t, err)
+		if actual := copied.Info().Receipt.Provenance[0].ClonedFrom; actual != expected {
+			t.Errorf("stored %q: expected ClonedFrom %q, actual %q", stored, expected, actual)
+		}
+	}
+}
