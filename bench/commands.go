@@ -46,6 +46,11 @@ func (c *comparison) runCommandsRound(ctx context.Context) error {
 	if err := c.measureCommand(ctx, "export", c.binaryPath, "export", "--node", nodeURL, "--output", exportDirectory); err != nil {
 		return err
 	}
-	_, err = runCommand(ctx, "diff", "-r", generator.GetArchiveDirectory(c.chainDirectory), exportDirectory)
+	return compareExport(ctx, generator.GetArchiveDirectory(c.chainDirectory), exportDirectory)
+}
+
+// compareExport fails unless exportDirectory equals archiveDirectory, apart from the trusted hash that export adds.
+func compareExport(ctx context.Context, archiveDirectory, exportDirectory string) error {
+	_, err := runCommand(ctx, "diff", "-r", "-x", "trusted-hashes.json", archiveDirectory, exportDirectory)
 	return err
 }
