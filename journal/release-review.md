@@ -129,6 +129,40 @@ automemlimit's `FromCgroup`, which resolves the process's cgroup and its ancesto
 function. Its four cases are in `TestMemoryFollowsTheCgroupLimit`, which runs in a chroot with mock files, and whose three new cases failed
 before. The Go runtime already follows the CPU quota of the process's own cgroup (read in its source, not tested).
 
+## Fourth pass: upgrades from 3b8b471 and b07d963
+
+Each release's binary generated the chain and wrote a node of three coordinators and three stores, which 46bff07 then opened with the mirror stopped. "Killed" is SIGKILL
+of all processes once the watermark had passed 30%; such a node was verified before the mirror returned. One run each.
+
+| Release, chain, engine | Stopped | Watermark: last read; first after the upgrade | Final digest | Files identical in `/archive/` and in `export` |
+|---|---|---|---|---|
+| 3b8b471, `public-small`, `replay` | Killed | 6,655; 8,191 | `00d19020` | All 3,945 |
+| | Synced | 19,967; 19,967 | `00d19020` | All |
+| 3b8b471, `public-small`, `meta` from a lake | Killed | 8,191; 12,799 | `00d19020` | All |
+| | Synced | 19,967; 19,967 | `00d19020` | All |
+| b07d963, `small`, `replay` | Killed | 17,151; 20,479 | `9c7492e0` | All 7,565 |
+| | Synced | 49,983; 49,983 | `9c7492e0` | All |
+
+The digests are the releases' own, `verify` passed, and nothing was quarantined. These chains are small and end at protocol 19, so large buckets and contracts were not upgraded.
+
+- **Backups.** 3b8b471 backed up a following node to a directory and to SeaweedFS. The new binary verified each, restored it with the printed flags, followed to the source's
+  digest, extended the backup and restored it again. It also cloned the running old node, and extended its archive and lake exports.
+- **Requests.** A cluster from each release's `init` answered 46 requests before and after the upgrade. Chain data was equal, and no field was lost outside the OpenAPI document.
+  The CSV commands and `proof create` of 3b8b471 and of the new binary wrote the same bytes.
+- **Commands.** Of 463 and 325 flags, only the worker's `--advertise` and `--internal-listen` are gone, as the changelog says. The documented commands ran against local mocks, the
+  benchmarks and campaigns at a smaller size. Docker, systemd, Kubernetes and `scripts/benchmark-clone.sh` were not run.
+- **Installation.** In a fresh clone of 3124961 without reference data, `demo` and `go test ./...` passed. So did `.ci/check-installation` at 20ca373.
+
+| Found | Fix |
+|---|---|
+| A clone by 3b8b471 had recorded a key in its source's path. After the upgrade, status, the audit report and the verify API still showed it | It is hidden when a segment or the catalog is read. The files keep it, since removing it would rewrite every cloned segment |
+| `bench --compare commands` failed since `export` writes a trusted hash file | The comparison omits that file |
+
+A wrong guess was that a meta source that 3b8b471 had removed would return under a new name. It stayed removed.
+
+Two documented limits allow a wrong result from a dishonest clone source, and remain. Without `--content-digest` the meta is trusted by design, and status marks it. A consistent false
+pending merge can make `/archive/` fail for some buckets; [clone.md](clone.md#two-versions-of-one-state-file) has the options.
+
 ## Left as it is
 
 - A snapshot size from a mirror is unproven. A false large one makes the scheduler cut fewer chunks, which costs only time.
@@ -137,4 +171,3 @@ before. The Go runtime already follows the CPU quota of the process's own cgroup
 - `GOMEMLIMIT`, `MemoryHigh` and a CPU quota on an ancestor cgroup do not lower the memory size or the cores.
 - A standby that is promoted while it is behind uploads its held ledgers only with the next page from the network.
 - `verify` and `query` each write the JSON error body.
-- `--network http://...` to another machine is trusted without a warning.
