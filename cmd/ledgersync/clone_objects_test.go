@@ -69,7 +69,8 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 		startCommand(t, "backup", "--node", clone.url, "--output", output).requireExit(t, exitSuccess, "1 segments written")
 	}
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
-	syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 63, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}, append(trust, "--clone-from", output)...)
+	syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 63, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest},
+		append(trust, "--clone-from", output, "--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63)))...)
 }
 
 // requireRefusalOfAWrongObject clones through a proxy of url that sends another bucket under valid page checksums, and holds
