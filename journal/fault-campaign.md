@@ -259,3 +259,30 @@ Seen in passing runs, and left:
 - Seed 79 again had a failed data query while one store was down. In one of six repetitions it was sent 9 ms before the second store's kill and failed after it, which confirms the earlier guess for that seed.
 - Seed 218 has a fallback in every run. A chunk starts before the header walk has anchored an older checkpoint that its deep levels need, and loads a whole snapshot. Seeds 66 and 357 had fallbacks that were not examined.
 - Seed 131 takes 45 to 96 s. A deep bucket has no good copy, so one follower replays through every snapshot that lists it.
+
+## The release check
+
+Seeds 1 to 300, of which 150 use the public mix, and the 59 named scenarios ran on `3124961`, 18 at a time on 18 cores of a loaded machine, with emulated replay time and data on a tmpfs.
+**358 of 359 passed**, with 1,402 process faults (114 late) and 255 segments redone. None of 2,129 data queries failed while one store was down.
+Every reassignment met its target. The median failover was 0.9 to 2.1 s by action. The maxima after a kill, an empty disk and an old disk were 5.8, 4.3 and 8.9 s, above the 3 s target, and were not examined.
+
+Seed 200 failed because status never blamed a store's disk for its flipped bucket cache. The check was wrong: the next fault paused that store permanently 0.1 s after the flip.
+The store's log has the error in the millisecond in which it was resumed for the shutdown. The seed passes if a lookup reads the cache between the two faults. Of the 300 seeds, only 154 has the same pair.
+
+| Option | Verdict |
+|---|---|
+| Draw no flip beside a permanent fault, or delay that fault until the blame | Rejected: either changes the seed's workload or timing |
+| **Expect no report of a damaged cache from a store that is paused or partitioned permanently within one scrub interval** | Chosen. A store that returns, or had the time to scrub, must still report. `TestBlameIsRequiredUnlessTheStoreIsLostBeforeItsScrub` |
+
+Seeds 154 and 200, the five `flipped` scenarios and `lost-processes` then passed. The two faults of seed 200 were 1.7 s apart in that run, so its pass proves little.
+
+Seeds 41 and 117 passed in both campaigns. Their earlier failures have no logs, so these causes are inferred from the scenarios and the code:
+
+- Seed 41 has a forked mirror from 25% of the chain, and protocol 12 from 55%. A state file of the fork between them names pending merges whose buckets no correct mirror has. That is the case that `e40e5b2` fixed.
+- Seed 117 has engine `none` and a worker fault at the `commit` stage. The harness fires that only on a status in which a running chunk has an unreported upload, and it withholds the stores' reports but not the worker.
+  If every chunk ends between two statuses, the fault cannot fire. This race of the harness remains. It fails a run, and cannot hide a violation.
+
+A reading of the core slots (`0fbc6bc`) and the batched lookups (`3021b18`) found no deadlock and no wrong answer. Two delays are possible, neither of them measured:
+
+- The transfer of a whole bucket has the priority of a lookup, and keeps its slot while it writes every 10 ms. With one such transfer for each core, lookups wait for a transfer's end.
+- While work of a higher priority fills every slot, a stream advances by one block each 200 ms. For the serial gzip writer that is 160 KiB/s, even if an upload is waiting for the object.

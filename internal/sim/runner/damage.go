@@ -15,6 +15,7 @@ import (
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/store"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -195,6 +196,19 @@ func (f *plannedFault) observeBlame(status *protocol.Status) {
 	})
 	if len(f.unblamedNames) == 0 {
 		f.report.BlameSeconds = time.Since(f.firedAt).Seconds()
+	}
+}
+
+// cancelExpectedBlame stops expecting targetName to report its damaged bucket cache if
+// fault pauses or partitions it permanently, less than one scrub interval after the damage.
+func (i *injector) cancelExpectedBlame(fault *plannedFault, targetName string) {
+	if fault.DurationMilliseconds != nil || fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition {
+		return
+	}
+	for _, damage := range i.faults {
+		if damage.IsStoreCacheFault() && fault.firedAt.Sub(damage.firedAt) < store.DefaultScrubInterval {
+			damage.unblamedNames = slices.DeleteFunc(damage.unblamedNames, func(name string) bool { return name == targetName })
+		}
 	}
 }
 

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/store"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -65,6 +67,35 @@ func TestFlipsAlwaysChangeTheContentOfASmallBucket(t *testing.T) {
 		}
 		if slices.Equal(damaged[:contentBytes], original[:contentBytes]) {
 			t.Errorf("seed %d: the first %d bytes are unchanged", seed, contentBytes)
+		}
+	}
+}
+
+func TestBlameIsRequiredUnlessTheStoreIsLostBeforeItsScrub(t *testing.T) {
+	for name, test := range map[string]struct {
+		action, target       string
+		durationMilliseconds *int
+		damageAge            time.Duration
+		isRequired           bool
+	}{
+		"permanent pause":           {scenario.ActionPause, "store-0", nil, 0, false},
+		"permanent partition":       {scenario.ActionPartition, "store-0", nil, 0, false},
+		"temporary pause":           {scenario.ActionPause, "store-0", new(1000), 0, true},
+		"pause of another store":    {scenario.ActionPause, "store-1", nil, 0, true},
+		"pause after the scrub":     {scenario.ActionPause, "store-0", nil, store.DefaultScrubInterval, true},
+		"damage to a running store": {scenario.ActionFlipBit, "store-0", nil, 0, true},
+	} {
+		damage := &plannedFault{
+			ProcessFault: scenario.ProcessFault{Action: scenario.ActionFlipBit, Role: scenario.RoleStore, File: scenario.FileCache},
+			firedAt:      time.Now().Add(-test.damageAge), unblamedNames: []string{"store-0"},
+		}
+		later := &plannedFault{
+			ProcessFault: scenario.ProcessFault{Action: test.action, DurationMilliseconds: test.durationMilliseconds},
+			firedAt:      time.Now(),
+		}
+		(&injector{faults: []*plannedFault{damage, later}}).cancelExpectedBlame(later, test.target)
+		if actual := damage.isBlameMissing(); actual != test.isRequired {
+			t.Errorf("%s: blame is required: expected %v, actual %v", name, test.isRequired, actual)
 		}
 	}
 }

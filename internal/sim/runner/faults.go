@@ -208,6 +208,7 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 			i.affected[target] = fault
 		}
 		fault.report.Targets = append(fault.report.Targets, target.Name)
+		i.cancelExpectedBlame(fault, target.Name)
 		var err error
 		switch fault.Action {
 		case scenario.ActionPause:
