@@ -31,6 +31,8 @@ The simulated mirror also ran one recompression for each hedge, and a limit on t
 
 The package now takes 769 s and 3,940 core-s on seven cores, three tests at a time. Sharing generated chains was not built: the large ones differ, and the small ones cost little.
 
+The libraries' instrumentation was later restored, because the step was less strict without it. With it, the package passed in 482 s on 18 cores, six tests at a time.
+
 ## Two nodes that ended without a trace
 
 An idle, synced `sync` had once vanished in two tests. The harness of that time interrupted every command three minutes after its start, and both tests lasted longer. The node stopped
