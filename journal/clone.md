@@ -206,8 +206,8 @@ the rows of its first checkpoint with the node's own copy. Up to 512 ranges are 
 | Prove each pending output from the anchored state file at its commit | Only from level 4, and only if the commit is already anchored. It would also refuse honest state files that came from mirrors, as with `--engine none`. Not built |
 | **Compare with the stored state file before stitching** | Chosen: it tests exactly that the bucket is stored, at every level |
 
-By reading the code, one case remains. A source states a false pending merge consistently, and then withholds the next segment. Replay omits the row of the true output, which no cloned segment has either.
-The faulty segments are stitched by then, and only the second option would have refused them.
+One case remained. A source states a false pending merge consistently, and then withholds the next segment. Replay omitted the row of the true output, which no cloned segment had either.
+[The fifth check](independent-check.md#the-fifth-check) reproduced and fixed it.
 
 ## The largest object
 

@@ -93,3 +93,46 @@ func TestClonedRowsAreCheckedAgainstTheNodesOwnStateFile(t *testing.T) {
 	requireSameArchive(t, source.ArchiveDirectory, clone.url)
 	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess)
 }
+
+// Replay takes the output of a pending merge for stored, but a cloned state file may omit that merge together with its bucket.
+func TestReplayStoresTheBucketOfAMergeThatAClonedStateFileOmits(t *testing.T) {
+	t.Parallel()
+	parameters := generatortest.NewPublicParameters(1023, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	source, ledgers := generatortest.GenerateFrom(t, parameters), chain.Range{First: 512, Last: 767}
+	arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath}
+	node := startNode(t, "", arguments...)
+	expected := node.waitForLedger(t, 1023)
+	replayed := segmenttest.ReplayChain(t, source, ledgers.Last)
+	var omitted chain.Hash
+	for _, checkpoint := range []chain.Sequence{703, 767} {
+		snapshot := replayed.Snapshots[checkpoint]
+		state, err := archive.ParseState(snapshot.State)
+		requireNoError(t, err)
+		omitted, state.Levels[4].Next = state.Levels[4].Next.Output, archive.Next{}
+		snapshot.State = state.Encode()
+		snapshot.NewBuckets = slices.DeleteFunc(snapshot.NewBuckets, func(bucket chain.Bucket) bool { return bucket.Hash() == omitted })
+	}
+	forged := replayed.WriteSegment(t, ledgers)
+	proxyURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
+		switch first := request.URL.Query().Get("from"); {
+		case request.URL.Path == clonesource.SegmentsPath && first == "512":
+			_, _ = writer.Write(forged)
+		case request.URL.Path == clonesource.SegmentsPath && first == "768":
+			http.NotFound(writer, request)
+		default:
+			return false
+		}
+		return true
+	})
+	directory := t.TempDir()
+	report, _ := syncToTarget(t, directory, expected, append(arguments, "--clone-from", proxyURL)...)
+	if last := report.Provenance[len(report.Provenance)-1]; last.Range.First != 768 || last.ClonedFrom != "" {
+		t.Fatalf("expected a replay from ledger 768, actual provenance %+v", report.Provenance)
+	}
+	clone := startNodeIn(t, directory, "", arguments...)
+	clone.waitForLedger(t, 1023)
+	downloadBody(t, clone.url+"/archive/"+archive.GetBucketPath(omitted), http.StatusOK)
+	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess)
+	startCommand(t, "scan", clone.url+"/archive", "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
+}

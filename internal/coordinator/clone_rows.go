@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -20,6 +21,7 @@ const (
 
 // rowChecks holds a cloned segment back until a store has compared its rows with the previous state file as this node stores it.
 // The worker had the source's copy of that file. No hash covers its pending merges with shadows, and each excuses the absence of a row.
+// A replayed segment that follows a cloned one is checked too, since its worker assumed the true pending merges.
 type rowChecks struct {
 	byIndex map[int]*rowCheck // by aligned range
 	// isWaiting is true while the next segment to stitch lacks its result, and hasResults after one has arrived.
@@ -28,6 +30,7 @@ type rowChecks struct {
 
 type rowCheck struct {
 	receipt     *chain.Receipt
+	source      string // the clone source that is at fault if a row is missing
 	requestTime time.Time
 	isPassed    bool
 }
@@ -40,12 +43,20 @@ func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowChec
 		return nil
 	}
 	receipt := path[pathIndex].Receipt
-	if receipt == nil || !slices.ContainsFunc(receipt.Provenance, func(run chain.Provenance) bool { return run.PendingMergesProvenBy != "" }) {
+	if receipt == nil {
+		return nil
+	}
+	source := stitcher.FindMergeSource(receipt)
+	if stitched := p.stitcher.GetReceipts(); source == "" && index == len(stitched) {
+		// After a failure the previous segment is stitched, so the next lease lists it in UnprovenStates.
+		source = stitcher.FindMergeSource(stitched[index-1])
+	}
+	if source == "" {
 		return nil
 	}
 	check := p.rowChecks.byIndex[index]
 	if check == nil || check.receipt != receipt {
-		check = &rowCheck{receipt: receipt}
+		check = &rowCheck{receipt: receipt, source: source}
 		p.rowChecks.byIndex[index] = check
 	}
 	if check.isPassed {
@@ -87,7 +98,7 @@ func (s *storeSet) applyRowChecks(now time.Time, results []protocol.RowCheck) {
 		}
 		if check.isPassed = result.Failure == ""; !check.isPassed {
 			delete(p.rowChecks.byIndex, index)
-			message := fmt.Sprintf("clone of ledgers %s from %s: %s", result.Segment, check.receipt.Provenance[0].ClonedFrom, result.Failure)
+			message := fmt.Sprintf("clone of ledgers %s from %s: %s", result.Segment, check.source, result.Failure)
 			p.addProblem(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, result.Segment)
 			p.rejectSegment(result.Segment)
 			p.clones.RejectRange(result.Segment)

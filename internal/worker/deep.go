@@ -58,12 +58,7 @@ func (d *deepSource) getLease() *lease { return d.replayer.lease.Load() }
 // GetHeaders implements deeplevels.Source.
 func (d *deepSource) GetHeaders(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
 	l := d.getLease()
-	for _, anchors := range [...][]chain.Anchor{l.Anchors, l.MergeAnchors} {
-		if index := slices.IndexFunc(anchors, func(anchor chain.Anchor) bool { return anchor.Ledger == checkpoint }); index >= 0 {
-			return l.node.source.getHeaders(ctx, anchors[index])
-		}
-	}
-	return nil, fmt.Errorf("ledger %d %w", checkpoint, deeplevels.ErrNotAnchored)
+	return l.getProvenHeaders(ctx, checkpoint, l.Anchors, l.MergeAnchors)
 }
 
 // GetState implements deeplevels.Source. The stores come second, because one asks all others.

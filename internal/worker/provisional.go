@@ -50,7 +50,10 @@ func (s *source) GetMergeBucket(ctx context.Context, hash chain.Hash, consume fu
 // openSession loads the snapshot of start, which is nil before genesis.
 func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err error) {
 	l := r.lease.Load()
-	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, l.MergeAnchors), opener: opener, ledger: start, replayer: r}
+	getHeaders := func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
+		return l.getProvenHeaders(ctx, checkpoint, l.MergeAnchors)
+	}
+	p := &provisionalStart{resolver: pendingmerge.NewResolver(l.node.source.pool, start, getHeaders), opener: opener, ledger: start, replayer: r}
 	if r.session, err = p.openSession(l.ctx); err == nil && p.resolver.IsProvisional() {
 		r.provisional = p
 	}

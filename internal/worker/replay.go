@@ -114,11 +114,15 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 	})
 	l.setStage(stageOutput)
 	for index, batch := range batches {
-		if selectErr := l.selectStitchedMeta(batch.Ledgers); selectErr != nil {
+		batchErr := l.selectStitchedMeta(batch.Ledgers)
+		if batchErr == nil {
+			batchErr = l.addOmittedBuckets(batch)
+		}
+		if batchErr != nil {
 			for _, discarded := range batches[index:] {
 				discarded.Snapshot.Release()
 			}
-			return selectErr
+			return batchErr
 		}
 		if len(batch.Ledgers) > 0 {
 			last := &batch.Ledgers[len(batch.Ledgers)-1]

@@ -25,6 +25,33 @@ func (s *Stitcher) ListProvenance(last chain.Sequence, limit int, defaultMethod 
 	return runs[:min(len(runs), limit)]
 }
 
+// FindMergeSource returns the clone source whose unproven pending merges the segment of receipt has, or "".
+func FindMergeSource(receipt *chain.Receipt) string {
+	for _, run := range receipt.Provenance {
+		if run.PendingMergesProvenBy != "" {
+			return run.ClonedFrom
+		}
+	}
+	return ""
+}
+
+// ListUnprovenStates returns protocol.Lease.UnprovenStates for a lease of ledgers. An open-ended lease has no last ledger.
+func (s *Stitcher) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.Sequence) {
+	if ledgers.First == 0 {
+		return nil
+	}
+	end := len(s.receipts)
+	if ledgers.Count() > 0 {
+		end = min(end, s.size.Index(ledgers.Last))
+	}
+	for index := max(s.size.Index(ledgers.First)-1, 0); index < end; index++ {
+		if receipt := s.receipts[index]; FindMergeSource(receipt) != "" {
+			checkpoints = append(checkpoints, receipt.Range.Last)
+		}
+	}
+	return checkpoints
+}
+
 // extendProvenance adds the ledgers of joined above the watermark. The others keep the provenance of their first stitched copy.
 func (s *Stitcher) extendProvenance(joined *chain.Receipt) {
 	for _, run := range joined.Provenance {

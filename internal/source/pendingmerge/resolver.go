@@ -31,20 +31,23 @@ type claim struct {
 	levels    archive.Levels
 }
 
+// HeaderFunc returns the proven headers of a checkpoint. It is safe for concurrent use.
+type HeaderFunc func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error)
+
 // Resolver implements bucketlist.MergeResolver for one start snapshot. It is not safe for concurrent use.
 type Resolver struct {
-	pool    *mirror.Pool
-	start   *chain.Ledger
-	anchors []chain.Anchor
+	pool       *mirror.Pool
+	start      *chain.Ledger
+	getHeaders HeaderFunc
 	// shallow holds the levels that are taken from current.
 	shallow []int
 	current *claim
 	refuted []*claim
 }
 
-// NewResolver returns a resolver for the snapshot of start. anchors should cover bucketlist.ListProofCheckpoints.
-func NewResolver(pool *mirror.Pool, start *chain.Ledger, anchors []chain.Anchor) *Resolver {
-	return &Resolver{pool: pool, start: start, anchors: anchors}
+// NewResolver returns a resolver for the snapshot of start. getHeaders should cover bucketlist.ListProofCheckpoints.
+func NewResolver(pool *mirror.Pool, start *chain.Ledger, getHeaders HeaderFunc) *Resolver {
+	return &Resolver{pool: pool, start: start, getHeaders: getHeaders}
 }
 
 // ResolveMerges implements bucketlist.MergeResolver.
@@ -94,11 +97,7 @@ func (r *Resolver) proveMerge(ctx context.Context, index int) (next archive.Next
 }
 
 func (r *Resolver) fetchAnchoredState(ctx context.Context, checkpoint chain.Sequence) (*archive.State, error) {
-	index := slices.IndexFunc(r.anchors, func(anchor chain.Anchor) bool { return anchor.Ledger == checkpoint })
-	if index < 0 {
-		return nil, fmt.Errorf("ledger %d is not anchored", checkpoint)
-	}
-	headers, _, err := r.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint, Anchor: &r.anchors[index]})
+	headers, err := r.getHeaders(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -45,6 +45,9 @@ type Lease struct {
 	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
 	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
 	StitchedDigests map[chain.Sequence]chain.Hash
+	// UnprovenStates holds, in ascending order, the last ledger of each stitched segment that precedes
+	// a segment of Range and has the pending merges that a clone source stated.
+	UnprovenStates []chain.Sequence `json:",omitempty"`
 	// MayBeShallow lets a LeaseFollow leave the deep levels to the stores. It then starts in seconds,
 	// but must load a whole snapshot at their next change, for which no state file exists yet.
 	MayBeShallow bool
