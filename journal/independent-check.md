@@ -1,5 +1,65 @@
 # The independent check
 
+## The fifth check
+
+Made by a model that wrote none of the code under test, at `46bff07`, with most weight on the changes since `80afb86`, and repeated after its two fixes. No recorded reply had wrong
+bytes, and no watermark moved backward. A forged clone source caused a false "not found". Nobody else has read the fixes. The runs on one machine are measured, on 6 shared cores.
+
+### Method
+
+A new client and checker, in Go and outside the repository, use only the Stellar SDK. They record 13 kinds of request to every store, each with the bounds on the watermark that its
+reply implies. All 13 defects that were planted in a record were found.
+
+| Reply | Reference |
+|---|---|
+| Status, ledgers, transactions, archive files, stored and derived buckets | The generated archive |
+| Accounts, bulk balances, holders | The state that the checker merges from the archive's buckets, at 16 checkpoints (2 on the large chain) |
+| Statements | Opening and closing balances equal that state, except for pool shares, and each row adds up |
+| Account history | Has every transaction that the account sent, and only the archive's |
+| Meta, digests, decoded fields, bulk balances at any ledger | A node of the release `3b8b471` without faults |
+
+One chain had 45,000 ledgers of the public mix at protocols 1 to 19, and the large one 5,000 ledgers of payments with 1.1M accounts. Both kept growing. Each cluster had 3 coordinators, 3 stores and 3 workers.
+Syncs had three faulty mirrors and `remote_level` 5. The faults were kills, pauses of up to 7 s, empty disks, and kills of every process. Each run ended with the reference's digest, `verify`, `export` and `diff -r`.
+
+| Runs | Code | Faults; of them before the node was seen at its target | Requests |
+|---|---|---|---|
+| On each chain a sync, a clone whose source loses stores, and a restore | `46bff07` | 106; 35 | 31,557 |
+| A synced node of `b07d963`, upgraded | `46bff07` | 12; 0 | 3,162 |
+| A sync that trusts only the network, a clone without a digest, and a restore | With the fixes | 63; 37 | 25,186 |
+| A node of `b07d963`, upgraded in mid-sync | With the fixes | 12; 8 | 3,232 |
+| A sync beside `sim check`, a clone and a restore | With the fixes | 51; 36 | 21,399, and 8,612 of `sim check` |
+| `sim check` on 11 separate machines, with emulated delay: 70,000 ledgers, `remote_level` 5 | `46bff07` | 2 partitions (1 one-way) and 6 power losses | 27,271 |
+
+The last row was measured before this check. It read all data back, and found no violation.
+
+Two errors were the check's own. An upgrade on the public mix never started, because `b07d963` does not execute protocol 1. And the checker first took that release's missing
+routes and fields for violations; replies from before the upgrade are now compared only in what that release has.
+
+### Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 2, 3. The archive's bytes and state hash; faults do not change the result | Every reply, digest and export | Held. "Only work in flight is lost" was not checked otherwise |
+| 4. The watermark, "latest", "not found" and "not synced" are linearizable | Every record | Held |
+| 5. Corrupt data is never stitched | Faulty mirrors; a forged clone source | **Violated** by the source, and fixed |
+| Lookups at the stores give the result of whole snapshots | The digest and meta of the reference node, which loaded every level | Held |
+| A derived bucket has its hash; a statement adds up; past balances are the state's | Every record | Held |
+| Format 1 opens whole and converts safely | Both upgrades | Held |
+| A backup is valid at every instant; a clone and a restore equal their source | `verify --backup` after each killed backup; their records | Held |
+
+Not checked: meta sources and the engines `meta` and `none`; halts; protocol 20 and later; S3; events; old, full and damaged disks; derived buckets above 256 MiB; access and request limits.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| A clone source omits a pending merge with shadows from its state files, together with its bucket, and withholds the next segment. Replay took that bucket for stored, so the synced node answered 404 for it | Fixed. A replayed segment after a cloned one gets the row check too. Its lease names the stitched state files that are unproven, and the worker fetches the buckets that they lack. The false state files stay, marked in `provenance` |
+| After a restart with only one later trusted hash, the header walk ends at the stored ledgers. The earlier checkpoints that name the deep buckets had no anchor, so chunks loaded whole snapshots. It cost time and disk, and no answer | Fixed. The worker reads those header files from the node's own segments, for pending merges too |
+| `TestClone/from_segments_in_a_new_directory` failed once with the fixes, at a load average of about 170: one intact found segment was replayed. The digest was right | **Open**, and not diagnosed. 56 runs without the fixes, on a less loaded machine, did not reproduce it |
+
+Proving each pending merge by the state file at its commit would also refuse the false state files. It was not built: it needs an anchor and a mirror for a later ledger, which a
+clone may get only after it has halted. Only a lease for replay was tested after a forged state file, not a follower's.
+
 ## The fourth check
 
 Made by a model that wrote none of the code under test, on the changes since the release `b07d963`, and repeated at `919f0ef` and `b9ce96c`. No reply had wrong
