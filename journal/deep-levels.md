@@ -78,6 +78,6 @@ The steps of the second row were not timed apart. [Performance](../docs/performa
 | The object of the largest bucket is loaded and then compressed, on a store that also ingests | It is ready after 84 to 95 s, and replay ends after about 88 s | Compressing it as it arrives, without a cached copy |
 | The last segments | A dense one takes a slow core 5 to 11 s | Smaller segments, which change the stored layout |
 | Lookups send each key to every bucket | 13 GB, beside 148 GB of uploads | Filters at the worker |
-| Clients wait behind lookups and compressions | Their p99 is worse than at 3b8b471 | Reserving a core of each store |
+| Clients wait behind lookups and compressions | Their p99 is worse than at 3b8b471 | Reserving a core of each store. [Scheduling the cores](store-scheduling.md) followed |
 
 A clone has the same tail: 97.5% of it took 31 s, and the proof and upload of that one object took until 62 s.

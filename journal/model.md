@@ -164,3 +164,14 @@ loads and compresses, ends at about the same time as the workers. More workers a
 
 Two errors of the time steps showed up. A lease's demand was that of its next ledger, so a chunk that began with empty ledgers overran a shared limit, and a sync ended 0.2% below its floor; it is now that of the whole step.
 And each rebase took two or three steps of 26 s, so the search for 8 hours asked for 38 workers instead of 7. Steps now shrink with the number of workers.
+
+## Another seed
+
+Both predictions were made before the runs, with the command above and unchanged costs, for seed 5309 on other machines at commit 46bff07.
+
+| Run | `FLAGS` | Model | Measured |
+|---|---|---|---|
+| 175 one-core workers | `--workers 175 --worker-cores 0.72` | 93.9 s | 89.6, 86.0 and 78.8 s (+9% on the median) |
+| A clone by those | The same, and `--clone --source-mbit-s 29440 --stores 8 --replicas 1` | 56.7 s | 60.4 s (-6%) |
+
+The clone's largest object took the whole 60 s on its one-core worker. The model ignores a worker's cores for that object, although several now inflate it, so it probably overestimates for larger workers. That was not measured.

@@ -36,3 +36,32 @@ This replaces the overload flag and its constant.
 
 Each key of a lookup costs several cache misses in a row. Commit 3021b18 touches the memory of a batch of keys first, so that the misses overlap. `BenchmarkWriteAnswer` went from 499, 552 and 647 ns a key
 to 339, 198 and 214, on a loaded machine.
+
+## On 175 workers
+
+Commit 46bff07 against 3b8b471 on `public-cluster.json` with seed 5309, in the order of the rows. Every run had the digest `39734f65`. The commit also has [cheaper transactions](transaction-cost.md), and 80afb86 did not run on these
+machines, so the own gain of the scheduling at this size is unknown.
+
+| Version | Seconds | 10%; 50%; 90%; 95% of the work | p99 of data queries, ms |
+|---|---|---|---|
+| 46bff07 | 89.6 | 21; 45; 69; 77 s | 241 |
+| 3b8b471 | 134.9 | 31; 69; 104; 112 s | 195 |
+| 46bff07 | 86.0 | 17; 43; 67; 73 s | 225 |
+| 3b8b471 | 144.6 | 29; 69; 99; 109 s | 188 |
+| 3b8b471 | 135.4 | 29; 66; 97; 106 s | 166 |
+| 46bff07 | 78.8 | 18; 41; 65; 69 s | 332 |
+
+Wrong guess: that the ratio of 0.44 from seed 2701 would hold or improve. It is 0.63, because 3b8b471 took 135 s here instead of 204. The machines are the likely cause, but the seed changed too.
+The stores loaded 31 to 33 GB instead of 43, and the clients' p99 fell from 650 to 890 ms.
+
+**The priorities moved the tail instead of removing it.** The object of 3.2 GB is now ready after 59 to 73 s. But one store was 90% busy throughout. It took 47 to 52 s to load a bucket of 1.2 GB,
+where another store took 10 to 12 s for as many bytes, and 27 to 33 s to compress it. That object was ready after 82, 83 and 77 s, which is 2 to 8 s before the end of each run. In the second run its second store was about 65% busy.
+
+Not built, for lack of machines to measure it on:
+
+- Count a load's wait for a slot as queue time, so that a bucket moves before it is loaded. Only lookups move today.
+- Let the idler of a segment's two stores compress its object.
+- Raise a compression's priority once an upload waits for it. While other work fills every slot, it advances by one block in 200 ms.
+- Rank the transfer of a whole bucket below a lookup. They are equal, so lookups can wait behind one transfer for each core.
+
+Since 95% of the work ends only 10 to 13 s before the sync, the first three would gain about 5 s (projected). The larger loss is still the first 30 s, in which the workers were about half idle.
