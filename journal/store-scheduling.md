@@ -27,10 +27,13 @@ all runs recorded, its p99 was 30 to 45 ms against 115 to 620 ms. No second stor
 ## The design
 
 `internal/platform/coreslot` has one slot for each core. Replies from a loaded bucket come first, then loads by the number of requests that wait for each, and then compressions. Clients and uploads take no slot.
-The Go runtime polls the network only every 10 ms while all its threads are busy, so a store also raises `GOMAXPROCS` by 12, and leaves it to the kernel to run a thread that wakes.
+The Go runtime polls the network only every 10 ms while all its threads are busy, so a store also raises `GOMAXPROCS` to at least 16, and leaves it to the kernel to run a thread that wakes.
 
 A reply says how long it waited for a slot. A worker moves to the second store once the sum exceeds the time of a load, 10 ns a byte. A burst then causes no load, and a lasting overload costs at most twice the optimum.
 This replaces the overload flag and its constant.
+
+Wrong guess: that 12 spare threads, as in 0fbc6bc, would be harmless on any machine. On 32 cores, the warm p99 of `getTransaction` was 7.3, 8.5, 7.4 and 7.4 ms with them, and 6.3, 5.6, 5.2 and 6.5 ms
+in alternating runs with `GOMAXPROCS=32`. Against 3b8b471 it was 9.2 (7.6-9.8) ms instead of 7.6 (7.1-7.8), and 17.0 (10.7-18.7) ms after a store's kill. The minimum leaves a four-core store as it was measured. Sizes between those were not timed.
 
 ## Lookups in batches
 
