@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version is the version of these messages. Processes must agree on it.
-	Version = 3
+	Version = 4
 	// FormatVersion is the version of the on-disk format.
 	FormatVersion = 2
 
