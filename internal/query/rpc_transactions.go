@@ -105,7 +105,7 @@ func (h *Handler) getRPCTransaction(ctx context.Context, request *rpc.GetTransac
 	if err := confirmation.Wait(); err != nil {
 		return nil, err
 	}
-	if errors.Is(err, reader.ErrNotFound) && watermark.Ledger > known {
+	if reader.DependsOnWatermark(transaction, err) && watermark.Ledger > known {
 		transaction, err = h.backend.FindTransactionUpTo(ctx, hash, watermark.Ledger)
 	}
 	response := &rpc.GetTransactionResponse{LatestLedger: uint32(watermark.Ledger), LatestLedgerCloseTime: watermark.CloseTime, OldestLedger: oldestLedger}

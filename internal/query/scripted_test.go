@@ -10,6 +10,7 @@ import (
 	"github.com/stellar/go-stellar-sdk/txnbuild"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -31,7 +32,7 @@ func newScriptedChain(t *testing.T) *scriptedChain {
 	producer, genesis, err := replay.NewProducer(replay.Options{Passphrase: c.passphrase})
 	requireNoError(t, err)
 	t.Cleanup(producer.Close)
-	c.producer, c.Ledgers = producer, []chain.Ledger{genesis}
+	c.producer, c.Engine, c.Ledgers = producer, engine.NameReplay, []chain.Ledger{genesis}
 	c.NetworkID, c.Snapshots = archive.ComputeNetworkID(c.passphrase), map[chain.Sequence]*chain.Snapshot{}
 	upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: new(xdr.Uint32(19))}
 	c.closeProposal(replay.Proposal{Upgrades: [][]byte{segmenttest.Encode(t, upgrade)}})
@@ -64,8 +65,12 @@ func (c *scriptedChain) buildTransaction(source *keypair.Full, operations ...txn
 	requireNoError(c.t, err)
 	var entry xdr.LedgerEntry
 	requireNoError(c.t, xdr.SafeUnmarshal(encoded, &entry))
+	return c.signTransaction(source, int64(entry.Data.Account.SeqNum)+1, operations...)
+}
+
+func (c *scriptedChain) signTransaction(source *keypair.Full, sequenceNumber int64, operations ...txnbuild.Operation) *txnbuild.Transaction {
 	transaction, err := txnbuild.NewTransaction(txnbuild.TransactionParams{
-		SourceAccount: new(txnbuild.NewSimpleAccount(source.Address(), int64(entry.Data.Account.SeqNum)+1)), Operations: operations,
+		SourceAccount: new(txnbuild.NewSimpleAccount(source.Address(), sequenceNumber)), Operations: operations,
 		BaseFee: txnbuild.MinBaseFee, Preconditions: txnbuild.Preconditions{TimeBounds: txnbuild.NewInfiniteTimeout()},
 	})
 	requireNoError(c.t, err)

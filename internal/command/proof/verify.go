@@ -40,6 +40,8 @@ type Report struct {
 	ClosedAt         string         `json:"closed_at"`
 	ApplicationOrder int            `json:"application_order"`
 	Successful       bool           `json:"successful"`
+	// Warning is set if the result did not consume the sequence number.
+	Warning string `json:"warning,omitempty"`
 	*decoded.Transaction
 	Envelope []byte `json:"envelope_xdr"`
 	Result   []byte `json:"result_xdr"`
@@ -125,10 +127,14 @@ func (s *subject) describe() (*Report, error) {
 		return nil, fmt.Errorf("ledger %d does not contain transaction %s", header.Sequence, s.hash)
 	}
 	described, err := decoded.DecodeTransaction(&transaction, networkID)
+	var warning string
+	if !transaction.HasConsumedSequence() {
+		warning = "the transaction was rejected before it was applied; this proof does not exclude that another ledger applied it"
+	}
 	return &Report{
 		Passphrase: s.passphrase, Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: header.Sequence,
 		ClosedAt: time.Unix(header.CloseTime, 0).UTC().Format(time.RFC3339), ApplicationOrder: transaction.Index + 1,
-		Successful: transaction.IsSuccessful(), Transaction: described, Envelope: transaction.Envelope, Result: transaction.Result,
+		Successful: transaction.IsSuccessful(), Warning: warning, Transaction: described, Envelope: transaction.Envelope, Result: transaction.Result,
 	}, err
 }
 

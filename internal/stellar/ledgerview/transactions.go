@@ -54,7 +54,7 @@ func walkResults(record []byte, visit func(Transaction) bool) error {
 			transaction := Transaction{Index: index, Hash: chain.Hash(xdrcursor.ReadValue[xdr.HashView](&remaining))}
 			transaction.Result = xdrcursor.ReadValue[xdr.TransactionResultView](&remaining)
 			result := xdr.TransactionResultView(transaction.Result).MustResult()
-			if code := result.MustCode(); code == xdr.TransactionResultCodeTxFeeBumpInnerSuccess || code == xdr.TransactionResultCodeTxFeeBumpInnerFailed {
+			if hasInnerResult(result.MustCode()) {
 				transaction.InnerHash = chain.Hash(result.MustInnerResultPair().MustTransactionHash().MustRaw())
 			}
 			if !visit(transaction) {
@@ -82,17 +82,18 @@ func VisitHashes(results []byte, visit func(chain.Hash)) error {
 
 // FindTransaction returns the transaction of ledger with the given hash, which
 // may be the inner hash of a fee bump. If several match, as when one transaction
-// is wrapped twice, it returns the first in apply order.
+// is wrapped twice, SelectInclusion decides.
 func FindTransaction(ledger *chain.Ledger, networkID, hash chain.Hash) (Transaction, bool, error) {
 	var found []Transaction
 	err := walkResults(ledger.Results, func(transaction Transaction) bool {
 		if transaction.HasHash(hash) {
 			found = append(found, transaction)
 		}
-		return found == nil
+		return found == nil || !found[len(found)-1].HasConsumedSequence()
 	})
 	if err == nil && found != nil {
-		err = completeTransactions(ledger, networkID, found)
+		found[0], _ = SelectInclusion(found, hash)
+		err = completeTransactions(ledger, networkID, found[:1])
 	}
 	if err != nil {
 		return Transaction{}, false, fmt.Errorf("find transaction %s in ledger %d: %w", hash, ledger.Sequence, err)

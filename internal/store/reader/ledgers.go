@@ -69,12 +69,8 @@ func (l *Ledger) findTransaction(networkID, hash chain.Hash) (ledgerview.Transac
 		return ledgerview.FindTransaction(&l.Ledger, networkID, hash)
 	}
 	transactions, err := l.GetTransactions(networkID)
-	for i := range transactions {
-		if transactions[i].HasHash(hash) {
-			return transactions[i], true, nil
-		}
-	}
-	return ledgerview.Transaction{}, false, err
+	selected, isFound := ledgerview.SelectInclusion(transactions, hash)
+	return selected, isFound, err
 }
 
 type readLedgersRequest struct {

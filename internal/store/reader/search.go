@@ -23,6 +23,15 @@ type Transaction struct {
 	ProtocolVersion uint32 // of the ledger
 }
 
+// supersedes reports whether the hash of t denotes t instead of other, an inclusion in another
+// ledger or the zero Transaction. It extends ledgerview.SelectInclusion to several ledgers.
+func (t *Transaction) supersedes(other *Transaction) bool {
+	return t.Ledger != 0 && !other.IsFinal() && (other.Ledger == 0 || t.IsFinal() || t.Ledger < other.Ledger)
+}
+
+// IsFinal reports whether t is an inclusion that none in another ledger can supersede.
+func (t *Transaction) IsFinal() bool { return t.Ledger != 0 && t.HasConsumedSequence() }
+
 type findHashRequest struct {
 	Hash   chain.Hash
 	Within chain.Range
@@ -32,6 +41,7 @@ type findHashRequest struct {
 var findTransactionOperation = operation[findHashRequest, Transaction]{"FindTransaction", execution.findTransaction}
 
 func (e execution) findTransaction(request *findHashRequest) (*Transaction, error) {
+	selected := &Transaction{}
 	for sequence, err := range e.snapshot.Search(index.NewTransactionKey(request.Hash), request.Within, index.Ascending) {
 		if err != nil {
 			return nil, err
@@ -42,18 +52,47 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 		}
 		ledger := ledgers[0]
 		found, isFound, err := ledger.findTransaction(e.networkID, request.Hash)
-		if err != nil || isFound {
-			header, headerErr := archive.ParseHeader(ledger.Header)
-			return &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.Version}, errors.Join(err, headerErr)
+		if err != nil {
+			return nil, err
+		} else if !isFound {
+			continue
+		}
+		header, err := archive.ParseHeader(ledger.Header)
+		if err != nil {
+			return nil, err
+		}
+		candidate := &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.Version}
+		if candidate.supersedes(selected) {
+			selected = candidate
+		}
+		if selected.IsFinal() {
+			break
 		}
 	}
-	return &Transaction{}, nil
+	return selected, nil
 }
 
-// FindTransaction returns the transaction with hash, which may be the inner
-// hash of a fee bump. A hit needs no quorum; ErrNotFound is linearizable.
+// FindTransaction returns the transaction with hash, which may be the inner hash of a fee bump.
+// Of several inclusions it returns the final one, or else the first. A final inclusion needs no
+// quorum; any other, and ErrNotFound, is linearizable.
 func (r *Reader) FindTransaction(ctx context.Context, hash chain.Hash) (*Transaction, error) {
-	return findStitched(ctx, r, func(within chain.Range) (*Transaction, error) { return r.findTransaction(ctx, hash, within) })
+	known := r.GetReportedLedger()
+	found, err := r.FindTransactionUpTo(ctx, hash, known)
+	if !DependsOnWatermark(found, err) {
+		return found, err
+	}
+	reply, watermarkError := r.GetWatermark(ctx)
+	if watermarkError != nil {
+		return nil, watermarkError
+	} else if reply.Watermark.Ledger <= known {
+		return found, err
+	}
+	return r.FindTransactionUpTo(ctx, hash, reply.Watermark.Ledger)
+}
+
+// DependsOnWatermark reports whether the result of FindTransactionUpTo may differ for a higher last ledger.
+func DependsOnWatermark(found *Transaction, err error) bool {
+	return errors.Is(err, ErrNotFound) || (err == nil && !found.IsFinal())
 }
 
 // FindTransactionUpTo is FindTransaction among the ledgers up to last.
@@ -61,28 +100,20 @@ func (r *Reader) FindTransactionUpTo(ctx context.Context, hash chain.Hash, last 
 	if err := r.CheckSynced(ctx, last); err != nil {
 		return nil, err
 	}
-	return r.findTransaction(ctx, hash, chain.Range{First: 1, Last: last})
-}
-
-func (r *Reader) findTransaction(ctx context.Context, hash chain.Hash, within chain.Range) (*Transaction, error) {
-	var found *Transaction
+	within, found := chain.Range{First: 1, Last: last}, &Transaction{}
 	err := findTransactionOperation.search(ctx, r, within, &findHashRequest{hash, within}, func(_ *peer, reply *Transaction) chain.Range {
-		if reply.Ledger != 0 && (found == nil || reply.Ledger < found.Ledger) {
+		if reply.supersedes(found) {
 			found = reply
 		}
-		switch {
-		case found == nil:
-			return within
-		case found.Hash == hash:
+		if found.IsFinal() {
 			return noLedgers
-		default: // several fee bumps may wrap one transaction, and every store must name the first
-			return chain.Range{First: within.First, Last: found.Ledger - 1}
 		}
+		return within
 	})
 	if err != nil {
 		return nil, err
 	}
-	if found == nil {
+	if found.Ledger == 0 {
 		return nil, fmt.Errorf("transaction %s is %w up to ledger %d", hash, ErrNotFound, within.Last)
 	}
 	return found, nil
