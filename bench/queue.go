@@ -218,5 +218,5 @@ func (m *merger) appendSegment(path string) error {
 	if err != nil {
 		return err
 	}
-	return m.index.Add(index.NewSegmentID(receipt), run)
+	return m.index.Add(receipt.GetSegmentID(), run)
 }

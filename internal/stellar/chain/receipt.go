@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 )
 
@@ -23,6 +24,9 @@ type Receipt struct {
 	CheckpointDigests []Hash `json:"checkpoint_digests"`
 	CloseTime         int64  `json:"close_time"` // of Range.Last, in Unix seconds
 	TransactionCount  uint64 `json:"transaction_count"`
+	// PreviousDigest is the running digest of ledger Range.First-1, or zero if Range starts a checkpoint.
+	// CheckpointDigests covers it, so Equal ignores it.
+	PreviousDigest Hash `json:"-" cbor:"previous_digest,omitzero"`
 	// Provenance covers Range in ascending order. It is not content, and Equal ignores it.
 	Provenance []Provenance `json:"provenance,omitempty"`
 }
@@ -32,6 +36,24 @@ func (r *Receipt) Equal(other *Receipt) bool {
 	return r.Range == other.Range && r.Start == other.Start && r.End == other.End &&
 		r.CloseTime == other.CloseTime && r.TransactionCount == other.TransactionCount &&
 		slices.Equal(r.CheckpointDigests, other.CheckpointDigests)
+}
+
+// GetRunningDigest returns the running digest of ledger Range.Last.
+func (r *Receipt) GetRunningDigest() Hash { return r.CheckpointDigests[len(r.CheckpointDigests)-1] }
+
+// SegmentID identifies the content of a segment. It detects mistakes, but is too short to withstand a forgery.
+type SegmentID struct {
+	Range  Range
+	Digest uint64
+}
+
+// GetSegmentID returns the ID of the segment that r describes.
+func (r *Receipt) GetSegmentID() SegmentID {
+	id := SegmentID{Range: r.Range}
+	for i := range r.CheckpointDigests {
+		id.Digest ^= binary.BigEndian.Uint64(r.CheckpointDigests[i][:])
+	}
+	return id
 }
 
 // Watermark is the end of a stitched prefix. The zero value is the empty prefix.

@@ -16,7 +16,7 @@ func TestRunOfASegmentHasEveryKeyOfItsLedgers(t *testing.T) {
 	reader := source.OpenSegment(t, source.GetRange())
 	merged, err := index.Open(index.Options{
 		FS: memfs.New(), Directory: "/index", LoadRun: func(index.SegmentID) ([]byte, error) { return reader.BuildIndexRun() },
-	}, []index.SegmentID{index.NewSegmentID(&reader.Info().Receipt)})
+	}, []index.SegmentID{reader.Info().Receipt.GetSegmentID()})
 	segmenttest.RequireNoError(t, err)
 	defer merged.Close()
 

@@ -26,6 +26,8 @@ const (
 	PartRecent
 	// PartOutdated is indexed under older key rules. It counts only for keys with Key.HasStableRules.
 	PartOutdated
+	// PartUnstitched is searched too, but its content may not be the node's, so a miss in it proves nothing.
+	PartUnstitched
 	// PartCount is the number of parts.
 	PartCount
 )
@@ -95,8 +97,10 @@ type coverageTable struct {
 	recentStart chain.Sequence // a current range that starts below it is in PartHistory
 }
 
-func (t *coverageTable) selectPart(ledgers chain.Range, owner *run) *rangeMultiset {
+func (t *coverageTable) selectPart(ledgers chain.Range, owner *run, isUnstitched bool) *rangeMultiset {
 	switch {
+	case isUnstitched:
+		return &t.parts[PartUnstitched]
 	case owner.isOutdated():
 		return &t.parts[PartOutdated]
 	case ledgers.First < t.recentStart:
@@ -105,20 +109,20 @@ func (t *coverageTable) selectPart(ledgers chain.Range, owner *run) *rangeMultis
 	return &t.parts[PartRecent]
 }
 
-func (t *coverageTable) add(ledgers chain.Range, owner *run) {
+func (t *coverageTable) add(ledgers chain.Range, owner *run, isUnstitched bool) {
 	// The boundary stays one step behind, because short segments are replaced after the tip has passed them.
-	if start := (max(ledgers.First/recentLedgerCount, 1) - 1) * recentLedgerCount; start > t.recentStart {
+	if start := (max(ledgers.First/recentLedgerCount, 1) - 1) * recentLedgerCount; start > t.recentStart && !isUnstitched {
 		history, recent := &t.parts[PartHistory], &t.parts[PartRecent]
 		count, _ := slices.BinarySearchFunc(recent.sorted, chain.Range{First: start}, compareRanges)
 		*history = rangeMultiset{sorted: append(history.sorted, recent.sorted[:count]...)}
 		*recent = rangeMultiset{sorted: recent.sorted[count:]}
 		t.recentStart = start
 	}
-	t.selectPart(ledgers, owner).add(ledgers)
+	t.selectPart(ledgers, owner, isUnstitched).add(ledgers)
 }
 
-func (t *coverageTable) remove(ledgers chain.Range, owner *run) {
-	t.selectPart(ledgers, owner).remove(ledgers)
+func (t *coverageTable) remove(ledgers chain.Range, owner *run, isUnstitched bool) {
+	t.selectPart(ledgers, owner, isUnstitched).remove(ledgers)
 }
 
 func (t *coverageTable) getCoverage() (coverage Coverage) {
@@ -128,10 +132,24 @@ func (t *coverageTable) getCoverage() (coverage Coverage) {
 	return coverage
 }
 
+// SetStitched moves a segment out of or into PartUnstitched. It may precede Add. By default a segment is stitched.
+func (x *Index) SetStitched(id SegmentID, isStitched bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if owner := x.segments[id]; owner != nil && x.ctx.Err() == nil {
+		x.coverage.remove(id.Range, owner, x.unstitched[id])
+		x.coverage.add(id.Range, owner, !isStitched)
+		x.invalidateSnapshot()
+	}
+	if x.unstitched[id] = true; isStitched {
+		delete(x.unstitched, id)
+	}
+}
+
 // resetCoverage recomputes the coverage from x.segments.
 func (x *Index) resetCoverage() {
 	x.coverage = coverageTable{}
 	for _, id := range x.listSegments(func(owner *run) bool { return owner != nil }) {
-		x.coverage.add(id.Range, x.segments[id])
+		x.coverage.add(id.Range, x.segments[id], x.unstitched[id])
 	}
 }

@@ -13,7 +13,6 @@ package index
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,19 +34,7 @@ const (
 var ErrClosed = errors.New("index is closed")
 
 // SegmentID identifies the content of a segment.
-type SegmentID struct {
-	Range  chain.Range
-	Digest uint64
-}
-
-// NewSegmentID returns the ID of the segment with the given receipt.
-func NewSegmentID(receipt *chain.Receipt) SegmentID {
-	id := SegmentID{Range: receipt.Range}
-	for i := range receipt.CheckpointDigests {
-		id.Digest ^= binary.BigEndian.Uint64(receipt.CheckpointDigests[i][:])
-	}
-	return id
-}
+type SegmentID = chain.SegmentID
 
 // Options configures an Index.
 type Options struct {
@@ -79,6 +66,7 @@ type Index struct {
 	changed *sync.Cond // signals the end of a merge
 	// segments maps each segment to the run that covers it, or to nil while it awaits LoadRun.
 	segments       map[SegmentID]*run
+	unstitched     map[SegmentID]bool // see SetStitched
 	coverage       coverageTable
 	runs           []*run
 	snapshot       *Snapshot // nil after a change
@@ -98,7 +86,7 @@ func Open(options Options, segments []SegmentID) (*Index, error) {
 		options.Logger = slog.Default()
 	}
 	x := &Index{options: options, segments: make(map[SegmentID]*run, len(segments)), mergingTiers: map[int]bool{}, mergeRetries: map[int]retryState{}}
-	x.changed = sync.NewCond(&x.mutex)
+	x.changed, x.unstitched = sync.NewCond(&x.mutex), map[SegmentID]bool{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	for _, id := range segments {
 		x.segments[id] = nil
@@ -157,7 +145,7 @@ func (x *Index) addRun(id SegmentID, runBytes []byte, isReload bool) error {
 	x.detachSegment(id)
 	added := newRun(reader, []SegmentID{id})
 	x.segments[id], added.liveCount = added, 1
-	x.coverage.add(id.Range, added)
+	x.coverage.add(id.Range, added, x.unstitched[id])
 	x.runs = append(x.runs, added)
 	x.invalidateSnapshot()
 	x.startMerges()
@@ -181,6 +169,7 @@ func (x *Index) Remove(id SegmentID) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.detachSegment(id)
+	delete(x.unstitched, id)
 }
 
 // detachSegment removes a segment from x.segments and from its run.
@@ -190,7 +179,7 @@ func (x *Index) detachSegment(id SegmentID) {
 	if owner == nil || x.ctx.Err() != nil {
 		return
 	}
-	x.coverage.remove(id.Range, owner)
+	x.coverage.remove(id.Range, owner, x.unstitched[id])
 	x.invalidateSnapshot()
 	if owner.liveCount--; owner.liveCount == 0 {
 		x.retireRun(owner)

@@ -88,7 +88,7 @@ func parseFooter(lastPage []byte, contentBytes int64) (parsed footer, info Info,
 	info = Info{
 		FormatVersion: int(trailer.Version), Engine: string(bytes.TrimRight(parsed.Engine[:], "\x00")), NetworkID: parsed.NetworkID,
 		Receipt: chain.Receipt{
-			Range: ledgers, Start: parsed.Start, End: parsed.End, CheckpointDigests: digests,
+			Range: ledgers, Start: parsed.Start, End: parsed.End, CheckpointDigests: digests, PreviousDigest: parsed.PreviousDigest,
 			CloseTime: parsed.CloseTime, TransactionCount: parsed.TransactionCount,
 		},
 	}

@@ -267,7 +267,7 @@ func (w *Writer) writeTables() (chain.Receipt, error) {
 	}
 	w.footer.DataEnd, w.footer.TableOffset, w.footer.FileCount = w.pages.offset, w.pages.offset, uint32(len(w.fileRows))
 	receipt := chain.Receipt{
-		Range: w.footer.getRange(), Start: w.footer.Start, End: w.footer.End,
+		Range: w.footer.getRange(), Start: w.footer.Start, End: w.footer.End, PreviousDigest: w.footer.PreviousDigest,
 		CloseTime: w.footer.CloseTime, TransactionCount: w.footer.TransactionCount, Provenance: w.provenance,
 	}
 	tables := make([]byte, 0, len(w.ledgerRows)*ledgerRowBytes+len(w.fileRows)*fileRowBytes)

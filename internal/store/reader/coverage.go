@@ -52,7 +52,7 @@ func (r *searchRequest) hasStableRules() bool { return r.Key.HasStableRules() }
 // selectParts returns the parts that count for a search with request.
 func (c *storeCoverage) selectParts(request any) []*coverage {
 	if search, isKnown := request.(stableSearch); isKnown && search.hasStableRules() {
-		return c[:]
+		return c[:index.PartUnstitched]
 	}
 	return c[:index.PartOutdated]
 }

@@ -120,7 +120,7 @@ func (s *Store) receive(path string, source io.Reader, space *reservation) (rece
 	if err != nil {
 		return nil, nil, nil, diskError{err}
 	}
-	added = &entry{id: index.NewSegmentID(&info.Receipt), sizeBytes: sizeBytes}
+	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes}
 	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion)
 	return &info.Receipt, added, run, nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 )
@@ -156,7 +155,7 @@ func (s *Store) openFile(path string, held *entry) (*handle, error) {
 	if err == nil {
 		opened.reader, err = segment.Open(file, sizeBytes)
 	}
-	if err == nil && index.NewSegmentID(&opened.reader.Info().Receipt) != held.id {
+	if err == nil && opened.reader.Info().Receipt.GetSegmentID() != held.id {
 		err = fmt.Errorf("%w: file holds another segment, of range %s", segment.ErrCorrupt, opened.reader.Info().Receipt.Range)
 	}
 	if err != nil {
