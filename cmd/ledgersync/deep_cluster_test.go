@@ -161,17 +161,22 @@ func TestStoresMakeTheObjectsOfDeepBuckets(t *testing.T) {
 
 func TestShallowChunkCrossesIntoProtocol20(t *testing.T) {
 	t.Parallel()
-	const upgradeLedger, lastLedger = 3008, 4095
+	const restartLedger, upgradeLedger, lastLedger = 2047, 3008, 4095
 	generated := generatortest.Generate(t, upgradeLedger-1, 2)
 	source := laketest.ReplayArchive(t, generated.ArchiveDirectory, generated.Manifest.Passphrase)
 	source.AppendUpgrade(t, laketest.ReadChains(t, "meta-chains/standalone-protocol-22.xdr.zst")[0])
 	archiveDirectory, directory := source.WriteArchive(t, lastLedger), t.TempDir()
-	arguments := []string{"--mirror", archiveDirectory, "--trusted-hash", formatAnchor(lastLedger, source.Ledgers[lastLedger-2].Hash), "--workers", "3", "--remote-level", "5"}
-	startCommand(t, listSyncArguments(t.TempDir(), append(arguments, "--exit-when-synced"))...).requireExit(t, exitFailure, "--meta-source")
+	listArguments := func(target chain.Sequence, more ...string) []string {
+		return append(more, "--mirror", archiveDirectory, "--trusted-hash", formatAnchor(target, source.Ledgers[target-2].Hash), "--workers", "3", "--remote-level", "5")
+	}
+	startCommand(t, listSyncArguments(t.TempDir(), listArguments(lastLedger, "--exit-when-synced"))...).requireExit(t, exitFailure, "--meta-source")
 
-	arguments = append(arguments, "--meta-source", laketest.WriteLake(t, source.Passphrase, 64, source.RecordedMeta))
-	url := startCommand(t, listSyncArguments(directory, arguments)...).waitForEndpoint(t, lastLedger)
-	if requireShallowChunks(t, directory) == 0 {
+	// The chunk from genesis holds every level, and timing decides where it ends. Every chunk after restartLedger is shallow.
+	lake := laketest.WriteLake(t, source.Passphrase, 64, source.RecordedMeta)
+	startCommand(t, listSyncArguments(directory, listArguments(restartLedger, "--meta-source", lake, "--exit-when-synced"))...).requireExit(t, exitSuccess)
+	url := startCommand(t, listSyncArguments(directory, listArguments(lastLedger, "--meta-source", lake))...).waitForEndpoint(t, lastLedger)
+	requireShallowChunks(t, directory)
+	if !strings.Contains(strings.Join(findLogLines(t, directory, fallbackMarker), ""), fmt.Sprintf("ledger %d uses protocol", upgradeLedger)) {
 		t.Error("no shallow chunk has reached the upgrade")
 	}
 	requireMethods(t, url, fmt.Sprintf("executed 1..%d, proven_meta %d..%d", upgradeLedger-1, upgradeLedger, lastLedger))

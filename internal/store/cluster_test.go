@@ -330,11 +330,20 @@ func (s *testStore) getView() sessionView {
 
 func (s *testStore) send(command *protocol.StoreCommand) { s.getView().commands <- command }
 
-// publish sends command and waits for the acknowledgement of its record.
+// publish waits for the acknowledgement of the record of command. Like a leader, it sends the command in each
+// session, since a store ends its session if this process stands still for two seconds.
 func (s *testStore) publish(command *protocol.StoreCommand) {
 	s.cluster.t.Helper()
-	s.send(command)
+	var sentTo chan *protocol.StoreCommand
 	s.waitForView("the record is acknowledged", func(view *sessionView) bool {
+		if sentTo != view.commands {
+			select {
+			case view.commands <- command:
+				sentTo = view.commands
+			default:
+				return false
+			}
+		}
 		return view.record.Epoch == command.Publish.Epoch && view.record.Watermark.Ledger >= command.Publish.Watermark.Ledger
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -39,6 +40,7 @@ func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, erro
 
 func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 	t.Parallel()
+	const maxUnsentBytes = 1 << 20 // in the buffers of a sender whose source fails
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	c := newCluster(t)
@@ -52,6 +54,11 @@ func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 		if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
 			t.Fatal("an incomplete upload succeeded")
 		}
+		// The sender's error precedes the store's, which still has to read the socket's buffer.
+		testutil.WaitUntil(t, "the store has ended the broken upload", func() bool {
+			offset, err := c.client.FetchObjectOffset(t.Context(), stores[0].Address, id.String(), int64(len(object)))
+			return err == nil && offset > int64(len(object)/2-maxUnsentBytes)
+		})
 		for _, limitBytes := range []int{len(object) * 3 / 4, 0} {
 			content := &countingSource{ReaderAt: bytes.NewReader(object)}
 			if err := uploadObject(content); err != nil || content.byteCount.Load() > int64(limitBytes) {

@@ -39,18 +39,24 @@ func (c *Client) fetchText(ctx context.Context, address, path string) (text []by
 	return text, err
 }
 
-// UploadObject sends what the store at address lacks of an object, as Upload does.
-func (c *Client) UploadObject(ctx context.Context, address, id string, content io.ReaderAt, sizeBytes int64, onGranted func()) error {
+// FetchObjectOffset returns the offset at which an upload of an object to address can resume, or sizeBytes if that store has the object.
+func (c *Client) FetchObjectOffset(ctx context.Context, address, id string, sizeBytes int64) (int64, error) {
 	text, err := c.fetchText(ctx, address, fmt.Sprintf("%s/%s/%s?%s=%d", ObjectsPath, id, OffsetParameter, SizeParameter, sizeBytes))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	offset, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil || offset < 0 || offset > sizeBytes {
-		return fmt.Errorf("store %s resumes object %s of %d bytes at %.20q", address, id, sizeBytes, text)
+		return 0, fmt.Errorf("store %s resumes object %s of %d bytes at %.20q", address, id, sizeBytes, text)
 	}
-	if offset == sizeBytes {
-		return nil
+	return offset, nil
+}
+
+// UploadObject sends what the store at address lacks of an object, as Upload does.
+func (c *Client) UploadObject(ctx context.Context, address, id string, content io.ReaderAt, sizeBytes int64, onGranted func()) error {
+	offset, err := c.FetchObjectOffset(ctx, address, id, sizeBytes)
+	if err != nil || offset == sizeBytes {
+		return err
 	}
 	return c.Upload(ctx, address, getObjectPath(id, offset), io.NewSectionReader(content, offset, sizeBytes-offset), sizeBytes-offset, onGranted)
 }
