@@ -49,7 +49,7 @@ func newLargeBuilder(directory *Directory, version uint32, sizeBytes, recordCoun
 func newBufferBuilder(version uint32, sizeBytes, recordCount int, allocate func(sizeBytes int) []byte) builder {
 	slotsOffset := alignOffset(sizeBytes + maxMetadataSizeBytes)
 	filterOffset := slotsOffset + (recordCount+1)*slotSizeBytes
-	buffer := allocate(filterOffset + 8*((recordCount+3)/4))
+	buffer := allocate(filterOffset + 8*getFilterWordCount(min(recordCount, maxFilteredRecordCount)))
 	if buffer == nil {
 		return builder{}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // fileMagic identifies the format, its version and the host's byte order.
-const fileMagic = 0x4c53_4255_434b_0003
+const fileMagic = 0x4c53_4255_434b_0004
 
 const minBackgroundCloseBytes = 64 << 20
 

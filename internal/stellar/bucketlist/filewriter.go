@@ -61,7 +61,7 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 func (w *fileWriter) startIndex(maxSizeBytes, maxRecordCount int) {
 	w.footer.IndexOffset = int64(alignOffset(maxSizeBytes))
 	w.filterWordCount = getFilterWordCount(maxRecordCount)
-	w.filterPart = make(filter, min(w.filterWordCount, cmp.Or(w.directory.options.MaxFilterBytes/8, w.filterWordCount)))
+	w.filterPart = make(filter, min(w.filterWordCount, cmp.Or(w.directory.options.MaxFilterBytes/8&^(filterLineWordCount-1), w.filterWordCount)))
 }
 
 func (w *fileWriter) writeIndex(data []byte) {
@@ -86,6 +86,7 @@ func (w *fileWriter) writeFilter() {
 			file := &bucketFile{directory: w.directory, handle: w.handle, footer: w.footer}
 			_, w.err = file.copyRegion(filterWriter{part, start, w.filterWordCount}, w.footer.IndexOffset, w.footer.getFilterOffset(), slotsChecksum)
 		}
+		part.setChecksums(start, &w.footer.Hash)
 		w.writeIndex(castSlice[byte](part))
 		w.footer.FilterWordCount += int64(len(part))
 	}

@@ -3,7 +3,6 @@ package bucketlist
 import (
 	"fmt"
 	"hash/crc32"
-	"math/bits"
 	"sort"
 	"unsafe"
 )
@@ -21,8 +20,6 @@ const (
 	// checksumBits leaves room for offsets up to 128 GiB, which exceeds archive.MaxBucketBytes.
 	checksumBits = 29
 	checksumMask = 1<<checksumBits - 1
-	// maxFilteredRecordCount bounds a filter at 32 MiB. A bucket with more records has none.
-	maxFilteredRecordCount = 16 << 20
 	// minInterpolatedRecordCount is the size from which interpolation is faster than bisection.
 	minInterpolatedRecordCount = 128
 	interpolationStepCount     = 3
@@ -140,58 +137,62 @@ func newProbe(target key, targetTag tag) probe {
 // findRecord returns the record of a key, or nil. The caller guards against faults.
 //
 // A wrong miss would expose an older version of the entry, which may change only
-// the meta, and no header hash covers that. So a miss counts only if the tags on
-// both sides of it are intact; otherwise the records decide.
+// the meta, and no header hash covers that. So in a file, the index only suggests where
+// to look: a miss counts if the checked records on both sides of it enclose the key.
 func (b *bucket) findRecord(target *probe) record {
 	if b != nil && b.lookupView != nil {
 		b = b.lookupView
 	}
-	if b.getRecordCount() == 0 || !b.filter.mayContain(target.filterHash) {
+	count := b.getRecordCount()
+	if count == 0 || !b.filter.mayContain(target.filterHash) && (b.file == nil || b.filter.isLineIntact(target.filterHash, &b.hash)) {
 		return nil
 	}
-	prefix, count := target.tag.getPrefix(), b.getRecordCount()
+	prefix := target.tag.getPrefix()
 	start := b.findPrefix(prefix)
-	if start > 0 && b.isTagDamaged(start-1) {
-		return b.searchRecords(0, count, target.key)
-	}
-	for recordIndex := start; recordIndex < start+maxScannedSlotCount; recordIndex++ {
-		if b.isTagDamaged(recordIndex) {
-			return b.searchRecords(0, count, target.key)
-		}
-		if recordIndex == count || b.slots[recordIndex].tag.getPrefix() != prefix {
-			return nil
-		}
-		if b.slots[recordIndex].tag == target.tag {
-			if found := b.getCheckedRecord(recordIndex); found.getKey().compare(target.key) == 0 {
+	end := start
+	for ; end < min(start+maxScannedSlotCount, count) && b.slots[end].tag.getPrefix() == prefix; end++ {
+		if b.slots[end].tag == target.tag {
+			if found := b.getCheckedRecord(end); found.getKey().compare(target.key) == 0 {
 				return found
 			}
+			b.getIntactPrefix(end) // The checksum does not cover the record's kind, on which its key depends.
 		}
 	}
-	end := b.bisect(start+maxScannedSlotCount, count, prefix+1)
-	if b.isTagDamaged(end) {
-		end = count
+	if end == start+maxScannedSlotCount {
+		end = b.bisect(end, count, prefix+1)
+	} else if b.file == nil {
+		return nil
 	}
-	return b.searchRecords(start+maxScannedSlotCount, end, target.key)
-}
-
-func (x *index) isTagDamaged(recordIndex int) bool {
-	return computeParity(uint64(x.slots[recordIndex].tag)) != 0
-}
-
-// searchRecords returns the record of target among those in [start, end), or nil. It uses no tag.
-func (b *bucket) searchRecords(start, end int, target key) record {
-	offset, found := sort.Find(end-start, func(offset int) int { return target.compare(b.getCheckedRecord(start + offset).getKey()) })
+	recordIndex, found := b.searchRecords(max(start-1, 0), min(end+1, count), target.key)
+	if !found && (recordIndex < start || recordIndex > end) {
+		recordIndex, found = b.searchRecords(0, count, target.key)
+	}
 	if !found {
 		return nil
 	}
-	return b.getRecord(start + offset)
+	return b.getRecord(recordIndex)
 }
 
-// getCheckedRecord returns a record, and panics if its file no longer matches the slot's checksum.
+// searchRecords returns the index of the first record in [start, end) whose key is at least target, or end. It uses no tag.
+func (b *bucket) searchRecords(start, end int, target key) (recordIndex int, found bool) {
+	offset, found := sort.Find(end-start, func(offset int) int { return target.compare(b.getCheckedRecord(start + offset).getKey()) })
+	return start + offset, found
+}
+
+// getCheckedRecord returns a record, and panics if its file no longer matches the slot. Checked
+// records with consecutive indexes are adjacent in the content, and the first and the last are its ends.
 func (b *bucket) getCheckedRecord(recordIndex int) record {
 	found := b.getRecord(recordIndex)
-	if b.file != nil && computeChecksum(found.getPayload()) != b.slots[recordIndex].location&checksumMask {
-		panic(fmt.Errorf("record %d of bucket %s does not match its checksum", recordIndex, b.hash))
+	if b.file == nil {
+		return found
+	}
+	isIntact := computeChecksum(found.getPayload()) == b.slots[recordIndex].location&checksumMask
+	if recordIndex == 0 {
+		_, metadataBytes := parseMetadata(b.data)
+		isIntact = isIntact && b.slots[0].getOffset() == metadataBytes
+	}
+	if next := recordIndex + 1; !isIntact || next == b.getRecordCount() && b.slots[next].getOffset() != len(b.data) {
+		panic(fmt.Errorf("record %d of bucket %s does not match its slot", recordIndex, b.hash))
 	}
 	return found
 }
@@ -213,57 +214,6 @@ func scanRecords(data []byte, emit func(slot)) error {
 	}
 	emit(slot{}.moveTo(offset))
 	return nil
-}
-
-// filter is a Bloom filter with 16 bits a key, in which each key sets 4 bits
-// of one word. The lowest bit of a word is its parity. An empty filter, and a
-// damaged word, admit every key.
-type filter []uint64
-
-type filterHash struct{ word, mask uint64 }
-
-func getFilterWordCount(recordCount int) int {
-	if recordCount > maxFilteredRecordCount {
-		return 0
-	}
-	return (recordCount + 3) / 4
-}
-
-func computeFilterHash(keyTag tag) filterHash {
-	high, low := bits.Mul64(uint64(keyTag), 0x9e3779b97f4a7c15)
-	mixed := high ^ low
-	return filterHash{low, (1<<(mixed&63) | 1<<(mixed>>6&63) | 1<<(mixed>>12&63) | 1<<(mixed>>18&63)) &^ 1}
-}
-
-func (f filter) addSlots(slots []slot) { f.addSlotsToPart(slots, 0, len(f)) }
-
-// addSlotsToPart is addSlots for the words from start on of a filter with wordCount words.
-func (f filter) addSlotsToPart(slots []slot, start, wordCount int) {
-	if len(f) == 0 {
-		return
-	}
-	for _, current := range slots {
-		hash := computeFilterHash(current.tag)
-		wordIndex, _ := bits.Mul64(hash.word, uint64(wordCount))
-		if wordIndex -= uint64(start); wordIndex < uint64(len(f)) {
-			word := f[wordIndex] | hash.mask
-			f[wordIndex] = word ^ computeParity(word)
-		}
-	}
-}
-
-// getWord returns the word for hash in a filter that is not empty.
-func (f filter) getWord(hash filterHash) *uint64 {
-	wordIndex, _ := bits.Mul64(hash.word, uint64(len(f)))
-	return &f[wordIndex]
-}
-
-func (f filter) mayContain(hash filterHash) bool {
-	if len(f) == 0 {
-		return true
-	}
-	word := *f.getWord(hash)
-	return word&hash.mask == hash.mask || computeParity(word) != 0
 }
 
 // castSlice reinterprets a slice of a pointer-free type that is aligned for To.

@@ -148,7 +148,7 @@ const (
 	tagFieldBits = 44
 )
 
-// computeParity returns 0 for an intact tag or filter word, and 1 after one of its bits has flipped.
+// computeParity returns 0 for a tag, and 1 for the selector of a prefix.
 func computeParity(word uint64) uint64 { return uint64(bits.OnesCount64(word) & 1) }
 
 func (t tag) getPrefix() uint64 { return uint64(t) >> tagHashBits }

@@ -70,6 +70,14 @@ func (m *merge) run(directory *Directory, canceled *atomic.Bool) (result *bucket
 	if err := m.mergeRecords(&output, directory, canceled); err != nil {
 		return nil, err
 	}
+	// The output has the inputs' slots, which no header hash covers.
+	for _, input := range []*bucket{m.older, m.newer} {
+		if input != nil && input.file != nil {
+			if err := input.file.verifyIndex(); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return output.finish()
 }
 

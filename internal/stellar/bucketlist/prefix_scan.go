@@ -88,18 +88,20 @@ func (b *bucket) openScanCursor(low, high uint64, age int) scanCursor {
 		return scanCursor{}
 	}
 	cursor := scanCursor{bucket: b, index: b.findPrefix(low), end: b.findPrefix(high), age: age}
-	// As in findRecord, a boundary counts only if the tags on both sides of it are intact.
-	b.getIntactPrefix(max(cursor.index-1, 0))
-	b.getIntactPrefix(max(cursor.end-1, 0))
-	b.getIntactPrefix(cursor.end)
-	cursor.prefix = b.getIntactPrefix(cursor.index)
+	// As in findRecord, a boundary counts only if the record beyond it confirms it.
+	if cursor.index > cursor.end || cursor.index > 0 && b.getIntactPrefix(cursor.index-1) >= low || cursor.end < b.getRecordCount() && b.getIntactPrefix(cursor.end) < high {
+		panic(fmt.Errorf("slots %d to %d of bucket %s do not match their records", cursor.index, cursor.end, b.hash))
+	}
+	if cursor.index < cursor.end {
+		cursor.prefix = b.getIntactPrefix(cursor.index)
+	}
 	return cursor
 }
 
-// getIntactPrefix returns the prefix of a slot, and panics if its tag is damaged.
+// getIntactPrefix returns the prefix of a slot, and panics if its tag in a file is not that of its record.
 func (b *bucket) getIntactPrefix(index int) uint64 {
-	if b.isTagDamaged(index) {
-		panic(fmt.Errorf("tag %d of bucket %s has the wrong parity", index, b.hash))
+	if b.file != nil && b.getCheckedRecord(index).getKey().computeTag() != b.slots[index].tag {
+		panic(fmt.Errorf("tag %d of bucket %s does not match its record", index, b.hash))
 	}
 	return b.slots[index].tag.getPrefix()
 }
