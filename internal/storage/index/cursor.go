@@ -93,6 +93,9 @@ func (c *cursor) loadBlock(index int) bool {
 		return false
 	}
 	c.entries, c.err = appendBlockEntries(c.entries[:0], payload)
+	if c.err == nil && c.entries[0] != parseFixedEntry(c.fences[index*fenceBytes:]) {
+		c.err = newCorruptionError("block %d of partition %d does not start with its fence", index, c.partition)
+	}
 	c.block = index
 	return c.err == nil
 }

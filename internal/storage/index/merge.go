@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -18,6 +19,8 @@ const (
 	mergeFanIn     = 1 << mergeFanInBits
 	memoryTier     = -1
 	maxMergeInputs = 256
+	// unsaltedTier holds the files of earlier releases, each of which is written again with a salt.
+	unsaltedTier = -2
 	// maxMergeBytes bounds the inputs of a merge, and with them its free space and the rebuild
 	// of a lost file. The files of finalTier, which starts at half of it, are not merged.
 	maxMergeBytes = 8 << 30
@@ -27,6 +30,9 @@ const (
 func (r *run) getTier() int {
 	if r.file == nil {
 		return memoryTier
+	}
+	if r.salt == 0 {
+		return unsaltedTier
 	}
 	return (bits.Len64(uint64(r.sizeBytes)>>20) + mergeFanInBits - 1) / mergeFanInBits
 }
@@ -47,6 +53,8 @@ func selectMergeInputs(runs []*run) map[int]mergeInputs {
 		switch {
 		case tier >= finalTier || current.needsRebuild():
 			continue
+		case tier == unsaltedTier:
+			inputs = mergeInputs{runs: []*run{current}, sizeBytes: current.sizeBytes, isFull: true}
 		case len(inputs.runs) == maxMergeInputs || inputs.sizeBytes+current.sizeBytes > maxMergeBytes:
 			inputs.isFull = true
 		default:
@@ -171,7 +179,7 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 	}
 	tree := newLoserTree(heads)
 	covered := computeUnion(m.segments)
-	writer := runWriter{output: output}
+	writer := runWriter{output: output, salt: rand.Uint32() | 1}
 	for entryCount := 0; heads[tree.winner] != &endEntry && writer.err == nil; entryCount++ {
 		if entryCount%65536 == 0 && ctx.Err() != nil {
 			return ctx.Err()

@@ -78,7 +78,7 @@ func (w *parityWriter) addPage(page []byte) {
 	}
 	record := w.records[recordOffset-w.outputBytes:]
 	subtle.XORBytes(record, record[:pageBytes], page)
-	byteOrder.PutUint32(getPageChecksum(record, memberIndex), computeChecksum(page, w.pageCount*pageBytes))
+	byteOrder.PutUint32(getPageChecksum(record, memberIndex), computeChecksum(page, w.pageCount*pageBytes, 0))
 	if w.pageCount++; w.pageCount%pagesPerStripe == 0 {
 		w.flushStripe()
 	}
@@ -87,7 +87,7 @@ func (w *parityWriter) addPage(page []byte) {
 func (w *parityWriter) flushStripe() {
 	for record := range slices.Chunk(w.records, parityRecordBytes) {
 		payload := record[:parityRecordBytes-checksumBytes]
-		byteOrder.PutUint32(record[len(payload):], computeChecksum(payload, w.outputBytes))
+		byteOrder.PutUint32(record[len(payload):], computeChecksum(payload, w.outputBytes, 0))
 		w.outputBytes += parityRecordBytes
 	}
 	if w.err == nil {
@@ -131,7 +131,7 @@ func readParityRecord(parity io.ReaderAt, offset int64) ([]byte, error) {
 	if err := readFully(parity, record, offset); err != nil {
 		return nil, err
 	}
-	return verifyBlock(record, offset)
+	return verifyBlock(record, offset, 0)
 }
 
 // restorePage returns a page as it was written, and whether the file has other content for it or fails to read it.
@@ -143,7 +143,7 @@ func (r *runReader) restorePage(parity io.ReaderAt, page int64) (content []byte,
 	}
 	expected := byteOrder.Uint32(getPageChecksum(record, memberIndex))
 	content = make([]byte, pageBytes)
-	if r.readPage(content, page) == nil && computeChecksum(content, page*pageBytes) == expected {
+	if r.readPage(content, page) == nil && computeChecksum(content, page*pageBytes, 0) == expected {
 		return content, false, nil
 	}
 	restored, first := record[:pageBytes], page-memberIndex*groupsPerStripe
@@ -155,7 +155,7 @@ func (r *runReader) restorePage(parity io.ReaderAt, page int64) (content []byte,
 			subtle.XORBytes(restored, restored, content)
 		}
 	}
-	if computeChecksum(restored, page*pageBytes) != expected {
+	if computeChecksum(restored, page*pageBytes, 0) != expected {
 		return nil, true, newCorruptionError("the parity group of page %d has several bad pages", page)
 	}
 	return restored, true, nil

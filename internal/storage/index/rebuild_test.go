@@ -21,7 +21,7 @@ func setRulesVersion(t *testing.T, fileSystem vfs.FS, path string, version uint3
 	requireNoError(t, err)
 	offset := len(content) - trailerBytes
 	byteOrder.PutUint32(content[offset+4:], version)
-	byteOrder.PutUint32(content[len(content)-checksumBytes:], computeChecksum(content[offset:len(content)-checksumBytes], int64(offset)))
+	byteOrder.PutUint32(content[len(content)-checksumBytes:], computeChecksum(content[offset:len(content)-checksumBytes], int64(offset), 0))
 	requireNoError(t, vfs.WriteFile(fileSystem, path, content))
 }
 

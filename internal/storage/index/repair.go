@@ -184,6 +184,9 @@ func (x *Index) scrubRun(ctx context.Context, current *run, sink io.Writer) erro
 			}
 		}); err == nil {
 			defer reopened.release()
+			if reopened.salt != current.salt {
+				err = newCorruptionError("another index file has replaced it")
+			}
 		}
 	}
 	if err == nil {

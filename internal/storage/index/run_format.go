@@ -17,9 +17,11 @@ import (
 //	partition = data block{1,128} fence block, filter line*
 //
 // Every block, filter line, directory and trailer ends with a CRC32C that is
-// seeded with its offset, so each can be read and verified alone.
+// seeded with its offset, so each can be read and verified alone. In a file, the seed of all
+// but the trailer includes a random salt, so that a page of another file fails.
 const (
-	runMagic = "LSIX"
+	// runMagic is "LSIX". The trailer starts with its XOR with the salt.
+	runMagic = 0x5849534c
 
 	checksumBytes = 4
 	// Either limit ends a data block, which a lookup decodes whole. The entries of
@@ -53,14 +55,14 @@ func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-func computeChecksum(payload []byte, offset int64) uint32 {
-	return crc32.Update(uint32(offset)^uint32(offset>>32), castagnoliTable, payload)
+func computeChecksum(payload []byte, offset int64, salt uint32) uint32 {
+	return crc32.Update(salt^uint32(offset)^uint32(offset>>32), castagnoliTable, payload)
 }
 
 // verifyBlock returns the payload of block, which was read at offset.
-func verifyBlock(block []byte, offset int64) ([]byte, error) {
+func verifyBlock(block []byte, offset int64, salt uint32) ([]byte, error) {
 	payload := block[:len(block)-checksumBytes]
-	if expected, actual := byteOrder.Uint32(block[len(payload):]), computeChecksum(payload, offset); expected != actual {
+	if expected, actual := byteOrder.Uint32(block[len(payload):]), computeChecksum(payload, offset, salt); expected != actual {
 		return nil, newCorruptionError("checksum at offset %d: expected %08x, actual %08x", offset, expected, actual)
 	}
 	return payload, nil

@@ -29,6 +29,7 @@ type runReader struct {
 	sizeBytes  int64
 	partitions []partition
 	parity     *parityFile // nil in memory
+	salt       uint32      // 0 in memory, and in a file of an earlier release
 	// rulesVersion is the KeyRulesVersion of the build that wrote the run.
 	rulesVersion uint32
 }
@@ -46,9 +47,7 @@ func openProtectedRun(source io.ReaderAt, sizeBytes int64, parity *parityFile) (
 	if err != nil {
 		return nil, nil, err
 	}
-	if magic := string(trailer[:4]); magic != runMagic {
-		return nil, nil, newCorruptionError("magic %q, expected %q", magic, runMagic)
-	}
+	reader.salt = byteOrder.Uint32(trailer) ^ runMagic
 	if reader.rulesVersion = byteOrder.Uint32(trailer[4:]); reader.rulesVersion > KeyRulesVersion {
 		return nil, nil, fmt.Errorf("%w: version %d, expected at most %d", errNewerRules, reader.rulesVersion, KeyRulesVersion)
 	}
@@ -115,9 +114,9 @@ func readFully(source io.ReaderAt, buffer []byte, offset int64) error {
 
 // verifyOrRestore is verifyBlock, except that it first restores a block with a wrong checksum if it can.
 func (r *runReader) verifyOrRestore(block []byte, offset int64) ([]byte, error) {
-	payload, err := verifyBlock(block, offset)
+	payload, err := verifyBlock(block, offset, r.salt)
 	if err != nil && r.restoreBytes(block, offset, err) == nil {
-		return verifyBlock(block, offset)
+		return verifyBlock(block, offset, r.salt)
 	}
 	return payload, err
 }

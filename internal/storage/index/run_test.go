@@ -102,7 +102,7 @@ func FuzzRun(f *testing.F) {
 		copy(encoded[int(offset)%len(encoded):], patch)
 		for i, start := range boundaries[:len(boundaries)-1] {
 			end := boundaries[i+1] - checksumBytes
-			byteOrder.PutUint32(encoded[end:], computeChecksum(encoded[start:end], start))
+			byteOrder.PutUint32(encoded[end:], computeChecksum(encoded[start:end], start, 0))
 		}
 		reader, _, err := openRun(bytes.NewReader(encoded), int64(len(encoded)))
 		if err == nil {

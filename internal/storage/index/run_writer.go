@@ -9,6 +9,7 @@ import (
 // runWriter encodes ascending entries as a run. It buffers one partition.
 type runWriter struct {
 	output io.Writer
+	salt   uint32
 	err    error // the first write error; later writes are skipped
 
 	buffer          []byte // the unwritten bytes, from bufferOffset on
@@ -64,7 +65,7 @@ func (w *runWriter) startGroup(entry *Entry) {
 // appendBlock appends the end of the open block's payload and its checksum.
 func (w *runWriter) appendBlock(payload []byte) {
 	w.buffer = append(w.buffer, payload...)
-	w.buffer = byteOrder.AppendUint32(w.buffer, computeChecksum(w.buffer[w.blockStart:], w.bufferOffset+int64(w.blockStart)))
+	w.buffer = byteOrder.AppendUint32(w.buffer, computeChecksum(w.buffer[w.blockStart:], w.bufferOffset+int64(w.blockStart), w.salt))
 	w.blockStart = len(w.buffer)
 }
 
@@ -98,7 +99,7 @@ func (w *runWriter) finishPartition() {
 			byteOrder.PutUint64(line[8*j:], word)
 		}
 		const end = filterLineBytes - checksumBytes
-		byteOrder.PutUint32(line[end:], computeChecksum(line[:end], w.bufferOffset+int64(filterStart+i*filterLineBytes)))
+		byteOrder.PutUint32(line[end:], computeChecksum(line[:end], w.bufferOffset+int64(filterStart+i*filterLineBytes), w.salt))
 	}
 	w.fences, w.prefixes = w.fences[:0], w.prefixes[:0]
 	w.flush()
@@ -119,7 +120,7 @@ func (w *runWriter) finish(segments []SegmentID) error {
 		w.finishBlock()
 		w.finishPartition()
 	}
-	trailer := byteOrder.AppendUint32([]byte(runMagic), KeyRulesVersion)
+	trailer := byteOrder.AppendUint32(byteOrder.AppendUint32(nil, runMagic^w.salt), KeyRulesVersion)
 	trailer = byteOrder.AppendUint32(trailer, uint32(len(w.directory)/partitionRowBytes))
 	trailer = byteOrder.AppendUint32(trailer, uint32(len(segments)))
 	for _, id := range segments {
@@ -128,6 +129,7 @@ func (w *runWriter) finish(segments []SegmentID) error {
 		w.directory = byteOrder.AppendUint64(w.directory, id.Digest)
 	}
 	w.appendBlock(w.directory)
+	w.salt = 0
 	w.appendBlock(trailer)
 	w.flush()
 	return w.err
