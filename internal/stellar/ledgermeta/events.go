@@ -35,12 +35,8 @@ func (t *Transaction) hasInvocationHash(events []byte) bool {
 // They prepend mint and burn events for entries that protocol 23 archived with
 // an outdated value. With BACKFILL_STELLAR_ASSET_EVENTS, which Galexie sets, they
 // rewrite earlier events of asset contracts into the format of protocol 23.
-func recoverEvents(transaction *Transaction, protocolVersion uint32, transactionsRecord []byte) []byte {
-	p := xdrcursor.Cursor(transaction.Events)
-	events := make([][]byte, p.ReadUint32())
-	for index := range events {
-		events[index] = xdrcursor.ReadValue[xdr.ContractEventView](&p)
-	}
+func recoverEvents(transaction *Transaction, protocolVersion uint32, transactionsRecord []byte, administrators *administratorTable) []byte {
+	events := splitEvents(transaction.Events)
 	if protocolVersion > versionWithUnifiedEvents {
 		return nil
 	}
@@ -51,15 +47,42 @@ func recoverEvents(transaction *Transaction, protocolVersion uint32, transaction
 		}
 	}
 	authorizers := listAuthorizers(transaction, transactionsRecord)
-	forms, kinds := make([][][]byte, len(events)), make([]string, len(events))
+	originals := make([]originalForms, len(events))
+	derivedForms, allForms := make([][][]byte, len(events)), make([][][]byte, len(events))
 	for index, event := range events {
-		forms[index], kinds[index] = listOriginalForms(event, authorizers)
+		originals[index] = listOriginalForms(event, administrators, authorizers)
+		derivedForms[index], allForms[index] = originals[index].forms[:originals[index].derivedCount], originals[index].forms
+		administrators.applyEvent(event)
 	}
-	// Events of one kind and contract nearly always had the same form.
-	if found := searchForms(transaction, forms, func(index int) int { return slices.Index(kinds, kinds[index]) }); found != nil {
-		return found
+	// Events of one name, and more so those of one name and contract, nearly always had the same form.
+	for _, getLeader := range []func(index int) int{
+		func(index int) int {
+			return slices.IndexFunc(originals, func(other originalForms) bool { return other.name == originals[index].name })
+		},
+		func(index int) int {
+			return slices.IndexFunc(originals, func(other originalForms) bool {
+				return other.name == originals[index].name && other.contract == originals[index].contract
+			})
+		},
+		func(index int) int { return index },
+	} {
+		for _, forms := range [][][][]byte{derivedForms, allForms} {
+			if found := searchForms(transaction, forms, getLeader); found != nil {
+				return found
+			}
+		}
 	}
-	return searchForms(transaction, forms, func(index int) int { return index })
+	return nil
+}
+
+// splitEvents returns the elements of a well-formed array of ContractEvent.
+func splitEvents(array []byte) [][]byte {
+	p := xdrcursor.Cursor(array)
+	events := make([][]byte, p.ReadUint32())
+	for index := range events {
+		events[index] = xdrcursor.ReadValue[xdr.ContractEventView](&p)
+	}
+	return events
 }
 
 func encodeEvents(events [][]byte) []byte {
@@ -68,36 +91,61 @@ func encodeEvents(events [][]byte) []byte {
 	return append(array, bytes.Join(events, nil)...)
 }
 
-// searchForms tries the combinations of one form for each event. Event index
-// takes the same choice as event getLeader(index), which is at most index.
-func searchForms(transaction *Transaction, forms [][][]byte, getLeader func(index int) int) []byte {
-	choices, events := make([]int, len(forms)), make([][]byte, len(forms))
-	for hashedBytes := 0; hashedBytes < maxRecoveryBytes; {
-		for index := range forms {
-			events[index] = forms[index][choices[getLeader(index)]%len(forms[index])]
+// searchForms tries the combinations of one form for each event, those with the fewest choices other than
+// the first form first. Event index takes the same choice as event getLeader(index), which is at most index and has as many forms.
+func searchForms(transaction *Transaction, forms [][][]byte, getLeader func(index int) int) (found []byte) {
+	choices, leaders, events := make([]int, len(forms)), make([]int, len(forms)), make([][]byte, len(forms))
+	var free []int // the leaders that have a choice
+	for index := range forms {
+		if leaders[index] = getLeader(index); leaders[index] == index && len(forms[index]) > 1 {
+			free = append(free, index)
 		}
-		candidate := encodeEvents(events)
-		if hashedBytes += len(transaction.ReturnValue) + len(candidate); transaction.hasInvocationHash(candidate) {
-			return candidate
-		}
-		index := 0
-		for ; index < len(forms) && (getLeader(index) != index || choices[index] == len(forms[index])-1); index++ {
-			choices[index] = 0
-		}
-		if index == len(forms) {
-			break
-		}
-		choices[index]++
 	}
-	return nil
+	hashedBytes := 0
+	// tryChoices gives exactly count of free another form than the first, and reports whether the search has ended.
+	var tryChoices func(free []int, count int) bool
+	tryChoices = func(free []int, count int) bool {
+		if count == 0 {
+			for index := range forms {
+				events[index] = forms[index][choices[leaders[index]]]
+			}
+			candidate := encodeEvents(events)
+			if hashedBytes += len(transaction.ReturnValue) + len(candidate); transaction.hasInvocationHash(candidate) {
+				found = candidate
+			}
+			return found != nil || hashedBytes >= maxRecoveryBytes
+		}
+		for ; len(free) >= count; free = free[1:] {
+			for choices[free[0]] = 1; choices[free[0]] < len(forms[free[0]]); choices[free[0]]++ {
+				if tryChoices(free[1:], count-1) {
+					return true
+				}
+			}
+			choices[free[0]] = 0
+		}
+		return false
+	}
+	for count := 0; count <= len(free) && !tryChoices(free, count); {
+		count++
+	}
+	return found
 }
 
-// listOriginalForms returns the forms that event may have had before it was
-// rewritten, and a name that is equal for events of one kind and contract.
-func listOriginalForms(event []byte, authorizers []xdr.ScAddress) (forms [][]byte, kind string) {
+// originalForms is what an event may have been before it was rewritten.
+type originalForms struct {
+	// forms starts with derivedCount forms that need no guess of an administrator. It includes the event itself.
+	forms        [][]byte
+	derivedCount int
+	// name and contract are zero for an event that is never rewritten.
+	name     xdr.ScSymbol
+	contract xdr.ContractId
+}
+
+func listOriginalForms(event []byte, administrators *administratorTable, authorizers []xdr.ScAddress) originalForms {
+	unchanged := originalForms{forms: [][]byte{event}, derivedCount: 1}
 	var decoded xdr.ContractEvent
 	if decoded.UnmarshalBinary(event) != nil || decoded.ContractId == nil || len(decoded.Body.V0.Topics) != 3 {
-		return [][]byte{event}, ""
+		return unchanged
 	}
 	topics := decoded.Body.V0.Topics
 	name, _ := topics[0].GetSym()
@@ -105,26 +153,33 @@ func listOriginalForms(event []byte, authorizers []xdr.ScAddress) (forms [][]byt
 	_, issuerText, _ := strings.Cut(string(assetName), ":")
 	issuerID, err := xdr.AddressToAccountId(issuerText)
 	if err != nil {
-		return [][]byte{event}, ""
+		return unchanged
 	}
+	original := originalForms{name: name, contract: *decoded.ContractId}
 	addForm := func(formName xdr.ScSymbol, first, second xdr.ScVal) {
 		decoded.Body.V0.Topics = []xdr.ScVal{{Type: xdr.ScValTypeScvSymbol, Sym: &formName}, first, second, topics[2]}
-		forms = append(forms, mustEncode(decoded))
+		original.forms = append(original.forms, mustEncode(decoded))
 	}
 	issuer := newAddressValue(newAccountAddress(issuerID))
 	switch name {
 	case "burn":
+		original.forms = unchanged.forms // A burn had its present form.
 		addForm("transfer", topics[1], issuer)
-	case "mint":
-		addForm("transfer", issuer, topics[1])
-		fallthrough
-	case "clawback", "set_authorized":
-		addForm(name, issuer, topics[1])
+		original.derivedCount = len(original.forms)
+		return original
+	case "mint", "clawback", "set_authorized":
+		if addForm(name, administrators.getAdministrator(original.contract, issuer), topics[1]); name == "mint" {
+			addForm("transfer", issuer, topics[1])
+		}
+		original.derivedCount = len(original.forms)
 		for _, administrator := range authorizers {
 			addForm(name, newAddressValue(administrator), topics[1])
 		}
+	default:
+		return unchanged
 	}
-	return append(forms, event), string(decoded.ContractId[:]) + string(name)
+	original.forms = append(original.forms, event)
+	return original
 }
 
 // listAuthorizers returns the addresses that can have authorized a call of

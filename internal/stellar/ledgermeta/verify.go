@@ -2,6 +2,7 @@ package ledgermeta
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,7 +18,11 @@ import (
 // set, the results, contract events and return values, and the list of
 // upgrades. It puts the set and the events in canonical form, and returns the
 // ledger without Meta, which aliases nothing.
-func (l *Ledger) Verify() (chain.Ledger, error) {
+func (l *Ledger) Verify() (chain.Ledger, error) { return l.VerifyWithState(nil) }
+
+// VerifyWithState is Verify with the state before the ledger, which names the administrators that
+// backfilled events omit. With a nil state they are searched for, which fails if one call has many different ones.
+func (l *Ledger) VerifyWithState(state EntryReader) (chain.Ledger, error) {
 	ledger, err := archive.NewLedger(bytes.Clone(l.Header))
 	if err != nil {
 		return chain.Ledger{}, err
@@ -33,7 +38,7 @@ func (l *Ledger) Verify() (chain.Ledger, error) {
 		return chain.Ledger{}, err
 	}
 	for index := range l.Transactions {
-		if err := l.verifyTransaction(&l.Transactions[index], &header, ledger.Transactions); err != nil {
+		if err := l.verifyTransaction(index, &header, ledger.Transactions, state); err != nil {
 			return chain.Ledger{}, fmt.Errorf("transaction %x of ledger %d: %w", l.Transactions[index].Result[:hashBytes], header.Sequence, err)
 		}
 	}
@@ -95,7 +100,8 @@ func (l *Ledger) encodeResults(sequence chain.Sequence) []byte {
 	return record
 }
 
-func (l *Ledger) verifyTransaction(transaction *Transaction, header *archive.Header, transactionsRecord []byte) error {
+func (l *Ledger) verifyTransaction(index int, header *archive.Header, transactionsRecord []byte, state EntryReader) error {
+	transaction := &l.Transactions[index]
 	if expected, actual := transaction.outcome.operationCount, len(transaction.Operations); actual != expected {
 		return fmt.Errorf("its meta has %d operations and its result has %d successful ones", actual, expected)
 	}
@@ -107,8 +113,9 @@ func (l *Ledger) verifyTransaction(transaction *Transaction, header *archive.Hea
 	case transaction.hasInvocationHash(transaction.Events):
 		return nil
 	}
-	if transaction.Events = recoverEvents(transaction, header.Version, transactionsRecord); transaction.Events == nil {
-		return fmt.Errorf("return value and events: %w: expected %x", archive.ErrHashMismatch, transaction.outcome.invocationHash)
+	administrators := newAdministratorTable(state, l.Transactions[:index])
+	if transaction.Events = recoverEvents(transaction, header.Version, transactionsRecord, administrators); transaction.Events == nil {
+		return cmp.Or(administrators.err, fmt.Errorf("return value and events: %w: expected %x", archive.ErrHashMismatch, transaction.outcome.invocationHash))
 	}
 	return nil
 }

@@ -1,0 +1,93 @@
+package ledgermeta
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+)
+
+type entryMap map[string][]byte
+
+func (m entryMap) Get(destination, key []byte) ([]byte, bool, error) {
+	entry, found := m[string(key)]
+	return append(destination, entry...), found, nil
+}
+
+func newSymbol(name xdr.ScSymbol) xdr.ScVal {
+	return xdr.ScVal{Type: xdr.ScValTypeScvSymbol, Sym: &name}
+}
+
+func newContractAddress(id xdr.ContractId) xdr.ScAddress {
+	return xdr.ScAddress{Type: xdr.ScAddressTypeScAddressTypeContract, ContractId: &id}
+}
+
+// backfilledCall collects the events of one call, as its result hashes them and as a producer backfills them.
+type backfilledCall struct{ hashed, backfilled [][]byte }
+
+var testIssuer = xdr.AccountId{Ed25519: &xdr.Uint256{1}}
+
+func encodeAssetEvent(assetIndex byte, data xdr.ScVal, topics ...xdr.ScVal) []byte {
+	name := xdr.ScString("USD:" + testIssuer.Address())
+	topics = append(topics, xdr.ScVal{Type: xdr.ScValTypeScvString, Str: &name})
+	return mustEncode(xdr.ContractEvent{ContractId: &xdr.ContractId{assetIndex}, Type: xdr.ContractEventTypeContract, Body: xdr.ContractEventBody{V0: &xdr.ContractEventV0{Topics: topics, Data: data}}})
+}
+
+// addEvent adds an event that had the name original and first as a further topic.
+func (c *backfilledCall) addEvent(assetIndex byte, name, original xdr.ScSymbol, first xdr.ScVal) {
+	holder, data := newAddressValue(newContractAddress(xdr.ContractId{0, 0, 1})), xdr.ScVal{Type: xdr.ScValTypeScvVoid}
+	c.hashed = append(c.hashed, encodeAssetEvent(assetIndex, data, newSymbol(original), first, holder))
+	c.backfilled = append(c.backfilled, encodeAssetEvent(assetIndex, data, newSymbol(name), holder))
+}
+
+func (c *backfilledCall) setAdministrator(assetIndex byte, previous, next xdr.ScVal) {
+	event := encodeAssetEvent(assetIndex, next, newSymbol("set_admin"), previous)
+	c.hashed, c.backfilled = append(c.hashed, event), append(c.backfilled, event)
+}
+
+func TestBackfilledEventsOfManyAdministratorsAreRecovered(t *testing.T) {
+	t.Parallel()
+	state, issuer := entryMap{}, newAddressValue(newAccountAddress(testIssuer))
+	var earlier, call backfilledCall
+	for assetIndex := range byte(40) {
+		administrator := newAddressValue(newContractAddress(xdr.ContractId{assetIndex, 1}))
+		entry := xdr.LedgerEntry{Data: xdr.LedgerEntryData{Type: xdr.LedgerEntryTypeContractData, ContractData: &xdr.ContractDataEntry{
+			Contract: newContractAddress(xdr.ContractId{assetIndex}), Key: xdr.ScVal{Type: xdr.ScValTypeScvLedgerKeyContractInstance}, Durability: xdr.ContractDataDurabilityPersistent,
+			Val: xdr.ScVal{Type: xdr.ScValTypeScvContractInstance, Instance: &xdr.ScContractInstance{
+				Executable: xdr.ContractExecutable{Type: xdr.ContractExecutableTypeContractExecutableStellarAsset},
+				Storage:    &xdr.ScMap{{Key: xdr.ScVal{Type: xdr.ScValTypeScvVec, Vec: new(&xdr.ScVec{newSymbol("Admin")})}, Val: administrator}},
+			}},
+		}}}
+		key, err := entry.LedgerKey()
+		if err != nil {
+			t.Fatal(err)
+		}
+		state[string(mustEncode(key))] = mustEncode(entry)
+		next := newAddressValue(newContractAddress(xdr.ContractId{assetIndex, 2}))
+		switch assetIndex % 4 {
+		case 0: // The ledger creates the contract.
+			delete(state, string(mustEncode(key)))
+			administrator = issuer
+		case 1:
+			earlier.setAdministrator(assetIndex, administrator, next)
+			administrator = next
+		case 2:
+			call.addEvent(assetIndex, "mint", "mint", administrator)
+			call.setAdministrator(assetIndex, administrator, next)
+			administrator = next
+		}
+		for _, name := range []xdr.ScSymbol{"set_authorized", "mint", "clawback"} {
+			call.addEvent(assetIndex, name, name, administrator)
+		}
+	}
+	call.addEvent(39, "mint", "transfer", issuer)
+	expected := encodeEvents(call.hashed)
+	hash := sha256.Sum256(expected)
+	transaction := Transaction{Events: encodeEvents(call.backfilled)}
+	transaction.outcome.invocationHash = hash[:]
+	administrators := newAdministratorTable(state, []Transaction{{Events: encodeEvents(earlier.hashed)}})
+	if actual := recoverEvents(&transaction, 22, nil, administrators); !bytes.Equal(actual, expected) {
+		t.Errorf("expected the %d bytes of the hashed events, actual %d bytes", len(expected), len(actual))
+	}
+}
