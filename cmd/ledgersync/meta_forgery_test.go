@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/sim/lake/laketest"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/testutil"
 )
@@ -105,4 +106,54 @@ func TestRepairSelectsTheSourceByTheStitchedDigest(t *testing.T) {
 		removeSegmentFiles(t, directory)
 		n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", n.lakeDirectory).requireExit(t, exitNoGoodCopy, "the stitched meta", n.lakeDirectory, "differs from the stitched copy")
 	})
+}
+
+func TestInterruptedRepairUploadsNoUncomparedMeta(t *testing.T) {
+	t.Parallel()
+	n, directory := buildRecordedNetwork(t, "standalone-protocol-23"), t.TempDir()
+	records, _, parsed := n.copyRecords(t)
+	changeIntermediateValue(parsed, balanceByte)
+	const unusableLedger = 62
+	records[unusableLedger-2] = bytes.Clone(records[unusableLedger-2])
+	requireNoError(t, parsed.Parse(records[unusableLedger-2]))
+	parsed.Set[4] ^= 1 // in the hash of the previous ledger
+	n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", n.lakeDirectory).requireExit(t, exitSuccess)
+	removeSegmentFiles(t, directory)
+	replaceLake(t, n.lakeDirectory, laketest.WriteLake(t, n.Passphrase, 1, records))
+
+	n.startSyncIn(t, directory, "--exit-when-synced", "--meta-source", n.lakeDirectory).requireExit(t, exitNoGoodCopy, fmt.Sprintf("meta of ledger %d is not proven", unusableLedger))
+	if paths, err := filepath.Glob(filepath.Join(directory, "*", "segments", "0000000001-*")); err != nil || len(paths) > 0 {
+		t.Errorf("expected no segment with the forged ledger, actual %v and error %v", paths, err)
+	}
+}
+
+func replaceLake(t *testing.T, directory, replacement string) {
+	requireNoError(t, os.RemoveAll(directory))
+	requireNoError(t, os.CopyFS(directory, os.DirFS(replacement)))
+}
+
+func TestStitchedTrustedMetaNeedsNoSource(t *testing.T) {
+	t.Parallel()
+	const firstTarget = 127
+	n := buildRecordedNetwork(t, "standalone-protocol-23")
+	records, ledger, parsed := n.copyRecords(t)
+	parsed.Transactions[0].Fee[1].Entry[balanceByte] ^= 1
+	for name, isCorrected := range map[string]bool{"the lake is corrected": true, "the lake is no longer trusted": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lake, directory := laketest.WriteLake(t, n.Passphrase, 1, records), t.TempDir()
+			startTo := func(target chain.Sequence, arguments ...string) *commandProcess {
+				return startCommand(t, listSyncArguments(directory, append(arguments,
+					"--mirror", n.archiveDirectory, "--workers", "1", "--engine", "meta", "--trusted-hash", formatAnchor(target, n.Ledgers[target-2].Hash)))...)
+			}
+			startTo(firstTarget, "--exit-when-synced", "--meta-source", lake+"#trusted=true").requireExit(t, exitSuccess)
+			if isCorrected {
+				replaceLake(t, lake, n.lakeDirectory)
+			}
+			url := startTo(recordedLastLedger, "--meta-source", lake).waitForEndpoint(t, recordedLastLedger)
+			if provenance := downloadStatus(t, url).Provenance; len(provenance) != 3 || provenance[1].Method != chain.MethodTrustedMeta || provenance[1].Range.First != ledger {
+				t.Errorf("expected ledger %d to stay trusted, actual %+v", ledger, provenance)
+			}
+		})
+	}
 }

@@ -24,8 +24,10 @@ type replayer struct {
 	provisional *provisionalStart
 	// deep is nil if the session holds every level.
 	deep *deepSource
-	// isAboveWatermark is set once a store has lacked a ledger of the session.
+	// isAboveWatermark is set once a store has lacked a ledger that the lease does not know as stitched.
 	isAboveWatermark bool
+	// unconfirmed holds the closed ledgers of the present checkpoint while they end before its stitched digest.
+	unconfirmed []chain.Ledger
 }
 
 // noteActivity counts progress for the present lease. The session keeps it for its background merges.
@@ -78,8 +80,8 @@ func (l *lease) openAnchoredReplayer(start chain.Anchor) (*replayer, error) {
 // all that it closed to sink, also after an error.
 func (r *replayer) closeLedgers(input []chain.Ledger, horizon, tip chain.Sequence, sink *segmentSink) error {
 	limitBytes := r.lease.Load().worker.memory.advanceBytes
-	if _, ok := r.session.(engine.Prefetcher); ok || r.lease.Load().countStitchedLedgers(input[0].Sequence) > 0 {
-		limitBytes = math.MaxInt64 // it has been promised whole checkpoints, or their digest selects the meta
+	if _, ok := r.session.(engine.Prefetcher); ok {
+		limitBytes = math.MaxInt64 // it has been promised whole checkpoints
 	}
 	for len(input) > 0 {
 		count := 0
@@ -114,7 +116,11 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 	})
 	l.setStage(stageOutput)
 	for index, batch := range batches {
-		batchErr := l.selectStitchedMeta(batch.Ledgers)
+		if len(batch.Ledgers) == 0 {
+			continue
+		}
+		last, closedCount := batch.Ledgers[len(batch.Ledgers)-1], len(batch.Ledgers)
+		batchErr := r.confirmStitchedMeta(&batch, inputs[index])
 		if batchErr == nil {
 			batchErr = l.addOmittedBuckets(batch)
 		}
@@ -124,13 +130,12 @@ func (r *replayer) advanceSession(inputs [][]chain.Ledger, horizon, tip chain.Se
 			}
 			return batchErr
 		}
+		r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
+		l.replayed.Store(uint32(last.Sequence))
+		l.noteActivity()
+		l.worker.closedLedgerCount.Add(1)
+		l.worker.metrics.ledgers.Add(float64(closedCount))
 		if len(batch.Ledgers) > 0 {
-			last := &batch.Ledgers[len(batch.Ledgers)-1]
-			r.ledger, r.boundary = last.Sequence, chain.Boundary{HeaderHash: last.Hash, StateHash: last.StateHash}
-			l.replayed.Store(uint32(last.Sequence))
-			l.noteActivity()
-			l.worker.closedLedgerCount.Add(1)
-			l.worker.metrics.ledgers.Add(float64(len(batch.Ledgers)))
 			sink.addBatch(batch, tip)
 		}
 	}

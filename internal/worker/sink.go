@@ -110,7 +110,7 @@ func (s *segmentSink) appendShort(batch chain.Batch, isLast bool) error {
 		return err
 	}
 	for _, ledger := range batch.Ledgers {
-		ledger.Meta = nil
+		ledger.Meta, ledger.StitchedMeta = nil, nil
 		s.earlier = append(s.earlier, ledger)
 	}
 	if !isLast {

@@ -27,7 +27,7 @@ func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 	}
 	stores, _, _ := l.worker.getStores()
 	records, _ := l.worker.storeClient.FetchStitchedMeta(l.ctx, stores, chain.Range{First: input[0].Sequence, Last: input[len(input)-1].Sequence})
-	r.isAboveWatermark = len(records) < len(input)
+	r.isAboveWatermark = len(records) < len(input) && !input[len(records)].IsStitched
 	for index, record := range records {
 		stitched, err := ledgermeta.Canonicalize(record)
 		if err != nil || stitched.Hash != input[index].Hash {
@@ -36,7 +36,7 @@ func (r *replayer) preferStitchedMeta(input []chain.Ledger) {
 		if fetched, err := ledgermeta.Canonicalize(input[index].Meta); err == nil && !bytes.Equal(fetched.Meta, stitched.Meta) {
 			l.worker.problems.addWarning(protocol.PartyMirror, fmt.Errorf("ledger %d has other meta in a source than in the stitched copy, which is kept; no hash covers the difference", stitched.Sequence))
 		}
-		stitched.IsStitched = true
+		stitched.IsStitched, stitched.StitchedMeta = true, stitched.Meta
 		input[index] = stitched
 	}
 }
@@ -51,20 +51,31 @@ func (l *lease) countStitchedLedgers(first chain.Sequence) int {
 	return 0
 }
 
-// selectStitchedMeta gives the stitched ledgers of closed, one batch, the meta that has their
-// stitched digest. If no store has a copy, only that digest tells which source they came from.
-func (l *lease) selectStitchedMeta(closed []chain.Ledger) error {
+// confirmStitchedMeta leaves in batch, which is closed from input, only ledgers that may be uploaded. Stitched ledgers are withheld until
+// the session reaches the digest that covers them, and are then prepended to that batch.
+func (r *replayer) confirmStitchedMeta(batch *chain.Batch, input []chain.Ledger) error {
+	l := r.lease.Load()
 	prover, isProver := l.node.engine.(*meta.Engine)
-	if !isProver || len(closed) == 0 {
+	if !isProver || l.countStitchedLedgers(batch.Ledgers[0].Sequence) == 0 {
 		return nil
 	}
-	count := l.countStitchedLedgers(closed[0].Sequence)
-	previous, startsCheckpoint := l.StitchedDigests[closed[0].Sequence-1]
-	if !startsCheckpoint || count == 0 || count > len(closed) {
+	for index := range batch.Ledgers {
+		batch.Ledgers[index].StitchedMeta = input[index].StitchedMeta
+	}
+	r.unconfirmed, batch.Ledgers = append(r.unconfirmed, batch.Ledgers...), nil
+	count := l.countStitchedLedgers(r.unconfirmed[0].Sequence)
+	if count > len(r.unconfirmed) {
 		return nil
 	}
-	expected := l.StitchedDigests[closed[count-1].Sequence]
-	err := prover.SelectStitchedMeta(l.ctx, closed[:count], func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
+	batch.Ledgers, r.unconfirmed = r.unconfirmed, nil
+	return l.selectStitchedMeta(prover, batch.Ledgers[:count])
+}
+
+// selectStitchedMeta gives closed, the stitched ledgers of one checkpoint, the meta that has their
+// stitched digest. If no store has a copy, only that digest tells which source they came from.
+func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) error {
+	previous, expected := l.StitchedDigests[closed[0].Sequence-1], l.StitchedDigests[closed[len(closed)-1].Sequence]
+	err := prover.SelectStitchedMeta(l.ctx, closed, func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
 	mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err)
 	if !isMismatch {
 		return err

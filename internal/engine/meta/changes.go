@@ -32,11 +32,6 @@ func getKeyType(key []byte) xdr.LedgerEntryType {
 	return xdr.LedgerEntryType(binary.BigEndian.Uint32(key))
 }
 
-// entryReader is a list of entries, as *bucketlist.List is.
-type entryReader interface {
-	Get(destination, key []byte) (entry []byte, found bool, err error)
-}
-
 // trackedEntry is an entry that the present ledger touches.
 type trackedEntry struct {
 	key       []byte
@@ -51,9 +46,9 @@ type trackedEntry struct {
 type changeSet struct {
 	ledger  chain.Sequence
 	version uint32 // before the ledger's upgrades
-	live    entryReader
+	live    ledgermeta.EntryReader
 	// hotArchive is nil before protocol 23, and for a partial state.
-	hotArchive entryReader
+	hotArchive ledgermeta.EntryReader
 	// isPartial means that live lacks entries, whose values are then taken from the meta.
 	isPartial bool
 

@@ -81,7 +81,9 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 		}
 	}
 	hasSources, hasTrusted := s.options.Meta.HasSources()
-	if !hasSources {
+	if !hasSources && anchored.StitchedMeta != nil {
+		return s.startTrusting(ctx, anchored, rejection)
+	} else if !hasSources {
 		return closed, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: fmt.Sprintf("the network supplied it, but %v", err)}
 	}
 	// The first ledger commits the pending merges of an old snapshot, which no hash has proven.
@@ -89,6 +91,9 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: isUnproven, Rejection: rejection, Accept: accept})
 	if err == nil || rejection == nil || isUnproven || isEnvironmentError(ctx, err) {
 		return closed, err
+	}
+	if anchored.StitchedMeta != nil {
+		return s.startTrusting(ctx, anchored, rejection)
 	}
 	if !hasTrusted {
 		return closed, fmt.Errorf("%w. If you wrote one of these sources yourself, #trusted=true after its URL accepts it", err)
@@ -104,26 +109,36 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 			return closed, trustErr
 		}
 	}
-	closed, trustErr := s.takeTrustedMeta(ctx, anchored)
+	closed, trustErr := s.startTrusting(ctx, anchored, rejection)
 	if trustErr != nil {
 		return closed, err
 	}
-	s.isTrusting = true
-	s.options.Warn(fmt.Errorf("ledgers %d..%d have the meta of a trusted source and the buckets of the archive, because %s",
-		anchored.Sequence, anchored.Sequence.Checkpoint(), rejection.Error()))
 	return closed, nil
 }
 
-// takeTrustedMeta returns a ledger whose meta is checked against everything but the state.
+// startTrusting closes a ledger whose state no meta gives, because of rejection. The rest of its checkpoint is trusted too.
+func (s *session) startTrusting(ctx context.Context, anchored *chain.Ledger, rejection error) (chain.Ledger, error) {
+	closed, err := s.takeTrustedMeta(ctx, anchored)
+	if s.isTrusting = err == nil; s.isTrusting {
+		s.options.Warn(fmt.Errorf("ledgers %d..%d have the meta of a trusted source and the buckets of the archive, because %s",
+			anchored.Sequence, anchored.Sequence.Checkpoint(), rejection.Error()))
+	}
+	return closed, err
+}
+
+// takeTrustedMeta returns a ledger whose meta, that of the stores or else of a trusted source, is checked against everything but the state.
 func (s *session) takeTrustedMeta(ctx context.Context, anchored *chain.Ledger) (closed chain.Ledger, err error) {
-	err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, OnlyTrusted: true, Accept: func(candidate *chain.Ledger) error {
+	accept := func(candidate *chain.Ledger) error {
 		closed, err = s.prover.parseMeta(candidate)
 		if err != nil {
 			return &engine.InvalidMetaError{Ledger: anchored.Sequence, Detail: err.Error()}
 		}
 		closed.Meta, closed.Method = s.prover.parsed.Encode(), chain.MethodTrustedMeta
 		return nil
-	}})
+	}
+	if anchored.StitchedMeta == nil || accept(anchored) != nil {
+		err = s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, OnlyTrusted: true, Accept: accept})
+	}
 	return closed, err
 }
 

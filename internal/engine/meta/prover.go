@@ -9,6 +9,7 @@ package meta
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,7 @@ func (p *Prover) GetSnapshot(passphrase string) (*chain.Snapshot, error) {
 // the state are unchanged, and another copy may be tried.
 func (p *Prover) Prove(ledger *chain.Ledger) error { return p.proveLedger(ledger, false) }
 
-// proveLedger is Prove. If isTrusted is set, meta that gives the state but fails effects.Check is accepted as chain.MethodTrustedMeta.
+// proveLedger is Prove. If isTrusted is set, meta that gives the state but fails a later check is accepted as chain.MethodTrustedMeta.
 func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
@@ -90,7 +91,7 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
 	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
-	if err := effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0); err != nil {
+	if err := cmp.Or(effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0), p.changes.checkFinalEntries(closed.Meta)); err != nil {
 		if closed.Method = chain.MethodTrustedMeta; !isTrusted {
 			next.close()
 			return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
@@ -110,7 +111,7 @@ func (p *Prover) parseMeta(anchored *chain.Ledger) (chain.Ledger, error) {
 	if !bytes.Equal(p.parsed.Header, anchored.Header) {
 		return chain.Ledger{}, errors.New("it has another header")
 	}
-	return p.parsed.Verify()
+	return p.parsed.VerifyWithState(p.state.live)
 }
 
 // applyLedger returns the state that has the hash in header.

@@ -30,19 +30,23 @@ func (e *StitchedMetaError) Error() string {
 
 // SelectStitchedMeta gives closed, the leading ledgers of a checkpoint as a session returned them,
 // the meta whose running digest isStitched accepts. Sources may differ in what no hash
-// covers, so unless closed has that meta already, it is selected from the copies of all sources.
+// covers, so unless closed has that meta already, it is selected from StitchedMeta and the copies of all sources.
 func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, isStitched func(runningDigest chain.Hash) bool) error {
 	var digest chain.Hash
 	for index := range closed {
 		digest = chain.ComputeRunningDigest(digest, &closed[index])
 	}
-	if hasSources, _ := e.options.Meta.HasSources(); isStitched(digest) || !hasSources {
+	if isStitched(digest) {
 		return nil
 	}
 	copies := e.options.Meta.ListCopies(ctx, closed)
 	search := selection{ctx: ctx, isStitched: isStitched, selected: slices.Clone(closed), candidates: make([][][]byte, len(closed))}
 	for index := range closed {
-		search.candidates[index] = [][]byte{closed[index].Meta}
+		stored := closed[index].StitchedMeta
+		if stored == nil {
+			stored = closed[index].Meta
+		}
+		search.candidates[index] = [][]byte{stored, closed[index].Meta}
 		for _, current := range copies {
 			search.candidates[index] = append(search.candidates[index], amendCopy(current.Ledgers[index].Meta, &closed[index]))
 		}
@@ -58,17 +62,18 @@ func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, 
 	}
 	for index, selected := range search.selected {
 		if !bytes.Equal(selected.Meta, closed[index].Meta) {
-			selected.Method = e.classifySelection(&selected)
+			selected.Method = e.classifySelection(&selected, &closed[index])
 			closed[index] = selected
 		}
 	}
 	return nil
 }
 
-// classifySelection returns the method of a ledger whose meta has replaced the one that closed it.
-func (e *Engine) classifySelection(selected *chain.Ledger) chain.Method {
+// classifySelection returns the method of selected, whose meta replaces that of closed.
+func (e *Engine) classifySelection(selected, closed *chain.Ledger) chain.Method {
 	var parsed ledgermeta.Ledger
-	if selected.Method.IsStateProven() && parsed.ParseValid(selected.Meta) == nil && checkEffects(selected, &parsed, archive.ComputeNetworkID(e.options.Passphrase)) == nil {
+	givesState := closed.Method.IsStateProven() && bytes.Equal(amendCopy(selected.Meta, closed), selected.Meta) && haveEqualFinalEntries(selected.Meta, closed.Meta)
+	if givesState && parsed.ParseValid(selected.Meta) == nil && checkEffects(selected, &parsed, archive.ComputeNetworkID(e.options.Passphrase)) == nil {
 		return chain.MethodProvenMeta
 	}
 	return chain.MethodTrustedMeta
@@ -78,8 +83,11 @@ func (e *Engine) classifySelection(selected *chain.Ledger) chain.Method {
 // of closed. It takes the state before the ledger from closed. If record is nil or invalid, it returns the meta of closed.
 func amendCopy(record []byte, closed *chain.Ledger) []byte {
 	var proven, parsed ledgermeta.Ledger
-	if record == nil || proven.ParseValid(closed.Meta) != nil || parsed.ParseValid(record) != nil {
+	if record == nil || proven.ParseValid(closed.Meta) != nil || parsed.ParseValid(record) != nil || len(parsed.Transactions) != len(proven.Transactions) {
 		return closed.Meta
+	}
+	for index := range parsed.Transactions { // A hash covers them, and their recovery may need the state.
+		parsed.Transactions[index].Events = proven.Transactions[index].Events
 	}
 	verified, err := parsed.Verify()
 	if err != nil || verified.Hash != closed.Hash {

@@ -18,6 +18,8 @@ type Ledger struct {
 	Method Method // set by the engine that closed the ledger
 	// IsStitched marks engine input that the node has stitched before. Its content is settled, so no later rule may refuse it.
 	IsStitched bool
+	// StitchedMeta is the meta that the stores serve for such input and for the ledger that is closed from it, or nil.
+	StitchedMeta []byte
 }
 
 // Bucket is the immutable content of one bucket. It is safe for concurrent use.
