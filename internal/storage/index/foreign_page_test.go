@@ -19,7 +19,9 @@ func mergeHashes(t *testing.T, firstNumber, count int) (content []byte, entries 
 	reader, _, err := openRun(bytes.NewReader(input), int64(len(input)))
 	requireNoError(t, err)
 	var file bytes.Buffer
-	requireNoError(t, (&merge{inputs: []*run{newRun(reader, nil)}, hasRemoved: []bool{false}}).writeRun(t.Context(), &file))
+	job := newMerge([]*run{newRun(reader, nil)})
+	job.hasRemoved = []bool{false}
+	requireNoError(t, job.writeRun(t.Context(), &file))
 	return file.Bytes(), entries
 }
 

@@ -91,11 +91,14 @@ type merge struct {
 	segments []SegmentID // that the inputs covered at the start
 	// hasRemoved marks the inputs that also hold entries of other segments.
 	hasRemoved []bool
-	damaged    *run // the input that could not be read
+	damaged    *run   // the input that could not be read
+	salt       uint32 // of the output
 }
 
+func newMerge(inputs []*run) *merge { return &merge{inputs: inputs, salt: rand.Uint32() | 1} }
+
 func (x *Index) startMerge(tier int, inputs mergeInputs) {
-	job := &merge{inputs: inputs.runs}
+	job := newMerge(inputs.runs)
 	for _, input := range job.inputs {
 		input.referenceCount.Add(1)
 		job.hasRemoved = append(job.hasRemoved, input.liveCount < len(input.segments))
@@ -179,7 +182,7 @@ func (m *merge) writeRun(ctx context.Context, output io.Writer) error {
 	}
 	tree := newLoserTree(heads)
 	covered := computeUnion(m.segments)
-	writer := runWriter{output: output, salt: rand.Uint32() | 1}
+	writer := runWriter{output: output, salt: m.salt}
 	for entryCount := 0; heads[tree.winner] != &endEntry && writer.err == nil; entryCount++ {
 		if entryCount%65536 == 0 && ctx.Err() != nil {
 			return ctx.Err()

@@ -82,7 +82,7 @@ func TestLoadOfAnUnreadableSegmentBacksOff(t *testing.T) {
 // TestMergesOfATerabyteStayWithinTheirBounds runs the merge policy on sizes alone.
 func TestMergesOfATerabyteStayWithinTheirBounds(t *testing.T) {
 	newFile := func(sizeBytes int64) *run {
-		return &run{runReader: &runReader{sizeBytes: sizeBytes, rulesVersion: KeyRulesVersion}, file: io.NopCloser(nil)}
+		return &run{runReader: &runReader{salt: 1, sizeBytes: sizeBytes, rulesVersion: KeyRulesVersion}, file: io.NopCloser(nil)}
 	}
 	for _, flushBytes := range []int64{32 << 20, 100 << 20, 255 << 20} {
 		var runs []*run
