@@ -9,6 +9,7 @@ import (
 
 	"github.com/stellar/go-stellar-sdk/toid"
 
+	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/store/reader"
@@ -84,6 +85,9 @@ func parseHistoryRequest(request *http.Request) (*historyRequest, error) {
 
 func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.Request) (any, error) {
 	request, err := parseHistoryRequest(httpRequest)
+	if err == nil && request.hasMovements {
+		err = h.requireMeta("movements=true")
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -111,18 +115,15 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	}
 
 	page := transactionPage{handler: h, limit: pageLimit{request.limit, h.options.MaxPageBytes}, Transactions: reply.Transactions}
-	if request.hasMovements {
-		page.account = &request.account
-	}
 	var ledgerCount int
 	// It reads as many ledgers at once as the page is likely to need.
 	getWindow := func() int { return page.limit.itemCount * ledgerCount / max(len(page.Transactions), 1) }
-	candidates := h.backend.SearchLedgers(ctx, index.NewAccountKey(request.account), remaining, request.order, request.limit+1)
-	for transactions, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) ([]reader.Transaction, error) {
+	candidates := h.searchAccountLedgers(ctx, request.account, index.NewAccountKey(request.account), remaining, request.order, request.limit+1)
+	for transactions, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) ([]accountTransaction, error) {
 		return h.readAccountTransactions(ctx, request, sequence)
 	}) {
 		for ledgerCount++; err == nil && len(transactions) > 0 && page.NextCursor == nil; transactions = transactions[1:] {
-			err = page.addTransaction(ctx, &transactions[0])
+			err = page.addTransaction(ctx, &transactions[0].Transaction, transactions[0].movements)
 		}
 		if err != nil {
 			return nil, err
@@ -135,8 +136,14 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 	return reply, nil
 }
 
+// accountTransaction is a transaction of an account's history.
+type accountTransaction struct {
+	reader.Transaction
+	movements []statement.Movement // nil unless they were requested
+}
+
 // readAccountTransactions returns the account's transactions in one ledger that follow the cursor, in the requested order.
-func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]reader.Transaction, error) {
+func (h *Handler) readAccountTransactions(ctx context.Context, request *historyRequest, sequence chain.Sequence) ([]accountTransaction, error) {
 	ledger, transactions, err := h.readTransactions(ctx, sequence)
 	if err != nil {
 		return nil, err
@@ -148,14 +155,27 @@ func (h *Handler) readAccountTransactions(ctx context.Context, request *historyR
 			transactions = transactions[:min(max(applicationOrder-1, 0), len(transactions))]
 		}
 	}
-	var matches []reader.Transaction
-	for _, transaction := range transactions {
-		isMatch, err := transaction.AffectsAccount(request.account)
+	networkID, err := h.getNetworkID()
+	if err != nil {
+		return nil, err
+	}
+	var matches []accountTransaction
+	for transactionIndex := range transactions {
+		isMatch, err := statement.IsInHistory(request.account, &transactions[transactionIndex], networkID)
 		if err != nil {
 			return nil, fmt.Errorf("ledger %d: %w", sequence, err)
 		}
 		if isMatch {
-			matches = append(matches, reader.Transaction{Transaction: transaction, Ledger: sequence, CloseTime: ledger.CloseTime})
+			matches = append(matches, accountTransaction{Transaction: reader.Transaction{Transaction: transactions[transactionIndex], Ledger: sequence, CloseTime: ledger.CloseTime}})
+		}
+	}
+	if request.hasMovements && len(matches) > 0 {
+		rows, err := h.readLedgerRows(ctx, request.account, sequence)
+		if err != nil {
+			return nil, err
+		}
+		for matchIndex := range matches {
+			matches[matchIndex].movements = statement.ListMovements(rows, matches[matchIndex].Hash)
 		}
 	}
 	if request.order == index.Descending {

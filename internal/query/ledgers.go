@@ -96,7 +96,7 @@ type transactionReply struct {
 	ApplicationOrder int            `json:"application_order"`
 	Successful       bool           `json:"successful"`
 	*decoded.Transaction
-	// Movements is those of one account, or nil if none was named or the node has no meta.
+	// Movements is those of one account, or nil if none was named.
 	Movements  []statement.Movement `json:"movements,omitzero"`
 	Envelope   []byte               `json:"envelope_xdr"`
 	Result     []byte               `json:"result_xdr"`
@@ -104,17 +104,13 @@ type transactionReply struct {
 	Meta       []byte               `json:"meta_xdr"`
 }
 
-// newTransactionReply copies the XDR, so that a page does not retain its ledgers. account may be nil.
-func (h *Handler) newTransactionReply(transaction *reader.Transaction, account *[32]byte) (transactionReply, error) {
+// newTransactionReply copies the XDR, so that a page does not retain its ledgers. movements may be nil.
+func (h *Handler) newTransactionReply(transaction *reader.Transaction, movements []statement.Movement) (transactionReply, error) {
 	networkID, err := h.getNetworkID()
 	if err != nil {
 		return transactionReply{}, err
 	}
 	described, err := decoded.DecodeTransaction(&transaction.Transaction, networkID)
-	var movements []statement.Movement
-	if err == nil && account != nil && transaction.Meta != nil {
-		movements, err = statement.ListMovements(*account, transaction.Transaction, networkID)
-	}
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
 		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described, Movements: movements,
@@ -131,15 +127,24 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	var account *[32]byte
 	if parameters := request.URL.Query(); parameters.Has("account") {
 		account = new([32]byte)
-		if *account, err = parseAccountID(parameters.Get("account")); err != nil {
+		if *account, err = parseAccountID(parameters.Get("account")); err == nil {
+			err = h.requireMeta("the parameter account")
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	transaction, err := h.backend.FindTransaction(ctx, hash)
 	if err != nil {
 		return nil, err
+	} else if account == nil {
+		return h.newTransactionReply(transaction, nil)
 	}
-	return h.newTransactionReply(transaction, account)
+	rows, err := h.readLedgerRows(ctx, *account, transaction.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	return h.newTransactionReply(transaction, statement.ListMovements(rows, transaction.Hash))
 }
 
 // readTransactions returns a ledger and its transactions, which the caller must not modify.
@@ -160,17 +165,16 @@ func (h *Handler) readTransactions(ctx context.Context, sequence chain.Sequence)
 type transactionPage struct {
 	handler      *Handler
 	limit        pageLimit
-	account      *[32]byte          // whose movements are listed, or nil
 	Transactions []transactionReply `json:"transactions"`
 	NextCursor   *string            `json:"next_cursor"`
 }
 
-func (p *transactionPage) addTransaction(ctx context.Context, transaction *reader.Transaction) error {
+func (p *transactionPage) addTransaction(ctx context.Context, transaction *reader.Transaction, movements []statement.Movement) error {
 	p.limit.addItem(transaction.Envelope, transaction.Result, transaction.FeeChanges, transaction.Meta)
 	if err := reserveMemory(ctx, pageExpansion*int64(p.handler.options.MaxPageBytes-p.limit.sizeBytes)); err != nil {
 		return err
 	}
-	described, err := p.handler.newTransactionReply(transaction, p.account)
+	described, err := p.handler.newTransactionReply(transaction, movements)
 	p.Transactions = append(p.Transactions, described)
 	if p.limit.isReached() {
 		p.NextCursor = new(formatCursor(described.Ledger, described.ApplicationOrder))
@@ -200,7 +204,7 @@ func (h *Handler) getLedgerTransactions(ctx context.Context, request *http.Reque
 	}
 	ledger, transactions, err := h.readTransactions(ctx, sequence)
 	for ; err == nil && next < len(transactions) && page.NextCursor == nil; next++ {
-		err = page.addTransaction(ctx, &reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime})
+		err = page.addTransaction(ctx, &reader.Transaction{Transaction: transactions[next], Ledger: sequence, CloseTime: ledger.CloseTime}, nil)
 	}
 	if next >= len(transactions) {
 		page.NextCursor = nil

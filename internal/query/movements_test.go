@@ -80,3 +80,11 @@ func TestPoolHasTheAssetsOfItsIDAndTheSharesOfItsHolders(t *testing.T) {
 	}
 	node.requireError("/v1/liquidity_pools/XLM", http.StatusBadRequest, "64 hex digits")
 }
+
+func TestMovementsAreRefusedWithoutMeta(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{hasNoMeta: true})
+	root, hash := node.getRootAddress(), getSharedChain(t).listTransactions(t, 190, 190)[0].Hash.HexString()
+	node.requireError("/v1/accounts/"+root+"/transactions?movements=true", http.StatusBadRequest, "needs ledger meta")
+	node.requireError("/v1/transactions/"+hash+"?account="+root, http.StatusBadRequest, "needs ledger meta")
+}

@@ -30,39 +30,49 @@ import (
 func linkRealLedgers(t *testing.T) (*testChain, chain.Sequence) {
 	linked := &testChain{passphrase: network.PublicNetworkPassphrase}
 	linked.Engine, linked.NetworkID = engine.NameReplay, archive.ComputeNetworkID(linked.passphrase)
-	var previousHash xdr.Hash
-	appendLedger := func(meta *xdr.LedgerCloseMetaV2) {
-		entry := &meta.LedgerHeader
-		meta.TxSet.V1TxSet.PreviousLedgerHash = previousHash
-		entry.Header.LedgerSeq, entry.Header.PreviousLedgerHash = xdr.Uint32(len(linked.Ledgers)+1), previousHash
-		entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.TxSet))
-		entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
-		renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, xdr.LedgerCloseMeta{V: 2, V2: meta}))
-		requireNoError(t, err)
-		renumbered.Method = chain.MethodTrustedMeta
-		linked.Ledgers, previousHash = append(linked.Ledgers, renumbered), entry.Hash
-	}
 	var meta xdr.LedgerCloseMeta
 	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet-protocol-[23]?.xdr.zst") {
 		for _, ledger := range recorded.Ledgers {
 			meta = xdr.LedgerCloseMeta{}
 			if requireNoError(t, meta.UnmarshalBinary(ledger.Meta)); meta.V2 != nil { // The upgrade to 20 has a legacy set.
-				appendLedger(meta.V2)
+				linked.appendLinkedLedger(t, meta.V2)
 			}
 		}
 	}
-	// Empty ledgers with an empty state complete the segment.
-	last, state := chain.Sequence(len(linked.Ledgers)), archive.State{}
-	empty := &xdr.LedgerCloseMetaV2{LedgerHeader: meta.V2.LedgerHeader, TxSet: meta.V2.TxSet}
+	last := chain.Sequence(len(linked.Ledgers))
+	linked.appendEmptyLedgers(t, meta.V2)
+	return linked, last
+}
+
+// appendLinkedLedger appends meta after setting its sequence and hashes to follow the last ledger.
+func (c *testChain) appendLinkedLedger(t *testing.T, meta *xdr.LedgerCloseMetaV2) {
+	var previousHash xdr.Hash
+	if len(c.Ledgers) > 0 {
+		previousHash = xdr.Hash(c.Ledgers[len(c.Ledgers)-1].Hash)
+	}
+	entry := &meta.LedgerHeader
+	meta.TxSet.V1TxSet.PreviousLedgerHash = previousHash
+	entry.Header.LedgerSeq, entry.Header.PreviousLedgerHash = xdr.Uint32(len(c.Ledgers)+1), previousHash
+	entry.Header.ScpValue.TxSetHash = sha256.Sum256(laketest.Encode(t, meta.TxSet))
+	entry.Hash = sha256.Sum256(laketest.Encode(t, entry.Header))
+	renumbered, err := ledgermeta.Canonicalize(laketest.Encode(t, xdr.LedgerCloseMeta{V: 2, V2: meta}))
+	requireNoError(t, err)
+	renumbered.Method = chain.MethodTrustedMeta
+	c.Ledgers = append(c.Ledgers, renumbered)
+}
+
+// appendEmptyLedgers completes the first segment with copies of template that have no transactions and an empty state.
+func (c *testChain) appendEmptyLedgers(t *testing.T, template *xdr.LedgerCloseMetaV2) {
+	state := archive.State{}
+	empty := &xdr.LedgerCloseMetaV2{LedgerHeader: template.LedgerHeader, TxSet: template.TxSet}
 	empty.TxSet.V1TxSet.Phases = nil
 	empty.LedgerHeader.Header.TxSetResultHash, empty.LedgerHeader.Header.BucketListHash = sha256.Sum256(make([]byte, 4)), xdr.Hash(state.ComputeHash())
-	linked.Snapshots = map[chain.Sequence]*chain.Snapshot{}
-	for state.CurrentLedger = last + 1; state.CurrentLedger <= segmentSize.Range(0).Last; state.CurrentLedger++ {
-		if appendLedger(empty); state.CurrentLedger.IsCheckpoint() {
-			linked.Snapshots[state.CurrentLedger] = &chain.Snapshot{State: state.Encode()}
+	c.Snapshots = map[chain.Sequence]*chain.Snapshot{}
+	for state.CurrentLedger = c.GetRange().Last + 1; state.CurrentLedger <= segmentSize.Range(0).Last; state.CurrentLedger++ {
+		if c.appendLinkedLedger(t, empty); state.CurrentLedger.IsCheckpoint() {
+			c.Snapshots[state.CurrentLedger] = &chain.Snapshot{State: state.Encode()}
 		}
 	}
-	return linked, last
 }
 
 // expectedTransaction is what the SDK's ingest package reads from the meta that was stored.

@@ -27,14 +27,16 @@ type scriptedChain struct {
 	producer *replay.Producer
 }
 
-func newScriptedChain(t *testing.T) *scriptedChain {
+func newScriptedChain(t *testing.T) *scriptedChain { return newScriptedChainAtProtocol(t, 19) }
+
+func newScriptedChainAtProtocol(t *testing.T, protocolVersion uint32) *scriptedChain {
 	c := &scriptedChain{testChain: testChain{passphrase: t.Name()}, t: t}
 	producer, genesis, err := replay.NewProducer(replay.Options{Passphrase: c.passphrase})
 	requireNoError(t, err)
 	t.Cleanup(producer.Close)
 	c.producer, c.Engine, c.Ledgers = producer, engine.NameReplay, []chain.Ledger{genesis}
 	c.NetworkID, c.Snapshots = archive.ComputeNetworkID(c.passphrase), map[chain.Sequence]*chain.Snapshot{}
-	upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: new(xdr.Uint32(19))}
+	upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: new(xdr.Uint32(protocolVersion))}
 	c.closeProposal(replay.Proposal{Upgrades: [][]byte{segmenttest.Encode(t, upgrade)}})
 	return c
 }

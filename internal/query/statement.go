@@ -47,17 +47,17 @@ func (r *statementRequest) matches(row *statement.Row) bool {
 		(!r.account.IsMuxed || (row.IsMuxed && row.MuxedID == r.account.MuxedID))
 }
 
-// selectKey returns the most selective index key whose ledgers include those of every matching row.
-func (r *statementRequest) selectKey() index.Key {
-	switch {
+// searchStatementLedgers yields ledgers that include those of every matching row, by the most selective index key.
+func (h *Handler) searchStatementLedgers(ctx context.Context, r *statementRequest, within chain.Range) iter.Seq2[chain.Sequence, error] {
+	switch account, batchSize := r.account.Key, r.limit+1; {
 	case r.account.IsMuxed:
-		return index.NewMuxedKey(r.account.Key, r.account.MuxedID)
+		return h.backend.SearchLedgers(ctx, index.NewMuxedKey(account, r.account.MuxedID), within, index.Ascending, batchSize)
 	case r.memo != "":
-		return index.NewMemoKey(r.account.Key, r.memo)
+		return h.backend.SearchLedgers(ctx, index.NewMemoKey(account, r.memo), within, index.Ascending, batchSize)
 	case r.asset != "" && r.asset != ledgerview.NativeAsset:
-		return index.NewEntryKey(ledgerview.EncodeBalanceKey(r.account.Key, r.asset))
+		return h.searchAccountLedgers(ctx, account, index.NewEntryKey(ledgerview.EncodeBalanceKey(account, r.asset)), within, index.Ascending, batchSize)
 	default:
-		return index.NewAccountKey(r.account.Key)
+		return h.searchAccountLedgers(ctx, account, index.NewAccountKey(account), within, index.Ascending, batchSize)
 	}
 }
 
@@ -205,11 +205,7 @@ type visitRowsFunc func(sequence chain.Sequence, rows []statement.Row) error
 func (h *Handler) visitStatement(ctx context.Context, request *statementRequest, visit visitRowsFunc) error {
 	remaining := chain.Range{First: max(request.start, request.ledgers.First), Last: request.ledgers.Last}
 	if !request.isComplete() {
-		return h.visitMovements(ctx, request, remaining, visit, statement.NewSparseReconciler(func(asset ledgerview.Asset, sequence chain.Sequence) (int64, bool, error) {
-			ledgerKey := ledgerview.EncodeBalanceKey(request.account.Key, asset)
-			entry, err := h.findEntry(ctx, ledgerKey, sequence)
-			return ledgerview.GetBalance(ledgerKey, entry), entry != nil, err
-		}))
+		return h.visitMovements(ctx, request, remaining, visit, h.newSparseReconciler(ctx, request.account.Key))
 	}
 	closing, err := h.findBalanceRows(ctx, request, statement.TypeClosingBalance, remaining.Last, nil)
 	if err != nil {
@@ -239,10 +235,6 @@ func (h *Handler) visitStatement(ctx context.Context, request *statementRequest,
 }
 
 func (h *Handler) visitMovements(ctx context.Context, request *statementRequest, within chain.Range, visit visitRowsFunc, reconciler *statement.Reconciler) error {
-	networkID, err := h.getNetworkID()
-	if err != nil {
-		return err
-	}
 	var rows []statement.Row
 	var ledgerCount, rowCount int
 	getWindow := func() int { // as many ledgers as the page is likely to need
@@ -251,13 +243,9 @@ func (h *Handler) visitMovements(ctx context.Context, request *statementRequest,
 		}
 		return max((request.limit-rowCount)*ledgerCount/max(rowCount, 1), 2)
 	}
-	candidates := h.backend.SearchLedgers(ctx, request.selectKey(), within, index.Ascending, request.limit+1)
+	candidates := h.searchStatementLedgers(ctx, request, within)
 	for activity, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) (*statement.Activity, error) {
-		ledger, transactions, err := h.readTransactions(ctx, sequence)
-		if err != nil {
-			return nil, err
-		}
-		return statement.ExtractActivity(request.account.Key, sequence, ledger.CloseTime, transactions, networkID)
+		return h.readActivity(ctx, request.account.Key, sequence)
 	}) {
 		if err == nil {
 			rows, err = reconciler.AppendRows(rows[:0], activity)

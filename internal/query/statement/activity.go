@@ -45,8 +45,9 @@ type posting struct {
 	Row
 	// isCheck marks an adjustment by whatever is needed to reach Row.Balance, the balance in the meta.
 	isCheck bool
-	// isSelfPayment marks either side of a payment to the account itself.
-	isSelfPayment bool
+	// isUncheckedDebit marks the debit of a payment of lumens to the account itself, whose credit
+	// is the next posting. Such a payment succeeds with any amount, since it is not executed.
+	isUncheckedDebit bool
 }
 
 // Activity is what one ledger did to one account. It does not retain the ledger.
@@ -143,14 +144,23 @@ func (e *extractor) addSteps(lastStage ledgerview.Stage) {
 
 func (e *extractor) addStep(current step) {
 	e.template.OperationIndex = current.operationIndex
+	var movementCount, changeCount int
+	for movementCount < len(e.movements) && newStep(e.movements[movementCount].Stage, e.movements[movementCount].OperationIndex) == current {
+		movementCount++
+	}
+	for changeCount < len(e.changes) && newStep(e.changes[changeCount].Stage, e.changes[changeCount].OperationIndex) == current {
+		changeCount++
+	}
+	movements, changes := movement.OrderByExecution(e.movements[:movementCount]), e.changes[:changeCount]
+	e.movements, e.changes = e.movements[movementCount:], e.changes[changeCount:]
 	start := len(e.postings)
-	for ; len(e.movements) > 0 && newStep(e.movements[0].Stage, e.movements[0].OperationIndex) == current; e.movements = e.movements[1:] {
-		e.addMovement(&e.movements[0])
+	for index := range movements {
+		e.addMovement(&movements[index], changes)
 	}
 	end := len(e.postings)
-	for ; len(e.changes) > 0 && newStep(e.changes[0].Stage, e.changes[0].OperationIndex) == current; e.changes = e.changes[1:] {
-		if owner, _ := ledgerview.GetOwner(e.changes[0].Key); owner == e.account && e.changes[0].ChangesBalance() {
-			e.addCheck(&e.changes[0])
+	for index := range changes {
+		if owner, _ := ledgerview.GetOwner(changes[index].Key); owner == e.account && changes[index].ChangesBalance() {
+			e.addCheck(&changes[index])
 		}
 	}
 	// The movements of an asset whose balance did not change must cancel.
@@ -172,22 +182,36 @@ func (e *extractor) addStep(current step) {
 	}
 }
 
-// addMovement adds the account's sides of a movement. An issuer has no balance of its own asset.
-func (e *extractor) addMovement(current *movement.Movement) {
+// addMovement adds the account's sides of a movement, whose step made changes. An issuer has no balance of its own asset.
+func (e *extractor) addMovement(current *movement.Movement, changes []ledgerview.Change) {
 	if current.Asset.IsIssuedBy(e.account) || (current.Amount == 0 && current.Type != movement.TypeCreateAccount) {
 		return
 	}
 	isDebit, isCredit := current.From.IsAccount(e.account) && !current.SkipsDebit, current.To.IsAccount(e.account) && !current.SkipsCredit
-	addSide := func(own, other movement.Address, amount int64) {
+	newSide := func(own, other movement.Address, amount int64) posting {
 		row := e.template
 		row.Type, row.Asset, row.Amount, row.Counterparty, row.MuxedID, row.IsMuxed = current.Type, current.Asset, amount, other, own.MuxedID, own.IsMuxed
-		e.postings = append(e.postings, posting{Row: row, isSelfPayment: isDebit && isCredit})
+		return posting{Row: row}
 	}
-	if isDebit {
-		addSide(current.From, current.To, -current.Amount)
+	switch {
+	case isDebit && isCredit:
+		e.addSelfTransfer(newSide(current.From, current.To, -current.Amount), newSide(current.To, current.From, current.Amount), changes)
+	case isDebit:
+		e.postings = append(e.postings, newSide(current.From, current.To, -current.Amount))
+	case isCredit:
+		e.postings = append(e.postings, newSide(current.To, current.From, current.Amount))
 	}
-	if isCredit {
-		addSide(current.To, current.From, current.Amount)
+}
+
+// addSelfTransfer adds both sides of a movement from the account to itself. A payment credits its destination
+// first. That of an issued asset has no rows if it did not load the trust line, as before protocol 3.
+func (e *extractor) addSelfTransfer(debit, credit posting, changes []ledgerview.Change) {
+	switch key := ledgerview.EncodeBalanceKey(e.account, debit.Asset); {
+	case debit.Type != movement.TypePayment || debit.Asset == ledgerview.NativeAsset:
+		debit.isUncheckedDebit = debit.Type == movement.TypePayment
+		e.postings = append(e.postings, debit, credit)
+	case slices.ContainsFunc(changes, func(change ledgerview.Change) bool { return slices.Equal(change.Key, key) }):
+		e.postings = append(e.postings, credit, debit)
 	}
 }
 

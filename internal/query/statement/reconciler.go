@@ -3,6 +3,7 @@ package statement
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -22,8 +23,8 @@ type Reconciler struct {
 	findBalance FindBalanceFunc // nil if no ledger is skipped
 }
 
-// FindBalanceFunc returns the account's balance after a ledger, and whether it had an entry for asset.
-type FindBalanceFunc func(asset ledgerview.Asset, ledger chain.Sequence) (balance int64, isHeld bool, err error)
+// FindBalanceFunc returns the account's balance after a ledger, which is 0 without an entry for asset.
+type FindBalanceFunc func(asset ledgerview.Asset, ledger chain.Sequence) (balance int64, err error)
 
 // NewReconciler returns a Reconciler that receives every ledger which changes a
 // balance after opening, which has a row for each asset that the account will hold.
@@ -49,32 +50,59 @@ func (r *Reconciler) AppendRows(rows []Row, activity *Activity) ([]Row, error) {
 	if err := r.startLedger(activity); err != nil {
 		return nil, err
 	}
-	for index := range activity.postings {
+	for index := 0; index < len(activity.postings); index++ {
 		current := &activity.postings[index]
 		if r.isIgnored(current.Asset) {
 			continue
 		}
-		balance, isHeld := r.balances[current.Asset]
-		if !isHeld && r.findBalance != nil {
-			var err error
-			if balance, isHeld, err = r.findBalance(current.Asset, activity.Ledger-1); err != nil {
-				return nil, err
-			}
+		balance, err := r.getBalance(current.Asset, activity.Ledger)
+		if err != nil {
+			return nil, err
 		}
-		if !isHeld && current.isSelfPayment { // before protocol 3 it needs no trust line
+		if current.isUncheckedDebit && balance < -current.Amount { // The account never had the amount, so neither side is listed.
+			index++
 			continue
-		} else if !isHeld && r.findBalance == nil {
-			return nil, fmt.Errorf("%w: ledger %d moves %q, which the account has no entry for", ErrUnbalanced, activity.Ledger, current.Asset)
 		}
 		if current.isCheck {
 			current.Amount = current.Balance - balance
 		}
 		current.Balance = balance + current.Amount
 		if r.balances[current.Asset] = current.Balance; current.Amount != 0 || !current.isCheck {
-			rows = append(rows, current.Row)
+			rows = insertRow(rows, current.Row)
 		}
 	}
 	return rows, nil
+}
+
+// getBalance returns the running balance of asset within ledger.
+func (r *Reconciler) getBalance(asset ledgerview.Asset, ledger chain.Sequence) (int64, error) {
+	if balance, isKnown := r.balances[asset]; isKnown {
+		return balance, nil
+	} else if r.findBalance == nil {
+		return 0, fmt.Errorf("%w: ledger %d moves %q, which the account has no entry for", ErrUnbalanced, ledger, asset)
+	}
+	return r.findBalance(asset, ledger-1)
+}
+
+// insertRow appends added to rows, unless it is an adjustment that funds a debit of its operation
+// above the balance, as the bugs before protocol 8 allowed. That adjustment precedes the debit.
+func insertRow(rows []Row, added Row) []Row {
+	if added.Type != TypeAdjustment || added.Amount < 0 {
+		return append(rows, added)
+	}
+	start := slices.IndexFunc(rows, func(row Row) bool {
+		return row.Balance < 0 && row.Asset == added.Asset && row.Hash == added.Hash && row.OperationIndex == added.OperationIndex
+	})
+	if start < 0 {
+		return append(rows, added)
+	}
+	added.Balance = rows[start].Balance - rows[start].Amount + added.Amount
+	for index := start; index < len(rows); index++ {
+		if rows[index].Asset == added.Asset {
+			rows[index].Balance += added.Amount
+		}
+	}
+	return slices.Insert(rows, start, added)
 }
 
 func (r *Reconciler) startLedger(activity *Activity) error {

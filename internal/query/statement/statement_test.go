@@ -49,12 +49,12 @@ func checkLedger(t *testing.T, ledger *chain.Ledger, networkID chain.Hash, state
 	for account, keys := range keysByAccount {
 		activity, err := statement.ExtractActivity(account, ledger.Sequence, 0, transactions, networkID)
 		requireNoError(t, err)
-		rows, err := statement.NewSparseReconciler(func(asset ledgerview.Asset, _ chain.Sequence) (int64, bool, error) {
+		rows, err := statement.NewSparseReconciler(func(asset ledgerview.Asset, _ chain.Sequence) (int64, error) {
 			key := ledgerview.EncodeBalanceKey(account, asset)
 			if balance, isKnown := state[string(key)]; isKnown {
-				return balance, true, nil
+				return balance, nil
 			}
-			return decodeBalance(t, final[string(key)]), final[string(key)] != nil, nil // the ledger did not change it
+			return decodeBalance(t, final[string(key)]), nil // the ledger did not change it
 		}).AppendRows(nil, activity)
 		requireNoError(t, err)
 		for _, key := range keys {
@@ -95,6 +95,9 @@ func TestRowsOfRealLedgersAddUpWithoutAdjustmentsFromProtocol8(t *testing.T) {
 					for _, row := range checkLedger(t, &ledger, file.NetworkID, state) {
 						if row.Type == statement.TypeAdjustment && (header.Version >= 8 || !slices.Contains([]chain.Sequence{7320888, 9652679, 9710976, 9722383}, row.Ledger)) {
 							t.Errorf("protocol %d: transaction %s has an adjustment of %d %s", header.Version, row.Hash, row.Amount, row.Asset)
+						}
+						if row.Balance < 0 {
+							t.Errorf("ledger %d: transaction %s has a row with the balance %d %s", row.Ledger, row.Hash, row.Balance, row.Asset)
 						}
 						mutex.Lock()
 						counts[row.Type]++

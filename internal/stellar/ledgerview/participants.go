@@ -80,8 +80,7 @@ func (t *Transaction) MayAffectAccount(account [32]byte) bool {
 	return bytes.Contains(t.Envelope, account[:]) || bytes.Contains(t.Meta, account[:])
 }
 
-// AffectsAccount reports whether t belongs to the history of account: its
-// envelope names the account, or its meta changes one of the account's balances.
+// AffectsAccount reports whether the envelope of t names account, or its meta changes one of the account's balances.
 func (t *Transaction) AffectsAccount(account [32]byte) (bool, error) {
 	if !t.MayAffectAccount(account) {
 		return false, nil

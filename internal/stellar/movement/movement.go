@@ -74,7 +74,7 @@ type Transaction struct {
 	Stored   *ledgerview.Transaction
 	Envelope xdr.TransactionEnvelope
 	Result   xdr.TransactionResult
-	// Movements is in the order of effect. It is empty if the transaction has no meta.
+	// Movements is in the order of their events. It is empty if the transaction has no meta.
 	Movements []Movement
 	// Changes is every change of the transaction's meta, in stored order.
 	Changes []ledgerview.Change

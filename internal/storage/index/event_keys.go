@@ -28,6 +28,13 @@ func newSymbolTopicKey(name xdr.ScSymbol) Key {
 	return newTopicKey(topic)
 }
 
+// NewAccountTopicKey returns the key of the ledgers with a contract call's event that has account among its indexed topics.
+func NewAccountTopicKey(account [32]byte) Key {
+	address := xdr.ScAddress{AccountId: &xdr.AccountId{Ed25519: new(xdr.Uint256(account))}}
+	topic, _ := xdr.ScVal{Type: xdr.ScValTypeScvAddress, Address: &address}.MarshalBinary() // every field is set
+	return newTopicKey(topic)
+}
+
 // ListTopicKeys returns one or two keys whose ledgers together include each one
 // with an event that has topic, an SCVal, among its first four topics. Classic
 // events are not stored, so they are found under the keys of what caused them.

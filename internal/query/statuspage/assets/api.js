@@ -73,6 +73,19 @@ function fetchJSON(path, signal) {
   return sendRequest(path, (response) => response.json(), AbortSignal.any([AbortSignal.timeout(requestTimeoutMs), ...(signal ? [signal] : [])]));
 }
 
+/**
+ * Calls request with parameters and, if the node has no ledger meta, again without those that ask for movements.
+ * @template Result
+ * @param {Lookup} parameters
+ * @param {(parameters: Lookup) => Promise<Result>} request
+ */
+function requestOptionalMovements(parameters, request) {
+  return request(parameters).catch((error) => {
+    if (!(error instanceof ReplyError && error.message.includes("needs ledger meta"))) throw error;
+    return request({ ...parameters, movements: "", account: "" });
+  });
+}
+
 /** @param {BeforeUnloadEvent} event */
 function confirmUnload(event) {
   if (getElement("downloads").querySelector(".running")) event.preventDefault();

@@ -64,7 +64,8 @@ async function describeLookup(lookup) {
   const { kind, key } = parseLookupKey(lookup.q ?? "");
   if (kind === "ledger") return ["Ledger", await describeLedger(key, lookup)];
   if (kind === "account") return ["Account", await describeAccount(key, lookup)];
-  return ["Transaction", describeTransaction(await fetchJSON(`v1/transactions/${key}?${formatQuery({ account: lookup.account })}`), lookup.account)];
+  const transaction = await requestOptionalMovements({ account: lookup.account }, (parameters) => fetchJSON(`v1/transactions/${key}?${formatQuery(parameters)}`));
+  return ["Transaction", describeTransaction(transaction, lookup.account)];
 }
 
 /**

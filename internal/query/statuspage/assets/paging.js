@@ -52,7 +52,7 @@ function addPageLinks(list, lookup, nextCursor) {
  * @returns {Promise<Content[]>}
  */
 async function describeTransactionPage(path, filters, lookup, account) {
-  const { items, nextCursor, warning } = await fetchPage(path, "transactions", filters, lookup);
+  const { items, nextCursor, warning } = await requestOptionalMovements(filters, (parameters) => fetchPage(path, "transactions", parameters, lookup));
   const list = items.length > 0 ? createTransactionTable(items, account) : createElement("p", "muted", lookup.pages ? "No more." : "None.");
   return [
     createElement("h3", "", account ? "Transactions, newest first" : "Transactions"), ...(warning ? [createElement("p", "colored warning", formatLabel(warning))] : []),
