@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -13,7 +14,6 @@ import (
 	"github.com/stellar/go-stellar-sdk/network"
 
 	"ledgersync/internal/coordinator/scheduler"
-	"ledgersync/internal/engine/replay"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -45,8 +45,8 @@ type passphraseSearch struct {
 type passphraseFinder struct {
 	survey *surveyor
 	stop   context.CancelFunc
-	// anchor is the lowest ledger with a proven hash, or zero. Only the search uses it.
-	anchor chain.Anchor
+	// Only the search uses prover.
+	prover passphraseProver
 
 	mutex    sync.Mutex
 	settings protocol.NodeSettings
@@ -55,10 +55,7 @@ type passphraseFinder struct {
 
 // startPassphraseFinder searches in background until it succeeds, ctx ends or stop is called. It notifies changed after each attempt.
 func startPassphraseFinder(ctx context.Context, background *sync.WaitGroup, survey *surveyor, settings protocol.NodeSettings, changed wait.Signal) *passphraseFinder {
-	f := &passphraseFinder{survey: survey, settings: settings}
-	if hashes := survey.options.TrustedHashes; len(hashes) > 0 {
-		f.anchor = hashes[0]
-	}
+	f := &passphraseFinder{survey: survey, settings: settings, prover: newPassphraseProver(survey)}
 	ctx, f.stop = context.WithCancel(ctx)
 	background.Go(func() {
 		for delay := 100 * time.Millisecond; !f.runAttempt(ctx); delay = min(2*delay, passphraseTimeout) {
@@ -120,29 +117,32 @@ func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	return search.err == nil
 }
 
-// askSources asks the trusted network, or else takes the candidate that yields the hash of ledger 1.
+// askSources asks the trusted network, or else takes the candidate that an anchored ledger proves.
 func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.NodeSettings, search *passphraseSearch, isExpired bool) {
 	isNetworkDown := false
 	if len(settings.NetworkURLs) > 0 {
 		search.party = protocol.PartyTrust
 		search.passphrase, isNetworkDown, search.err = f.askNetwork(ctx, settings.NetworkURLs)
-		if _, search.isFinal = errors.AsType[*tip.MixedNetworksError](search.err); search.err == nil || search.isFinal || f.anchor.Ledger == 0 {
+		if _, search.isFinal = errors.AsType[*tip.MixedNetworksError](search.err); search.err == nil || search.isFinal || len(f.prover.anchors) == 0 {
 			return
 		}
 	}
 	search.party = protocol.PartyMirror
-	mirrors := listMirrors(settings)
-	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: mirrors, TransientTimeout: settings.TransientTimeout}); search.err != nil {
+	if search.err = f.survey.pool.Configure(mirror.Config{Mirrors: listMirrors(settings), TransientTimeout: settings.TransientTimeout}); search.err != nil {
 		return
 	}
-	var first []chain.Ledger
-	if first, search.err = f.fetchFirstCheckpoint(ctx, mirrors); search.err != nil {
+	var proof *passphraseProof
+	clonedLedger := f.prover.clonedLedger
+	if proof, search.err = f.prover.findProof(ctx); search.err != nil {
+		if f.prover.clonedLedger > clonedLedger {
+			search.since = time.Now() // A clone source is still syncing toward the anchor.
+		}
 		return
 	}
 	var isDefinite bool
-	if search.passphrase, isDefinite = f.findCandidate(ctx, first); search.passphrase == "" {
+	if search.passphrase, isDefinite = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
 		search.isFinal = isDefinite && !isNetworkDown || isExpired
-		search.err = fmt.Errorf("no mirror's state file names a passphrase that gives the genesis hash %s; set --network-passphrase", first[0].Hash)
+		search.err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; set --network-passphrase", proof.ledger)
 	}
 }
 
@@ -159,26 +159,40 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 		return passphrase, false, nil
 	}
 	_, checkpoint, tipError := fetchTip(ctx, client, 0)
-	f.anchor = cmp.Or(f.anchor, checkpoint)
+	if len(f.prover.anchors) == 0 && checkpoint.Ledger > 0 {
+		f.prover.anchors = []chain.Anchor{checkpoint}
+	}
 	return "", tipError != nil, err
 }
 
-// findCandidate returns the passphrase that gives the genesis of first, or "" and whether every mirror has answered.
-func (f *passphraseFinder) findCandidate(ctx context.Context, first []chain.Ledger) (passphrase string, isDefinite bool) {
-	matches := func(passphrase string) bool { return replay.ComputeGenesisHash(passphrase) == first[0].Hash }
+// findCandidate returns the passphrase that matches accepts, or "" and whether every mirror has answered.
+func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passphrase string) bool) (passphrase string, isDefinite bool) {
 	if index := slices.IndexFunc(publicPassphrases, matches); index >= 0 {
 		return publicPassphrases[index], true
 	}
 	stateContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	if data, err := f.survey.pool.GetState(stateContext, &first[len(first)-1]); err == nil {
-		if state, err := archive.ParseState(data); err == nil && matches(state.NetworkPassphrase) {
-			return state.NetworkPassphrase, true
+	request := mirror.Request{File: archive.File{Category: archive.CategoryHistory, Checkpoint: chain.CheckpointLedgers - 1}, IsOptional: true, IsUnproven: true}
+	_, err := f.survey.pool.Fetch(stateContext, request, func(content io.Reader) error {
+		data, err := archive.ReadStateFile(content)
+		if err != nil {
+			return err
 		}
+		state, err := archive.ParseState(data)
+		if err != nil {
+			return err
+		}
+		if passphrase = state.NetworkPassphrase; !matches(passphrase) {
+			return errors.New("the state file does not name the passphrase of the trusted chain")
+		}
+		return nil
+	})
+	if err == nil {
+		return passphrase, true
 	}
 	rootContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	isDefinite = true
+	isDefinite = isDefiniteAnswer(err)
 	for _, root := range f.survey.pool.GetRootStates(rootContext, false) {
 		if root.State != nil && matches(root.State.NetworkPassphrase) {
 			return root.State.NetworkPassphrase, true

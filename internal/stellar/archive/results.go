@@ -34,6 +34,12 @@ func CountResults(record []byte) int {
 	return int(binary.BigEndian.Uint32(record[resultSetOffset:]))
 }
 
+// GetFirstResultHash returns the hash of the first transaction in a canonical results record that is not nil.
+func GetFirstResultHash(record []byte) (hash chain.Hash) {
+	copy(hash[:], record[resultSetOffset+4:])
+	return hash
+}
+
 // VerifyResultsRecord checks a TransactionHistoryResultEntry, or nil for an
 // absent one, against header. It returns record, or nil for a ledger without
 // transactions.

@@ -1,0 +1,220 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// maxHeaderBatch is the number of header files that the search for a proof fetches at once.
+const maxHeaderBatch = 128
+
+// passphraseProof identifies the passphrase by an anchored hash that depends on it: that of ledger 1, or of a transaction.
+type passphraseProof struct {
+	ledger  chain.Sequence
+	matches func(passphrase string) bool
+}
+
+// newPassphraseProof returns the proof that a ledger with an anchored header gives, or nil. It verifies the other records itself.
+func newPassphraseProof(ledger *chain.Ledger) *passphraseProof {
+	if hash := ledger.Hash; ledger.Sequence == 1 {
+		return &passphraseProof{1, func(passphrase string) bool { return replay.ComputeGenesisHash(passphrase) == hash }}
+	}
+	header, headerError := archive.ParseHeader(ledger.Header)
+	if headerError != nil || archive.CountResults(ledger.Results) == 0 {
+		return nil
+	}
+	record, recordError := archive.VerifyTransactionsRecord(&header, ledger.Transactions)
+	results, resultsError := archive.VerifyResultsRecord(&header, ledger.Results)
+	envelopes, err := archive.AppendEnvelopes(nil, record)
+	if cmp.Or(recordError, resultsError, err) != nil {
+		return nil
+	}
+	expected := archive.GetFirstResultHash(results)
+	return &passphraseProof{ledger.Sequence, func(passphrase string) bool {
+		return slices.ContainsFunc(envelopes, func(envelope []byte) bool {
+			actual, err := archive.ComputeTransactionHash(archive.ComputeNetworkID(passphrase), envelope)
+			return err == nil && actual == expected
+		})
+	}}
+}
+
+// passphraseProver descends the header chain from trusted hashes to a ledger that proves the passphrase.
+type passphraseProver struct {
+	survey       *surveyor
+	cloneSources []clonesource.Source
+	// anchors holds the position of each descent, so that a later attempt continues it.
+	anchors []chain.Anchor
+	// clonedLedger is the highest ledger that a clone source has stated to hold.
+	clonedLedger chain.Sequence
+	proof        *passphraseProof
+}
+
+func newPassphraseProver(survey *surveyor) passphraseProver {
+	p := passphraseProver{survey: survey}
+	if hashes := survey.options.TrustedHashes; len(hashes) > 0 {
+		p.anchors = slices.Compact([]chain.Anchor{hashes[0], hashes[len(hashes)-1]})
+	}
+	for _, url := range survey.options.CloneSources {
+		if source, err := clonesource.Open(url); err == nil { // The clone monitor reports an invalid URL.
+			p.cloneSources = append(p.cloneSources, source)
+		}
+	}
+	return p
+}
+
+// findProof returns a proof, or the failure of the header file at which the first descent has stopped.
+func (p *passphraseProver) findProof(ctx context.Context) (*passphraseProof, error) {
+	var firstError error
+	for index := 0; p.proof == nil && index < len(p.anchors); index++ {
+		proof, err := p.descendChain(ctx, &p.anchors[index])
+		p.proof, firstError = proof, cmp.Or(firstError, err)
+	}
+	if p.proof == nil {
+		return nil, cmp.Or(firstError, errors.New("no trusted hash or network is configured that could prove it"))
+	}
+	return p.proof, nil
+}
+
+// descendChain lowers anchor until a ledger gives a proof. Ledger 1 always does.
+func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Anchor) (*passphraseProof, error) {
+	var batch [][]chain.Ledger
+	// The distance between attempts at transactions doubles, since no mirror needs to have results.
+	for fileCount, nextAttempt := 0, 0; ; fileCount++ {
+		if len(batch) == 0 {
+			batch = p.prefetchHeaders(ctx, anchor.Ledger, min(fileCount, maxHeaderBatch))
+		}
+		var ledgers []chain.Ledger
+		var err error
+		if len(batch) > 0 {
+			ledgers, batch = batch[0], batch[1:]
+		}
+		if ledgers == nil || ledgers[len(ledgers)-1].Hash != anchor.Hash {
+			ledgers, err = p.fetchHeaders(ctx, anchor.Ledger, anchor)
+		}
+		if err == nil && ledgers[0].Sequence == 1 {
+			return newPassphraseProof(&ledgers[0]), nil
+		}
+		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
+			if nextAttempt = 2*fileCount + 1; err == nil {
+				if proof := p.fetchTransactionProof(ctx, ledgers[:index+1]); proof != nil {
+					return proof, nil
+				}
+			}
+			previous := *anchor
+			if proof := p.readClonedProof(ctx, anchor); proof != nil {
+				return proof, nil
+			}
+			if *anchor != previous {
+				batch = nil
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		*anchor = chain.Anchor{Ledger: ledgers[0].Sequence - 1, Hash: ledgers[0].PreviousHash}
+	}
+}
+
+func hasTransactions(ledger chain.Ledger) bool {
+	header, err := archive.ParseHeader(ledger.Header)
+	return err == nil && header.HasResults()
+}
+
+// prefetchHeaders returns at most count unproven header files from checkpoint down. One that failed is nil.
+func (p *passphraseProver) prefetchHeaders(ctx context.Context, checkpoint chain.Sequence, count int) [][]chain.Ledger {
+	files := make([][]chain.Ledger, min(count, checkpoint.CheckpointIndex()+1))
+	var group sync.WaitGroup
+	for index := range files {
+		group.Go(func() {
+			files[index], _ = p.fetchHeaders(ctx, checkpoint-chain.Sequence(index*chain.CheckpointLedgers), nil)
+		})
+	}
+	group.Wait()
+	return files
+}
+
+// fetchHeaders asks each mirror once for the headers of checkpoint. anchor may be nil.
+func (p *passphraseProver) fetchHeaders(ctx context.Context, checkpoint chain.Sequence, anchor *chain.Anchor) ([]chain.Ledger, error) {
+	path := archive.GetCheckpointPath(archive.CategoryLedger, checkpoint)
+	ctx, cancel := context.WithTimeoutCause(ctx, 4*passphraseTimeout, fmt.Errorf("no mirror has sent %s", path))
+	defer cancel()
+	ledgers, _, err := p.survey.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: checkpoint, Anchor: anchor, IsOptional: true})
+	if err != nil {
+		return nil, err
+	}
+	return ledgers, nil
+}
+
+// fetchTransactionProof returns the proof of the last of ledgers, which are anchored and start a checkpoint, or nil if the mirrors lack its records.
+func (p *passphraseProver) fetchTransactionProof(ctx context.Context, ledgers []chain.Ledger) *passphraseProof {
+	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
+	defer stall.Stop()
+	ctx = activity.WithObserver(ctx, stall.Reset)
+	last := &ledgers[len(ledgers)-1]
+	fetchRecords := func(category archive.Category, read func(io.Reader, []chain.Ledger) error) bool {
+		request := mirror.Request{File: archive.File{Category: category, Checkpoint: last.Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
+		_, err := p.survey.pool.Fetch(ctx, request, func(content io.Reader) error { return read(content, ledgers) })
+		return err == nil
+	}
+	if !fetchRecords(archive.CategoryResults, archive.ReadResults) || !fetchRecords(archive.CategoryTransactions, archive.ReadTransactions) {
+		return nil
+	}
+	return newPassphraseProof(last)
+}
+
+// readClonedProof descends the aligned range of anchor in a clone source's segments, since a backup has
+// no transactions files, and no source has a header file for its last ledgers. It returns nil without a proof.
+func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.Anchor) *passphraseProof {
+	for _, source := range p.cloneSources {
+		manifest, err := source.GetManifest(ctx)
+		if err != nil {
+			continue
+		}
+		if p.clonedLedger = max(p.clonedLedger, manifest.End.Ledger); manifest.End.Ledger < anchor.Ledger {
+			continue
+		}
+		size := manifest.Identity.SegmentSize
+		segments, err := clonesource.FetchSegments(ctx, source, chain.Range{First: size.Range(size.Index(anchor.Ledger)).First, Last: anchor.Ledger}, p.survey.options.Catalog.Directory)
+		if err != nil {
+			continue
+		}
+		proof := descendSegments(segments, anchor)
+		if segments.Close(); proof != nil {
+			return proof
+		}
+	}
+	return nil
+}
+
+// descendSegments lowers anchor through the ledgers of segments until one gives a proof or fails verification.
+func descendSegments(segments clonesource.Segments, anchor *chain.Anchor) *passphraseProof {
+	for _, held := range slices.Backward(segments) {
+		for held.GetRange().Contains(anchor.Ledger) {
+			stored, readError := held.ReadLedger(anchor.Ledger)
+			ledger, err := archive.NewLedger(stored.Header)
+			if readError != nil || err != nil || ledger.Sequence != anchor.Ledger || ledger.Hash != anchor.Hash {
+				return nil
+			}
+			ledger.Transactions, ledger.Results = stored.Transactions, stored.Results
+			if proof := newPassphraseProof(&ledger); proof != nil {
+				return proof
+			}
+			*anchor = chain.Anchor{Ledger: ledger.Sequence - 1, Hash: ledger.PreviousHash}
+		}
+	}
+	return nil
+}

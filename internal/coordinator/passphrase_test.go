@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// newTestFinder returns a finder that trusts only the tip of source, and has one mirror.
+func newTestFinder(t *testing.T, source *generatortest.Chain, handler http.HandlerFunc) *passphraseFinder {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	options := Options{Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, TrustedHashes: []chain.Anchor{{Ledger: 1023, Hash: source.Manifest.TipHash}}}
+	survey, err := newSurveyor(options)
+	requireNoError(t, err)
+	t.Cleanup(survey.pool.Close)
+	return &passphraseFinder{survey: survey, settings: mergeSettings(protocol.NodeSettings{}, options, 1), prover: newPassphraseProver(survey)}
+}
+
+func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {
+	t.Parallel()
+	source, other := generatortest.Generate(t, 1023, 1), generatortest.Generate(t, 63, 1)
+	for name, test := range map[string]struct {
+		// foreignPath selects the files of the other network, and missingPath those that are absent.
+		foreignPath, missingPath string
+		isFound                  bool
+	}{
+		"false genesis":                      {"0000003f", "none", true},
+		"no results":                         {"none", "/results/", true},
+		"false genesis and no results":       {"0000003f", "/results/", false},
+		"false genesis and no anchored file": {"0000003f", archive.GetCheckpointPath(archive.CategoryLedger, 1023), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			finder := newTestFinder(t, source, func(writer http.ResponseWriter, request *http.Request) {
+				switch path := request.URL.Path; {
+				case strings.Contains(path, test.missingPath):
+					http.NotFound(writer, request)
+				case strings.Contains(path, test.foreignPath):
+					http.ServeFile(writer, request, filepath.Join(other.ArchiveDirectory, path))
+				default:
+					http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, path))
+				}
+			})
+			finder.runAttempt(t.Context())
+			search := finder.getSearch()
+			if expected := source.Manifest.Passphrase; test.isFound && search.passphrase != expected {
+				t.Fatalf("passphrase: expected %q, actual %q, %v", expected, search.passphrase, search.err)
+			}
+			if !test.isFound && (search.passphrase != "" || search.block == nil || !errors.As(search.err, new(*mirror.NoGoodCopyError))) {
+				t.Fatalf("expected a halt at a header file, actual %q, %v", search.passphrase, search.err)
+			}
+		})
+	}
+}
+
+func TestPassphraseSearchHonorsRetryAfter(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	finder := newTestFinder(t, generatortest.Generate(t, 1023, 1), func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		writer.Header().Set("Retry-After", "600")
+		writer.WriteHeader(http.StatusTooManyRequests)
+	})
+	for range 3 {
+		finder.runAttempt(t.Context())
+	}
+	if count := requestCount.Load(); count != 1 {
+		t.Fatalf("requests: expected 1, actual %d", count)
+	}
+}
