@@ -222,5 +222,5 @@ func (s *workerSet) listProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
 		problems = append(problems, s.sessions[name].problems...)
 	}
-	return problems
+	return append(problems, s.scheduler.ListProblems(time.Now())...)
 }

@@ -19,6 +19,8 @@ const (
 	engineRetryInterval = time.Minute
 	// badStartTimeout is how long a snapshot without a good copy is avoided.
 	badStartTimeout = 20 * time.Second
+	// outageTimeout is how long no lease may advance after a transient timeout before the halt is settled.
+	outageTimeout = 2 * stallTimeout
 )
 
 // Block is a point that replay cannot pass.
@@ -52,15 +54,17 @@ type retryState struct {
 	failedStarts map[int]bool
 	// rejectionCounts holds how often the segment of an aligned range was deleted as wrong.
 	rejectionCounts map[int]int
+	// failureTimes holds when each worker, by name, last failed at a task that is not finished.
+	failureTimes map[task]map[string]time.Time
 	// isSourceRepaired is true from the end of a block until the others are due.
 	isSourceRepaired bool
 }
 
 func newRetryState() retryState {
-	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}}
+	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}, failureTimes: map[task]map[string]time.Time{}}
 }
 
-func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
+func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseResult) {
 	failed := result.Uploaded + 1
 	if result.File != nil && result.File.Range.First > 0 {
 		failed = max(failed, result.File.Range.First) // a retry fails before it uploads
@@ -79,13 +83,23 @@ func (s *Scheduler) addBlock(now time.Time, result *protocol.LeaseResult) {
 		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
 	}
 	s.blocks[index] = block
+	s.recordFailure(now, newReplayTask(index), w)
 	if block.Cause == protocol.OutcomeNoGoodCopy {
-		block.retryTime = s.retries.queue.ReserveTime(now, index == s.findLowestBlock())
+		block.retryTime = s.retries.queue.ReserveTime(now, index == s.findLowestBlock(), block.Since.Equal(now))
 	}
 	if file := block.File; file != nil && !file.HasAnswer(protocol.AnswerTransient) && file.VerifiedCheckpoint <= file.Range.Last && file.Range.Last < s.verifiedCheckpoint {
 		// Only the next attempt can show that the file is due, so it must not wait for an idle worker.
 		s.orphans = append(s.orphans, hold{first: index, last: index, until: block.retryTime.Add(orphanDelay)})
 	}
+}
+
+// isOutageAtStart reports whether a lease has waited a whole transient timeout for the header file
+// before its range. That file is committed, so no earlier chunk reports it, and none can replay through it.
+func (s *Scheduler) isOutageAtStart(result *protocol.LeaseResult) bool {
+	before := result.Range.First - 1
+	index := s.size.Index(before)
+	return result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) && result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, before) &&
+		index < len(s.segments) && s.segments[index].covered >= before
 }
 
 // findBlockedRange returns the index of the aligned range that cannot be completed while replay fails at
@@ -130,6 +144,7 @@ func (s *Scheduler) endBlock(index int) {
 	state := s.segments[index]
 	if state.full {
 		delete(s.retries.failedStarts, index)
+		delete(s.retries.failureTimes, newReplayTask(index))
 	}
 	if block := s.blocks[index]; block != nil && (state.covered > block.Boundary || state.full) {
 		delete(s.blocks, index)
@@ -169,14 +184,19 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 }
 
 // ListBlocks returns the blocked points in ascending order, those of the header walk included.
+// It omits a failure while a second worker has yet to show that the first was not at fault.
 func (s *Scheduler) ListBlocks() []Block {
 	var blocks []Block
-	for _, block := range s.blocks {
-		if !block.isPassed {
+	lowest := s.findLowestBlock()
+	for index, block := range s.blocks {
+		if !block.isPassed && (index != lowest || !s.isUnconfirmed(newReplayTask(index))) {
 			blocks = append(blocks, *block)
 		}
 	}
-	for _, failure := range s.walker.ListFailures() {
+	for index, failure := range s.walker.ListFailures() {
+		if index == 0 && s.isUnconfirmed(newWalkTask(failure)) {
+			continue
+		}
 		// The ledgers below the file are proven only up to the next trusted hash.
 		boundary := failure.File.Range.First - 1
 		for boundary > 0 && (s.size.Index(boundary) >= len(s.segments) || s.getAnchored(s.size.Index(boundary)) < s.size.Range(s.size.Index(boundary)).First) {
@@ -220,8 +240,14 @@ func (s *Scheduler) markBadStart(now time.Time, index int) {
 	}
 }
 
-// expireBadStarts keeps a start bad for as long as its header file fails transiently, since each attempt takes a whole timeout.
+// expireBadStarts keeps a start bad for as long as its header file fails transiently, or a chunk that
+// would replay through it waits for its own snapshot, since each attempt takes a whole timeout.
 func (s *Scheduler) expireBadStarts(now time.Time) {
+	for l := range s.iterateLeases(protocol.LeaseReplay) {
+		for index := s.size.Index(l.Range.First) + 1; l.Loading && l.isStalled(now) && index <= s.size.Index(l.Range.Last) && s.starts[index] != nil; index++ {
+			s.starts[index].until = now.Add(badStartTimeout)
+		}
+	}
 	maps.DeleteFunc(s.starts, func(_ int, start *badStart) bool { return now.After(start.until) })
 	keepBadStart := func(file *protocol.FileFailure) {
 		if file == nil || !file.HasAnswer(protocol.AnswerTransient) {

@@ -23,11 +23,13 @@ const (
 // assignChunks gives idle workers to the ranges that would finish last, and cuts
 // each of those so that its parts finish together.
 func (s *Scheduler) assignChunks(now time.Time) {
+	s.retryLowestBlock(now)
 	idle := s.takeOverLoadingLeases(now, s.listIdleWorkers(now))
 	if len(idle) == 0 && !slices.ContainsFunc(s.orphans, func(h hold) bool { return now.After(h.until) }) {
 		return
 	}
-	runs := s.listStartableRuns(now, idle)
+	lowest := s.findLowestBlock()
+	runs := slices.DeleteFunc(s.listStartableRuns(now, idle), func(waiting run) bool { return waiting.retryCheckpoint != 0 && waiting.last == lowest })
 	if len(idle) == 0 {
 		s.assignOrphans(now, runs)
 		return
@@ -222,23 +224,20 @@ func (s *Scheduler) cutCandidate(now time.Time, c *candidate, idle []*worker, fl
 
 // chooseWorker returns the index in idle of the worker that can start soonest
 // at the aligned range with the given index. Nearby snapshots share their deep
-// buckets, so that is the worker whose last chunk ended nearest.
+// buckets, so that is the worker whose last chunk ended nearest. One that has failed there comes last.
 func (s *Scheduler) chooseWorker(idle []*worker, index int) int {
-	if workerIndex := s.findRetainingWorker(idle, index); workerIndex >= 0 {
-		return workerIndex
-	}
 	start := s.size.Range(index).First
 	getDistance := func(w *worker) chain.Sequence { return max(start, w.cachedLedger) - min(start, w.cachedLedger) }
-	best := 0
-	for workerIndex, w := range idle {
-		if len(w.leases) == len(idle[0].leases) && getDistance(w) < getDistance(idle[best]) {
-			best = workerIndex
-		}
-	}
-	return best
+	needsLoad := func(w *worker) bool { return start == 1 || w.retainedLedger != start-1 }
+	return slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int {
+		return cmp.Or(
+			s.compareFailures(newReplayTask(index), a, b), compareBools(needsLoad(a), needsLoad(b)),
+			compareBools(len(a.leases) != len(idle[0].leases), len(b.leases) != len(idle[0].leases)), cmp.Compare(getDistance(a), getDistance(b)),
+		)
+	}))
 }
 
-func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) {
+func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) *lease {
 	ledgers := s.getLedgers(chunk.first, chunk.last)
 	// An engine without state adds only the new checkpoints to an unfinished range, and
 	// then replays it once for the full segment, which the watermark does not wait for.
@@ -249,7 +248,9 @@ func (s *Scheduler) startChunk(now time.Time, w *worker, chunk run) {
 	if block := s.blocks[chunk.last]; block != nil && block.Cause == protocol.OutcomeNoGoodCopy {
 		message.RetryCheckpoint = chunk.retryCheckpoint
 	}
-	s.startLease(now, w, message).isRetry = chunk.retryCheckpoint != 0
+	l := s.startLease(now, w, message)
+	l.isRetry = chunk.retryCheckpoint != 0
+	return l
 }
 
 // assignOrphans runs the ranges of lost leases on the busy workers with the least left to do.

@@ -73,7 +73,9 @@ func (s *Scheduler) adoptLeases(now time.Time, w *worker, reported []protocol.Le
 
 func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.LeaseProgress) {
 	if progress.Activity != l.Activity || progress.Uploaded != l.Uploaded {
-		l.activityTime = now
+		if l.activityTime = now; !l.isRetry && !l.Kind.IsOpenEnded() {
+			s.activityTime = now
+		}
 	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot && !progress.HasUnusualStart {
@@ -107,6 +109,7 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		l = w.addLease(now, result.LeaseProgress) // it ended while the worker had no session
 	}
 	s.applyProgress(now, l, result.LeaseProgress)
+	s.recordOutcome(now, l, result)
 	if result.Outcome == protocol.OutcomeLocalError {
 		w.retryTime = now.Add(min(time.Second<<min(w.failureCount, 8), stallTimeout))
 		w.failureCount++
@@ -120,13 +123,17 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	s.releaseLease(now, l)
 	switch {
 	case result.Kind == protocol.LeaseWalk:
+		defer s.recordWalkFailure(now, w, result.File)
 		return s.walker.ApplyResult(now, result)
 	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
 		w.replacementTime, s.followRetryTime = now, now.Add(trust.RetryInterval)
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.markBadStart(now, s.size.Index(result.Range.First))
+		if s.isOutageAtStart(result) {
+			s.addBlock(now, w, result)
+		}
 	case result.Outcome != protocol.OutcomeDone:
-		s.addBlock(now, result)
+		s.addBlock(now, w, result)
 	}
 	return nil
 }

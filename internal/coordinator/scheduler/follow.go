@@ -146,7 +146,7 @@ func (s *Scheduler) chooseTipWorker(now time.Time, index int) *worker {
 	before := s.size.Range(index).First - 1
 	return slices.MinFunc(free, func(a, b *worker) int {
 		return cmp.Or(
-			a.replacementTime.Compare(b.replacementTime), compareBools(a.exitsWhenIdle, b.exitsWhenIdle),
+			s.compareFailures(newReplayTask(index), a, b), a.replacementTime.Compare(b.replacementTime), compareBools(a.exitsWhenIdle, b.exitsWhenIdle),
 			compareBools(a.retainedLedger != before, b.retainedLedger != before), len(a.leases)-len(b.leases),
 			cmp.Compare(b.cachedLedger, a.cachedLedger), // the latest cached snapshot shares the most buckets with the tip
 		)

@@ -45,6 +45,8 @@ type fakeWorker struct {
 	lacksNetwork   bool // its follow lease receives no ledgers
 	isHung         bool // its leases do not advance
 	hasHungUploads bool // its uploads neither end nor fail
+	// badInput and badHeaders hold the checkpoints whose files only this worker cannot fetch.
+	badInput, badHeaders map[chain.Sequence]bool
 }
 
 // harness runs a Scheduler against workers that replay at a fixed rate.
@@ -66,6 +68,8 @@ type harness struct {
 	losesUploads     bool // the stores acknowledge uploads and never report them
 	// transientFile makes each lease that needs it wait for testTransientTimeout, and then fail.
 	transientFile archive.File
+	// outageCategory makes each load of a snapshot wait for testTransientTimeout, and then fail at a file of that category.
+	outageCategory archive.Category
 }
 
 // newHarness trusts every checkpoint, or with trusted only those ledgers.
@@ -181,6 +185,15 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
 		return nil
 	}
+	if h.outageCategory != "" && l.Loading && l.Range.First > 1 {
+		if h.now.Sub(l.readyTime) < testTransientTimeout {
+			return nil
+		}
+		result := newFileFailure(l.Range.First - 1)
+		result.Outcome, result.File.Path = protocol.OutcomeBadSnapshot, archive.GetCheckpointPath(h.outageCategory, l.Range.First-1)
+		result.File.Answers = []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+		return result
+	}
 	if !l.failureTime.IsZero() {
 		return h.waitForTransientFile(l)
 	}
@@ -195,10 +208,10 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		l.failureTime = h.now.Add(testTransientTimeout)
 		return nil
 	case l.Kind == protocol.LeaseWalk:
-		return h.walkHeaders(l)
-	case h.badInput[l.retryCheckpoint] && l.retryCheckpoint >= l.Range.First:
+		return h.walkHeaders(l, w.badHeaders)
+	case (h.badInput[l.retryCheckpoint] || w.badInput[l.retryCheckpoint]) && l.retryCheckpoint >= l.Range.First:
 		return newFileFailure(l.retryCheckpoint)
-	case l.Loading && l.Range.First > 1 && h.isBadStart(l.Range.First):
+	case l.Loading && l.Range.First > 1 && (h.isBadStart(l.Range.First) || w.badHeaders[l.Range.First-1]):
 		return &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot}
 	case l.Loading && h.now.Before(l.readyTime):
 		return nil
@@ -224,7 +237,7 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 		if l.Replayed >= last || h.needsTransientFile(l) {
 			break
 		}
-		if checkpoint := (l.Replayed + 1).Checkpoint(); h.badInput[checkpoint] {
+		if checkpoint := (l.Replayed + 1).Checkpoint(); h.badInput[checkpoint] || w.badInput[checkpoint] {
 			if l.Replayed > l.Uploaded {
 				upload()
 			}
@@ -246,10 +259,10 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	return &protocol.LeaseResult{Outcome: protocol.OutcomeDone}
 }
 
-func (h *harness) walkHeaders(l *fakeLease) *protocol.LeaseResult {
+func (h *harness) walkHeaders(l *fakeLease, badHeaders map[chain.Sequence]bool) *protocol.LeaseResult {
 	result, walk := &protocol.LeaseResult{Outcome: protocol.OutcomeDone}, &protocol.WalkResult{First: l.Range.Last + 1}
 	for last := l.Range.Last; last >= l.Range.First; last = walk.First - 1 {
-		if h.badHeaders[last.Checkpoint()] || h.transientFile == (archive.File{Category: archive.CategoryLedger, Checkpoint: last}) {
+		if h.badHeaders[last.Checkpoint()] || badHeaders[last.Checkpoint()] || h.transientFile == (archive.File{Category: archive.CategoryLedger, Checkpoint: last}) {
 			result = newFileFailure(last)
 			break
 		}
@@ -282,7 +295,7 @@ func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
 	result := newFileFailure(h.transientFile.Checkpoint)
 	switch {
 	case l.Kind == protocol.LeaseWalk:
-		result = h.walkHeaders(l)
+		result = h.walkHeaders(l, nil)
 	case l.Loading && l.retryCheckpoint == 0:
 		result.Outcome = protocol.OutcomeBadSnapshot
 	case l.Replayed > l.Uploaded:

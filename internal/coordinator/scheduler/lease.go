@@ -18,6 +18,11 @@ type lease struct {
 	worker *worker
 	// isRetry is true if the lease only tries a blocked range again.
 	isRetry bool
+	// isUrgent is true for a retry that the watermark waits for. isConfirming is true
+	// for the first stallTimeout of one that follows the first failure, on another worker.
+	isUrgent, isConfirming bool
+	// failedWorker is the worker of that first failure.
+	failedWorker *worker
 	// loadsSnapshot is true if the load time says how long snapshots take.
 	loadsSnapshot bool
 	// verifiedCheckpoint is the Scheduler's at the start of the lease, or 0 for an adopted one.
@@ -162,6 +167,11 @@ func (s *Scheduler) expireState(now time.Time) {
 		return true
 	})
 	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) || s.isReported(h) })
+	for _, w := range s.workers {
+		for _, l := range w.leases {
+			l.isConfirming = l.isConfirming && now.Sub(l.startTime) < stallTimeout
+		}
+	}
 	s.expireBadStarts(now)
 	s.advanceRetries(now)
 }
@@ -197,6 +207,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		newLast := min(last, nextIndex-1)
 		if stalled {
 			newLast = min(last, stop) // it keeps the range that its copy also replays
+			s.recordFailure(now, newReplayTask(s.size.Index(l.Uploaded+1)), l.worker)
 		}
 		for newLast >= current && !s.isNeeded(newLast) {
 			newLast--

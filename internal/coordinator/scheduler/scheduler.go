@@ -21,6 +21,8 @@ const (
 	// stallTimeout is how long a lease may show no progress before its work is offered again. It is
 	// the only rule for a speculative copy. The lease keeps running, and the one that is further ahead stays.
 	stallTimeout = 6 * time.Second
+	// maxStallDoublings bounds the growth of stallTimeout among the copies of one retry.
+	maxStallDoublings = 8
 	// joinTimeout is how long work is held back for expected workers that have not connected.
 	joinTimeout = 3 * time.Second
 )
@@ -64,7 +66,11 @@ type worker struct {
 	retainedLedger chain.Sequence
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
 	failureCount   int            // consecutive local errors
-	retryTime      time.Time      // end of the backoff after the last of them
+	retryTime      time.Time      // end of its backoff
+	// refutedCount is the number of its failures, since it last finished a lease, at which another worker succeeded at once.
+	refutedCount    int
+	lastFailure     string
+	lastFailureTime time.Time
 	// replacementTime is when its follow lease last failed or was replaced after a stall.
 	replacementTime time.Time
 }
@@ -101,6 +107,9 @@ type Scheduler struct {
 	isCloning          bool
 	verifiedCheckpoint chain.Sequence
 	followRetryTime    time.Time // before which no further follower starts
+
+	// activityTime is when a lease last showed progress, apart from retries and followers.
+	activityTime time.Time
 
 	startTime  time.Time // of the first Schedule
 	workRate   float64   // operations a second of one worker, smoothed
@@ -243,8 +252,12 @@ func (w *worker) countLeases(matches func(*lease) bool) (count int) {
 
 // countFreeSlots returns how many more chunks the cores of w can run. A follower that loads its
 // snapshot takes a slot if others can do the work, since the node is not synced without it.
+// An urgent retry that only waits takes none, since each worker may have a copy of it.
 func (s *Scheduler) countFreeSlots(now time.Time, w *worker) int {
 	return w.slotCount - w.countLeases(func(l *lease) bool {
+		if l.isUrgent && now.Sub(l.activityTime) > stallTimeout {
+			return false
+		}
 		return !l.Kind.IsOpenEnded() || l.Loading && !l.isStalled(now) && len(s.workers) > followerCount && s.estimate.getSnapshotSize(l.Range.First).sizeBytes > loadOverheadBytes
 	})
 }

@@ -38,17 +38,20 @@ func (s *Scheduler) ListWorkers() []protocol.WorkerStatus {
 // the tip and retrying blocked ranges. Ledgers that closed after a range was
 // blocked belong to the tip, so that a halt settles although chunks replay them.
 func (s *Scheduler) HasWork(now time.Time) bool {
+	if s.isWaitingForOutage(now) {
+		return false
+	}
 	failures, last := s.walker.ListFailures(), chain.Sequence(math.MaxUint32)
 	for _, block := range s.blocks {
 		last = min(last, block.highestAnchor)
 	}
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
-		if !isRetryWalk(l, failures) && l.Range.First <= last {
+		if l.isConfirming || !isRetryWalk(l, failures) && l.Range.First <= last {
 			return true
 		}
 	}
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		if !l.isRetry && l.Uploaded < last {
+		if l.isConfirming || !l.isRetry && l.Uploaded < last {
 			return true
 		}
 	}
@@ -59,6 +62,14 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 	}
 	return s.isCloning || slices.ContainsFunc(s.listStartableRuns(now, s.listIdleWorkers(now)), func(waiting run) bool {
 		return waiting.retryCheckpoint == 0 && s.size.Range(waiting.first).First <= last
+	})
+}
+
+// isWaitingForOutage reports whether a file has failed for a whole transient timeout, and no other work advances either.
+// Each remaining range would otherwise count as work until it had waited for a timeout of its own.
+func (s *Scheduler) isWaitingForOutage(now time.Time) bool {
+	return !s.isCloning && len(s.workers) > 0 && now.Sub(s.activityTime) > outageTimeout && slices.ContainsFunc(s.ListBlocks(), func(block Block) bool {
+		return block.File != nil && block.File.HasAnswer(protocol.AnswerTransient) && now.Sub(block.Since) > outageTimeout
 	})
 }
 

@@ -34,8 +34,9 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 	for _, h := range s.holds {
 		markTaken(h.first, h.last)
 	}
+	lowest := s.findLowestBlock()
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		if !l.isStalled(now) || l.isRetry {
+		if !l.isStalled(now) || l.isRetry && s.blocks[s.size.Index(l.Range.Last)] != nil && s.size.Index(l.Range.Last) != lowest {
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Range.Last))
 		}
 	}

@@ -13,12 +13,13 @@ import (
 // make progress on more than a tenth of the chain: chunks cut from the anchored
 // rest would be too small to repay their snapshots.
 func (s *Scheduler) assignWalks(now time.Time) bool {
+	s.retryLowestWalk(now)
 	var running []chain.Range
 	failures := s.walker.ListFailures()
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
 		isCopy := slices.ContainsFunc(running, func(other chain.Range) bool { return other.Last == l.Range.Last })
 		switch {
-		case !l.isStalled(now), isRetryWalk(l, failures) && !isCopy:
+		case !l.isStalled(now), isRetryWalk(l, failures) && (l.isUrgent || !isCopy):
 			running = append(running, l.Range)
 		case slices.ContainsFunc(failures, func(failure *trust.FailedWalk) bool { return l.Range.Contains(failure.File.Range.First) }),
 			s.config.Anchors.GetAnchoredThrough(chain.Range{First: l.Range.First, Last: l.Range.Last.Checkpoint()}) >= l.Range.Last:
@@ -33,13 +34,20 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 			lowest--
 		}
 		workerCount := s.countSlots() + s.countJoiningSlots(now)
-		for index, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
-			s.startLease(now, idle[index], protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
+		for _, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
+			planned := task{protocol.LeaseWalk, walk.Range.Last.CheckpointIndex()}
+			index := slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int { return s.compareFailures(planned, a, b) }))
+			s.startWalk(now, idle[index], walk)
+			idle = slices.Delete(idle, index, index+1)
 			running = append(running, walk.Range)
 		}
 	}
 	anchors := s.config.Anchors
 	return len(running) > 0 && len(failures) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
+
+func (s *Scheduler) startWalk(now time.Time, w *worker, walk trust.Walk) *lease {
+	return s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseWalk, Range: walk.Range, Anchors: walk.Anchors, AvoidMirrors: walk.AvoidMirrors})
 }
 
 // isRetryWalk reports whether the walk l begins with a file among failures.

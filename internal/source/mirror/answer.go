@@ -15,13 +15,17 @@ import (
 // minTransientFailures keeps time spent in the queue from exhausting the transient timeout.
 const minTransientFailures = 3
 
+// recheckPauseFactor is the additional pause before a bucket is fetched again, as a multiple of the time that its transfer took.
+const recheckPauseFactor = 4
+
 // answerState is the latest failure of one mirror within one fetch.
 type answerState struct {
 	kind         protocol.AnswerKind // empty if the mirror has not failed
 	reason       string
 	failureCount int
 	retryAt      time.Time
-	failureTime  time.Time
+	// recheckTime is the earliest time to ask again after a definite answer.
+	recheckTime time.Time
 	// needsRevalidation marks a 404 that may come from a cache. It is requested
 	// once more, past caches, if no other mirror has the file.
 	needsRevalidation bool
@@ -61,9 +65,9 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 }
 
 // needsRecheck reports whether the mirror that gave the settled answer is asked again, because it may have been
-// repaired while f waits for one that fails transiently. Buckets are too large for that, and can be recomputed.
+// repaired while f waits for one that fails transiently.
 func (f *fetch) needsRecheck(answer answerState, now time.Time) bool {
-	if f.File.Checkpoint == 0 || len(f.running) > 0 || now.Sub(answer.failureTime) < trust.RetryInterval || now.Sub(f.start) >= f.getTransientTimeout() {
+	if f.piece != nil || len(f.running) > 0 || now.Before(answer.recheckTime) || now.Sub(f.start) >= f.getTransientTimeout() {
 		return false
 	}
 	return slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool {
@@ -152,7 +156,9 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 			f.failingSince = now
 		}
 	}
-	answer.failureTime = now
+	if answer.recheckTime = now.Add(trust.RetryInterval); f.File.Category == archive.CategoryBucket {
+		answer.recheckTime = answer.recheckTime.Add(recheckPauseFactor * now.Sub(t.start))
+	}
 	// A definite answer stands, whatever a later transient error.
 	isDefinite := answer.kind == protocol.AnswerMissing || answer.kind == protocol.AnswerInvalid
 	answer.needsRevalidation = kind == protocol.AnswerMissing && !isDefinite && t.location.base != nil

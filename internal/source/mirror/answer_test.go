@@ -56,3 +56,22 @@ func TestRepairedMirrorIsAskedAgainBesideAFailingMirror(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairedBucketIsRequestedAgainBesideAFailingMirror(t *testing.T) {
+	t.Parallel()
+	file := newTestBucket(t, 100)
+	var requestCount atomic.Int32
+	config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/"+archive.RootStatePath || requestCount.Add(1) <= 2 { // A 404 is revalidated once.
+			http.NotFound(writer, request)
+		} else {
+			file.serve(writer, request)
+		}
+	}), startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
+	config.TransientTimeout = 5 * time.Minute
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := newPool(t, config).GetBucket(ctx, file.hash, func(io.Reader) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -130,6 +130,18 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 	return walks
 }
 
+// PlanRetry returns the lowest header file without a good copy and a walk of only that file, if it is due. Otherwise the failure is nil.
+func (w *Walker) PlanRetry(now time.Time) (Walk, *FailedWalk) {
+	if len(w.failed) == 0 {
+		return Walk{}, nil
+	}
+	last := slices.Min(slices.Collect(maps.Keys(w.failed)))
+	if now.Before(w.retryTime[last]) || last.Checkpoint() > w.ceiling && !w.allowsAnchored {
+		return Walk{}, nil
+	}
+	return Walk{Range: chain.Range{First: last.CheckpointRange().First, Last: last}, Anchors: w.anchors.Select([]chain.Sequence{last}), AvoidMirrors: slices.Sorted(maps.Keys(w.refuted))}, w.failed[last]
+}
+
 // isFileUseful reports whether the header file with the given index can prove
 // an unknown checkpoint hash: its own, by way of the file above, or the one below.
 func (w *Walker) isFileUseful(file int) bool {
@@ -162,7 +174,7 @@ func (w *Walker) ApplyResult(now time.Time, result *protocol.LeaseResult) error 
 				failure.Since = previous.Since
 			}
 			w.failed[failedLast] = failure
-			w.retryTime[failedLast] = w.retries.ReserveTime(now, failedLast == slices.Min(slices.Collect(maps.Keys(w.failed))))
+			w.retryTime[failedLast] = w.retries.ReserveTime(now, failedLast == slices.Min(slices.Collect(maps.Keys(w.failed))), failure.Since.Equal(now))
 		}
 	}
 	return err

@@ -1,0 +1,124 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ledgersync/internal/source/trust"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+func (h *harness) hasBlock() bool { return len(h.ListBlocks()) > 0 }
+
+func requireBlock(t *testing.T, h *harness, timeout time.Duration) {
+	t.Helper()
+	if h.runUntil(timeout, h.hasBlock) < 0 {
+		t.Fatalf("expected a block within %v, actual %+v", timeout, h.ListWorkers())
+	}
+}
+
+func (h *harness) addWorker(name string) {
+	h.workers[name] = &fakeWorker{ledgersPerStep: 128, needsHello: true}
+}
+
+func TestRetryGoesToAWorkerThatHasNotFailed(t *testing.T) {
+	for _, isWalk := range []bool{false, true} {
+		t.Run(fmt.Sprint("walk=", isWalk), func(t *testing.T) {
+			h := newHarness(4095, 1, 63)
+			if failing, files := h.workers["worker-00"], map[chain.Sequence]bool{3967: true}; isWalk {
+				failing.badHeaders = files
+			} else {
+				failing.badInput = files
+			}
+			requireBlock(t, h, time.Minute)
+			h.runFor(time.Minute, 0)
+			h.addWorker("worker-01")
+			requireSynced(t, h, 2*trust.RetryInterval)
+		})
+	}
+}
+
+func TestFailureOfOneWorkerIsNoBlock(t *testing.T) {
+	for _, name := range []string{"worker-00", "worker-01"} {
+		h := newHarness(200_063, 2, 63)
+		h.workers[name].badInput, h.workers[name].badHeaders = map[chain.Sequence]bool{639: true}, map[chain.Sequence]bool{200_063: true}
+		if h.runUntil(5*time.Minute, func() bool { return h.isSynced() || h.hasBlock() }); !h.isSynced() {
+			t.Fatalf("%s fails: expected no block, actual %+v", name, h.ListBlocks())
+		}
+	}
+}
+
+func TestWorkerThatFetchesNothingDoesNotStallTheSync(t *testing.T) {
+	const target = 200_063
+	files := map[chain.Sequence]bool{}
+	for checkpoint := chain.Sequence(63); checkpoint <= target; checkpoint += chain.CheckpointLedgers {
+		files[checkpoint] = true
+	}
+	for _, trusted := range [][]chain.Sequence{nil, {63}} {
+		healthy := newHarness(target, 3, trusted...)
+		expected := healthy.runUntil(time.Hour, healthy.isSynced)
+		for _, name := range []string{"worker-00", "worker-03"} {
+			for _, badHeaders := range []map[chain.Sequence]bool{nil, files} {
+				h := newHarness(target, 4, trusted...)
+				h.workers[name].badInput, h.workers[name].badHeaders = files, badHeaders
+				if actual := h.runUntil(time.Hour, h.isSynced); actual < 0 || actual > 2*expected {
+					t.Errorf("%s fails, %d bad header files, trusted %v: expected at most twice %v, actual %v", name, len(badHeaders), trusted, expected, actual)
+				}
+			}
+		}
+	}
+}
+
+func TestHungRetryIsCopied(t *testing.T) {
+	for _, isWalk := range []bool{false, true} {
+		t.Run(fmt.Sprint("walk=", isWalk), func(t *testing.T) {
+			h := newHarness(1023, 1, 63)
+			h.badInput[575], h.badHeaders[575] = true, isWalk
+			requireBlock(t, h, time.Minute)
+			h.runFor(time.Minute, 0)
+			h.workers["worker-00"].isHung, h.badInput[575], h.badHeaders[575] = true, false, false
+			h.runFor(2*trust.RetryInterval, 0)
+			h.addWorker("worker-01")
+			requireSynced(t, h, 3*stallTimeout)
+		})
+	}
+}
+
+func TestRepairEndsABlockWhileEveryWorkerIsBusy(t *testing.T) {
+	for _, isWalk := range []bool{false, true} {
+		t.Run(fmt.Sprint("walk=", isWalk), func(t *testing.T) {
+			h := newHarness(2_000_063, 2, 1_999_359)
+			h.badInput[639], h.badHeaders[1_999_999] = !isWalk, isWalk
+			requireBlock(t, h, time.Minute)
+			h.runFor(time.Minute, 0)
+			h.badInput[639], h.badHeaders[1_999_999] = false, false
+			if h.runUntil(2*trust.RetryInterval, func() bool { return !h.hasBlock() }) < 0 {
+				t.Fatalf("expected no block, actual %+v", h.ListBlocks())
+			}
+		})
+	}
+}
+
+func TestOutageAtTheStartOfTheLowestChunkIsASettledBlock(t *testing.T) {
+	h := newHarness(40_959, 2)
+	requireSynced(t, h, time.Minute)
+	h.outageCategory = archive.CategoryLedger
+	h.loseSegments(8, 159)
+	requireBlock(t, h, testTransientTimeout+2*stallTimeout)
+	h.runFor(outageTimeout, 0)
+	if elapsed := h.runUntil(4*testTransientTimeout, func() bool { return h.HasWork(h.now) || !h.hasBlock() || h.ListBlocks()[0].Boundary != 2047 }); elapsed >= 0 {
+		t.Fatalf("expected a block at ledger 2047 and no work, actual %+v and %+v after %v", h.ListBlocks(), h.ListWorkers(), elapsed)
+	}
+	h.outageCategory = ""
+	requireSynced(t, h, time.Minute)
+}
+
+func TestSearchForASnapshotOutlastsTransientTimeouts(t *testing.T) {
+	h := newHarness(4095, 1)
+	requireSynced(t, h, time.Minute)
+	h.outageCategory = archive.CategoryHistory
+	h.loseSegments(8, 8)
+	requireSynced(t, h, 8*testTransientTimeout)
+}
