@@ -138,7 +138,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
 		present = append(present, *outage)
 	}
-	if search := l.finder.getSearch(); search.err != nil && len(l.condition.listedBlocks) == 0 {
+	if search := l.finder.getSearch(); search.err != nil && search.block == nil {
 		add(search.party, search.since, search.err.Error())
 	}
 	if isClosed(l.survey.done) && l.survey.unsupported != nil && len(listMetaSources(&l.nodeSettings)) == 0 {
