@@ -108,13 +108,13 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 			return newPassphraseProof(&ledgers[0]), nil
 		}
 		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
-			if nextAttempt = 2*fileCount + 1; err == nil {
-				if proof := p.fetchTransactionProof(ctx, ledgers[:index+1]); proof != nil {
-					return proof, nil
-				}
-			}
+			nextAttempt = 2*fileCount + 1
 			previous := *anchor
-			if proof := p.readClonedProof(ctx, anchor); proof != nil {
+			proof := p.readClonedProof(ctx, anchor)
+			if proof == nil && err == nil {
+				proof = p.fetchTransactionProof(ctx, ledgers[:index+1])
+			}
+			if proof != nil {
 				return proof, nil
 			}
 			if *anchor != previous {
