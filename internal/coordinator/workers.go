@@ -132,6 +132,7 @@ func (w *workerSession) buildCommand() *protocol.WorkerCommand {
 	command := w.pending
 	w.pending = protocol.WorkerCommand{}
 	command.Settings, command.Stores = w.takeUpdates(w.workers.hub)
+	command.Tip = w.workers.scheduler.GetTip()
 	command.NoWorkLeft = w.noWorkLeft && len(command.Leases) == 0
 	return &command
 }

@@ -91,6 +91,16 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 	return n.source.pool.Configure(config)
 }
 
+// announceTip passes the coordinator's tip to the network client. A nil n is allowed.
+func (n *node) announceTip(ledger chain.Sequence) {
+	if n == nil {
+		return
+	}
+	if client := n.network.Load(); client != nil {
+		client.AnnounceLedger(ledger)
+	}
+}
+
 // close releases the connections. A nil n is allowed.
 func (n *node) close() {
 	if n == nil {

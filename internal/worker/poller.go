@@ -53,7 +53,9 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 		ledgers, err := network.GetLedgers(ctx, next, limit)
 		outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
 		// A failure below the window is retried before the ledgers are skipped, since the endpoint may have them.
-		isOutside = isOutside && (outside.Cause == nil || margin > 0 || !p.failingSince.IsZero() && time.Since(p.failingSince) > belowWindowRetryTimeout)
+		// A window of one ledger only shows that the endpoint refuses the newest too.
+		isOverdue := margin > 0 || !p.failingSince.IsZero() && time.Since(p.failingSince) > belowWindowRetryTimeout
+		isOutside = isOutside && (outside.Cause == nil || isOverdue && outside.Window.Count() > 1)
 		if isOutside {
 			err = nil
 		}

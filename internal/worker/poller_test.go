@@ -2,13 +2,16 @@ package worker
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 )
 
@@ -32,4 +35,29 @@ func TestFollowerRetriesAnInternalErrorBelowTheStatedWindow(t *testing.T) {
 	f.removeFile(archive.CategoryTransactions, 191) // Only the endpoint has these ledgers.
 	f.startWorker()
 	f.waitForUploaded(f.assignFollow(128), 300)
+}
+
+func TestPollerSkipsNothingWhileEveryPageIsRefused(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if bytes.Contains(body, []byte("getLatestLedger")) {
+			fmt.Fprintf(response, `{"result":{"id":"%064x","sequence":100}}`, 1)
+			return
+		}
+		if bytes.Contains(body, []byte(`"startLedger":90,`)) && requestCount.Add(1) == 2 {
+			cancel()
+		}
+		fmt.Fprint(response, `{"error":{"code":-32603,"message":"the queue is full"}}`)
+	}))
+	t.Cleanup(server.Close)
+	client, err := tip.NewClient(server.URL)
+	requireNoError(t, err)
+	t.Cleanup(client.Close)
+	p := &poller{lease: &lease{node: &node{}, worker: &worker{}}, failingSince: time.Now().Add(-2 * belowWindowRetryTimeout)}
+	p.lease.node.network.Store(client)
+	p.pollLedgers(ctx, 90)
+	requireEqual(t, "requests for ledger 90", 2, requestCount.Load())
 }

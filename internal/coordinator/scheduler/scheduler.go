@@ -158,6 +158,9 @@ func (s *Scheduler) SetEstimate(estimate Estimate) { s.estimate = estimate }
 // SetTip sets the network's latest ledger, and so makes the Scheduler keep a follower.
 func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 
+// GetTip returns the network's latest ledger, or 0.
+func (s *Scheduler) GetTip() chain.Sequence { return s.tip }
+
 // SetNetworkDown records whether the network endpoint has stopped answering. The follower
 // then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
 func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }

@@ -31,6 +31,8 @@ type Client struct {
 	endpoints []*endpoint
 	// passphrase is that of the network. With several endpoints, one that reports another is not used.
 	passphrase atomic.Pointer[string]
+	// announcedLedger is the last argument of AnnounceLedger.
+	announcedLedger atomic.Uint32
 
 	mutex          sync.Mutex
 	preferredIndex int
@@ -51,11 +53,17 @@ func NewClient(rawURLs ...string) (*Client, error) {
 		}
 		c.endpoints = append(c.endpoints, e)
 	}
+	for _, e := range c.endpoints {
+		e.siblings = c.endpoints
+	}
 	return c, nil
 }
 
 // RequirePassphrase states the network. Without it, the first endpoint that answers does.
 func (c *Client) RequirePassphrase(passphrase string) { c.passphrase.Store(&passphrase) }
+
+// AnnounceLedger states that some endpoint has ledger, so that one which lags behind it is not the only one asked.
+func (c *Client) AnnounceLedger(ledger chain.Sequence) { c.announcedLedger.Store(uint32(ledger)) }
 
 // Close closes the idle connections.
 func (c *Client) Close() {
@@ -192,7 +200,7 @@ func (c *Client) recordAnswer(index int) {
 }
 
 // callPreferred calls one endpoint after the other until one answers. That a
-// ledger has not closed yet is an answer, unless another endpoint has reported it.
+// ledger has not closed yet is an answer, unless another endpoint has reported it, or it was announced.
 func callPreferred[Result any](ctx context.Context, c *Client, call func(*endpoint) (Result, error)) (result Result, err error) {
 	var failures []error
 	var widest *OutOfWindowError
@@ -202,12 +210,13 @@ func callPreferred[Result any](ctx context.Context, c *Client, call func(*endpoi
 		if err = c.checkNetwork(ctx, c.endpoints[index]); err == nil {
 			result, err = call(c.endpoints[index])
 		}
+		c.endpoints[index].recordOutcome(err)
 		outside, isOutside := errors.AsType[*OutOfWindowError](err)
 		if err == nil || isOutside {
 			c.recordAnswer(index)
 		}
 		switch {
-		case err == nil, ctx.Err() != nil, isOutside && outside.Ledger > max(outside.Window.Last, c.GetLatestSeen()):
+		case err == nil, ctx.Err() != nil, isOutside && outside.Ledger > max(outside.Window.Last, c.GetLatestSeen(), chain.Sequence(c.announcedLedger.Load())):
 			return result, err
 		case !isOutside:
 			failures = append(failures, err)
@@ -216,6 +225,9 @@ func callPreferred[Result any](ctx context.Context, c *Client, call func(*endpoi
 		}
 	}
 	if widest != nil {
+		if index := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, errRateLimited) }); index >= 0 && widest.Ledger < widest.Window.First {
+			widest.Cause = failures[index] // That endpoint may retain the ledger.
+		}
 		return result, widest
 	}
 	return result, joinFailures(failures)
@@ -229,7 +241,8 @@ func callAll[Result any](ctx context.Context, c *Client, call func(context.Conte
 	var group sync.WaitGroup
 	for index, e := range c.endpoints {
 		group.Go(func() {
-			if results[index], failures[index] = call(ctx, e); failures[index] == nil {
+			results[index], failures[index] = call(ctx, e)
+			if e.recordOutcome(failures[index]); failures[index] == nil {
 				c.recordAnswer(index)
 				time.AfterFunc(slowAnswerTimeout, cancel)
 			}

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +30,8 @@ const (
 	defaultStallTimeout = 5 * time.Second
 	// maxMessageCharacters bounds the endpoint's text in an error.
 	maxMessageCharacters = 300
-	// maxRateLimitedAttempts is how often one call is sent while the endpoint asks to retry later.
-	maxRateLimitedAttempts = 8
+	// maxRateLimitWait is how long one call waits in all while the endpoint asks to retry later.
+	maxRateLimitWait = 10 * time.Second
 	// defaultRetryDelay applies to a 429 without Retry-After.
 	defaultRetryDelay = time.Second
 )
@@ -37,10 +40,15 @@ const (
 // scheme and host alone, since providers put keys in the path too.
 type endpoint struct {
 	url          string
+	address      *url.URL
 	name         string
 	httpClient   *http.Client
 	stallTimeout time.Duration
+	// siblings holds every endpoint of the client.
+	siblings []*endpoint
 
+	// isFailing is true if the client's last call to the endpoint got no usable answer.
+	isFailing  atomic.Bool
 	passphrase atomic.Pointer[string]
 	latest     atomic.Pointer[Latest]
 	latestSeen atomic.Uint32 // the newest ledger that a reply has named
@@ -59,7 +67,7 @@ func newEndpoint(rawURL string) (*endpoint, error) {
 	transport := httpclient.NewTransport()
 	transport.DisableCompression = false // base64 shrinks; maxReplyBytes limits the inflated reply
 	httpClient := &http.Client{Transport: transport, CheckRedirect: httpclient.RequireSameOrigin}
-	c := &endpoint{url: rawURL, name: httpclient.GetOrigin(parsed), httpClient: httpClient, stallTimeout: defaultStallTimeout}
+	c := &endpoint{url: rawURL, address: parsed, name: httpclient.GetOrigin(parsed), httpClient: httpClient, stallTimeout: defaultStallTimeout}
 	c.pageSizer.size, c.pageSizer.maxSize = MaxPageLedgers, MaxPageLedgers
 	c.retryTime.Store(new(time.Time))
 	return c, nil
@@ -74,23 +82,66 @@ var errRateLimited = errors.New("the endpoint limits the request rate")
 type rpcError struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
+	// displayMessage is Message without the secrets of the URL.
+	displayMessage string
 }
 
 func (e *rpcError) Error() string {
-	return fmt.Sprintf("error %d: %.*q", e.Code, maxMessageCharacters, e.Message)
+	return fmt.Sprintf("error %d: %.*q", e.Code, maxMessageCharacters, e.displayMessage)
 }
 
-// callMethod decodes the result of a JSON-RPC 2.0 call into result. It waits as long as Retry-After states.
-func (c *endpoint) callMethod(ctx context.Context, method string, parameters, result any) (err error) {
-	for range maxRateLimitedAttempts {
-		if delay := c.getRetryDelay(); delay > 0 && !wait.Sleep(ctx, delay) {
-			return fmt.Errorf("%s at network %s: %w: %w", method, c.name, errRateLimited, context.Cause(ctx))
+// redactText returns the start of text, which the server has influenced, without the secrets of the URL.
+func (c *endpoint) redactText(text string) string {
+	if limit := 16 * maxMessageCharacters; len(text) > limit { // The cut must leave no part of a word.
+		text = strings.TrimRightFunc(text[:limit], func(character rune) bool { return character != ' ' })
+	}
+	return httpclient.HideAllButOrigin(text, c.address)
+}
+
+// redactedError has the identity of its cause, but another message.
+type redactedError struct {
+	cause   error
+	message string
+}
+
+func (e *redactedError) Error() string        { return e.message }
+func (e *redactedError) Is(target error) bool { return errors.Is(e.cause, target) }
+
+// redactError is redactText for an error of net/http or of the decoder.
+func (c *endpoint) redactError(err error) error {
+	if wrapper, ok := errors.AsType[*url.Error](err); ok {
+		err = wrapper.Err // the wrapper quotes the URL
+	}
+	if _, isLocal := errors.AsType[*net.OpError](err); isLocal {
+		return err
+	}
+	return &redactedError{err, c.redactText(err.Error())}
+}
+
+// callMethod decodes the result of a JSON-RPC 2.0 call into result. It sends no request before the time that
+// Retry-After states, and waits for that time only if it is near and no other endpoint can answer sooner.
+func (c *endpoint) callMethod(ctx context.Context, method string, parameters, result any) error {
+	for deadline := time.Now().Add(maxRateLimitWait); ; {
+		if delay := c.getRetryDelay(); delay > 0 && (delay > time.Until(deadline) || c.hasAlternative() || !wait.Sleep(ctx, delay)) {
+			return fmt.Errorf("%s at network %s: %w until %s", method, c.name, errRateLimited, c.retryTime.Load().UTC().Format(time.RFC3339))
 		}
-		if err = c.attemptCall(ctx, method, parameters, result); !errors.Is(err, errRateLimited) {
-			break
+		if err := c.attemptCall(ctx, method, parameters, result); !errors.Is(err, errRateLimited) {
+			return err
 		}
 	}
-	return err
+}
+
+// hasAlternative reports whether another endpoint that is not known to fail accepts a request sooner.
+func (c *endpoint) hasAlternative() bool {
+	return slices.ContainsFunc(c.siblings, func(other *endpoint) bool {
+		return !other.isFailing.Load() && other.retryTime.Load().Before(*c.retryTime.Load())
+	})
+}
+
+// recordOutcome sets isFailing after a call of the client has ended with err.
+func (c *endpoint) recordOutcome(err error) {
+	_, isOutside := errors.AsType[*OutOfWindowError](err)
+	c.isFailing.Store(err != nil && !isOutside && !errors.Is(err, errRateLimited))
 }
 
 func (c *endpoint) attemptCall(ctx context.Context, method string, parameters, result any) error {
@@ -102,8 +153,6 @@ func (c *endpoint) attemptCall(ctx context.Context, method string, parameters, r
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
-	} else if wrapper, ok := errors.AsType[*url.Error](err); ok {
-		err = wrapper.Err // the wrapper quotes the URL
 	}
 	return fmt.Errorf("%s at network %s: %w", method, c.name, err)
 }
@@ -120,12 +169,12 @@ func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.Stall
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return c.redactError(err)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return err
+		return c.redactError(err)
 	}
 	defer response.Body.Close()
 	delay := httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now())
@@ -136,7 +185,7 @@ func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.Stall
 	}
 	content, err := io.ReadAll(io.LimitReader(stall.MonitorBody(response.Body), maxReplyBytes+1))
 	if err != nil {
-		return err
+		return c.redactError(err)
 	}
 	if len(content) > maxReplyBytes {
 		return fmt.Errorf("the reply exceeds %d bytes", maxReplyBytes)
@@ -148,11 +197,12 @@ func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.Stall
 	err = json.Unmarshal(content, &reply)
 	switch {
 	case err == nil && reply.Error != nil:
+		reply.Error.displayMessage = c.redactText(reply.Error.Message)
 		return reply.Error
 	case response.StatusCode != http.StatusOK:
 		return fmt.Errorf("HTTP status %d", response.StatusCode)
 	case err != nil:
-		return fmt.Errorf("the reply is not Stellar RPC: %w", err)
+		return fmt.Errorf("the reply is not Stellar RPC: %w", c.redactError(err))
 	}
 	return nil
 }

@@ -46,11 +46,11 @@ func (c *endpoint) checkHealth(ctx context.Context) (chain.Sequence, error) {
 	case isRefused && refusal.Code == int(jrpc2.MethodNotFound):
 		return 0, nil
 	case isRefused:
-		return 0, &UnhealthyError{c.name, refusal.Message}
+		return 0, &UnhealthyError{c.name, refusal.displayMessage}
 	case err != nil || reply.Status == "":
 		return 0, err
 	case reply.Status != "healthy":
-		return 0, &UnhealthyError{c.name, reply.Status}
+		return 0, &UnhealthyError{c.name, c.redactText(reply.Status)}
 	case reply.Latest > 0:
 		return reply.Latest, nil
 	}

@@ -71,6 +71,8 @@ type WorkerCommand struct {
 	Clone []CloneRequest
 	// Cancel lists leases to abandon at once, without a Result.
 	Cancel []LeaseID
+	// Tip is the highest ledger that the coordinator has seen at any network endpoint, or 0.
+	Tip chain.Sequence
 	// NoWorkLeft is true while nothing remains to replay but the tip and
 	// retries, and enough other workers stay. The worker may then exit.
 	NoWorkLeft bool

@@ -1,0 +1,122 @@
+package tip
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+)
+
+func newClientOf(t *testing.T, handlers ...http.Handler) *Client {
+	var urls []string
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	client, err := NewClient(urls...)
+	requireNoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// overrideMethod answers calls of method with override, and the others with handler.
+func overrideMethod(handler http.Handler, method string, override http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(method)) {
+			override(writer, request)
+		} else {
+			handler.ServeHTTP(writer, request)
+		}
+	}
+}
+
+func TestLongRetryAfterDoesNotBlockACall(t *testing.T) {
+	var requestCount atomic.Int32
+	limited := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		writer.Header().Set("Retry-After", "600")
+		writer.WriteHeader(http.StatusTooManyRequests)
+	})
+	withAlternative, alone := newClientOf(t, limited, openNetwork(t, 100, 100)), newClientOf(t, limited)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for range 3 {
+		_, err := withAlternative.GetLedgers(ctx, 90, 1)
+		requireNoError(t, err)
+		if _, err := alone.GetLedgers(ctx, 90, 1); !errors.Is(err, errRateLimited) || ctx.Err() != nil {
+			t.Fatalf("expected an immediate errRateLimited, actual %v", err)
+		}
+	}
+	requireEqual(t, "requests to the limited endpoints", 2, requestCount.Load())
+}
+
+func TestAnnouncedLedgerIsFetchedPastALaggingEndpoint(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	var requestCount atomic.Int32
+	client := newClientOf(t, overrideMethod(live, rpc.GetLedgersMethodName, func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		fmt.Fprint(writer, `{"result":{"oldestLedger":1,"latestLedger":97}}`)
+	}), live)
+	client.AnnounceLedger(98)
+	_, err := client.GetLedgers(t.Context(), 98, 1)
+	requireNoError(t, err)
+	_, err = client.GetLedgers(t.Context(), 99, 1)
+	requireNoError(t, err)
+	requireEqual(t, "requests to the lagging endpoint", 1, requestCount.Load())
+}
+
+func TestErrorsHideTheURLThatAServerQuotes(t *testing.T) {
+	writeRaw := func(format string) func(http.ResponseWriter, string) {
+		return func(writer http.ResponseWriter, quotation string) {
+			if connection, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+				fmt.Fprintf(connection, format, quotation)
+				connection.Close()
+			}
+		}
+	}
+	writeBody := func(format string) func(http.ResponseWriter, string) {
+		return func(writer http.ResponseWriter, quotation string) { fmt.Fprintf(writer, format, quotation) }
+	}
+	for name, reply := range map[string]func(http.ResponseWriter, string){
+		"RPC error":     writeBody(`{"error":{"code":-32005,"message":%q}}`),
+		"health status": writeBody(`{"result":{"status":%q}}`),
+		"status line":   writeRaw("%s\r\n\r\n"),
+		"location":      writeRaw("HTTP/1.1 307 Moved\r\nLocation: http://[%s\r\n\r\n"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				target := request.RequestURI
+				_, password, _ := request.BasicAuth()
+				reply(writer, strings.Join([]string{
+					"quota", target, url.QueryEscape(target), strings.ToUpper(target), "key" + target[5:15], request.URL.Query().Get("t"), password, request.Header.Get("Authorization")[6:],
+				}, ","))
+			}))
+			defer server.Close()
+			client, err := NewClient(strings.Replace(server.URL, "//", "//jo:pw9@", 1) + "/zq7/lowercaseonlykey?t=kx3%2Bvb8&wj5")
+			requireNoError(t, err)
+			defer client.Close()
+			_, err = client.CheckHealth(t.Context())
+			if err == nil || !strings.Contains(err.Error(), "quota") {
+				t.Fatalf("expected the server's text, actual %v", err)
+			}
+			for _, secret := range []string{"pw9", "zq7", "lowercase", "kx3", "vb8", "wj5", "am86chc5"} {
+				if strings.Contains(strings.ToLower(err.Error()), secret) {
+					t.Errorf("expected no %q, actual %v", secret, err)
+				}
+			}
+		})
+	}
+}
