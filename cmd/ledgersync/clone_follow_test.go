@@ -42,19 +42,25 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 	}))
 	t.Cleanup(slowMirror.Close)
 	node := startNode(t, "", "--mirror", slowMirror.URL, "--trusted-hashes", source.TrustedHashesPath)
-	node.waitForStatus(t, "the pause", func(status *protocol.Status) bool { return status.Watermark == pausedLedger })
+	paused := node.waitForStatus(t, "the pause", func(status *protocol.Status) bool { return status.Watermark == pausedLedger })
 	var requestCount atomic.Int64
 	proxyURL := startInterceptingProxy(t, node.url, func(http.ResponseWriter, *http.Request) bool {
 		requestCount.Add(1)
 		return false
 	})
 
+	// With a mirror and nothing further to clone, a node does not wait.
+	contentDigest := "--content-digest=" + formatLedgerHash(pausedLedger, paused.ContentDigest)
+	independent := startNode(t, "", "--clone-from", node.url, "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, contentDigest)
+	expected := independent.waitForLedger(t, last)
+	independent.stopGracefully(t)
+
 	// Without a mirror, only the network can anchor the source's ledgers before its sync ends.
 	shortNetwork := startNetwork(128)
 	expectedWatermarks := map[*runningNode]chain.Sequence{
-		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, "--mirror", mirror): pausedLedger,
-		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork):                     0,
-		startNode(t, "", "--clone-from", proxyURL, "--network", startNetwork(last)):               pausedLedger,
+		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, "--mirror", mirror, "--content-digest", formatLedgerHash(last, expected.ContentDigest)): 0,
+		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, contentDigest):                                                                          0,
+		startNode(t, "", "--clone-from", proxyURL, "--network", startNetwork(last), contentDigest):                                                                    pausedLedger,
 	}
 	for clone, watermark := range expectedWatermarks {
 		status := clone.waitForStatus(t, "the wait for the source", func(status *protocol.Status) bool {
@@ -73,11 +79,10 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 	}
 
 	close(resumed)
-	expected := node.waitForLedger(t, last)
 	for clone := range expectedWatermarks {
 		status := clone.waitForLedger(t, last)
-		if status.ContentDigest != expected.ContentDigest || status.Provenance[0].Range.Last < 1023 || status.Provenance[0].ClonedFrom != proxyURL || status.Clone != nil {
-			t.Errorf("expected a clone of every full segment with digest %s, actual %s with %+v and %+v", expected.ContentDigest, status.ContentDigest, status.Provenance, status.Clone)
+		if status.ContentDigest != expected.ContentDigest || status.Provenance[0].Range.Last < pausedLedger || status.Provenance[0].ClonedFrom != proxyURL || status.Clone != nil {
+			t.Errorf("expected a clone up to the content digest, and finally digest %s, actual %s with %+v and %+v", expected.ContentDigest, status.ContentDigest, status.Provenance, status.Clone)
 		}
 	}
 	if count := historyRequestCount.Load(); count > 0 {

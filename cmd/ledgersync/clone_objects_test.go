@@ -22,7 +22,6 @@ import (
 )
 
 // The chain is synthetic, because a generated one needs minutes to grow a bucket that becomes an object.
-// It has no transactions, since a clone without a content digest would reject their synthetic meta.
 func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	t.Parallel()
 	ledgers := chain.Range{First: 1, Last: 63}
@@ -44,7 +43,8 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	_, err = backup.WriteSegment(t.Context(), files, ledgers, mirror, t.TempDir()) // for its header file
 	requireNoError(t, err)
 
-	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase}
+	trust := []string{"--trusted-hash", formatLedgerHash(63, source.GetLedger(63).Hash), "--network-passphrase", segmenttest.Passphrase,
+		"--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63))}
 	output := t.TempDir()
 	first := startCommand(t, listSyncArguments(directory, append(trust, "--mirror", mirror.Path, "--stores", "2", "--replicas", "1", "--backup-location", output))...)
 	url := first.waitForOutput(t, endpointMarker)
@@ -70,7 +70,7 @@ func TestBucketObjectsAreFoundClonedAndBackedUp(t *testing.T) {
 	}
 	startCommand(t, "verify", "--backup", output).requireExit(t, exitSuccess)
 	syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 63, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest},
-		append(trust, "--clone-from", output, "--content-digest", formatLedgerHash(63, source.ComputeContentDigest(63)))...)
+		append(trust, "--clone-from", output)...)
 }
 
 // requireRefusalOfAWrongObject clones through a proxy of url that sends another bucket under valid page checksums, and holds

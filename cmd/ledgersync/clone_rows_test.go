@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/wire/protocol"
 )
 
 // rowForgeries changes the file table of the segment of ledgers 256..511, which no receipt covers.
@@ -54,12 +55,13 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 // Before protocol 12 a state file may name any bucket as a pending merge, so the stitched state file decides which rows are needed.
 func TestClonedRowsAreCheckedAgainstTheNodesOwnStateFile(t *testing.T) {
 	t.Parallel()
-	parameters := generatortest.NewPublicParameters(511, 2)
+	parameters := generatortest.NewPublicParameters(575, 2)
 	parameters.Upgrades = parameters.Upgrades[:1]
 	source, ledgers, directory := generatortest.GenerateFrom(t, parameters), chain.Range{First: 256, Last: 511}, t.TempDir()
 	arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath}
 	node := startNode(t, "", arguments...)
-	syncToTarget(t, directory, node.waitForLedger(t, ledgers.Last), arguments...)
+	expected := node.waitForLedger(t, 575)
+	syncToTarget(t, directory, expected, arguments...)
 	paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
 	requireNoError(t, err)
 	statePath := archive.GetCheckpointPath(archive.CategoryHistory, ledgers.First-1)
@@ -83,56 +85,56 @@ func TestClonedRowsAreCheckedAgainstTheNodesOwnStateFile(t *testing.T) {
 		return true
 	})
 	repaired := startNodeIn(t, directory, "", append(arguments, "--clone-from", proxyURL)...)
-	repaired.waitForLedger(t, ledgers.Last)
+	repaired.waitForLedger(t, 575)
 	requireSameArchive(t, source.ArchiveDirectory, repaired.url)
 	repaired.waitForOutput(t, "which has no row")
 
 	// A new node leases both segments at once, so its worker has only the source's state file.
-	clone := startNode(t, "", append(arguments, "--clone-from", proxyURL)...)
-	clone.waitForLedger(t, ledgers.Last)
+	clone := startNode(t, "", append(arguments, "--clone-from", proxyURL, "--content-digest", formatLedgerHash(575, expected.ContentDigest))...)
+	clone.waitForLedger(t, 575)
 	requireSameArchive(t, source.ArchiveDirectory, clone.url)
 	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess)
 }
 
-// Replay takes the output of a pending merge for stored, but a cloned state file may omit that merge together with its bucket.
-func TestReplayStoresTheBucketOfAMergeThatAClonedStateFileOmits(t *testing.T) {
+// A clone of an earlier release has stitched the pending merges that its source stated. Replay must not
+// believe a false one, and must store the bucket of one that the state file omits.
+func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 	t.Parallel()
 	parameters := generatortest.NewPublicParameters(1023, 2)
 	parameters.Upgrades = parameters.Upgrades[:1]
 	source, ledgers := generatortest.GenerateFrom(t, parameters), chain.Range{First: 512, Last: 767}
-	arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath}
-	node := startNode(t, "", arguments...)
-	expected := node.waitForLedger(t, 1023)
-	replayed := segmenttest.ReplayChain(t, source, ledgers.Last)
-	var omitted chain.Hash
-	for _, checkpoint := range []chain.Sequence{703, 767} {
-		snapshot := replayed.Snapshots[checkpoint]
-		state, err := archive.ParseState(snapshot.State)
-		requireNoError(t, err)
-		omitted, state.Levels[4].Next = state.Levels[4].Next.Output, archive.Next{}
-		snapshot.State = state.Encode()
-		snapshot.NewBuckets = slices.DeleteFunc(snapshot.NewBuckets, func(bucket chain.Bucket) bool { return bucket.Hash() == omitted })
+	trustedHashes, backup := "--trusted-hashes="+source.TrustedHashesPath, t.TempDir()
+	node := startNode(t, "", "--mirror", source.ArchiveDirectory, trustedHashes)
+	node.waitForLedger(t, 1023)
+	startCommand(t, "backup", "--node", node.url, "--output", backup).requireExit(t, exitSuccess)
+	for name, test := range map[string]struct {
+		sourceArgument string
+		forge          func(*archive.Levels)
+	}{
+		"an omitted merge": {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[4].Next = archive.Next{} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, replayed := t.TempDir(), segmenttest.ReplayChain(t, source, ledgers.Last)
+			arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hash", formatLedgerHash(ledgers.Last, replayed.GetLedger(ledgers.Last).Hash), "--exit-when-synced"}
+			startCommand(t, listSyncArguments(directory, arguments)...).requireExit(t, exitSuccess)
+			for _, checkpoint := range []chain.Sequence{703, 767} {
+				replayed.EditState(t, checkpoint, func(state *archive.State) { test.forge(&state.Levels) })
+			}
+			path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
+			requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
+			replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
+			requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+			requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "index")))
+
+			upgraded := startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
+			upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
+				if status.Halt != nil {
+					t.Fatalf("expected no halt, actual %+v", status.Halt)
+				}
+				return status.Watermark == 1023
+			})
+			startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
+			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
+		})
 	}
-	forged := replayed.WriteSegment(t, ledgers)
-	proxyURL := startInterceptingProxy(t, node.url, func(writer http.ResponseWriter, request *http.Request) bool {
-		switch first := request.URL.Query().Get("from"); {
-		case request.URL.Path == clonesource.SegmentsPath && first == "512":
-			_, _ = writer.Write(forged)
-		case request.URL.Path == clonesource.SegmentsPath && first == "768":
-			http.NotFound(writer, request)
-		default:
-			return false
-		}
-		return true
-	})
-	directory := t.TempDir()
-	report, _ := syncToTarget(t, directory, expected, append(arguments, "--clone-from", proxyURL)...)
-	if last := report.Provenance[len(report.Provenance)-1]; last.Range.First != 768 || last.ClonedFrom != "" {
-		t.Fatalf("expected a replay from ledger 768, actual provenance %+v", report.Provenance)
-	}
-	clone := startNodeIn(t, directory, "", arguments...)
-	clone.waitForLedger(t, 1023)
-	downloadBody(t, clone.url+"/archive/"+archive.GetBucketPath(omitted), http.StatusOK)
-	startCommand(t, "verify", "--node", clone.url).requireExit(t, exitSuccess)
-	startCommand(t, "scan", clone.url+"/archive", "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
 }

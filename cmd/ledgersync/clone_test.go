@@ -46,25 +46,29 @@ func TestClone(t *testing.T) {
 		t.Fatalf("expected the stores to upload:\n%s", output)
 	}
 	for name, test := range map[string]func(*testing.T){
-		"from a node":                      f.testNodeSource,
-		"from a URL with a key":            f.testKeyInPath,
-		"to a ledger within a segment":     f.testPartialSegment,
-		"with arguments that cannot work":  f.testRefusals,
-		"from a damaged backup":            f.testDamagedBackup,
-		"from a backup with forged meta":   f.testForgedMeta,
-		"from a backup with forged rows":   f.testForgedRows,
-		"with forged meta and no digest":   f.testForgedMetaWithoutDigest,
-		"from a backup of another chain":   f.testOtherChain,
-		"while the link is cut":            f.testCutLink,
-		"when the source ends permanently": f.testLostSource,
-		"when the clone is killed":         f.testKilledClone,
-		"from segments in a new directory": f.testFoundSegments,
-		"verify of an unfinished backup":   f.testUnfinishedBackup,
-		"from a store with only segments":  f.testStoreWithOnlySegments,
-		"with a wrong hash and no catalog": f.testWrongHashAfterCatalogLoss,
-		"with a wrong digest":              f.testWrongDigestBetweenCheckpoints,
-		"after an interrupted backup":      f.testInterruptedBackup,
-		"to a location that is not listed": f.testUnlistedLocation,
+		"from a node":                                f.testNodeSource,
+		"from a URL with a key":                      f.testKeyInPath,
+		"to a ledger within a segment":               f.testPartialSegment,
+		"with arguments that cannot work":            f.testRefusals,
+		"from a damaged backup":                      f.testDamagedBackup,
+		"from a backup with forged meta":             f.testForgedMeta,
+		"from a backup with forged rows":             f.testForgedRows,
+		"with forged meta and no digest":             f.testForgedMetaWithoutDigest,
+		"of meta with the unproven mark":             f.testUnprovenMark,
+		"with a digest above the target":             f.testDigestAboveTarget,
+		"to a stored ledger without a header file":   f.testStoredTrustedLedger,
+		"from found segments with an earlier digest": f.testFoundSegmentsWithEarlierDigest,
+		"from a backup of another chain":             f.testOtherChain,
+		"while the link is cut":                      f.testCutLink,
+		"when the source ends permanently":           f.testLostSource,
+		"when the clone is killed":                   f.testKilledClone,
+		"from segments in a new directory":           f.testFoundSegments,
+		"verify of an unfinished backup":             f.testUnfinishedBackup,
+		"from a store with only segments":            f.testStoreWithOnlySegments,
+		"with a wrong hash and no catalog":           f.testWrongHashAfterCatalogLoss,
+		"with a wrong digest":                        f.testWrongDigestBetweenCheckpoints,
+		"after an interrupted backup":                f.testInterruptedBackup,
+		"to a location that is not listed":           f.testUnlistedLocation,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -127,9 +131,9 @@ func (f *cloneFixture) testPartialSegment(t *testing.T) {
 	for _, source := range []string{f.backup, strings.Replace(f.node.url, "//", "//user:"+url.QueryEscape(sourceToken)+"@", 1)} {
 		report, output := syncToTarget(t, t.TempDir(), &protocol.Status{Watermark: 700, HeaderHash: top.Hash, ContentDigest: top.ContentDigest},
 			"--clone-from", source, "--trusted-hash", formatLedgerHash(700, top.Hash), "--content-digest", formatLedgerHash(300, lower.ContentDigest))
-		requireProvenance(t, report, "", "1..300 content_digest", "301..700 trusted_from_source")
-		if !regexp.MustCompile(`cloned +1\.\.300\n.*cloned, meta not proven +301\.\.700\n`).MatchString(output) {
-			t.Errorf("expected the output to mark the meta of 301..700 as not proven:\n%s", output)
+		requireProvenance(t, report, "", "1..255 content_digest", "256..700 replayed")
+		if !regexp.MustCompile(`cloned +1\.\.255\n.*executed +256\.\.700\n`).MatchString(output) {
+			t.Errorf("expected the output to list 1..255 as cloned and 256..700 as executed:\n%s", output)
 		}
 	}
 }
@@ -157,11 +161,12 @@ func (f *cloneFixture) testDamagedBackup(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(damaged, clonesource.GetSegmentKey(chain.Range{First: 768, Last: 1023}))))
 	startCommand(t, "verify", "--backup", damaged).requireExit(t, exitFailure, "damaged: ledgers 256..511", "damaged: ledgers 768..1023")
 
-	halted := startCommand(t, listSyncArguments(t.TempDir(), []string{"--clone-from", damaged, f.trustedHash, "--exit-when-synced"})...)
-	halted.requireExit(t, exitNoGoodCopy, "Halted at ledger 255", "clone of ledgers 256..511")
+	halted := startCommand(t, listSyncArguments(t.TempDir(), []string{"--clone-from", damaged, f.trustedHash, f.contentDigest, "--exit-when-synced"})...)
+	halted.requireExit(t, exitNoGoodCopy, "Halted at ledger 383", "clone of ledgers 256..511", "checksum of the page") // Replay reads up to the damage.
 	report, _ := syncToTarget(t, t.TempDir(), f.status, "--clone-from", damaged, "--mirror", f.chain.ArchiveDirectory, f.trustedHash, f.contentDigest)
 	requireProvenance(t, report, damaged, "1..255 content_digest", "256..511 replayed", "512..767 content_digest", "768..1023 replayed", "1024..1087 content_digest")
 	syncToTarget(t, t.TempDir(), f.status, "--clone-from", damaged, "--clone-from", f.backup, f.trustedHash)
+	syncToTarget(t, t.TempDir(), f.status, "--clone-from", damaged, "--clone-from", f.backup, f.trustedHash, f.contentDigest)
 
 	requireNoError(t, os.Remove(flipped))
 	f.startBackup(t, f.node.url, damaged).requireExit(t, exitSuccess, "2 segments written", "3 kept")
@@ -244,8 +249,8 @@ func (f *cloneFixture) testCutLink(t *testing.T) {
 func (f *cloneFixture) testLostSource(t *testing.T) {
 	proxyURL, _, _ := f.startFailingProxy(t, breakOffReply)
 	report, _ := syncToTarget(t, t.TempDir(), f.status, "--clone-from", proxyURL, "--clone-token-file", f.tokenFile,
-		"--mirror", f.chain.ArchiveDirectory, "--trusted-hashes", f.chain.TrustedHashesPath)
-	requireProvenance(t, report, proxyURL, "1..511 trusted_from_source", "512..1087 replayed")
+		"--mirror", f.chain.ArchiveDirectory, "--trusted-hashes", f.chain.TrustedHashesPath, f.contentDigest)
+	requireProvenance(t, report, proxyURL, "1..511 content_digest", "512..1087 replayed")
 }
 
 func (f *cloneFixture) testKilledClone(t *testing.T) {
@@ -272,8 +277,8 @@ func (f *cloneFixture) testFoundSegments(t *testing.T) {
 	requireProvenance(t, report, "data directory", "1..1087 content_digest")
 	damaged := copyDirectory(t, f.backup)
 	flipMiddleByte(t, filepath.Join(damaged, clonesource.GetSegmentKey(chain.Range{First: 512, Last: 767})))
-	report, _ = syncToTarget(t, copySegments(damaged), f.status, "--mirror", mirror, f.trustedHash)
-	requireProvenance(t, report, "data directory", "1..511 trusted_from_source", "512..767 replayed", "768..1087 trusted_from_source")
+	report, _ = syncToTarget(t, copySegments(damaged), f.status, "--mirror", mirror, f.trustedHash, f.contentDigest)
+	requireProvenance(t, report, "data directory", "1..511 content_digest", "512..767 replayed", "768..1087 content_digest")
 	forgeMeta(t, f.chain, damaged, chain.Range{First: 256, Last: 511})
 	report, _ = syncToTarget(t, copySegments(damaged), f.status, "--mirror", mirror, f.trustedHash, f.contentDigest)
 	requireProvenance(t, report, "data directory", "1..1087 replayed")

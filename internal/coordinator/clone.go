@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
@@ -23,8 +26,8 @@ type cloneState struct {
 	// bytesPerSecond is smoothed, as of measuredBytes.
 	bytesPerSecond float64
 	measuredBytes  uint64
-	// foundCount is the number of inventories when the found segments were last compared with the content digest.
-	foundCount int
+	// startTime is that of the first plan. digestRequestTime is that of the latest request for a running digest of a found segment.
+	startTime, digestRequestTime time.Time
 }
 
 // needsClone reports whether more is absent than a follower replays anyway.
@@ -58,23 +61,31 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 			c.monitor.Stop()
 			c.monitor = nil
 		}
+		planner.SetSources(nil, nil)
 		return nil
 	}
 	isWaiting, err := l.updateCloneSources(now)
 	if err != nil {
 		return err
 	}
-	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < l.getTarget()
+	planner.SetStitched(l.prefix.getStitchedDigests())
+	planner.SetSourceTimeout(l.getSourceTimeout())
+	needed := l.getTarget()
+	if slices.ContainsFunc(l.settings.Mirrors, func(config protocol.MirrorConfig) bool { return !config.IsCloneSource }) {
+		needed = planner.GetCloneLimit(needed)
+	}
+	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < needed
+	isWaiting = l.updateFoundSegments(now) || isWaiting
 	if c.view != nil && now.Before(c.view.DiscoveringUntil) {
 		c.isActive = true
 		return nil
 	}
-	l.checkFoundDigests(now)
 	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
 	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
 	for _, assignment := range assignments {
 		session := l.workers.sessions[assignment.Worker] // The planner has only connected workers.
 		assignment.Request.StitchedLedger = l.prefix.getStitchedLedger()
+		assignment.Request.UnprovenMeta = l.prefix.stitcher.ListUnprovenMeta(assignment.Request.Range)
 		session.pending.Clone, session.noWorkLeft = append(session.pending.Clone, assignment.Request), false
 		session.wake.Notify()
 	}
@@ -116,7 +127,7 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 	view := c.monitor.GetView()
 	if view != c.view {
 		c.view = view
-		l.prefix.clones.SetSources(view.Sources, view.End)
+		l.prefix.clones.SetSources(view.Sources, view.Unanswered)
 		if view.Digests != nil {
 			l.prefix.clones.SetDigests(view.Digests)
 		}
@@ -128,22 +139,58 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 		}
 	}
 	isUsable := len(view.Sources) > 0 && !l.prefix.clones.NeedsDigests()
-	return !isUsable && view.IsUndecided && now.Sub(view.StartTime) < cloning.SourceTimeout, nil
+	return !isUsable && view.IsUndecided && now.Sub(view.StartTime) < l.getSourceTimeout(), nil
 }
 
-// checkFoundDigests lets the segments that stores have found prove their own meta, if together they yield the content digest.
-func (l *leader) checkFoundDigests(now time.Time) {
-	planner, expected := l.prefix.clones, l.options.ContentDigest
-	if !planner.NeedsDigests() || !planner.HasFound() || l.clone.foundCount == l.stores.inventoryCount {
-		return
+// getSourceTimeout returns how long replay waits for a source that does not answer. If the
+// only mirrors are the backups themselves, replay would need the same objects and gain nothing.
+func (l *leader) getSourceTimeout() time.Duration {
+	for _, config := range l.settings.Mirrors {
+		if !config.IsCloneSource || clonesource.IsNodeURL(config.URL) {
+			return cloning.SourceTimeout
+		}
 	}
-	l.clone.foundCount = l.stores.inventoryCount
-	digests := planner.ListFoundDigests(clonesource.ListDigestLedgers(chain.Range{First: 1, Last: expected.Ledger}))
-	if err := clonesource.CheckRunningDigests(digests, expected); err == nil {
-		planner.SetDigests(digests)
-	} else if !l.prefix.table.HasUnknownStore() {
-		l.addCloneProblem(now, fmt.Sprintf("the segments found in the data directories are not used, since --content-digest does not prove them: %v", err), nil)
+	return max(cloning.SourceTimeout, l.settings.TransientTimeout)
+}
+
+// updateFoundSegments compares the segments that stores have found with the content
+// digest. isWaiting is true while a report of a store that may allow a clone is due.
+func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
+	c, planner := &l.clone, l.prefix.clones
+	needsDigest := planner.NeedsFoundDigest(l.storeList)
+	if needsDigest && now.Sub(c.digestRequestTime) > digestRequestInterval && l.stores.requestRunningDigest(l.options.ContentDigest.Ledger) {
+		c.digestRequestTime = now
 	}
+	c.startTime = cmp.Or(c.startTime, now)
+	if planner.AwaitsHolder(now) || (needsDigest || l.awaitsFirstInventory()) && now.Sub(c.startTime) < cloning.SourceTimeout {
+		return true
+	}
+	if err := planner.CheckFoundDigests(); err != nil {
+		message := fmt.Sprintf("the segments found in the data directories are not cloned, since --content-digest does not prove them: %v", err)
+		l.problems.add(now, protocol.Problem{Party: protocol.PartyCloneSource, Message: message}, func() bool { return !planner.NeedsDigests() })
+	}
+	return false
+}
+
+// awaitsFirstInventory reports whether a store has yet to list its segments, which the found ones precede. A
+// disconnected one counts only in a new node or a restore, so that a dead store delays no other change of leader.
+func (l *leader) awaitsFirstInventory() bool {
+	isRestoring := l.machine.GetState().Record.Epoch <= 1 || l.prefix.clones.NeedsDigests()
+	for name, store := range l.stores.members {
+		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name] != nil && !store.isDiskBlocked) {
+			return true
+		}
+	}
+	return false
+}
+
+// getStitchedDigests returns the digests that a repair must match. The floor has that of short segments which were lost before this leadership.
+func (p *prefix) getStitchedDigests() cloning.ContentDigests {
+	end := p.stitcher.GetWatermark()
+	if p.floor.Ledger > end.Ledger && p.size.Index(p.floor.Ledger) == len(p.stitcher.GetReceipts()) {
+		end = p.floor
+	}
+	return cloning.ContentDigests{Checkpoints: p.stitcher.GetDigests(), End: chain.Anchor{Ledger: end.Ledger, Hash: end.ContentDigest}}
 }
 
 func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
@@ -172,6 +219,23 @@ func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.Mirro
 		return others
 	}
 	return mirrors
+}
+
+// addCloneFields completes a lease of the scheduler with what a clone adds to it.
+func (s *workerSet) addCloneFields(lease *protocol.Lease) {
+	if hasMeta(s.identity) {
+		lease.CloneSources = s.prefix.clones.ListInputSources()
+	}
+	if lease.Kind == protocol.LeaseWalk {
+		return
+	}
+	if lease.UnprovenStates = s.prefix.stitcher.ListUnprovenStates(lease.Range); len(lease.CloneSources) > 0 {
+		lease.CloneDigests = s.prefix.clones.SelectInputDigests(lease.Range)
+	}
+}
+
+func hasMeta(identity protocol.Identity) bool {
+	return engine.GetCapabilities(identity.Engine).Has(chain.CapabilityMeta)
 }
 
 // applyCloneReport records what a report has for the clone.
@@ -208,6 +272,9 @@ func (s *storeSet) applyCloneFields(store string, report *protocol.StoreReport) 
 	}
 	if report.InventoryComplete { // The store may have lost segments, and the next step counts again.
 		s.prefix.replicatedLedger = 0
+	}
+	if report.RunningDigest != nil {
+		s.prefix.clones.AddFoundDigest(report.RunningDigest.Digest)
 	}
 	s.applyRunningDigest(store, report.RunningDigest)
 	s.applyRowChecks(time.Now(), report.CheckedRows)

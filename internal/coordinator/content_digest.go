@@ -45,8 +45,10 @@ func (c *digestCheck) listBlocks(floor chain.Sequence) []scheduler.Block {
 func (l *leader) checkContentDigest(now time.Time) error {
 	c, stitched := &l.prefix.digestCheck, l.prefix.stitcher.GetWatermark()
 	switch ledger := c.expected.Ledger; {
-	case ledger == 0 || stitched.Ledger < ledger || !c.actual.IsZero():
+	case ledger == 0 || !c.actual.IsZero():
 		return nil
+	case stitched.Ledger < ledger:
+		return l.checkDigestIsReachable()
 	case ledger.IsCheckpoint():
 		c.actual = l.prefix.stitcher.GetDigests()[ledger.CheckpointIndex()]
 	case ledger == stitched.Ledger && ledger == l.getTarget() && l.network == nil:
@@ -64,6 +66,17 @@ func (l *leader) checkContentDigest(now time.Time) error {
 	return nil
 }
 
+// checkDigestIsReachable refuses a content digest above every trusted hash, which the node would never compare.
+// The node waits instead if a command has removed the configured network, since another command can restore that.
+func (l *leader) checkDigestIsReachable() error {
+	ledger, end := l.options.ContentDigest.Ledger, max(l.findLastSyncable(l.prefix.anchors.GetHighest()), l.prefix.floor.Ledger)
+	if ledger <= end || !l.machine.IsRecovered() || l.network != nil || len(l.options.NetworkURLs) > 0 {
+		return nil
+	}
+	return &ConfigurationError{fmt.Errorf("--content-digest is at ledger %d, but the trusted hashes end the sync at ledger %d; "+
+		"add a --trusted-hash at or above ledger %[1]d, such as the one that backup printed, or a --network", ledger, end)}
+}
+
 // requestRunningDigest reports whether a store could be asked.
 func (s *storeSet) requestRunningDigest(ledger chain.Sequence) (isSent bool) {
 	for name, store := range s.members {
@@ -77,7 +90,7 @@ func (s *storeSet) requestRunningDigest(ledger chain.Sequence) (isSent bool) {
 // applyRunningDigest accepts an answer, which may be nil, if it comes from a segment that agrees with the stitched ones.
 func (s *storeSet) applyRunningDigest(name string, answer *protocol.RunningDigest) {
 	c, store := &s.prefix.digestCheck, s.members[name]
-	if answer == nil || store == nil || !c.actual.IsZero() || !s.prefix.table.HasCopy(store.Store, answer.Segment) || answer.Segment.Last > s.prefix.stitcher.GetWatermark().Ledger {
+	if answer == nil || answer.IsFound || store == nil || !c.actual.IsZero() || !s.prefix.table.HasCopy(store.Store, answer.Segment) || answer.Segment.Last > s.prefix.stitcher.GetWatermark().Ledger {
 		return
 	}
 	var previous chain.Hash

@@ -65,7 +65,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
-	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest)
+	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
 	l.prefix.digestCheck.expected = s.options.ContentDigest
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
@@ -303,7 +303,7 @@ func (l *leader) updateSettings() {
 
 // getTarget returns the ledger that the node is syncing to.
 func (l *leader) getTarget() chain.Sequence {
-	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)), l.reported.Ledger)
+	return max(l.findLastSyncable(max(l.prefix.anchors.GetHighest(), l.tip.latest.Ledger)), l.reported.Ledger, l.options.ContentDigest.Ledger)
 }
 
 // findLastSyncable returns the highest ledger up to limit at which the engine can end a segment.

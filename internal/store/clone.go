@@ -11,7 +11,7 @@ import (
 
 // storedFiles is the Origin of clonesource.StoredLocation.
 type storedFiles struct {
-	clonesource.Files
+	clonesource.Origin
 	server *server
 }
 

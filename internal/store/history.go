@@ -49,12 +49,14 @@ func (h *nodeHistory) HasShadows(ctx context.Context, ledger chain.Sequence) (bo
 
 // readRunningDigest answers protocol.StoreCommand.ReadDigest. After a failure the coordinator asks again.
 func (s *session) readRunningDigest(segments *segmentstore.Store, ledger chain.Sequence) {
-	_ = segments.Read(ledger, func(source *segment.Reader) error {
+	answer := new(protocol.RunningDigest)
+	read := func(source *segment.Reader) error {
 		summary, err := source.ReadSummary(ledger)
-		if err == nil {
-			s.runningDigest.Store(&protocol.RunningDigest{Segment: source.Info().Receipt.Range, Digest: summary.RunningDigest})
-			s.requestReport()
-		}
+		answer.Segment, answer.Digest = source.Info().Receipt.Range, summary.RunningDigest
 		return err
-	})
+	}
+	if answer.IsFound = segments.Read(ledger, read) != nil; !answer.IsFound || s.found.Load().ReadSegment(s.ctx, ledger, read) == nil {
+		s.runningDigest.Store(answer)
+		s.requestReport()
+	}
 }

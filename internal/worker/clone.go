@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
@@ -38,6 +39,7 @@ type cloner struct {
 	spooler      *spooler
 	sources      cloneSources
 	shadows      segment.ShadowCache
+	commits      clonesource.CommitCache
 	fetchedBytes atomic.Uint64
 
 	mutex   sync.Mutex

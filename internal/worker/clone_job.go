@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"time"
 
@@ -120,13 +119,14 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 	j.setStage(stageEngine)
 	err = j.useCore(j.ctx, func() (err error) {
 		err = segments.Prove(j.ctx, j.node.identity, j.request, history)
-		if j.result.NeedsAnchors = errors.Is(err, clonesource.ErrUnanchored); err != nil && !j.result.NeedsAnchors {
+		j.result.NeedsAnchors, j.result.NeedsReplay = errors.Is(err, clonesource.ErrUnanchored), errors.Is(err, clonesource.ErrUncommittedMerge)
+		isProven := err == nil
+		if !isProven && !j.result.NeedsAnchors && !j.result.NeedsReplay {
 			return err
 		}
-		if j.result.Anchors, err = segments.ListAnchors(j.request.Range); err != nil || j.result.NeedsAnchors {
+		if j.result.Anchors, err = segments.ListAnchors(j.request.Range); !isProven {
 			return err
 		}
-		err = j.checkUnprovenMeta(j.ctx, segments)
 		for i := 0; i < len(segments) && err == nil && segments[i].GetRange().First <= j.request.Range.Last; i++ {
 			uploads = append(uploads, &cloneUpload{content: getSpool(segments[i])})
 			err = j.prepareUpload(uploads[i], segments[i], sourceName)
@@ -136,7 +136,7 @@ func (j *cloneJob) cloneFrom(files *spooledFiles, sourceName string) error {
 	for i := 0; i < len(uploads) && err == nil; i++ {
 		err = j.uploadWithObjects(files.Origin, uploads[i])
 	}
-	j.result.IsStored = err == nil && !j.result.NeedsAnchors
+	j.result.IsStored = err == nil && len(uploads) > 0
 	return err
 }
 
@@ -149,16 +149,24 @@ func (j *cloneJob) useCore(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// newHistory asks origin first, then one endpoint of each other source, the node's own segments and the mirrors. Stitched segments precede all.
+func (j *cloneJob) limitReadTime(ctx context.Context, read func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, earlierFileTimeout)
+	defer cancel()
+	defer j.noteActivity()
+	return read(ctx)
+}
+
+// newHistory asks origin first, then one endpoint of each other source, the node's own segments and the mirrors.
 // It reads the previous state file from origin at once, so that the check does not hold a core meanwhile.
 func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clonesource.History {
 	sources := &j.cloner.sources
 	limitTime := func(read clonesource.FileReader) clonesource.FileReader {
-		return func(ctx context.Context, file archive.File) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, earlierFileTimeout)
-			defer cancel()
-			defer j.noteActivity()
-			return read(ctx, file)
+		return func(ctx context.Context, file archive.File) (content []byte, err error) {
+			err = j.limitReadTime(ctx, func(ctx context.Context) (err error) {
+				content, err = read(ctx, file)
+				return err
+			})
+			return content, err
 		}
 	}
 	previous := archive.File{Category: archive.CategoryHistory, Checkpoint: j.request.Range.First - 1}
@@ -173,24 +181,26 @@ func (j *cloneJob) newHistory(origin clonesource.Origin, sourceName string) clon
 		}
 		return limitTime(origin.ReadFile)(ctx, file)
 	}}
-	isListed := map[string]bool{sourceName: true}
+	isListed, origins := map[string]bool{sourceName: true}, []clonesource.Origin{origin}
 	for _, candidate := range j.candidates {
-		if candidate.state == nil { // Another store may have found the earlier segment.
-			for _, relay := range sources.listRelays(clonesource.FoundLocation, "", j.index) {
-				readers = append(readers, limitTime(relay.ReadFile))
-			}
+		if candidate.state == nil { // Another store may have found the other segments.
+			origins = append(origins, sources.listRelays(clonesource.FoundLocation, "", j.index)...)
 		} else if !isListed[candidate.Name] {
-			readers, isListed[candidate.Name] = append(readers, limitTime(candidate.state.ReadFile)), true
+			origins, isListed[candidate.Name] = append(origins, candidate.state.Source), true
 		}
 	}
-	history := clonesource.History{Shadows: &j.cloner.shadows}
+	history := clonesource.History{Shadows: &j.cloner.shadows, Commits: &j.cloner.commits}
+	for index, origin := range origins {
+		if index > 0 {
+			readers = append(readers, limitTime(origin.ReadFile))
+		}
+		history.MetaReaders = append(history.MetaReaders, func(ctx context.Context, ledgers chain.Range, visit func([]byte) error) error {
+			return j.limitReadTime(ctx, func(ctx context.Context) error { return origin.ReadMeta(ctx, ledgers, visit) })
+		})
+	}
 	if relays := sources.listRelays(clonesource.StoredLocation, "", j.index); len(relays) > 0 {
 		history.ReadOwnFile = limitTime(relays[0].ReadFile)
-		index := len(readers)
-		if previous.Checkpoint <= j.request.StitchedLedger {
-			index = 0 // Copies of a state file may differ in their pending merges, and the stitched one decides which rows are needed.
-		}
-		readers = slices.Insert(readers, index, history.ReadOwnFile)
+		readers = append(readers, history.ReadOwnFile)
 	}
 	readers = append(readers, limitTime(clonesource.NewMirrorReader(j.node.source.pool)))
 	history.Readers = readers

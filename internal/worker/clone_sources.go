@@ -26,10 +26,13 @@ type cloneSources struct {
 
 // sourceState is one URL.
 type sourceState struct {
-	clonesource.Source
+	clonesource.Source // nil for the found segments
 	// hasAnswered is true once this worker has reached the source itself, and isRelayed once only a store has.
 	hasAnswered, isRelayed atomic.Bool
 	failureTime            atomic.Int64 // of the latest transient failure, in Unix nanoseconds
+	// inputFailureTime orders the sources of the input of replay. It is that of the latest failed read, and after a
+	// successful one rejectionTime, which is when the engine last rejected the source's meta. Either may be 0.
+	inputFailureTime, rejectionTime atomic.Int64
 }
 
 // cloneCandidate is one way to get the files of a request.
@@ -46,11 +49,14 @@ func newCloneSources(w *worker) cloneSources {
 func (s *cloneSources) getState(url string) (*sourceState, error) {
 	state, isKnown := s.states.Load(url)
 	if !isKnown {
-		source, err := clonesource.Open(url)
-		if err != nil {
-			return nil, err
+		added := new(sourceState)
+		if url != clonesource.FoundLocation {
+			var err error
+			if added.Source, err = clonesource.Open(url); err != nil {
+				return nil, err
+			}
 		}
-		state, _ = s.states.LoadOrStore(url, &sourceState{Source: source})
+		state, _ = s.states.LoadOrStore(url, added)
 	}
 	return state.(*sourceState), nil
 }

@@ -41,6 +41,8 @@ type lease struct {
 	hasUnusualStart, isShallow atomic.Bool
 	// homes holds the bucketHome of each bucket of the start snapshot, by hash.
 	homes sync.Map
+	// inputOrigins holds the inputSource of each checkpoint whose input came from a clone source.
+	inputOrigins sync.Map
 }
 
 type leaseKey struct{}
@@ -108,7 +110,7 @@ func (l *lease) run() (result protocol.LeaseResult, reusable *replayer, err erro
 	}
 	result.LeaseProgress, result.Outcome = l.sampleProgress(), protocol.OutcomeDone
 	if err != nil {
-		l.classifyFailure(err, &result)
+		l.classifyFailure(l.blameCloneSource(err), &result)
 	}
 	return result, reusable, err
 }

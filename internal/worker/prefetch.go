@@ -139,10 +139,14 @@ func (l *lease) fetchInput(ctx context.Context, anchor chain.Anchor, reserve fun
 	}
 	if prover, ok := l.node.engine.(*meta.Engine); ok && prover.NeedsMeta(ledgers) {
 		reserve(metaSizeFactor * estimateInputBytes(ledgers))
-		return ledgers, l.fetchMeta(ctx, ledgers)
+		return ledgers, l.fetchLedgerContent(ctx, ledgers, func() error { return l.fetchMeta(ctx, ledgers) })
 	}
-	reserve(estimateInputBytes(ledgers))
-	return ledgers, l.node.source.pool.GetTransactions(ctx, ledgers)
+	if sizeBytes := estimateInputBytes(ledgers); len(l.CloneSources) > 0 {
+		reserve(metaSizeFactor * sizeBytes)
+	} else {
+		reserve(sizeBytes)
+	}
+	return ledgers, l.fetchLedgerContent(ctx, ledgers, func() error { return l.node.source.pool.GetTransactions(ctx, ledgers) })
 }
 
 // probeInput returns nil if the input of the checkpoint of anchor has a good copy.

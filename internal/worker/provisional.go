@@ -50,6 +50,9 @@ func (s *source) GetMergeBucket(ctx context.Context, hash chain.Hash, consume fu
 // openSession loads the snapshot of start, which is nil before genesis.
 func (r *replayer) openSession(opener engine.Engine, start *chain.Ledger) (err error) {
 	l := r.lease.Load()
+	if start, err = l.addClonedMeta(start); err != nil {
+		return err
+	}
 	getHeaders := func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
 		return l.getProvenHeaders(ctx, checkpoint, l.MergeAnchors)
 	}

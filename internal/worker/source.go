@@ -41,16 +41,22 @@ func (s *source) noteVerified(ledger chain.Sequence) {
 
 // getHeaders returns the proven headers of the checkpoint of anchor, up to anchor.
 func (s *source) getHeaders(ctx context.Context, anchor chain.Anchor) ([]chain.Ledger, error) {
-	ledgers, _, err := s.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
-	if err == nil {
+	file := s.getHeaderFile(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
+	if file.err == nil {
 		s.noteVerified(anchor.Ledger)
 	}
-	return ledgers, err
+	return file.ledgers, file.err
 }
 
-func (s *source) getHeaderFile(ctx context.Context, request mirror.HeaderRequest) (file headerFile) {
-	file.ledgers, file.mirror, file.err = s.pool.GetHeaders(ctx, request)
-	return file
+// getHeaderFile returns the headers of request, at least up to its anchor or the end of the lease's walk.
+func (s *source) getHeaderFile(ctx context.Context, request mirror.HeaderRequest) headerFile {
+	l, last := getLease(ctx), request.Checkpoint.Checkpoint()
+	if request.Anchor != nil {
+		last = request.Anchor.Ledger
+	} else if l.Kind == protocol.LeaseWalk {
+		last = min(last, l.Range.Last)
+	}
+	return l.fetchHeaderFile(ctx, request, last)
 }
 
 // probePublication returns nil if a mirror has the state file of the checkpoint

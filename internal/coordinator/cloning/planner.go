@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// SourceTimeout is how long replay waits for a source that does not answer.
+	// SourceTimeout is how long replay waits for a source that does not answer, if a mirror can replace it.
 	SourceTimeout = 10 * time.Second
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -43,41 +43,57 @@ type Planner struct {
 	size    chain.SegmentSize
 	anchors *trust.Anchors
 
-	sources []protocol.CloneSource
-	end     chain.Sequence // the last ledger that a source has
-	found   foundSegments
+	sources, unanswered []protocol.CloneSource
+	end                 chain.Sequence // the last ledger that a source has
+	found               foundSegments
 
-	// contentDigest is the configured one, or zero. digests holds the running digests that yield it, once they are known.
-	contentDigest chain.Anchor
-	digests       []chain.Hash
+	// hasMeta is true if the ledgers have meta, which only a content digest proves.
+	hasMeta bool
+	// contentDigest is the configured one, or zero. configured is zero until running digests have yielded it.
+	contentDigest        chain.Anchor
+	configured, stitched ContentDigests
+	// sourceTimeout is how long replay waits for a source that does not answer.
+	sourceTimeout time.Duration
 
 	covered     []chain.Sequence // by aligned range: the last ledger that the stores hold from its start
 	firstNeeded int
 	attempts    map[int]*attempt
 	workers     map[string]*worker
 	rejected    map[int]bool
+	unprovable  map[int]bool // see protocol.CloneResult.NeedsReplay
 	// failingSince is the first transient failure after the last success, or zero.
 	failingSince time.Time
 }
 
 // New returns a Planner without sources. contentDigest may be zero.
-func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anchor) *Planner {
-	return &Planner{size: size, workers: map[string]*worker{}, anchors: anchors, contentDigest: contentDigest, attempts: map[int]*attempt{}, rejected: map[int]bool{}}
+func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anchor, hasMeta bool) *Planner {
+	return &Planner{
+		size: size, anchors: anchors, contentDigest: contentDigest, hasMeta: hasMeta, sourceTimeout: SourceTimeout,
+		workers: map[string]*worker{}, attempts: map[int]*attempt{}, rejected: map[int]bool{}, unprovable: map[int]bool{},
+	}
 }
 
-// SetSources sets the sources that have answered, and the last ledger that any of them has.
-func (p *Planner) SetSources(sources []protocol.CloneSource, end chain.Sequence) {
-	p.sources, p.end = sources, end
+// SetSources sets the sources that have answered, and those that may yet.
+func (p *Planner) SetSources(sources, unanswered []protocol.CloneSource) {
+	p.sources, p.unanswered, p.end = sources, unanswered, 0
+	for _, source := range sources {
+		p.end = max(p.end, source.End)
+	}
+}
+
+// ListInputSources returns protocol.Lease.CloneSources.
+func (p *Planner) ListInputSources() (sources []protocol.CloneSource) {
+	for _, store := range slices.Sorted(maps.Keys(p.found.ends)) {
+		sources = append(sources, protocol.CloneSource{Name: FoundSourceName, Store: store, End: p.found.ends[store]})
+	}
+	return slices.Concat(sources, p.sources, p.unanswered)
 }
 
 // GetEnd returns the last ledger that a source or a store's found segments have.
 func (p *Planner) GetEnd() chain.Sequence { return max(p.end, p.found.end) }
 
-// NeedsDigests reports whether nothing can be cloned before SetDigests.
-func (p *Planner) NeedsDigests() bool { return p.contentDigest.Ledger > 0 && p.digests == nil }
-
-// SetDigests sets the running digests that were checked against the content digest.
-func (p *Planner) SetDigests(digests []chain.Hash) { p.digests = digests }
+// SetSourceTimeout replaces SourceTimeout.
+func (p *Planner) SetSourceTimeout(timeout time.Duration) { p.sourceTimeout = timeout }
 
 // SetCoverage records the last ledger that the stores hold from the start of the aligned range with the given index.
 func (p *Planner) SetCoverage(index int, covered chain.Sequence) {
@@ -115,6 +131,9 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	case result.IsStored:
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
 		return
+	case result.NeedsReplay:
+		p.unprovable[index] = true
+		return
 	case result.NeedsAnchors:
 		if state.needsAnchors { // A store has not supplied a header file.
 			state.retryTime = now.Add(reportGrace)
@@ -129,7 +148,7 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 		p.failingSince = now
 	}
 	if state.replayTime.IsZero() {
-		state.replayTime = now.Add(SourceTimeout)
+		state.replayTime = now.Add(p.sourceTimeout)
 	}
 	state.failedWorker, state.retryTime = name, now.Add(getRetryDelay(state.failureCount, maxRetryDelay))
 	state.failureCount++
@@ -148,8 +167,8 @@ type Assignment struct {
 // Plan returns the next requests for ledgers above heldThrough up to target, and whether replay should
 // wait for the clone. isAnchoring is true while ledgers without an anchor are expected to get one.
 func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, target chain.Sequence, isAnchoring bool) (assignments []Assignment, isActive bool) {
-	end := min(p.GetEnd(), target, p.anchors.GetHighest())
-	if end == 0 || p.NeedsDigests() {
+	end := min(p.getProofEnd(), p.getProvableEnd(target))
+	if end == 0 {
 		return nil, false
 	}
 	for p.getCovered(p.firstNeeded) == p.size.Range(p.firstNeeded).Last {
@@ -162,12 +181,12 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 	if !slices.ContainsFunc(stores, func(store protocol.StoreInfo) bool { return store.Writable }) {
 		free = nil
 	}
-	isSourceDown := !p.failingSince.IsZero() && now.Sub(p.failingSince) > SourceTimeout
+	isSourceDown := !p.failingSince.IsZero() && now.Sub(p.failingSince) > p.sourceTimeout
 	for index := range p.iterateRanges(end) {
 		if isActive && len(free) == 0 {
 			break
 		}
-		if p.getCovered(index) == p.size.Range(index).Last || p.rejected[index] {
+		if p.getCovered(index) == p.size.Range(index).Last || p.rejected[index] || p.unprovable[index] {
 			continue
 		}
 		request, holder, isAnchored := p.chooseRange(index, end, stores)
@@ -179,7 +198,7 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 			state = &attempt{}
 		}
 		isAwaited := (holder != "" || !isSourceDown) && (state.replayTime.IsZero() || now.Before(state.replayTime))
-		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(bucketlist.ListHistoryCheckpoints(request.Range), p.isUnproven))
+		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(p.listProofCheckpoints(request.Range), p.isUnproven))
 		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
 		if !isAnchored || state.worker != "" || now.Before(state.retryTime) {
 			continue
@@ -188,7 +207,8 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 			continue
 		}
 		state.ledgers, state.holder, p.attempts[index] = request.Range, holder, state
-		request.Digests, request.HistoryAnchors = p.listDigests(request.Range), p.anchors.Select(bucketlist.ListHistoryCheckpoints(request.Range))
+		request.PreviousDigest, request.Digests = p.listDigests(request.Range)
+		request.ProofEnd, request.HistoryAnchors = p.getProofEnd(), p.anchors.Select(p.listProofCheckpoints(request.Range))
 		assignments = append(assignments, Assignment{state.worker, request})
 	}
 	return assignments, isActive
@@ -255,10 +275,10 @@ func (p *Planner) isUnproven(checkpoint chain.Sequence) bool {
 	return !isAnchored && p.getCovered(p.size.Index(checkpoint)) < checkpoint
 }
 
-// listDigests returns the proven running digests of the checkpoints that ledgers intersects.
-func (p *Planner) listDigests(ledgers chain.Range) (digests []chain.Anchor) {
-	for first := ledgers.First; first <= min(ledgers.Last, p.contentDigest.Ledger); first = first.Checkpoint() + 1 {
-		digests = append(digests, chain.Anchor{Ledger: min(first.Checkpoint(), p.contentDigest.Ledger), Hash: p.digests[first.CheckpointIndex()]})
-	}
-	return digests
+// getProofEnd returns protocol.CloneRequest.ProofEnd.
+func (p *Planner) getProofEnd() chain.Sequence { return min(p.GetEnd(), p.anchors.GetHighest()) }
+
+// listProofCheckpoints returns the checkpoints outside ledgers whose headers the proof of ledgers may need.
+func (p *Planner) listProofCheckpoints(ledgers chain.Range) []chain.Sequence {
+	return append(bucketlist.ListHistoryCheckpoints(ledgers), bucketlist.ListCommitCheckpoints(ledgers, p.getProofEnd())...)
 }

@@ -2,6 +2,7 @@ package cloning
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ type testPlanner struct {
 }
 
 func newTestPlanner(t *testing.T, contentDigest chain.Anchor, anchored ...chain.Sequence) *testPlanner {
-	p := &testPlanner{Planner: New(testSize, new(trust.Anchors), contentDigest), t: t, now: time.Unix(1000, 0)}
+	p := &testPlanner{Planner: New(testSize, new(trust.Anchors), contentDigest, contentDigest.Ledger > 0), t: t, now: time.Unix(1000, 0)}
 	for _, name := range []string{"a", "b"} {
 		p.stores = append(p.stores, protocol.StoreInfo{Member: protocol.Member{Name: name}, Connected: true, Writable: true})
 		p.ApplyReport(p.now, "worker-"+name, &protocol.CloneReport{Cores: 2})
@@ -62,7 +63,7 @@ var stored = protocol.CloneResult{IsStored: true}
 
 func TestOnlyAnchoredLedgersOfTheSourceAreRequested(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 1000)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 330)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 330}}, nil)
 	p.requirePlan(true)
 	p.addAnchors(127, 255, 319, 383)
 	p.requirePlan(true, "1..127", "128..255", "256..319")
@@ -80,7 +81,7 @@ func TestOnlyAnchoredLedgersOfTheSourceAreRequested(t *testing.T) {
 
 func TestReplayWaitsForAnOutageOnlyUntilTheTimeout(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127, 255)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 255)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 255}}, nil)
 	p.requirePlan(true, "1..127", "128..255")
 	first := p.last[0]
 	p.finish(first, protocol.CloneResult{IsTransient: true})
@@ -93,21 +94,9 @@ func TestReplayWaitsForAnOutageOnlyUntilTheTimeout(t *testing.T) {
 	}
 }
 
-func TestNothingIsRequestedBeforeTheDigestsAreProven(t *testing.T) {
-	p := newTestPlanner(t, chain.Anchor{Ledger: 200, Hash: chain.Hash{1}}, 127, 255, 383)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 383)
-	p.requirePlan(false)
-	p.SetDigests([]chain.Hash{{1}, {2}, {3}, {4}})
-	p.requirePlan(true, "1..127", "128..255", "256..383")
-	expected := []chain.Anchor{{Ledger: 191, Hash: chain.Hash{3}}, {Ledger: 200, Hash: chain.Hash{4}}}
-	if !slices.Equal(p.last[1].Request.Digests, expected) || len(p.last[2].Request.Digests) > 0 {
-		t.Errorf("expected the digests %v and none, actual %+v", expected, p.last)
-	}
-}
-
 func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127)
-	p.SetSources([]protocol.CloneSource{{URL: "source", Name: "source"}}, 127)
+	p.SetSources([]protocol.CloneSource{{URL: "source", Name: "source", End: 127}}, nil)
 	p.AddFound("a", []chain.Receipt{{Range: chain.Range{First: 1, Last: 127}}})
 	p.AddFound("b", []chain.Receipt{{Range: chain.Range{First: 1, Last: 50}}, {Range: chain.Range{First: 51, Last: 127}}})
 	var attempts []string
@@ -124,7 +113,7 @@ func TestFoundSegmentsAreTriedOnEachHolderAndThenFromTheSource(t *testing.T) {
 
 func TestLargestObjectsComeFirstAndGoToDifferentWorkers(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127, 2175, 6271, 8319, 24703, 32895, 98431)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 98431)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 98431}}, nil)
 	p.requirePlan(true, "98304..98431", "32768..32895", "6144..6271", "2048..2175", "1..127")
 	if p.last[0].Worker == p.last[1].Worker {
 		t.Errorf("expected the two buckets of level 8 on different workers, actual %+v", p.last[:2])
@@ -135,7 +124,7 @@ func TestLargestObjectsComeFirstAndGoToDifferentWorkers(t *testing.T) {
 
 func TestRequestsOfAStalledWorkerGoToAnotherAndANewLeaderAdoptsThem(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 127)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 127}}, nil)
 	report := &protocol.CloneReport{Cores: 2, Running: []chain.Range{{First: 1, Last: 127}}}
 	for _, isAdvancing := range []bool{true, true, false} {
 		if p.now = p.now.Add(stallTimeout + time.Second); isAdvancing {
@@ -154,7 +143,7 @@ func TestRequestsOfAStalledWorkerGoToAnotherAndANewLeaderAdoptsThem(t *testing.T
 
 func TestRangeWaitsForTheAnchorsOfItsHistory(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 255)
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 255)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 255}}, nil)
 	p.requirePlan(true, "128..255")
 	p.finish(p.last[0], protocol.CloneResult{NeedsAnchors: true})
 	p.requirePlan(true)
@@ -165,8 +154,76 @@ func TestRangeWaitsForTheAnchorsOfItsHistory(t *testing.T) {
 func TestRequestsOfAWorkerGrowWithItsSuccesses(t *testing.T) {
 	p := newTestPlanner(t, chain.Anchor{}, 127, 255, 383, 511, 639, 767)
 	p.DisconnectWorker("worker-b")
-	p.SetSources([]protocol.CloneSource{{URL: "source"}}, 767)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 767}}, nil)
 	p.requirePlan(true, "1..127", "128..255", "256..383")
 	p.finish(p.last[0], stored)
 	p.requirePlan(true, "384..511", "512..639")
+}
+
+// testDigests holds the running digests of the checkpoints 63 to 319.
+var testDigests = []chain.Hash{{1}, {2}, {3}, {4}, {5}}
+
+func computeDigests(ledger chain.Sequence) ContentDigests {
+	return extendDigests(nil, testDigests[:ledger.CheckpointIndex()+1], ledger)
+}
+
+func TestOnlyLedgersWithAProvenDigestAreRequested(t *testing.T) {
+	p := newTestPlanner(t, computeDigests(200).End, 127, 191, 255, 383)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 383}}, nil)
+	p.requirePlan(false)
+	p.SetDigests(testDigests[:4])
+	p.requirePlan(true, "1..127", "128..191")
+	expected := []chain.Anchor{computeDigests(191).End}
+	if request := p.last[1].Request; !slices.Equal(request.Digests, expected) || request.PreviousDigest != computeDigests(127).End.Hash {
+		t.Errorf("expected the digests %v after that of ledger 127, actual %+v", expected, request)
+	}
+	p.finish(p.last[0], stored)
+	p.finish(p.last[1], protocol.CloneResult{NeedsReplay: true})
+	p.requirePlan(false)
+}
+
+func TestRepairHasTheStitchedDigests(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127, 200, 255, 383)
+	p.hasMeta = true
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 383}}, nil)
+	p.requirePlan(false)
+	p.SetStitched(computeDigests(200))
+	p.SetCoverage(0, 127)
+	p.requirePlan(true, "128..200")
+	if expected, actual := []chain.Anchor{computeDigests(200).End}, p.last[0].Request.Digests; !slices.Equal(expected, actual) {
+		t.Errorf("digests of the request: expected %v, actual %v", expected, actual)
+	}
+	expected := map[chain.Sequence]chain.Hash{127: computeDigests(127).End.Hash, 191: computeDigests(191).End.Hash, 200: computeDigests(200).End.Hash}
+	if actual := p.SelectInputDigests(chain.Range{First: 128}); actual.Last != 200 || !maps.Equal(expected, actual.ByLedger) {
+		t.Errorf("digests of a lease: expected %v up to ledger 200, actual %+v", expected, actual)
+	}
+}
+
+func TestFoundSegmentsContinueTheStitchedDigestsToALedgerWithinACheckpoint(t *testing.T) {
+	p := newTestPlanner(t, computeDigests(200).End, 127, 200)
+	p.SetCoverage(0, 127)
+	p.AddFound("a", []chain.Receipt{{Range: chain.Range{First: 128, Last: 255}, CheckpointDigests: []chain.Hash{testDigests[2], {9}}}})
+	if !p.NeedsFoundDigest(p.stores) {
+		t.Fatal("expected a request for the running digest of ledger 200")
+	}
+	if p.AddFoundDigest(testDigests[3]); p.CheckFoundDigests() == nil {
+		t.Fatal("expected an error while the first segment is neither found nor stitched")
+	}
+	p.requirePlan(false)
+	p.SetStitched(computeDigests(127))
+	if err := p.CheckFoundDigests(); err != nil {
+		t.Fatal(err)
+	}
+	p.requirePlan(true, "128..200")
+}
+
+func TestReplayWaitsForADisconnectedHolderOnlyUntilTheTimeout(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127)
+	p.AddFound("a", []chain.Receipt{{Range: chain.Range{First: 1, Last: 127}}})
+	if p.DisconnectStore("b"); p.AwaitsHolder(p.now) {
+		t.Error("expected no wait for a store without found segments")
+	}
+	if p.DisconnectStore("a"); !p.AwaitsHolder(p.now) || p.AwaitsHolder(p.now.Add(SourceTimeout)) {
+		t.Errorf("expected a wait of %s", SourceTimeout)
+	}
 }

@@ -84,7 +84,7 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	if !hasSources && anchored.StitchedMeta != nil {
 		return s.startTrusting(ctx, anchored, rejection)
 	} else if !hasSources {
-		return closed, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: fmt.Sprintf("the network supplied it, but %v", err)}
+		return closed, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: err.Error()}
 	}
 	// The first ledger commits the pending merges of an old snapshot, which no hash has proven.
 	isUnproven := previous.Sequence == s.snapshotLedger && previous.Version <= versionWithoutShadows

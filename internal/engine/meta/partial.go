@@ -2,7 +2,6 @@ package meta
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -47,18 +46,6 @@ func checkEffects(ledger *chain.Ledger, parsed *ledgermeta.Ledger, networkID cha
 	amended := *ledger
 	amended.Meta = parsed.Encode()
 	return effects.Check(&amended, networkID, header.Version, len(parsed.Upgrades) > 0)
-}
-
-// CheckStored is Check for a ledger of an untrusted segment, whose meta must also be the canonical one of that ledger.
-func (c *PartialChecker) CheckStored(stored *chain.Ledger) error {
-	canonical, err := ledgermeta.Canonicalize(stored.Meta)
-	if err == nil && (canonical.Hash != stored.Hash || !bytes.Equal(canonical.Meta, stored.Meta)) {
-		err = errors.New("it is not the canonical meta of that ledger")
-	}
-	if err != nil {
-		return &engine.InvalidMetaError{Ledger: stored.Sequence, Detail: err.Error()}
-	}
-	return c.Check(&canonical)
 }
 
 // Check checks the next ledger, which ledgermeta.Canonicalize has returned. The error is an *engine.InvalidMetaError.

@@ -76,19 +76,28 @@ func (b *Backup) GetManifest(ctx context.Context) (*Manifest, error) {
 	return manifest, nil
 }
 
-// OpenSegment implements Files. A later run of the backup replaces short
+// useManifest passes the manifest to use. A later run of the backup replaces short
 // segments, so it reads the manifest again before it reports one as absent.
-func (b *Backup) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+func (b *Backup) useManifest(ctx context.Context, use func(*Manifest) error) error {
 	if manifest := b.manifest.Load(); manifest != nil {
-		if body, sizeBytes, err := b.openListedSegment(ctx, manifest, ledgers); !errors.Is(err, fs.ErrNotExist) {
-			return body, sizeBytes, err
+		if err := use(manifest); !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	manifest, err := b.GetManifest(ctx)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	return b.openListedSegment(ctx, manifest, ledgers)
+	return use(manifest)
+}
+
+// OpenSegment implements Files.
+func (b *Backup) OpenSegment(ctx context.Context, ledgers chain.Range) (body io.ReadCloser, sizeBytes int64, err error) {
+	err = b.useManifest(ctx, func(manifest *Manifest) (err error) {
+		body, sizeBytes, err = b.openListedSegment(ctx, manifest, ledgers)
+		return err
+	})
+	return body, sizeBytes, err
 }
 
 func (b *Backup) openListedSegment(ctx context.Context, manifest *Manifest, ledgers chain.Range) (io.ReadCloser, int64, error) {
@@ -154,16 +163,17 @@ func (b *Backup) ReadFile(ctx context.Context, file archive.File) (content []byt
 			return content, nil
 		}
 	}
-	manifest := b.manifest.Load()
-	if manifest == nil {
-		if manifest, err = b.GetManifest(ctx); err != nil {
-			return nil, err
+	return readStoredFile(ctx, b.readSegment, file)
+}
+
+// readSegment is a segmentFinder.
+func (b *Backup) readSegment(ctx context.Context, ledger chain.Sequence, read func(*segment.Reader) error) error {
+	return b.useManifest(ctx, func(manifest *Manifest) error {
+		size := manifest.Identity.SegmentSize
+		stored := size.Range(size.Index(ledger))
+		if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.Contains(ledger) }); index >= 0 {
+			stored = manifest.ShortSegments[index]
 		}
-	}
-	size := manifest.Identity.SegmentSize
-	stored := size.Range(size.Index(file.Checkpoint))
-	if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.Contains(file.Checkpoint) }); index >= 0 {
-		stored = manifest.ShortSegments[index]
-	}
-	return readSegmentFile(func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }, file)
+		return readSegmentObject(func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }, read)
+	})
 }

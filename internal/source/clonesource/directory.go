@@ -109,13 +109,18 @@ func (d *Directory) OpenObject(ctx context.Context, id segment.ObjectID, offset 
 
 // ReadFile implements Origin.
 func (d *Directory) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
-	index := sort.Search(len(d.receipts), func(index int) bool { return d.receipts[index].Range.First > file.Checkpoint })
-	for index--; index >= 0 && file.Checkpoint-d.receipts[index].Range.First < segment.MaxLedgerCount; index-- {
-		if ledgers := d.receipts[index].Range; ledgers.Contains(file.Checkpoint) {
-			return readSegmentFile(func(offset int64) (io.ReadCloser, int64, error) {
+	return readStoredFile(ctx, d.ReadSegment, file)
+}
+
+// ReadSegment passes the segment that has ledger to read. The error matches fs.ErrNotExist if there is none.
+func (d *Directory) ReadSegment(ctx context.Context, ledger chain.Sequence, read func(*segment.Reader) error) error {
+	index := sort.Search(len(d.receipts), func(index int) bool { return d.receipts[index].Range.First > ledger })
+	for index--; index >= 0 && ledger-d.receipts[index].Range.First < segment.MaxLedgerCount; index-- {
+		if ledgers := d.receipts[index].Range; ledgers.Contains(ledger) {
+			return readSegmentObject(func(offset int64) (io.ReadCloser, int64, error) {
 				return d.store.Get(ctx, d.segments[ledgers.First].key, offset)
-			}, file)
+			}, read)
 		}
 	}
-	return nil, fmt.Errorf("%s: %w", file.Path(), fs.ErrNotExist)
+	return fmt.Errorf("the segment of ledger %d: %w", ledger, fs.ErrNotExist)
 }

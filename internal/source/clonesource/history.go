@@ -19,11 +19,11 @@ import (
 // encoding of segment.DecodeFile. The error matches fs.ErrNotExist if the file is absent.
 type FileReader func(ctx context.Context, file archive.File) ([]byte, error)
 
-// ErrNoHistory reports a segment that cannot be checked, because no reader has a good copy of an earlier file.
-var ErrNoHistory = errors.New("its rows cannot be checked")
+// ErrNoHistory reports a segment that cannot be checked, because no reader has a good copy of a file of another segment.
+var ErrNoHistory = errors.New("it cannot be checked")
 
 // ErrUnanchored reports a segment whose check needs a header file that is not anchored yet.
-var ErrUnanchored = errors.New("an earlier ledger is not anchored")
+var ErrUnanchored = errors.New("a ledger of another segment is not anchored")
 
 // NewMirrorReader returns the FileReader of the mirrors of pool.
 func NewMirrorReader(pool *mirror.Pool) FileReader {
@@ -43,7 +43,7 @@ func NewMirrorReader(pool *mirror.Pool) FileReader {
 	}
 }
 
-// History supplies the earlier files that the rows of a segment depend on.
+// History supplies the files of other segments that the checks of a segment depend on.
 type History struct {
 	// Readers is in the order in which they are asked.
 	Readers []FileReader
@@ -52,22 +52,36 @@ type History struct {
 	Anchors []chain.Anchor
 	// ReadOwnFile, if not nil, reads from the node's own segments, which need no anchor.
 	ReadOwnFile FileReader
+	// MetaReaders and Commits are needed only by Prove.
+	MetaReaders []MetaReader
+	Commits     *CommitCache
 }
 
-// readFile passes copies of file to accept until that returns nil.
-// The error matches ErrNoHistory, and fs.ErrNotExist if every answer was definite.
+// readFile passes copies of file to accept until that returns nil. The error is that of findGoodCopy.
 func (h *History) readFile(ctx context.Context, file archive.File, accept func([]byte) error) error {
-	cause := fs.ErrNotExist
-	for _, read := range h.Readers {
+	return findGoodCopy(h.Readers, file.Path(), func(read FileReader) error {
 		content, err := read(ctx, file)
-		if err == nil && accept(content) == nil {
+		if err == nil && accept(content) != nil {
+			return ErrWrongData
+		}
+		return err
+	})
+}
+
+// findGoodCopy calls readCopy with each of readers until it returns nil.
+// The error matches ErrNoHistory, and fs.ErrNotExist if every answer was definite.
+func findGoodCopy[Reader any](readers []Reader, name string, readCopy func(Reader) error) error {
+	cause := fs.ErrNotExist
+	for _, reader := range readers {
+		err := readCopy(reader)
+		if err == nil {
 			return nil
 		}
-		if err != nil && !isDefinite(err) {
+		if !isDefinite(err) {
 			cause = errors.New(err.Error()) // not wrapped, since it says nothing about the segment
 		}
 	}
-	return fmt.Errorf("%w without a good copy of %s: %w", ErrNoHistory, file.Path(), cause)
+	return fmt.Errorf("%w without a good copy of %s: %w", ErrNoHistory, name, cause)
 }
 
 // rangeHistory is the segment.History of adjacent segments that start a checkpoint.
@@ -85,7 +99,12 @@ func (h rangeHistory) readCheckedFile(file archive.File) (content []byte, isOwn 
 	return content, true, err
 }
 
-func (h rangeHistory) GetState(ctx context.Context, checkpoint chain.Sequence) (state *archive.State, err error) {
+func (h rangeHistory) GetState(ctx context.Context, checkpoint chain.Sequence) (*archive.State, error) {
+	return h.readState(ctx, checkpoint, func(*archive.State) error { return nil })
+}
+
+// readState is GetState with a further check of each copy of the state file before the segments.
+func (h rangeHistory) readState(ctx context.Context, checkpoint chain.Sequence, check func(*archive.State) error) (state *archive.State, err error) {
 	file := archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint}
 	if content, isOwn, err := h.readCheckedFile(file); err != nil {
 		return nil, err
@@ -95,8 +114,10 @@ func (h rangeHistory) GetState(ctx context.Context, checkpoint chain.Sequence) (
 	// The stitcher compares this hash with the end of the previous segment.
 	previous := &chain.Ledger{Sequence: checkpoint, StateHash: h.segments[0].Info().Receipt.Start.StateHash}
 	err = h.readFile(ctx, file, func(content []byte) (err error) {
-		state, err = archive.VerifyState(content, previous)
-		return err
+		if state, err = archive.VerifyState(content, previous); err != nil {
+			return err
+		}
+		return check(state)
 	})
 	return state, err
 }
@@ -110,19 +131,22 @@ func (h rangeHistory) HasShadows(ctx context.Context, ledger chain.Sequence) (bo
 		header, err := archive.ParseHeader(own.Header)
 		return segment.HasShadows(header.Version), err
 	}
-	return h.Shadows.HasShadows(ledger, func(checkpoint chain.Sequence) (ledgers []chain.Ledger, err error) {
-		var anchor *chain.Anchor
-		if index := slices.IndexFunc(h.Anchors, func(anchor chain.Anchor) bool { return anchor.Ledger == checkpoint }); index >= 0 {
-			anchor = &h.Anchors[index]
-		} else if h.Anchors != nil {
-			return h.readOwnHeaders(ctx, checkpoint)
-		}
-		err = h.readFile(ctx, archive.File{Category: archive.CategoryLedger, Checkpoint: checkpoint}, func(content []byte) (err error) {
-			ledgers, err = segment.DecodeHeaders(content, checkpoint, anchor)
-			return err
-		})
-		return ledgers, err
+	return h.Shadows.HasShadows(ledger, func(checkpoint chain.Sequence) ([]chain.Ledger, error) { return h.readHeaders(ctx, checkpoint) })
+}
+
+// readHeaders returns the headers of checkpoint, which are proven unless h.Anchors is nil.
+func (h *History) readHeaders(ctx context.Context, checkpoint chain.Sequence) (ledgers []chain.Ledger, err error) {
+	var anchor *chain.Anchor
+	if index := slices.IndexFunc(h.Anchors, func(anchor chain.Anchor) bool { return anchor.Ledger == checkpoint }); index >= 0 {
+		anchor = &h.Anchors[index]
+	} else if h.Anchors != nil {
+		return h.readOwnHeaders(ctx, checkpoint)
+	}
+	err = h.readFile(ctx, archive.File{Category: archive.CategoryLedger, Checkpoint: checkpoint}, func(content []byte) (err error) {
+		ledgers, err = segment.DecodeHeaders(content, checkpoint, anchor)
+		return err
 	})
+	return ledgers, err
 }
 
 func (h *History) readOwnHeaders(ctx context.Context, checkpoint chain.Sequence) ([]chain.Ledger, error) {
@@ -158,11 +182,11 @@ func (open objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return io.ReadFull(body, buffer)
 }
 
-// readSegmentFile implements FileReader for a segment file, of which it reads a few pages.
-func readSegmentFile(open objectReader, file archive.File) ([]byte, error) {
+// readSegmentObject passes the segment of open to read, which fetches only the pages that it needs.
+func readSegmentObject(open objectReader, read func(*segment.Reader) error) error {
 	body, sizeBytes, err := open(0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer body.Close()
 	content, isFile := body.(io.ReaderAt)
@@ -171,7 +195,16 @@ func readSegmentFile(open objectReader, file archive.File) ([]byte, error) {
 	}
 	source, err := segment.Open(content, sizeBytes)
 	if err != nil {
-		return nil, classifyError(err)
+		return classifyError(err)
 	}
-	return readSmallFile(source, file)
+	return read(source)
+}
+
+// readStoredFile implements FileReader for segment files.
+func readStoredFile(ctx context.Context, find segmentFinder, file archive.File) (content []byte, err error) {
+	err = find(ctx, file.Checkpoint, func(source *segment.Reader) (err error) {
+		content, err = readSmallFile(source, file)
+		return err
+	})
+	return content, err
 }

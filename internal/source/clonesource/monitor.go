@@ -46,6 +46,8 @@ type View struct {
 	// Sources lists those whose manifest fits the node, and End is the last ledger that any of them has.
 	Sources []protocol.CloneSource
 	End     chain.Sequence
+	// Unanswered lists the configured sources that have given neither a manifest nor a definite answer.
+	Unanswered []protocol.CloneSource
 	// Digests is nil until a source has listed running digests that yield the content digest.
 	Digests []chain.Hash
 	// Anchors holds the trusted network's hashes of the sources' last checkpoints, as far as it retains them.
@@ -96,7 +98,8 @@ func StartMonitor(ctx context.Context, background *sync.WaitGroup, options Monit
 		}
 		m.sources = append(m.sources, &polledSource{Source: source, url: url})
 	}
-	m.view.Store(&View{StartTime: time.Now(), IsUndecided: true})
+	m.view.Store(&View{StartTime: time.Now()})
+	m.updateView()
 	ctx, m.Stop = context.WithCancel(ctx)
 	for _, source := range slices.Clone(m.sources) {
 		background.Go(func() { m.pollSource(ctx, source) })
@@ -252,6 +255,9 @@ func (m *Monitor) updateView() {
 			view.DiscoveringUntil = source.addedTime.Add(discoveryTimeout)
 		}
 		if source.manifest == nil {
+			if !source.isDiscovered && !isDefinite(source.err) {
+				view.Unanswered = append(view.Unanswered, protocol.CloneSource{URL: source.url, Name: source.String()})
+			}
 			continue
 		}
 		name := source.String()
@@ -260,7 +266,7 @@ func (m *Monitor) updateView() {
 		} else if id != "" {
 			m.names[id] = name
 		}
-		view.Sources, view.End = append(view.Sources, protocol.CloneSource{URL: source.url, Name: name, Store: source.manifest.StoreName}), max(view.End, source.manifest.End.Ledger)
+		view.Sources, view.End = append(view.Sources, protocol.CloneSource{URL: source.url, Name: name, Store: source.manifest.StoreName, End: source.manifest.End.Ledger}), max(view.End, source.manifest.End.Ledger)
 		if source.syncingUntil.After(view.SyncingUntil) {
 			view.SyncingUntil = source.syncingUntil
 		}

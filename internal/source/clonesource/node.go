@@ -162,11 +162,17 @@ func (n *Node) OpenObject(ctx context.Context, id segment.ObjectID, offset int64
 	return body, offset + sizeBytes, err
 }
 
-// ReadFile implements Origin.
-func (n *Node) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
+// openFromAnyStore is open without IsLocalOnly.
+func (n *Node) openFromAnyStore(ctx context.Context, path string) (io.ReadCloser, error) {
 	relayed := *n
 	relayed.IsLocalOnly = false
-	body, _, err := relayed.open(ctx, "/archive/"+file.Path())
+	body, _, err := relayed.open(ctx, path)
+	return body, err
+}
+
+// ReadFile implements Origin.
+func (n *Node) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
+	body, err := n.openFromAnyStore(ctx, "/archive/"+file.Path())
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -22,13 +21,14 @@ const RelayPath = "/store/clone-source"
 
 const maxRelayMessageBytes = 16 << 10
 
-// relayRequest asks for the one of Segment, Object and File that is set.
+// relayRequest asks for the one of Segment, Object, File and Meta that is set.
 type relayRequest struct {
 	Location string
 	Segment  *chain.Range      `json:",omitempty"`
 	Object   *segment.ObjectID `json:",omitempty"`
 	Offset   int64
 	File     *archive.File `json:",omitempty"`
+	Meta     *chain.Range  `json:",omitempty"`
 }
 
 // Relay is an Origin that a store of this node reads on behalf of a worker.
@@ -110,43 +110,74 @@ func (r *Relay) ReadFile(ctx context.Context, file archive.File) ([]byte, error)
 
 // ServeRelay answers a request of a Relay from the Origin that getOrigin returns for its Location.
 func ServeRelay(writer http.ResponseWriter, request *http.Request, getOrigin func(location string) (Origin, error)) {
-	body, sizeBytes, err := openRelayed(request, getOrigin)
-	if err != nil {
-		statusCode := http.StatusServiceUnavailable
-		if errors.Is(err, ErrWrongData) {
-			statusCode = http.StatusUnprocessableEntity
-		} else if errors.Is(err, fs.ErrNotExist) {
-			statusCode = http.StatusNotFound
-		}
-		http.Error(writer, err.Error(), statusCode)
-		return
+	var asked relayRequest
+	var origin Origin
+	reply := relayReply{writer: writer}
+	err := json.NewDecoder(io.LimitReader(request.Body, maxRelayMessageBytes)).Decode(&asked)
+	if err == nil {
+		origin, err = getOrigin(asked.Location)
 	}
-	defer body.Close()
-	if sizeBytes >= 0 {
-		writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
+	if err == nil {
+		err = reply.writeContent(request.Context(), origin, &asked)
 	}
-	if segment.CopyBlocks(writer, body) != nil {
+	switch {
+	case err == nil:
+	case reply.isStarted:
 		panic(http.ErrAbortHandler)
+	case errors.Is(err, ErrWrongData):
+		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+	case errors.Is(err, fs.ErrNotExist):
+		http.Error(writer, err.Error(), http.StatusNotFound)
+	default:
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	}
 }
 
-// openRelayed returns the reply to request, and its size or a negative number.
-func openRelayed(request *http.Request, getOrigin func(string) (Origin, error)) (io.ReadCloser, int64, error) {
-	var asked relayRequest
-	if err := json.NewDecoder(io.LimitReader(request.Body, maxRelayMessageBytes)).Decode(&asked); err != nil {
-		return nil, 0, fmt.Errorf("decode the request: %w", err)
-	}
-	switch origin, err := getOrigin(asked.Location); {
-	case err != nil:
-		return nil, 0, err
+// relayReply is the reply to a relayRequest.
+type relayReply struct {
+	writer    http.ResponseWriter
+	isStarted bool
+}
+
+func (r *relayReply) writeContent(ctx context.Context, origin Origin, asked *relayRequest) error {
+	switch {
 	case asked.Segment != nil:
-		return origin.OpenSegment(request.Context(), *asked.Segment)
+		return r.copyBody(origin.OpenSegment(ctx, *asked.Segment))
 	case asked.Object != nil:
-		body, sizeBytes, err := origin.OpenObject(request.Context(), *asked.Object, asked.Offset)
-		return body, sizeBytes - asked.Offset, err
+		body, sizeBytes, err := origin.OpenObject(ctx, *asked.Object, asked.Offset)
+		return r.copyBody(body, sizeBytes-asked.Offset, err)
 	case asked.File != nil:
-		content, err := origin.ReadFile(request.Context(), *asked.File)
-		return io.NopCloser(bytes.NewReader(content)), int64(len(content)), err
+		content, err := origin.ReadFile(ctx, *asked.File)
+		return r.copyBody(io.NopCloser(bytes.NewReader(content)), int64(len(content)), err)
+	case asked.Meta != nil:
+		return r.writeMeta(ctx, origin, *asked.Meta)
 	}
-	return nil, 0, errors.New("the request names no file")
+	return errors.New("the request names no file")
+}
+
+// copyBody sends and closes body, unless openError is set. sizeBytes is negative if it is unknown.
+func (r *relayReply) copyBody(body io.ReadCloser, sizeBytes int64, openError error) error {
+	if openError != nil {
+		return openError
+	}
+	defer body.Close()
+	if r.isStarted = true; sizeBytes >= 0 {
+		r.writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
+	}
+	return segment.CopyBlocks(r.writer, body)
+}
+
+// writeMeta sends one record for each of ledgers. Damage after the first ends the stream with a
+// record of zeros, which no reader accepts, since a broken connection would pass for a transient failure.
+func (r *relayReply) writeMeta(ctx context.Context, origin Origin, ledgers chain.Range) error {
+	writeRecord := func(meta []byte) error {
+		r.isStarted = true
+		_, err := r.writer.Write(archive.AppendRecord(nil, meta))
+		return err
+	}
+	err := origin.ReadMeta(ctx, ledgers, writeRecord)
+	if r.isStarted && isDefinite(err) {
+		return writeRecord(make([]byte, archive.RecordMarkBytes))
+	}
+	return err
 }

@@ -132,14 +132,14 @@ func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, tempor
 // CheckContent recomputes every hash within the segments, which start a checkpoint, checks their
 // rows against history, which may be nil, and checks that each segment continues the one before.
 func (s Segments) CheckContent(ctx context.Context, identity protocol.Identity, history *History) error {
-	return s.checkChain(ctx, identity, history, false)
-}
-
-func (s Segments) checkChain(ctx context.Context, identity protocol.Identity, history *History, buildsIndex bool) (err error) {
-	options := segment.CheckOptions{BuildsIndex: buildsIndex}
+	var options segment.CheckOptions
 	if history != nil {
 		options.History = rangeHistory{history, s}
 	}
+	return s.checkChain(ctx, identity, options)
+}
+
+func (s Segments) checkChain(ctx context.Context, identity protocol.Identity, options segment.CheckOptions) (err error) {
 	for index, held := range s {
 		receipt := &held.Info().Receipt
 		if held.Info().NetworkID != archive.ComputeNetworkID(identity.Passphrase) {

@@ -36,11 +36,13 @@ type Files interface {
 	OpenObject(ctx context.Context, id segment.ObjectID, offset int64) (content io.ReadCloser, sizeBytes int64, err error)
 }
 
-// Origin is Files with the earlier files that their checks need.
+// Origin is Files with the parts of other segments that their checks need, which are also the input of replay.
 type Origin interface {
 	Files
 	// ReadFile is a FileReader.
 	ReadFile(ctx context.Context, file archive.File) ([]byte, error)
+	// ReadMeta is a MetaReader.
+	ReadMeta(ctx context.Context, ledgers chain.Range, visit func(meta []byte) error) error
 }
 
 // Source is a node or a backup.
@@ -55,12 +57,19 @@ type Source interface {
 	ListRunningDigests(ctx context.Context, ledgers chain.Range) ([]chain.Hash, error)
 }
 
+// IsNodeURL reports whether location, a source or its archive, is a node and not a backup.
+func IsNodeURL(location string) bool {
+	scheme := objectstore.GetScheme(location)
+	return scheme == "http" || scheme == "https"
+}
+
 // Open returns the source at an http or https URL of a node, whose password is
 // its token, or at a location of a backup. It does no I/O.
 func Open(location string) (Source, error) {
-	switch scheme := objectstore.GetScheme(location); scheme {
-	case "http", "https":
+	if IsNodeURL(location) {
 		return openNode(location)
+	}
+	switch scheme := objectstore.GetScheme(location); scheme {
 	case "", "file", "s3":
 		store, err := objectstore.Open(location)
 		if err != nil {

@@ -26,8 +26,6 @@ type CheckOptions struct {
 type CheckResult struct {
 	// UploadPrefix is what Writer.GetUploadPrefix returns for the segment.
 	UploadPrefix []byte
-	// HasUnprovenMerges is true if a state file, or the one before the segment, may name pending merges with shadows, which no hash covers.
-	HasUnprovenMerges bool
 }
 
 // CheckContent is Check without options.
@@ -50,7 +48,7 @@ func (r *Reader) Check(ctx context.Context, options CheckOptions) (result CheckR
 	if err := r.checkContent(c); err != nil {
 		return result, fmt.Errorf("check segment %s: %w", r.info.Receipt.Range, err)
 	}
-	if result.HasUnprovenMerges = c.hasUnprovenMerges; options.BuildsIndex {
+	if options.BuildsIndex {
 		result.UploadPrefix, err = buildUploadPrefix(c.indexer)
 	}
 	return result, err
@@ -66,11 +64,10 @@ type contentChecker struct {
 	indexer *index.Builder
 	spans   spanTracker
 
-	receipt           chain.Receipt
-	runningDigest     chain.Hash
-	lastShadowed      chain.Sequence // the segment's newest ledger so far of a protocol with shadows, or 0
-	state             *archive.State // of the previous checkpoint, if that ends in the segment
-	hasUnprovenMerges bool
+	receipt       chain.Receipt
+	runningDigest chain.Hash
+	lastShadowed  chain.Sequence // the segment's newest ledger so far of a protocol with shadows, or 0
+	state         *archive.State // of the previous checkpoint, if that ends in the segment
 }
 
 func (r *Reader) checkContent(c *contentChecker) error {

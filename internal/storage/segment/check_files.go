@@ -173,7 +173,7 @@ func (c *contentChecker) readPreviousState(checkpoint chain.Sequence) (*archive.
 				return nil, err
 			}
 		}
-		if c.hasUnprovenMerges = c.hasUnprovenMerges || hasShadows; !hasShadows {
+		if !hasShadows {
 			state.Levels[level].Next = archive.Next{}
 		}
 	}
@@ -249,7 +249,6 @@ func (c *contentChecker) checkPendingMerges() (err error) {
 		}
 		isShadowedSeen = isShadowedSeen || hasShadows
 	}
-	c.hasUnprovenMerges = c.hasUnprovenMerges || isShadowedSeen
 	return nil
 }
 

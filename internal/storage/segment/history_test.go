@@ -66,17 +66,8 @@ func TestEveryRowOfTheWriterPassesAndNoForgedOne(t *testing.T) {
 	for index := range size.Index(last) + 1 {
 		ledgers := size.Range(index)
 		file := source.WriteSegment(t, ledgers)
-		result, err := checkRows(t, source, file)
+		_, err := checkRows(t, source, file)
 		requireNoError(t, err)
-		var hasPending bool
-		for checkpoint := max(ledgers.First-1, chain.CheckpointLedgers-1); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
-			state, err := archive.ParseState(source.Snapshots[checkpoint].State)
-			requireNoError(t, err)
-			hasPending = state.ClearPendingMerges() || hasPending
-		}
-		if result.HasUnprovenMerges != hasPending {
-			t.Errorf("unproven merges of %s: expected %v, actual %v", ledgers, hasPending, result.HasUnprovenMerges)
-		}
 		var rows []segmenttest.FileRow
 		_, err = checkRows(t, source, segmenttest.EditFileRows(t, file, func(edited []segmenttest.FileRow) []segmenttest.FileRow {
 			rows = slices.Clone(edited)

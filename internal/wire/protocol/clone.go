@@ -12,6 +12,16 @@ type CloneSource struct {
 	Name string
 	// Store names the store that answers at URL if that is known, or the own store that has found the segments.
 	Store string `json:",omitempty"`
+	// End is the last ledger that the source states to have, or 0 if it has not answered.
+	End chain.Sequence `json:",omitempty"`
+}
+
+// CloneDigests restricts the meta that replay takes from clone sources, since the engine cannot prove every value of it.
+type CloneDigests struct {
+	// Last is the last ledger whose meta is determined, by the configured content digest or by the stitched ledgers.
+	Last chain.Sequence
+	// ByLedger holds the known content digests from the ledger before the lease. Meta up to Last is used only if they prove it.
+	ByLedger map[chain.Sequence]chain.Hash
 }
 
 // CloneRequest leases ledgers to a worker, which takes them from one of Sources, proves them and uploads them.
@@ -20,12 +30,17 @@ type CloneRequest struct {
 	Range chain.Range
 	// Hash is the anchored hash of Range.Last.
 	Hash chain.Hash
-	// Digests holds, in ascending order, the running digests that the configured content digest
-	// proves in the checkpoints of Range. The meta after the last of them is trusted from the source.
-	Digests []chain.Anchor
-	// StitchedLedger is the node's last stitched ledger. The coordinator refuses other content up to it.
+	// Digests holds, in ascending order, content digests of ledgers from Range.First on. If the ledgers have meta, the
+	// last is at or after Range.Last. PreviousDigest is the content digest before Range.
+	Digests        []chain.Anchor
+	PreviousDigest chain.Hash
+	// StitchedLedger is the node's last stitched ledger.
 	StitchedLedger chain.Sequence `json:",omitempty"`
-	// HistoryAnchors holds the known hashes of bucketlist.ListHistoryCheckpoints(Range).
+	// UnprovenMeta holds the stitched parts of Range whose meta an earlier release took on trust.
+	UnprovenMeta []chain.Range `json:",omitempty"`
+	// ProofEnd is the last ledger that a source has and that can be anchored. No later commit of a merge can prove it.
+	ProofEnd chain.Sequence
+	// HistoryAnchors holds the known hashes of bucketlist.ListHistoryCheckpoints and ListCommitCheckpoints.
 	HistoryAnchors []chain.Anchor
 	Sources        []CloneSource
 }
@@ -42,6 +57,8 @@ type CloneResult struct {
 	IsTransient bool
 	// NeedsAnchors is true if nothing was stored for lack of CloneRequest.HistoryAnchors. Anchors is set, and may lead to them.
 	NeedsAnchors bool
+	// NeedsReplay is true if nothing was stored, since a pending merge is committed after CloneRequest.ProofEnd. Anchors is set.
+	NeedsReplay bool
 }
 
 // CloneReport is the part of a WorkerReport about CloneRequests.

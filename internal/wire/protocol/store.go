@@ -72,6 +72,7 @@ type StoreReport struct {
 type RunningDigest struct {
 	Segment chain.Range
 	Digest  chain.Hash
+	IsFound bool // Segment is one of StoreReport.Found
 }
 
 // StoreWaits is the time that the store's incoming segments have spent since the process started.

@@ -48,6 +48,10 @@ type Lease struct {
 	// UnprovenStates holds, in ascending order, the last ledger of each stitched segment that precedes
 	// a segment of Range and has the pending merges that a clone source stated.
 	UnprovenStates []chain.Sequence `json:",omitempty"`
+	// CloneSources supply headers, transactions and meta beside the mirrors.
+	CloneSources []CloneSource `json:",omitempty"`
+	// CloneDigests is what their meta must match.
+	CloneDigests CloneDigests `json:",omitzero"`
 	// MayBeShallow lets a LeaseFollow leave the deep levels to the stores. It then starts in seconds,
 	// but must load a whole snapshot at their next change, for which no state file exists yet.
 	MayBeShallow bool

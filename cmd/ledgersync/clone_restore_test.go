@@ -1,0 +1,55 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// getRestorePoint returns the status of a node that ends at ledger, and the flags that its backup prints.
+func (f *cloneFixture) getRestorePoint(t *testing.T, ledger chain.Sequence) (*protocol.Status, []string) {
+	header, err := f.node.client.GetHeader(t.Context(), ledger)
+	requireNoError(t, err)
+	return &protocol.Status{Watermark: ledger, HeaderHash: header.Hash, ContentDigest: header.ContentDigest},
+		[]string{"--trusted-hash", formatLedgerHash(ledger, header.Hash), "--content-digest", formatLedgerHash(ledger, header.ContentDigest)}
+}
+
+func (f *cloneFixture) testDigestAboveTarget(t *testing.T) {
+	status, flags := f.getRestorePoint(t, 511)
+	existing := t.TempDir()
+	syncToTarget(t, existing, status, append(flags, "--clone-from", f.backup)...)
+	for _, directory := range []string{t.TempDir(), existing} {
+		startCommand(t, listSyncArguments(directory, []string{"--clone-from", f.backup, flags[0], flags[1], f.contentDigest, "--exit-when-synced"})...).
+			requireExit(t, exitFailure, "--content-digest is at ledger 1087", "at ledger 511")
+	}
+}
+
+// The node has the last segment but no anchor of an earlier one, and the backup has no header file of the unfinished checkpoint.
+func (f *cloneFixture) testStoredTrustedLedger(t *testing.T) {
+	status, flags := f.getRestorePoint(t, 1050)
+	backup, directory := copyDirectory(t, f.backup), t.TempDir()
+	requireNoError(t, os.Remove(filepath.Join(backup, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
+	flags = append(flags, "--clone-from", backup)
+	syncToTarget(t, directory, status, flags...)
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	requireNoError(t, os.Remove(listStoreSegments(t, filepath.Join(directory, "store-0"))[1]))
+	report, _ := syncToTarget(t, directory, status, flags...)
+	requireProvenance(t, report, backup, "1..1050 content_digest")
+}
+
+// The second run lacks the found segments of the stitched ledgers, as a new leader does.
+func (f *cloneFixture) testFoundSegmentsWithEarlierDigest(t *testing.T) {
+	directory := t.TempDir()
+	store := filepath.Join(directory, "store-0")
+	requireNoError(t, os.CopyFS(filepath.Join(store, "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
+	status, flags := f.getRestorePoint(t, 300)
+	report, _ := syncToTarget(t, directory, status, append(flags, "--mirror", f.backup)...)
+	requireProvenance(t, report, "data directory", "1..300 content_digest")
+	requireNoError(t, os.RemoveAll(filepath.Join(store, "found", "segments", "0000000001-0000000255.segment")))
+	report, _ = syncToTarget(t, directory, f.status, "--mirror", f.backup, f.trustedHash, f.contentDigest)
+	requireProvenance(t, report, "data directory", "1..1087 content_digest")
+}
