@@ -19,9 +19,9 @@ const (
 	rowCheckTimeout = 2 * time.Second
 )
 
-// rowChecks holds a cloned segment back until a store has compared its rows with the previous state file as this node stores it.
-// The worker had the source's copy of that file. No hash covers its pending merges with shadows, and each excuses the absence of a row.
-// A replayed segment that follows a cloned one is checked too, since its worker assumed the true pending merges.
+// rowChecks holds a segment whose pending merges an earlier release cloned without a proof back, until a store has compared its rows
+// with the previous state file as this node stores it. The worker had the source's copy, and each pending merge excuses the absence of a row.
+// The segment that follows such a one is checked too, since its worker assumed the true pending merges.
 type rowChecks struct {
 	byIndex map[int]*rowCheck // by aligned range
 	// isWaiting is true while the next segment to stitch lacks its result, and hasResults after one has arrived.

@@ -43,8 +43,8 @@ type Provenance struct {
 	// ledgers, and MetaProvenBy their meta, if they have any. Both are empty otherwise.
 	ProvenBy     Proof `json:"proven_by,omitempty"`
 	MetaProvenBy Proof `json:"meta_proven_by,omitempty"`
-	// PendingMergesProvenBy is ProofTrustedFromSource if the state files of cloned
-	// ledgers may name merges with shadows, which no hash covers, and otherwise empty.
+	// PendingMergesProvenBy is ProofTrustedFromSource if an earlier release has cloned
+	// state files without proving their merges with shadows, and otherwise empty.
 	PendingMergesProvenBy Proof `json:"pending_merges_proven_by,omitempty"`
 }
 
