@@ -103,6 +103,11 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 				return err
 			}
 		}
+		if request.ChangeSettings != nil {
+			if err := checkAddedNetworks(command, leader, request.ChangeSettings.NetworkURLs); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 		defer cancel()
 		if _, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](ctx, leader, protocol.AdministerProcedure, &request); err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -9,7 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/command/preflight"
+	"ledgersync/internal/command/statustext"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 func init() {
@@ -19,11 +24,12 @@ func init() {
 }
 
 func newSettingsSetCommand() *cobra.Command {
-	return newAdminCommand(&cobra.Command{
+	command := newAdminCommand(&cobra.Command{
 		Use:   "set KEY=VALUE...",
 		Short: "Change replicas, network, transient_timeout, publish_grace or store_timeout",
 		Long: `A node keeps the settings that it was created with, whatever a coordinator's configuration says later.
-Repeat network for several endpoints; network=none stops following. 'ledgersync status' shows the settings.`,
+Repeat network for several endpoints; network=none stops following. An endpoint that does not answer
+or follows another chain is refused. 'ledgersync status' shows the settings.`,
 		Example: "  ledgersync settings set --config ledgersync.toml replicas=3 store_timeout=10m",
 		Args:    cobra.MinimumNArgs(1),
 	}, "The settings are changed.", func(arguments string) (protocol.AdminRequest, error) {
@@ -33,8 +39,33 @@ Repeat network for several endpoints; network=none stops following. 'ledgersync 
 				return protocol.AdminRequest{}, err
 			}
 		}
+		if change.RemoveNetwork && len(change.NetworkURLs) > 0 {
+			return protocol.AdminRequest{}, errors.New("network is given as none and as a URL, expected one of them")
+		}
 		return protocol.AdminRequest{ChangeSettings: change}, nil
 	})
+	command.Flags().Bool("no-check", false, "set the network without probing it from this machine")
+	return command
+}
+
+// checkAddedNetworks probes each of urls.
+func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, urls []string) error {
+	if len(urls) == 0 || command.Flag("no-check").Value.String() == "true" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+	defer cancel()
+	status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	node := preflight.RunningNode{Passphrase: status.Identity.Passphrase, Anchor: chain.Anchor{Ledger: status.Watermark, Hash: status.HeaderHash}}
+	for _, url := range urls {
+		if err := preflight.CheckAddedNetwork(command.Context(), url, node); err != nil {
+			return fmt.Errorf("%s; nothing was changed (--no-check sets an endpoint that this machine cannot reach)", statustext.Sanitize(err.Error()))
+		}
+	}
+	return nil
 }
 
 func parseSetting(change *protocol.SettingsChange, argument string) (err error) {

@@ -199,7 +199,8 @@ func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
 		return !isKnown && anchor.Ledger > 0
 	})
 	if err := l.prefix.anchors.Add(anchors...); err != nil {
-		return newRefusal("%v", err)
+		l.workers.anchorConflict = err
+		return l.checkTrust(time.Now())
 	}
 	if isNew {
 		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, anchors)

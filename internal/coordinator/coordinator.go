@@ -84,6 +84,8 @@ type server struct {
 	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
+	// resetsAnchors makes the next leadership discard the anchors above the watermark. Only leaderships use it.
+	resetsAnchors bool
 
 	leaderMutex sync.Mutex
 	leader      *leader

@@ -42,6 +42,7 @@ type leader struct {
 	// nodeSettings is the machine's settings with what this coordinator's configuration adds.
 	nodeSettings protocol.NodeSettings
 	tip          tipView
+	trust        networkTrust
 	absences     absenceSet
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
@@ -68,6 +69,9 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
 	l.prefix.digestCheck.expected = s.options.ContentDigest
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
+		return nil, err
+	}
+	if err := l.revokeAnchors(ctx, &stored); err != nil {
 		return nil, err
 	}
 	if err := loadPrefix(ctx, term, l.prefix); err != nil {
@@ -154,29 +158,20 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.network, l.tip = nil, tipView{}
 	}
 	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
-		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.nodeSettings.NetworkURLs, l.wakeStep)
+		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
 	}
 	return err
 }
 
-// updateTip takes the latest view of the network, and anchors its newest checkpoint.
+// updateTip passes the latest view of the network to the scheduler.
 func (l *leader) updateTip(now time.Time) error {
-	if l.network == nil {
-		return nil
-	}
-	previous := l.tip
-	l.tip = l.network.getView()
-	if err := cmp.Or(l.prefix.anchors.Check(l.tip.latest), l.prefix.anchors.Add(l.tip.checkpoint)); err != nil {
-		return newRefusal("network %s: %v", l.network.client, err)
-	}
-	if l.tip.checkpoint != previous.checkpoint {
-		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, []chain.Anchor{l.tip.checkpoint})
-	}
-	l.workers.scheduler.SetNetworkDown(now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > l.tip.getDownDelay())
+	isFollowing := l.network != nil && l.anchorTip(now)
+	l.workers.scheduler.SetFollowing(isFollowing)
+	l.workers.scheduler.SetNetworkDown(isFollowing && now.Sub(cmp.Or(l.tip.answerTime, l.startTime)) > l.tip.getDownDelay())
 	if engine.ComputesState(l.identity.Engine) {
 		l.workers.scheduler.SetTip(l.tip.latest.Ledger)
 	}
-	return nil
+	return l.checkTrust(now)
 }
 
 // updateIdentity looks for the passphrase until the catalog, a store or a source has given it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -71,17 +72,21 @@ type networkMonitor struct {
 	urls   []string
 	client *tip.Client
 	stop   context.CancelFunc
+	// isTipRefuted makes the next poll replace the tip, even by a lower one.
+	isTipRefuted atomic.Bool
 
 	mutex sync.Mutex
 	view  tipView
 }
 
 // startNetworkMonitor polls urls in background until ctx ends or stop is called, and notifies changed after each poll.
-func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls []string, changed wait.Signal) (*networkMonitor, error) {
+// passphrase is empty while it is not known.
+func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls []string, passphrase string, changed wait.Signal) (*networkMonitor, error) {
 	client, err := tip.NewClient(urls...)
 	if err != nil {
 		return nil, &ConfigurationError{err}
 	}
+	client.RequirePassphrase(passphrase)
 	m := &networkMonitor{urls: urls, client: client}
 	ctx, m.stop = context.WithCancel(ctx)
 	background.Go(func() {
@@ -102,6 +107,9 @@ func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls [
 	return m, nil
 }
 
+// forgetTip states that the tip of the view is of another chain.
+func (m *networkMonitor) forgetTip() { m.isTipRefuted.Store(true) }
+
 func (m *networkMonitor) getView() tipView {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -111,7 +119,9 @@ func (m *networkMonitor) getView() tipView {
 func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealth bool) {
 	ctx, cancel := context.WithTimeout(parent, evidenceLifetime/2)
 	defer cancel()
-	view.wasPolled = true
+	if view.wasPolled = true; m.isTipRefuted.Swap(false) {
+		view.latest, view.checkpoint, view.answerTime = chain.Anchor{}, chain.Anchor{}, time.Time{}
+	}
 	latest, checkpoint, err := fetchTip(ctx, m.client, view.checkpoint.Ledger)
 	if err != nil && view.err == nil && parent.Err() == nil {
 		view.errorTime = time.Now()

@@ -31,6 +31,9 @@ type workerSet struct {
 	sessions      map[string]*workerSession
 	expectedCount int // 0 if unknown
 
+	// anchorConflict is a contradiction among the anchors. No lease starts after it.
+	anchorConflict error
+
 	isScheduling bool
 	estimate     scheduler.Estimate
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
@@ -103,7 +106,7 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 	}
 	w.applyCloneReport(now, report)
 	if err := s.scheduler.ApplyReport(now, w.name, report); err != nil {
-		s.end(newRefusal("%v", err))
+		s.anchorConflict = err
 	}
 	if report.Hello != nil || len(report.Results) > 0 {
 		s.wakeStep.Notify()
@@ -173,6 +176,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	if !slices.ContainsFunc(s.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
 		return // uploads would only queue
 	}
+	s.scheduler.SetSuspended(s.anchorConflict != nil)
 	s.scheduler.HoldThrough(heldThrough)
 	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
 	for _, action := range s.scheduler.Schedule(now) {
@@ -220,6 +224,12 @@ func (s *workerSet) listStatus() []protocol.WorkerStatus {
 func (s *workerSet) listProblems() (problems []protocol.Problem) {
 	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
 		problems = append(problems, s.sessions[name].problems...)
+	}
+	if s.anchorConflict != nil {
+		problems = append(problems, protocol.Problem{
+			Party: protocol.PartyTrust, Time: s.startTime,
+			Message: "the sync is suspended; correct the trusted hashes, or run 'ledgersync settings set network=URL': " + s.anchorConflict.Error(),
+		})
 	}
 	return append(problems, s.scheduler.ListProblems(time.Now())...)
 }

@@ -153,8 +153,10 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 // A failed probe is never reported: it does not retry, so it proves no lack of a good copy.
 func (f *follower) waitForPublication(anchor chain.Anchor) error {
 	for f.poller.getLatest() < anchor.Ledger.Checkpoint() {
-		if latest, err := f.node.network.Load().GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
-			break
+		if network := f.node.network.Load(); network != nil {
+			if latest, err := network.GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
+				break
+			}
 		}
 		if !wait.Sleep(f.ctx, maxPollInterval) {
 			return context.Cause(f.ctx)

@@ -24,7 +24,7 @@ type node struct {
 	source    *source
 	meta      *datalake.Source
 	engine    engine.Engine
-	// network is nil until a network URL is configured.
+	// network is nil while no network URL is configured.
 	network     atomic.Pointer[tip.Client]
 	networkURLs []string
 }
@@ -71,12 +71,15 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 	if err := n.identity.CheckMatch(settings.Identity); err != nil {
 		return err
 	}
-	if len(settings.NetworkURLs) > 0 && !slices.Equal(settings.NetworkURLs, n.networkURLs) {
-		client, err := tip.NewClient(settings.NetworkURLs...)
-		if err != nil {
-			return err
+	if !slices.Equal(settings.NetworkURLs, n.networkURLs) {
+		var client *tip.Client
+		if len(settings.NetworkURLs) > 0 {
+			var err error
+			if client, err = tip.NewClient(settings.NetworkURLs...); err != nil {
+				return err
+			}
+			client.RequirePassphrase(n.identity.Passphrase)
 		}
-		client.RequirePassphrase(n.identity.Passphrase)
 		n.networkURLs = settings.NetworkURLs
 		if previous := n.network.Swap(client); previous != nil {
 			previous.Close()

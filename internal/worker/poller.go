@@ -50,6 +50,10 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 	limit, hasWaited, margin := initialPageLedgers, false, chain.Sequence(0)
 	for ctx.Err() == nil {
 		network := p.lease.node.network.Load()
+		if network == nil {
+			wait.Sleep(ctx, maxPollInterval) // The coordinator cancels the lease, unless it gets another network first.
+			continue
+		}
 		ledgers, err := network.GetLedgers(ctx, next, limit)
 		outside, isOutside := errors.AsType[*tip.OutOfWindowError](err)
 		// A failure below the window is retried before the ledgers are skipped, since the endpoint may have them.

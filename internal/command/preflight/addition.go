@@ -16,10 +16,10 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// RunningNode is what is known of the node that a mirror is added to. Any field may be zero.
+// RunningNode is what is known of the node that a source is added to. Any field may be zero.
 type RunningNode struct {
 	Passphrase string
-	// Anchor is a low ledger whose hash the node has proven.
+	// Anchor is a ledger whose hash the node has proven.
 	Anchor chain.Anchor
 	// Halt names the file that the node waits for.
 	Halt *protocol.Halt

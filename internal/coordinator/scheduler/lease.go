@@ -117,6 +117,17 @@ func (s *Scheduler) cancelLease(l *lease) {
 	s.actions = append(s.actions, Action{Worker: l.worker.name, Lease: protocol.Lease{ID: l.ID}, Cancel: true})
 }
 
+// cancelUntrustedLeases cancels the leases, adopted ones too, whose source of trust is removed or in doubt.
+func (s *Scheduler) cancelUntrustedLeases() {
+	for _, w := range s.workers {
+		for _, l := range slices.Backward(w.leases) {
+			if s.isSuspended || s.isFollowingStopped && l.Kind == protocol.LeaseFollow {
+				s.cancelLease(l)
+			}
+		}
+	}
+}
+
 // releaseLease forgets a lease. What it uploaded last is held until the stores can have reported it.
 func (s *Scheduler) releaseLease(now time.Time, l *lease) {
 	l.worker.leases = slices.DeleteFunc(l.worker.leases, func(other *lease) bool { return other == l })

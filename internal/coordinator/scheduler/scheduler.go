@@ -104,6 +104,8 @@ type Scheduler struct {
 
 	followStart        int // first index that the followers own; beyond all segments without any
 	isNetworkDown      bool
+	isFollowingStopped bool
+	isSuspended        bool
 	isCloning          bool
 	verifiedCheckpoint chain.Sequence
 	followRetryTime    time.Time // before which no further follower starts
@@ -161,6 +163,12 @@ func (s *Scheduler) SetTip(tip chain.Sequence) { s.tip = max(s.tip, tip) }
 // GetTip returns the network's latest ledger, or 0.
 func (s *Scheduler) GetTip() chain.Sequence { return s.tip }
 
+// SetFollowing records whether the node has a network that it trusts. Without one, every follower is cancelled.
+func (s *Scheduler) SetFollowing(isFollowing bool) { s.isFollowingStopped = !isFollowing }
+
+// SetSuspended records whether the anchors contradict each other. Meanwhile every lease is cancelled.
+func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
+
 // SetNetworkDown records whether the network endpoint has stopped answering. The follower
 // then cannot advance, so chunks replay the anchored ledgers of its range from the mirrors.
 func (s *Scheduler) SetNetworkDown(isDown bool) { s.isNetworkDown = isDown }
@@ -188,14 +196,15 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 		s.firstNeeded++
 	}
 	s.expireState(now)
+	s.cancelUntrustedLeases()
 	s.reviseLeases(now)
-	if !s.isCloning {
+	if !s.isCloning && !s.isFollowingStopped && !s.isSuspended {
 		s.assignFollowers(now)
 	}
-	if s.isNetworkDown {
+	if s.isNetworkDown || s.isFollowingStopped {
 		s.followStart = len(s.segments)
 	}
-	if !s.assignWalks(now) && !s.isCloning {
+	if !s.isSuspended && !s.assignWalks(now) && !s.isCloning {
 		s.assignChunks(now)
 	}
 	actions := s.actions

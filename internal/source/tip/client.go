@@ -21,6 +21,8 @@ const (
 	staleTimeout = 10 * time.Second
 	// slowAnswerTimeout is how long a call to all endpoints waits for the others after one has answered.
 	slowAnswerTimeout = 500 * time.Millisecond
+	// passphraseRetryInterval separates the requests for the passphrase to an endpoint that refuses them.
+	passphraseRetryInterval = time.Minute
 	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
 	rateLimitMemory     = time.Minute
 	limitedPollInterval = 3 * time.Second
@@ -29,7 +31,7 @@ const (
 // Client calls the endpoints of one network. It is safe for concurrent use.
 type Client struct {
 	endpoints []*endpoint
-	// passphrase is that of the network. With several endpoints, one that reports another is not used.
+	// passphrase is that of the network. An endpoint that reports another is not used.
 	passphrase atomic.Pointer[string]
 	// announcedLedger is the last argument of AnnounceLedger.
 	announcedLedger atomic.Uint32
@@ -59,8 +61,12 @@ func NewClient(rawURLs ...string) (*Client, error) {
 	return c, nil
 }
 
-// RequirePassphrase states the network. Without it, the first endpoint that answers does.
-func (c *Client) RequirePassphrase(passphrase string) { c.passphrase.Store(&passphrase) }
+// RequirePassphrase states the network. Without it, or if passphrase is empty, the first endpoint that answers does.
+func (c *Client) RequirePassphrase(passphrase string) {
+	if passphrase != "" {
+		c.passphrase.Store(&passphrase)
+	}
+}
 
 // AnnounceLedger states that some endpoint has ledger, so that one which lags behind it is not the only one asked.
 func (c *Client) AnnounceLedger(ledger chain.Sequence) { c.announcedLedger.Store(uint32(ledger)) }
@@ -116,11 +122,11 @@ func (c *Client) GetPassphrase(ctx context.Context) (string, error) {
 	return answers[0].passphrase, nil
 }
 
-// MixedNetworksError reports an endpoint of another network than the others.
+// MixedNetworksError reports an endpoint of another network than the node or the other endpoints.
 type MixedNetworksError struct{ Endpoint, Passphrase, ExpectedPassphrase string }
 
 func (e *MixedNetworksError) Error() string {
-	return fmt.Sprintf("network %s has the passphrase %.100q, expected %.100q as at the other endpoints", e.Endpoint, e.Passphrase, e.ExpectedPassphrase)
+	return fmt.Sprintf("network %s is another chain: it has the passphrase %.100q, expected %.100q", e.Endpoint, e.Passphrase, e.ExpectedPassphrase)
 }
 
 // GetLatestAnchor returns the newest ledger of any endpoint.
@@ -156,11 +162,17 @@ func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int
 	return callPreferred(ctx, c, func(e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
 }
 
+// checkNetwork returns an error unless e has the passphrase of the network. The only endpoint need not offer getNetwork.
 func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
-	if len(c.endpoints) == 1 {
+	isAlone := len(c.endpoints) == 1
+	if refused := e.passphraseRefusalTime.Load(); isAlone && (c.passphrase.Load() == nil || refused != nil && time.Since(*refused) < passphraseRetryInterval) {
 		return nil
 	}
 	passphrase, err := e.getPassphrase(ctx)
+	if isAlone && isRefusal(err) {
+		e.passphraseRefusalTime.Store(new(time.Now()))
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/creachadair/jrpc2"
 	json "github.com/go-json-experiment/json/v1" // It has the rules of encoding/json, and decodes a page in under a third of the time.
 
 	"ledgersync/internal/platform/httpclient"
@@ -55,6 +56,8 @@ type endpoint struct {
 	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
 	largeReplyAnchor atomic.Pointer[chain.Anchor]
 	pageSizer        pageSizer
+	// passphraseRefusalTime is when the endpoint last refused getNetwork, or nil.
+	passphraseRefusalTime atomic.Pointer[time.Time]
 	// retryTime is the time before which the endpoint has asked for no request.
 	retryTime atomic.Pointer[time.Time]
 }
@@ -88,6 +91,22 @@ type rpcError struct {
 
 func (e *rpcError) Error() string {
 	return fmt.Sprintf("error %d: %.*q", e.Code, maxMessageCharacters, e.displayMessage)
+}
+
+// statusError is an HTTP status other than 200, without the error object of JSON-RPC.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
+
+// errNoPassphrase reports a reply to getNetwork without a passphrase.
+var errNoPassphrase = errors.New("reports no passphrase")
+
+// isRefusal reports whether err says that the endpoint, or its gateway, does not offer a method.
+func isRefusal(err error) bool {
+	refusal, isRPC := errors.AsType[*rpcError](err)
+	status, isStatus := errors.AsType[statusError](err)
+	return isRPC && refusal.Code != int(jrpc2.InternalError) || isStatus && (status < http.StatusInternalServerError || status == http.StatusNotImplemented) ||
+		errors.Is(err, errNoPassphrase)
 }
 
 // redactText returns the start of text, which the server has influenced, without the secrets of the URL.
@@ -200,7 +219,7 @@ func (c *endpoint) exchangeMessages(ctx context.Context, stall *httpclient.Stall
 		reply.Error.displayMessage = c.redactText(reply.Error.Message)
 		return reply.Error
 	case response.StatusCode != http.StatusOK:
-		return fmt.Errorf("HTTP status %d", response.StatusCode)
+		return statusError(response.StatusCode)
 	case err != nil:
 		return fmt.Errorf("the reply is not Stellar RPC: %w", c.redactError(err))
 	}

@@ -120,3 +120,26 @@ func TestErrorsHideTheURLThatAServerQuotes(t *testing.T) {
 		})
 	}
 }
+
+func TestPassphraseOfASingleEndpointIsCheckedIfItIsOffered(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	for _, test := range []struct {
+		status     int
+		body       string
+		isAccepted bool
+	}{
+		{http.StatusOK, `{"result":{"passphrase":"expected"}}`, true},
+		{http.StatusOK, `{"result":{"passphrase":"other"}}`, false},
+		{http.StatusOK, `{"error":{"code":-32601,"message":"method not found"}}`, true},
+		{http.StatusForbidden, "", true},
+		{http.StatusBadGateway, "", false},
+	} {
+		client := newClientOf(t, overrideMethod(live, rpc.GetNetworkMethodName, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(test.status)
+			fmt.Fprint(writer, test.body)
+		}))
+		client.RequirePassphrase("expected")
+		_, err := client.GetLatestAnchor(t.Context())
+		requireEqual(t, fmt.Sprint(test, err), test.isAccepted, err == nil)
+	}
+}

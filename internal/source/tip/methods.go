@@ -56,7 +56,7 @@ func (c *endpoint) getPassphrase(ctx context.Context) (string, error) {
 		return "", err
 	}
 	if reply.Passphrase == "" {
-		return "", fmt.Errorf("network %s reports no passphrase", c.name)
+		return "", fmt.Errorf("network %s %w", c.name, errNoPassphrase)
 	}
 	c.passphrase.Store(&reply.Passphrase)
 	return reply.Passphrase, nil
