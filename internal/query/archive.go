@@ -42,7 +42,8 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if file.Category == archive.CategoryHistory {
 		header.Set("Content-Type", "application/json")
 	}
-	if requestedPath != archive.RootStatePath {
+	// A cache cannot detect the truncation of a reply that has neither a length nor chunks.
+	if requestedPath != archive.RootStatePath && (content.ReadSeeker != nil || supportsChunks(request)) {
 		scope := "public"
 		if h.options.BearerToken != "" {
 			scope = "private"

@@ -117,15 +117,18 @@ func NewHandler(backend Backend, options Options) *Handler {
 	h.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, probeReply{"ok"})
 	})
-	h.mux.HandleFunc("GET /v1/openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+	h.mux.HandleFunc("GET /v1/openapi.json", restrictParameters(func(writer http.ResponseWriter, _ *http.Request) {
 		startJSON(writer, http.StatusOK)
 		_, _ = writer.Write(openAPIDescription) // fails only if the client has gone
-	})
+	}))
 	h.mux.HandleFunc("POST /rpc", h.serveRPC)
 	h.mux.HandleFunc("POST /rpc/{$}", h.serveRPC)
 	h.handleAdmitted("GET /v1/meta", costOfScan, h.serveMeta)
 	h.handleAdmitted("GET /archive/{path...}", costOfArchiveFile, h.serveArchive)
-	h.mux.Handle("GET "+verifyapi.PathPrefix, verifyapi.NewHandler(backend))
+	checks := verifyapi.NewHandler(backend)
+	h.mux.HandleFunc("GET "+verifyapi.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
+		restrictParameters(checks.ServeHTTP, verifyapi.ListParameters(request.URL.Path)...)(writer, request)
+	})
 	h.addReportRoutes()
 	h.addAuditRoutes()
 	h.addCloneRoutes()

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/stellar/go-stellar-sdk/toid"
 
@@ -41,6 +42,14 @@ type historyRequest struct {
 // formatCursor returns the SEP-35 identifier that Stellar RPC uses as a cursor. applicationOrder starts at 1.
 func formatCursor(ledger chain.Sequence, applicationOrder int) string {
 	return toid.New(int32(ledger), int32(applicationOrder), 1).String()
+}
+
+// formatLedgerEndCursor returns the cursor that follows every transaction of ledger in order.
+func formatLedgerEndCursor(ledger chain.Sequence, order index.Order) string {
+	if order == index.Descending {
+		return formatCursor(ledger, 0)
+	}
+	return formatCursor(ledger, toid.TransactionMask)
 }
 
 func parseCursor(text string) (toid.ID, error) {
@@ -114,19 +123,31 @@ func (h *Handler) getAccountTransactions(ctx context.Context, httpRequest *http.
 		return reply, nil
 	}
 
+	ctx = removeTimeout(ctx, httpRequest)
 	page := transactionPage{handler: h, limit: pageLimit{request.limit, h.options.MaxPageBytes}, Transactions: reply.Transactions}
 	var ledgerCount int
 	// It reads as many ledgers at once as the page is likely to need.
 	getWindow := func() int { return page.limit.itemCount * ledgerCount / max(len(page.Transactions), 1) }
 	candidates := h.searchAccountLedgers(ctx, request.account, index.NewAccountKey(request.account), remaining, request.order, request.limit+1)
-	for transactions, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) ([]accountTransaction, error) {
-		return h.readAccountTransactions(ctx, request, sequence)
+	type ledgerMatches struct {
+		sequence     chain.Sequence
+		transactions []accountTransaction
+	}
+	deadline := time.Now().Add(h.options.RequestTimeout / 2)
+	for matches, err := range mapLedgers(ctx, candidates, getWindow, func(ctx context.Context, sequence chain.Sequence) (ledgerMatches, error) {
+		transactions, err := h.readAccountTransactions(ctx, request, sequence)
+		return ledgerMatches{sequence, transactions}, err
 	}) {
+		transactions := matches.transactions
 		for ledgerCount++; err == nil && len(transactions) > 0 && page.NextCursor == nil; transactions = transactions[1:] {
 			err = page.addTransaction(ctx, &transactions[0].Transaction, transactions[0].movements)
 		}
 		if err != nil {
 			return nil, err
+		}
+		// Any number of candidates may lack a match, so a page also ends by time.
+		if page.NextCursor == nil && time.Now().After(deadline) && matches.sequence != chain.Sequence(request.cursor.LedgerSequence) {
+			page.NextCursor = new(formatLedgerEndCursor(matches.sequence, request.order))
 		}
 		if page.NextCursor != nil {
 			break

@@ -53,6 +53,9 @@ func (r *ledgerReply) write(writer *replyWriter) {
 }
 
 func (h *Handler) getLedger(ctx context.Context, request *http.Request) (any, error) {
+	if _, err := parseParameters(request); err != nil {
+		return nil, err
+	}
 	sequence, err := parseSequence("ledger sequence", request.PathValue("sequence"))
 	if err != nil {
 		return nil, err
@@ -124,8 +127,12 @@ func (h *Handler) getTransaction(ctx context.Context, request *http.Request) (an
 	if err != nil {
 		return nil, newArgumentError("transaction %v", err)
 	}
+	parameters, err := parseParameters(request, "account")
+	if err != nil {
+		return nil, err
+	}
 	var account *[32]byte
-	if parameters := request.URL.Query(); parameters.Has("account") {
+	if parameters.Has("account") {
 		account = new([32]byte)
 		if *account, err = parseAccountID(parameters.Get("account")); err == nil {
 			err = h.requireMeta("the parameter account")

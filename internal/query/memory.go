@@ -21,9 +21,8 @@ const (
 	scanBatchBytes = 1 << 20
 	// pageExpansion is the memory of a page of transactions over its XDR: a copy, its decoded form, and the JSON of both in a growing buffer.
 	pageExpansion = 6
-	// writeBlockBytes is the part of a reply that a client must receive within writeTimeout.
+	// writeBlockBytes is the part of a reply whose write the budget times.
 	writeBlockBytes = 128 << 10
-	writeTimeout    = 30 * time.Second
 )
 
 // GetDefaultMemoryBytes returns the default of Options.MemoryBytes: an eighth of the memory, from 128 MiB to 4 GiB.
@@ -48,8 +47,7 @@ var (
 	costOfParallelReads = memoryCost{ledgerCount: maxParallelReads + 2}
 )
 
-// replyWriter is the response of an admitted request. A client must receive each
-// block of it within writeTimeout, and the budget may abort it if it is read slowly.
+// replyWriter is the response of an admitted request. The budget may abort it if it is read slowly.
 type replyWriter struct {
 	http.ResponseWriter
 	*admission.Grant
@@ -82,6 +80,12 @@ func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, 
 // bindContext returns the context in which reserveMemory charges this request.
 func (w *replyWriter) bindContext(ctx context.Context) context.Context {
 	return context.WithValue(ctx, replyWriterKey{}, w)
+}
+
+// removeTimeout returns ctx, the context of an admitted request, without the request timeout. It is for a scan
+// that must advance on a slow store: each of its reads is bounded, and it ends its page after a time of its own.
+func removeTimeout(ctx context.Context, request *http.Request) context.Context {
+	return context.WithValue(request.Context(), replyWriterKey{}, ctx.Value(replyWriterKey{}))
 }
 
 // reserveMemory waits until the request of ctx holds pageBytes beside its cost, which rises when the store reads a larger ledger.
@@ -131,7 +135,6 @@ func (w *replyWriter) Write(data []byte) (writtenBytes int, err error) {
 		if w.IsAborted() {
 			return writtenBytes, os.ErrDeadlineExceeded
 		}
-		extendWriteDeadline(w.ResponseWriter)
 		var count int
 		w.TimeWrite(func() { count, err = w.ResponseWriter.Write(data[:min(len(data), writeBlockBytes)]) })
 		writtenBytes, data = writtenBytes+count, data[count:]

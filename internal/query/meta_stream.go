@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"io"
 	"net/http"
 
 	"ledgersync/internal/stellar/archive"
@@ -12,12 +13,16 @@ import (
 const maxStreamedLedgers = 1 << 17
 
 // serveMeta streams the LedgerCloseMeta of a range as XDR records, in stellar-core's stream format.
-func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *http.Request) (err error) {
-	var ledgers chain.Range
-	if ledgers.First, err = parseSequence("from", request.URL.Query().Get("from")); err != nil {
+func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *http.Request) error {
+	parameters, err := parseParameters(request, "from", "to")
+	if err != nil {
 		return err
 	}
-	if ledgers.Last, err = parseSequence("to", request.URL.Query().Get("to")); err != nil {
+	var ledgers chain.Range
+	if ledgers.First, err = parseSequence("from", parameters.Get("from")); err != nil {
+		return err
+	}
+	if ledgers.Last, err = parseSequence("to", parameters.Get("to")); err != nil {
 		return err
 	}
 	if ledgers.Count() < 1 || ledgers.Count() > maxStreamedLedgers {
@@ -27,21 +32,18 @@ func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *htt
 		return err
 	}
 	// The stream may outlast the request timeout. Each read and each write is bounded.
-	isStarted := false
-	for ledger, err := range h.backend.ReadAllLedgers(request.Context(), ledgers) {
-		if err != nil && !isStarted {
-			return err
-		}
-		if err == nil {
-			isStarted = true
-			writer.Header().Set("Content-Type", "application/octet-stream")
-			if _, err = writer.Write(archive.AppendRecordMark(nil, len(ledger.Meta))); err == nil {
-				_, err = writer.Write(ledger.Meta)
+	return writeDelimitedStream(writer, request, http.Header{"Content-Type": {"application/octet-stream"}}, func(output io.Writer) error {
+		for ledger, err := range h.backend.ReadAllLedgers(request.Context(), ledgers) {
+			if err == nil {
+				_, err = output.Write(archive.AppendRecordMark(nil, len(ledger.Meta)))
+			}
+			if err == nil {
+				_, err = output.Write(ledger.Meta)
+			}
+			if err != nil {
+				return err
 			}
 		}
-		if err != nil {
-			panic(http.ErrAbortHandler) // Only a broken connection tells the client that the body is incomplete.
-		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -23,6 +23,9 @@ func parseParameters(request *http.Request, names ...string) (url.Values, error)
 		return nil, newArgumentError("query string is malformed: %v", err)
 	}
 	for name, values := range parameters {
+		if len(names) == 0 {
+			return nil, newArgumentError("parameter %.40q is unknown, expected no parameters", name)
+		}
 		if !slices.Contains(names, name) {
 			return nil, newArgumentError("parameter %.40q is unknown, expected one of %q", name, names)
 		}
@@ -31,6 +34,17 @@ func parseParameters(request *http.Request, names ...string) (url.Values, error)
 		}
 	}
 	return parameters, nil
+}
+
+// restrictParameters returns serve behind the checks of parseParameters.
+func restrictParameters(serve http.HandlerFunc, names ...string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if _, err := parseParameters(request, names...); err != nil {
+			writeError(writer, err)
+			return
+		}
+		serve(writer, request)
+	}
 }
 
 func parseInteger(name, text string, maxValue uint64) (uint64, error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/store/reader"
@@ -58,12 +57,7 @@ func writeError(writer http.ResponseWriter, err error) {
 	writeJSON(writer, failure.statusCode, failure)
 }
 
-func extendWriteDeadline(writer http.ResponseWriter) {
-	setWriteDeadline(writer, time.Now().Add(writeTimeout))
-}
-
 func startJSON(writer http.ResponseWriter, statusCode int) {
-	extendWriteDeadline(writer)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"io"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,32 +19,25 @@ var costOfAudit = memoryCost{sizeBytes: 16 << 20}
 
 func (h *Handler) addReportRoutes() {
 	h.handleAdmitted("GET /v1/audit", costOfAudit, h.serveAudit)
-	h.handleJSON("GET /v1/timeline", costOfStatus, func(ctx context.Context, _ *http.Request) (any, error) { return h.backend.GetTimeline(ctx) })
+	h.handleJSON("GET /v1/timeline", costOfStatus, h.getTimeline)
 	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) { statuspage.WritePage(writer, http.StatusOK) })
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 }
 
 func (h *Handler) serveAudit(_ context.Context, writer *replyWriter, request *http.Request) error {
-	stream := &jsonStream{writer: writer}
-	err := h.backend.WriteAuditReport(request.Context(), stream)
-	if err != nil && stream.isStarted {
-		panic(http.ErrAbortHandler) // the client must not take a partial report for a whole one
+	if _, err := parseParameters(request); err != nil {
+		return err
 	}
-	return err
+	return writeStream(writer, http.Header{"Content-Type": {"application/json"}}, func(output io.Writer) error {
+		return h.backend.WriteAuditReport(request.Context(), output)
+	})
 }
 
-// jsonStream is the body of a successful reply, whose header it sends with the first write.
-type jsonStream struct {
-	writer    http.ResponseWriter
-	isStarted bool
-}
-
-func (s *jsonStream) Write(content []byte) (int, error) {
-	if !s.isStarted {
-		s.isStarted = true
-		startJSON(s.writer, http.StatusOK)
+func (h *Handler) getTimeline(ctx context.Context, request *http.Request) (any, error) {
+	if _, err := parseParameters(request); err != nil {
+		return nil, err
 	}
-	return s.writer.Write(content)
+	return h.backend.GetTimeline(ctx)
 }
 
 // serveMetrics exports the metrics of the node and none of this process, because
@@ -59,7 +53,6 @@ func (h *Handler) serveMetrics(writer http.ResponseWriter, request *http.Request
 		hasQuorum.Set(1)
 		registry.MustRegister(nodemetrics.NewCollector(func() *protocol.Status { return status }))
 	}
-	extendWriteDeadline(writer)
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 }
 

@@ -5,11 +5,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
@@ -279,8 +281,12 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 	if err != nil {
 		return err
 	}
-	if request.isCSV {
-		return h.writeStatementCSV(writer.bindContext(httpRequest.Context()), writer, request)
+	if ctx = removeTimeout(ctx, httpRequest); request.isCSV {
+		header := http.Header{
+			"Content-Type":        {"text/csv; charset=utf-8"},
+			"Content-Disposition": {fmt.Sprintf(`attachment; filename="statement-%s-%d-%d.csv"`, request.account, request.ledgers.First, request.ledgers.Last)},
+		}
+		return writeDelimitedStream(writer, httpRequest, header, func(output io.Writer) error { return h.writeStatementCSV(ctx, output, request) })
 	}
 	reply, err := h.readStatementPage(ctx, request)
 	if err == nil {
@@ -292,9 +298,13 @@ func (h *Handler) serveStatement(ctx context.Context, writer *replyWriter, httpR
 func (h *Handler) readStatementPage(ctx context.Context, request *statementRequest) (*statementReply, error) {
 	reply := &statementReply{Account: request.account.String(), From: request.ledgers.First, To: request.ledgers.Last, Movements: []statement.Record{}}
 	formatter, ledgerCount := statement.NewFormatter(request.account), 0
+	start, deadline := time.Now(), time.Time{}
 	for group, err := range h.readStatement(ctx, request) {
 		if err != nil {
 			return nil, err
+		}
+		if deadline.IsZero() { // Each page looks up the balances first, so it scans for longer where that is slow.
+			deadline = time.Now().Add(min(max(3*time.Since(start), h.options.RequestTimeout/2), 2*h.options.RequestTimeout))
 		}
 		next := 0
 		if group.ledger == request.start {
@@ -303,39 +313,32 @@ func (h *Handler) readStatementPage(ctx context.Context, request *statementReque
 		for ledgerCount++; next < len(group.rows) && len(reply.Movements) < request.limit; next++ {
 			reply.Movements = append(reply.Movements, formatter.FormatRecord(&group.rows[next]))
 		}
-		if next < len(group.rows) || (ledgerCount >= maxStatementLedgers && group.ledger <= reply.To) {
+		if next < len(group.rows) {
 			reply.NextCursor = new(fmt.Sprintf(statementCursorFormat, reply.To, group.ledger, next))
+			break
+		}
+		if group.ledger <= reply.To && (ledgerCount >= maxStatementLedgers || time.Now().After(deadline)) {
+			reply.NextCursor = new(fmt.Sprintf(statementCursorFormat, reply.To, group.ledger+1, 0))
 			break
 		}
 	}
 	return reply, nil
 }
 
-// writeStatementCSV streams the statement. After its first block, an error closes
-// the connection, so that no client takes a part for the whole.
-func (h *Handler) writeStatementCSV(ctx context.Context, writer *replyWriter, request *statementRequest) error {
-	formatter, text, isStarted := statement.NewFormatter(request.account), statement.AppendCSVHeader(nil), false
-	flush := func() (err error) {
-		if !isStarted {
-			writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
-			writer.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="statement-%s-%d-%d.csv"`, request.account, request.ledgers.First, request.ledgers.Last))
-		}
-		_, err = writer.Write(text)
-		text, isStarted = text[:0], true
-		return err
-	}
+// writeStatementCSV writes whole blocks, so that an error within the first can still be the reply.
+func (h *Handler) writeStatementCSV(ctx context.Context, output io.Writer, request *statementRequest) error {
+	formatter, text := statement.NewFormatter(request.account), statement.AppendCSVHeader(nil)
 	for group, err := range h.readStatement(ctx, request) {
 		for index := 0; err == nil && index < len(group.rows); index++ {
 			if text = formatter.AppendCSV(text, &group.rows[index]); len(text) >= writeBlockBytes {
-				err = flush()
+				_, err = output.Write(text)
+				text = text[:0]
 			}
 		}
-		if err != nil && isStarted {
-			panic(http.ErrAbortHandler)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	_ = flush() // fails only if the client has gone
-	return nil
+	_, err := output.Write(text)
+	return err
 }

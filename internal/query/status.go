@@ -11,7 +11,10 @@ type probeReply struct {
 	Status string `json:"status"`
 }
 
-func (h *Handler) getStatus(ctx context.Context, _ *http.Request) (any, error) {
+func (h *Handler) getStatus(ctx context.Context, request *http.Request) (any, error) {
+	if _, err := parseParameters(request); err != nil {
+		return nil, err
+	}
 	shared, err := h.backend.GetStatus(ctx)
 	if err != nil {
 		return nil, err

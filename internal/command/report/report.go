@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"net/http"
 	"net/url"
 	"strconv"
 
@@ -16,6 +14,7 @@ import (
 	"ledgersync/internal/platform/spreadsheet"
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/movement"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -24,29 +23,33 @@ const maxBatchSize = 10_000
 
 // WriteStatement writes the statement of account. parameters are those of the HTTP request.
 // It reports whether there is a row below the header, which a filter may not leave.
+// It reads JSON pages, since they mark their own end and arrive in bounded time, unlike the node's CSV.
 func WriteStatement(ctx context.Context, client *nodeclient.Client, account string, parameters url.Values, output io.Writer) (hasRows bool, err error) {
-	path := "/v1/accounts/" + url.PathEscape(account) + "/statement?"
-	var resolved struct {
-		To chain.Sequence `json:"to"`
-	}
-	if err := client.GetJSON(ctx, path+parameters.Encode()+"&limit=1", &resolved); err != nil {
+	address, err := movement.ParseAccountAddress(account)
+	if err != nil {
 		return false, err
 	}
-	// With a fixed end each attempt gives the same bytes, so one that breaks off is resumed.
-	parameters = maps.Clone(parameters)
-	if !parameters.Has("to_time") {
-		parameters.Set("to", fmt.Sprint(resolved.To))
-	}
-	var writtenBytes int64
-	err = client.Get(ctx, path+parameters.Encode()+"&format=csv", func(body io.Reader) error {
-		if _, err := io.CopyN(io.Discard, body, writtenBytes); err != nil {
-			return err
+	formatter, text := statement.NewFormatter(address), statement.AppendCSVHeader(nil)
+	for cursor := new(string); cursor != nil; {
+		var page struct {
+			Movements  []statement.Record `json:"movements"`
+			NextCursor *string            `json:"next_cursor"`
 		}
-		count, err := io.Copy(output, body)
-		writtenBytes += count
-		return err
-	})
-	return writtenBytes > int64(len(statement.AppendCSVHeader(nil))), err
+		path := fmt.Sprintf("/v1/accounts/%s/statement?limit=%d&cursor=%s&%s", account, maxBatchSize, url.QueryEscape(*cursor), parameters.Encode())
+		if err := client.GetJSON(ctx, path, &page); err != nil {
+			return false, err
+		} else if page.Movements == nil {
+			return false, errors.New("the reply has no field movements, expected a page of a statement")
+		}
+		for index := range page.Movements {
+			text = formatter.AppendRecordCSV(text, &page.Movements[index])
+		}
+		if _, err := output.Write(text); err != nil {
+			return false, err
+		}
+		text, cursor, hasRows = text[:0], page.NextCursor, hasRows || len(page.Movements) > 0
+	}
+	return hasRows, nil
 }
 
 // balance is an element of the balances or holders of a reply.
@@ -92,7 +95,7 @@ func appendRow(text []byte, fields ...string) []byte {
 // the parameters ledger and at select. It returns how many did not exist then.
 func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []string, parameters url.Values, output io.Writer) (absentCount int, err error) {
 	text := spreadsheet.AppendHeader(nil, balanceColumns...)
-	for batchSize := maxBatchSize; len(accounts) > 0; {
+	for sizer := (batchSizer{maxBatchSize, maxBatchSize}); len(accounts) > 0; {
 		var reply struct {
 			Ledger   chain.Sequence `json:"ledger"`
 			Accounts []struct {
@@ -100,14 +103,13 @@ func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []st
 				Balances []balance `json:"balances"`
 			} `json:"accounts"`
 		}
-		batchSize = min(batchSize, len(accounts))
-		err := client.PostJSON(ctx, "/v1/balances?"+parameters.Encode(), map[string]any{"accounts": accounts[:batchSize]}, &reply)
-		// Too many trust lines, or too slow a disk for the node's time limit.
-		if failure, isReply := errors.AsType[*nodeclient.StatusError](err); isReply && batchSize > 1 && (failure.StatusCode == http.StatusRequestEntityTooLarge ||
-			(failure.StatusCode == http.StatusServiceUnavailable && batchSize == maxBatchSize)) {
-			batchSize = max(batchSize/10, 1)
-			continue
-		} else if err != nil {
+		var batchSize int
+		sizer.maxSize = min(sizer.maxSize, len(accounts))
+		err := sizer.sendBatch(client, func(client *nodeclient.Client, size int) error {
+			batchSize = size
+			return client.PostJSON(ctx, "/v1/balances?"+parameters.Encode(), map[string]any{"accounts": accounts[:size]}, &reply)
+		})
+		if err != nil {
 			return 0, err
 		} else if len(reply.Accounts) != batchSize {
 			return 0, fmt.Errorf("the node answered for %d accounts, expected %d", len(reply.Accounts), batchSize)
@@ -132,13 +134,16 @@ func WriteBalances(ctx context.Context, client *nodeclient.Client, accounts []st
 func WriteHolders(ctx context.Context, client *nodeclient.Client, asset string, parameters url.Values, output io.Writer) error {
 	const pageSize = 2000
 	text := spreadsheet.AppendHeader(nil, balanceColumns...)
-	for {
+	for sizer := (batchSizer{pageSize, pageSize}); ; {
 		var reply struct {
 			Ledger     chain.Sequence `json:"ledger"`
 			Holders    []balance      `json:"holders"`
 			NextCursor *string        `json:"next_cursor"`
 		}
-		if err := client.GetJSON(ctx, fmt.Sprintf("/v1/assets/%s/holders?limit=%d&%s", url.PathEscape(asset), pageSize, parameters.Encode()), &reply); err != nil {
+		err := sizer.sendBatch(client, func(client *nodeclient.Client, size int) error {
+			return client.GetJSON(ctx, fmt.Sprintf("/v1/assets/%s/holders?limit=%d&%s", url.PathEscape(asset), size, parameters.Encode()), &reply)
+		})
+		if err != nil {
 			return err
 		}
 		for _, holder := range reply.Holders {

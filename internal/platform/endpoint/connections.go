@@ -28,15 +28,16 @@ const (
 // replaces the one that has been idle longest, or waits until one is idle.
 type limitedListener struct {
 	net.Listener
-	ctx   context.Context
-	slots chan struct{}
+	ctx          context.Context
+	slots        chan struct{}
+	writeTimeout time.Duration
 
 	mutex sync.Mutex
 	idle  list.List // of *connection, longest idle first
 }
 
 func newLimitedListener(ctx context.Context, listener net.Listener) *limitedListener {
-	return &limitedListener{Listener: listener, ctx: ctx, slots: make(chan struct{}, min(machine.GetDescriptorLimit()/4, maxConnections))}
+	return &limitedListener{Listener: listener, ctx: ctx, writeTimeout: defaultWriteTimeout, slots: make(chan struct{}, min(machine.GetDescriptorLimit()/4, maxConnections))}
 }
 
 // connection is an accepted TCP connection.
@@ -95,12 +96,18 @@ func (l *limitedListener) findReplaceable() *connection {
 	return nil
 }
 
-// trackState is the ConnState hook of the server. A connection that lingers after its close is idle too.
-func (l *limitedListener) trackState(wrapped net.Conn, state http.ConnState) {
+// unwrapConnection returns the connection below TLS, or nil if it is not one of TCP.
+func unwrapConnection(wrapped net.Conn) *connection {
 	if secured, isTLS := wrapped.(*tls.Conn); isTLS {
 		wrapped = secured.NetConn()
 	}
-	if c, isLimited := wrapped.(*connection); isLimited {
+	c, _ := wrapped.(*connection)
+	return c
+}
+
+// trackState is the ConnState hook of the server. A connection that lingers after its close is idle too.
+func (l *limitedListener) trackState(wrapped net.Conn, state http.ConnState) {
+	if c := unwrapConnection(wrapped); c != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		c.setIdle(state != http.StateActive && !c.isEnded)

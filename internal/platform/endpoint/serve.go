@@ -18,12 +18,20 @@ const (
 
 // Serve serves handler until ctx ends, with TLS if certificate is not nil. It
 // then closes the listener and every connection, and returns nil. It limits the
-// connections, the request headers and the time to read a request; handler limits the size of a body.
+// connections, the request headers and the time to read a request and to write a reply; handler limits the size of a body.
 func Serve(ctx context.Context, listener net.Listener, certificate *tls.Certificate, handler http.Handler) error {
-	limited := newLimitedListener(ctx, listener)
+	return serveLimited(ctx, newLimitedListener(ctx, listener), certificate, handler)
+}
+
+func serveLimited(ctx context.Context, limited *limitedListener, certificate *tls.Certificate, handler http.Handler) error {
+	// The limits apply to connections, so the streams of HTTP/2 would escape them.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	server := &http.Server{
 		ConnState:      limited.trackState,
-		Handler:        handler,
+		ConnContext:    bindConnection,
+		Protocols:      &protocols,
+		Handler:        resetBrokenReplies(handler),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -1,8 +1,10 @@
 package statement
 
 import (
+	"cmp"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"ledgersync/internal/platform/spreadsheet"
 	"ledgersync/internal/stellar/ledgerview"
@@ -23,6 +25,8 @@ type Record struct {
 	CounterpartyMuxedID *string `json:"counterparty_muxed_id"`
 	Memo                *string `json:"memo"`
 	MuxedID             *string `json:"muxed_id"`
+	// MemoBytes is set for a memo that is not UTF-8, which a JSON string cannot hold.
+	MemoBytes []byte `json:"memo_bytes,omitempty"`
 }
 
 // columns names the fields of formatFields. The account comes first, so that a
@@ -97,6 +101,9 @@ func (f *Formatter) FormatRecord(row *Row) Record {
 	if row.OperationIndex >= 0 {
 		record.OperationIndex = new(row.OperationIndex)
 	}
+	if !utf8.ValidString(row.Memo) {
+		record.MemoBytes = []byte(row.Memo)
+	}
 	return record
 }
 
@@ -105,8 +112,29 @@ func AppendCSVHeader(text []byte) []byte { return spreadsheet.AppendHeader(text,
 
 // AppendCSV appends row as a line of CSV.
 func (f *Formatter) AppendCSV(text []byte, row *Row) []byte {
+	return appendFields(text, f.formatFields(row))
+}
+
+// AppendRecordCSV is AppendCSV for the result of FormatRecord.
+func (f *Formatter) AppendRecordCSV(text []byte, record *Record) []byte {
+	getText := func(field *string) string {
+		if field == nil {
+			return ""
+		}
+		return *field
+	}
+	var operationIndex string
+	if record.OperationIndex != nil {
+		operationIndex = strconv.Itoa(*record.OperationIndex)
+	}
+	return appendFields(text, [...]string{
+		f.account, strconv.FormatUint(uint64(record.Ledger), 10), record.ClosedAt, getText(record.TransactionHash), operationIndex, record.Type, record.Asset, getText(record.Amount),
+		record.Balance, getText(record.Counterparty), getText(record.CounterpartyMuxedID), cmp.Or(string(record.MemoBytes), getText(record.Memo)), getText(record.MuxedID),
+	})
+}
+
+func appendFields(text []byte, fields [len(columns)]string) []byte {
 	const assetColumn, memoColumn = 6, 11
-	fields := f.formatFields(row)
 	fields[assetColumn], fields[memoColumn] = spreadsheet.EscapeText(fields[assetColumn]), spreadsheet.EscapeIdentifier(fields[memoColumn])
 	return spreadsheet.AppendRow(text, fields[:]...)
 }

@@ -1,6 +1,7 @@
 package statement_test
 
 import (
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -130,5 +131,19 @@ func TestRowsThatContradictABalanceAreAnError(t *testing.T) {
 	}
 	if err := statement.NewReconciler(nil, "").CheckClosing([]statement.Row{{Asset: ledgerview.NativeAsset, Balance: 1}}); !errors.Is(err, statement.ErrUnbalanced) {
 		t.Errorf("missing movement: expected ErrUnbalanced, actual %v", err)
+	}
+}
+
+func TestRecordInJSONGivesTheCSVOfItsRow(t *testing.T) {
+	formatter := statement.NewFormatter(movement.NewAccountAddress([32]byte{1}))
+	for _, memo := range []string{"", "007", "a\xffb", "\ufffd", "=\"\x00\u2028"} {
+		row := &statement.Row{Ledger: 5, Hash: chain.Hash{2}, Type: movement.TypePayment, Asset: ledgerview.NativeAsset, Amount: -3, Balance: 4, Memo: memo, IsMuxed: true}
+		encoded, err := json.Marshal(formatter.FormatRecord(row))
+		requireNoError(t, err)
+		var record statement.Record
+		requireNoError(t, json.Unmarshal(encoded, &record))
+		if expected, actual := formatter.AppendCSV(nil, row), formatter.AppendRecordCSV(nil, &record); !slices.Equal(actual, expected) {
+			t.Errorf("memo %q: expected %q, actual %q", memo, expected, actual)
+		}
 	}
 }

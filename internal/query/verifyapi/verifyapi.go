@@ -74,6 +74,14 @@ func NewHandler(checker Checker) http.Handler {
 	return mux
 }
 
+// ListParameters returns the names of the query parameters that path takes.
+func ListParameters(path string) []string {
+	if path == SegmentsPath {
+		return []string{"from", "to"}
+	}
+	return nil
+}
+
 func (h *handler) serveSegments(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
 	first, firstErr := strconv.ParseUint(query.Get("from"), 10, 32)
@@ -110,7 +118,6 @@ func (h *handler) serveCheck(writer http.ResponseWriter, request *http.Request, 
 		writeError(writer, http.StatusServiceUnavailable, "unavailable", "check was interrupted: "+ctx.Err().Error())
 		return
 	}
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(time.Minute)) // fails only without a connection
 	writeJSON(writer, http.StatusOK, reply)
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
@@ -36,7 +37,8 @@ const (
 // connections and may have other timeouts.
 type Client struct {
 	// RetryTimeout is how long after its first failure a request is repeated, if
-	// it fails with a network error or a status of 429, 502, 503 or 504.
+	// it fails with a network error or a status of 429, 502, 503 or 504. It starts
+	// again after an attempt that has received more of the body than every earlier one.
 	RetryTimeout time.Duration
 	// StallTimeout fails an attempt that receives nothing for this long.
 	StallTimeout time.Duration
@@ -82,6 +84,19 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("HTTP status %d: %q", e.StatusCode, e.Message)
 }
 
+// IsTransient reports whether a repetition of the request may succeed.
+func (e *StatusError) IsTransient() bool {
+	switch e.StatusCode {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	default:
+		return false
+	}
+}
+
+// errTruncatedJSON reports a body that ends within its value, as when a proxy hides a broken connection.
+var errTruncatedJSON = errors.New("it is truncated")
+
 // readStatusError decodes a reply that has failed. A proxy's message may quote the URL.
 func (c *Client) readStatusError(response *http.Response) *StatusError {
 	failure := &StatusError{StatusCode: response.StatusCode}
@@ -103,8 +118,16 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 	target := c.baseURL.JoinPath(path)
 	target.RawQuery = query
 	var deadline time.Time
+	var maxReceivedBytes int64
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		isTransient, err := c.attemptRequest(ctx, method, target.String(), content, consume)
+		isTransient, err := c.attemptRequest(ctx, method, target.String(), content, func(body io.Reader) error {
+			counted := &io.LimitedReader{R: body, N: math.MaxInt64}
+			err := consume(counted)
+			if receivedBytes := math.MaxInt64 - counted.N; receivedBytes > maxReceivedBytes {
+				maxReceivedBytes, deadline = receivedBytes, time.Time{}
+			}
+			return err
+		})
 		if err == nil {
 			return nil
 		}
@@ -140,18 +163,13 @@ func (c *Client) attemptRequest(ctx context.Context, method, target string, cont
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		failure := c.readStatusError(response)
-		switch response.StatusCode {
-		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-			return true, failure
-		default:
-			return false, failure
-		}
+		return failure.IsTransient(), failure
 	}
 	body := stall.MonitorBody(response.Body)
 	if err = consume(body); err != nil && body.Err != nil {
 		return true, body.Err
 	}
-	return false, err
+	return errors.Is(err, errTruncatedJSON), err
 }
 
 // GetJSON decodes the reply to path into reply.
@@ -173,6 +191,9 @@ func newJSONConsumer(reply any) func(io.Reader) error {
 		content, err := io.ReadAll(io.LimitReader(body, maxReplyBytes))
 		if err == nil {
 			err = json.Unmarshal(content, reply)
+		}
+		if failure, isSyntax := errors.AsType[*json.SyntaxError](err); isSyntax && failure.Offset == int64(len(content)) {
+			err = errTruncatedJSON
 		}
 		if err != nil {
 			return fmt.Errorf("reply is not the expected JSON: %w", err)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -85,5 +86,25 @@ func TestTokenDoesNotFollowARedirectToAnotherOrigin(t *testing.T) {
 	var authorization string
 	if err := client.GetJSON(t.Context(), "/v1/status", &authorization); err != nil || authorization != "" {
 		t.Fatalf("Authorization at the other origin: expected none, actual %q, %v", authorization, err)
+	}
+}
+
+func TestRetryTimeoutRestartsAfterProgress(t *testing.T) {
+	const retryTimeout, bodyBytes = 500 * time.Millisecond, 3
+	var requestCount atomic.Int64
+	client := startServer(t, "", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", fmt.Sprint(bodyBytes))
+		if requestCount.Load() == 1 {
+			time.Sleep(retryTimeout)
+		}
+		_, _ = writer.Write(make([]byte, requestCount.Add(1)))
+	})
+	client.RetryTimeout = retryTimeout
+	err := client.Get(t.Context(), "/", func(body io.Reader) error {
+		_, err := io.ReadAll(body)
+		return err
+	})
+	if err != nil {
+		t.Fatalf("after %d requests that each received more: %v", requestCount.Load(), err)
 	}
 }
