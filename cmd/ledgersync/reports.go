@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"ledgersync/internal/command/report"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/stellar/movement"
-	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/nodeclient"
 )
 
@@ -66,26 +64,6 @@ func (f *reportFlags) run(command *cobra.Command, write func(*nodeclient.Client,
 		return newUsageError("%w", failure)
 	}
 	return err
-}
-
-// writeOutput replaces the file at path only if write succeeds. It writes directly to standard output, a pipe or a device.
-func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "" || path == "-" {
-		return write(command.OutOrStdout())
-	}
-	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
-		var writeError error // reported as it is, since its cause is usually not the file
-		err := vfs.Publish(vfs.OS{}, path, func(output io.Writer) error {
-			writeError = write(output)
-			return writeError
-		})
-		return cmp.Or(writeError, err)
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(file), file.Close())
 }
 
 func newStatementCommand() *cobra.Command {

@@ -33,3 +33,13 @@ func TestAssetInAnotherCaseIsNamed(t *testing.T) {
 		}
 	})
 }
+
+func TestImpossibleAssetCodeIsRefused(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, nodeOptions{})
+	root := node.getRootAddress()
+	for _, code := range []string{"%20USD", "USD%20", "USD%C2%A0", "%E2%80%8BUSD", "USD:", "USD%00", "%22USD"} {
+		node.requireError("/v1/assets/"+code+":"+root+"/holders", http.StatusBadRequest, "letters and digits")
+		node.requireError("/v1/accounts/"+root+"/statement?asset="+code+":"+root, http.StatusBadRequest, "letters and digits")
+	}
+}

@@ -7,8 +7,10 @@ import (
 	"iter"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/strkey"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -27,6 +29,11 @@ type metaBackend struct {
 	query.Backend
 	passphrase string
 	meta       map[chain.Sequence][]byte
+	watermark  atomic.Uint32
+}
+
+func (b *metaBackend) GetWatermark(context.Context) (protocol.WatermarkReply, error) {
+	return protocol.WatermarkReply{Watermark: chain.Watermark{Ledger: chain.Sequence(b.watermark.Load())}}, nil
 }
 
 func (b *metaBackend) GetIdentity() (protocol.Identity, error) {
@@ -85,13 +92,14 @@ func TestContractBalanceThroughExpiryEvictionAndRestoration(t *testing.T) {
 		}})
 	}
 	const updated, restored = xdr.LedgerEntryChangeTypeLedgerEntryUpdated, xdr.LedgerEntryChangeTypeLedgerEntryRestored
-	server := httptest.NewServer(query.NewHandler(&metaBackend{passphrase: file.Passphrase, meta: map[chain.Sequence][]byte{
+	backend := &metaBackend{passphrase: file.Passphrase, meta: map[chain.Sequence][]byte{
 		10: encodeMeta(nil, xdr.LedgerEntryChange{Created: &entry}, xdr.LedgerEntryChange{Created: newTTL(15)}),
 		12: encodeMeta(nil, xdr.LedgerEntryChange{Type: updated, Updated: newTTL(20)}, xdr.LedgerEntryChange{Type: updated, Updated: newTTL(18)}),
 		30: encodeMeta([]xdr.LedgerKey{key, {Type: xdr.LedgerEntryTypeTtl, Ttl: &xdr.LedgerKeyTtl{KeyHash: keyHash}}}),
 		40: encodeMeta(nil, xdr.LedgerEntryChange{Type: restored, Restored: &entry}, xdr.LedgerEntryChange{Type: restored, Restored: newTTL(90)}),
 		50: encodeMeta(nil, xdr.LedgerEntryChange{Type: xdr.LedgerEntryChangeTypeLedgerEntryRemoved, Removed: &key}),
-	}}, query.Options{}))
+	}}
+	server := httptest.NewServer(query.NewHandler(backend, query.Options{}))
 	defer server.Close()
 	node := &testNode{t: t, url: server.URL, client: server.Client()}
 	path := "/v1/contracts/" + strkey.MustEncode(strkey.VersionByteContract, (**key.ContractData.Key.Vec)[1].Address.ContractId[:]) + "/balances/XLM?ledger="
@@ -100,6 +108,12 @@ func TestContractBalanceThroughExpiryEvictionAndRestoration(t *testing.T) {
 		if node.getJSON(fmt.Sprint(path, sequence), &actual); actual.State != expected || actual.Balance != "2.5000000" {
 			t.Errorf("ledger %d: expected a %s balance of 2.5, actual %+v", sequence, expected, actual)
 		}
+	}
+	for watermark, expected := range map[uint32]uint32{19: 20, 20: 20, 21: 0} {
+		backend.watermark.Store(watermark)
+		reply, err := node.newRPCClient().GetLedgerEntries(t.Context(), rpc.GetLedgerEntriesRequest{Keys: []string{encodeBase64(t, key)}})
+		requireNoError(t, err)
+		requireEqual(t, expected, *reply.Entries[0].LiveUntilLedgerSeq)
 	}
 	node.requireError(path+"9", http.StatusNotFound, "has no balance")
 	node.requireError(path+"50", http.StatusNotFound, "has no balance")

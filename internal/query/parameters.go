@@ -118,14 +118,17 @@ func newTooLargeError(format string, arguments ...any) error {
 	return failure
 }
 
-// parseTime reads an RFC 3339 time or a date in UTC. A date is inclusive: its
-// start for from_time, and otherwise its last second.
+// parseTime reads an RFC 3339 time or a date in UTC. A date, or a time without a fraction
+// of a second, is inclusive: its start for from_time, and otherwise its last nanosecond.
 func parseTime(name, text string) (time.Time, error) {
-	if date, err := time.Parse(time.DateOnly, text); err == nil {
-		if name == "from_time" {
-			return date, nil
+	selectBound := func(start time.Time, duration time.Duration) time.Time {
+		if name == "from_time" || strings.ContainsAny(text, ".,") {
+			return start
 		}
-		return date.Add(24*time.Hour - time.Second), nil
+		return start.Add(duration - time.Nanosecond)
+	}
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		return selectBound(date, 24*time.Hour), nil
 	}
 	normalized := []byte(strings.Replace(strings.ToUpper(text), " UTC", "Z", 1)) // as status and its page print a time
 	if separator := len(time.DateOnly); len(normalized) > separator && normalized[separator] == ' ' {
@@ -136,7 +139,7 @@ func parseTime(name, text string) (time.Time, error) {
 	if err != nil {
 		return parsed, newArgumentError("%s is %.40q, expected an RFC 3339 time such as 2024-01-31T23:59:59Z, or a date such as 2024-01-31", name, text)
 	}
-	return parsed, nil
+	return selectBound(parsed, time.Second), nil
 }
 
 // resolveUpperBound returns the last ledger at or before bound, which is 0
@@ -149,12 +152,7 @@ func (h *Handler) resolveUpperBound(ctx context.Context, bound ledgerBound) (cha
 	if err != nil || bound.time == nil {
 		return watermark.Ledger, err
 	}
-	// A ledger above the watermark may have closed by then.
-	if bound.time.Unix() > watermark.CloseTime {
-		return 0, newNotSyncedError("time %s is after the close time %s of the watermark ledger %d",
-			bound.time.Format(time.RFC3339), formatTime(watermark.CloseTime), watermark.Ledger)
-	}
-	sequence, err := h.backend.FindLedgerByTime(ctx, bound.time.Unix(), watermark.Ledger)
+	sequence, err := h.findLedgerByTime(ctx, *bound.time, watermark)
 	if sequence < firstClosedLedger {
 		return 0, err
 	}

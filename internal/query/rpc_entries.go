@@ -108,7 +108,7 @@ func (h *Handler) findEntryWithTTL(ctx context.Context, ledgerKey []byte, asOf c
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case lastLive > asOf: // it can be used in the next ledger
+	case lastLive >= asOf:
 		return entry, new(uint32(lastLive)), nil
 	case isTemporary:
 		return nil, nil, nil

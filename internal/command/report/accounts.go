@@ -46,6 +46,8 @@ const delimiters = "\t;,"
 var (
 	quotedText    = regexp.MustCompile(`"[^"]*"`)
 	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
+	// errorValuePattern matches the result of a failed spreadsheet formula, such as #N/A, #NV or #REF!.
+	errorValuePattern = regexp.MustCompile(`^#([¡¿]?[\p{Lu}0_/]+[!?]|\p{Lu}/\p{Lu}|NV|GETTING_DATA)$`)
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
 	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
 )
@@ -84,12 +86,15 @@ func ParseAccounts(content []byte, column string) (accounts []string, err error)
 	}
 	var index int
 	if rows = rows[start:]; column == "" {
-		index, err = findOnlyColumn(rows, header)
+		index, err = findOnlyColumn(rows, header.fields)
 	} else {
-		index, err = findNamedColumn(column, header)
+		index, err = findNamedColumn(column, header.fields)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if index < len(header.fields) && header.fields[index] == "" && !header.isComment() {
+		return nil, fmt.Errorf("line %d, column %d is empty, expected an account ID or the column's title", header.line, index+1)
 	}
 	for _, current := range rows {
 		if current.isComment() {
@@ -158,8 +163,15 @@ func newRowReader(text string) *csv.Reader {
 	return reader
 }
 
+// isComment reports whether r starts with # and cannot be meant to name an account. In a
+// row of several fields, a # without a space after it may start a value, such as #1001.
 func (r row) isComment() bool {
-	return strings.HasPrefix(r.fields[0], "#") && len(r.addressIndexes) == 0
+	first := r.fields[0]
+	return len(r.addressIndexes) == 0 && (strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && len(r.fields) == 1 && !r.hasErrorValue()))
+}
+
+func (r row) hasErrorValue() bool {
+	return slices.ContainsFunc(r.fields, errorValuePattern.MatchString)
 }
 
 // isTitle reports whether only the first field has text.
@@ -182,23 +194,24 @@ func (r row) getAccount(index int) (string, error) {
 	return field, CheckAccount(field)
 }
 
-// findHeader returns the column titles among the rows before the first account. Only titles
-// and comments may be beside them, since any other row may be meant to name an account.
-func findHeader(rows []row) (header []string, err error) {
+// findHeader returns the row of column titles among the rows before the first account, or the zero row.
+// Only titles above it, and comments, may be beside it, since any other row may be meant to name an account.
+func findHeader(rows []row) (header row, err error) {
 	candidates := slices.DeleteFunc(slices.Clone(rows), row.isComment)
-	if len(candidates) == 0 { // the first column's title may be #
+	if index := slices.IndexFunc(candidates, row.hasErrorValue); index >= 0 {
+		return row{}, fmt.Errorf("line %d has a spreadsheet's error value, expected an account ID", candidates[index].line)
+	}
+	if len(candidates) == 0 { // the header may be a comment
 		candidates = rows[max(0, len(rows)-1):]
 	}
-	if slices.ContainsFunc(candidates, func(current row) bool { return !current.isTitle() }) {
-		candidates = slices.DeleteFunc(candidates, row.isTitle)
-	}
+	candidates = candidates[max(0, slices.IndexFunc(candidates, func(current row) bool { return !current.isTitle() })):]
 	switch len(candidates) {
 	case 0:
-		return nil, nil
+		return row{}, nil
 	case 1:
-		return candidates[0].fields, nil
+		return candidates[0], nil
 	}
-	return nil, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", candidates[1].line)
+	return row{}, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", candidates[1].line)
 }
 
 func findOnlyColumn(rows []row, header []string) (int, error) {

@@ -51,6 +51,8 @@ func newIssuedAsset(code, issuer []byte) Asset {
 // NewPoolShareAsset returns the shares of a liquidity pool.
 func NewPoolShareAsset(poolID [32]byte) Asset { return Asset("\x00\x00\x00\x03" + string(poolID[:])) }
 
+const assetCodeCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+
 // ParseAsset reads XLM, native, CODE:ISSUER, or a pool's ID as L... or in hex.
 func ParseAsset(text string) (Asset, error) {
 	if strings.EqualFold(text, "XLM") || text == "native" {
@@ -66,6 +68,9 @@ func ParseAsset(text string) (Asset, error) {
 	issuer, err := strkey.Decode(strkey.VersionByteAccountID, text[separator+1:])
 	if err != nil || len(issuer) != 32 || separator < 1 || separator > 12 {
 		return "", fmt.Errorf("asset is %.100q, expected XLM, CODE:ISSUER with a code of 1 to 12 characters and an issuer that starts with G, or a liquidity pool ID", text)
+	}
+	if invalid := strings.TrimLeft(text[:separator], assetCodeCharacters); invalid != "" {
+		return "", fmt.Errorf("asset code %+q has the character %+.1q, expected only ASCII letters and digits", text[:separator], invalid)
 	}
 	code := make([]byte, 12)
 	if copy(code, text[:separator]) <= 4 {

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ledgersync/internal/storage/segment/segmenttest"
+)
+
+func writeOutputText(path, text string, result error) error {
+	return writeOutput(nil, path, func(output io.Writer) error {
+		_, err := io.WriteString(output, text)
+		return errors.Join(err, result)
+	})
+}
+
+func TestOutputBehindSymbolicLinksIsReplacedOnlyOnSuccess(t *testing.T) {
+	directory := t.TempDir()
+	linkPath, targetPath := filepath.Join(directory, "latest.csv"), filepath.Join(directory, "reports", "2024.csv")
+	segmenttest.RequireNoError(t, errors.Join(
+		os.MkdirAll(filepath.Join(directory, "reports", "links"), 0o755), os.Symlink("reports/links", filepath.Join(directory, "links")),
+		os.Symlink("../2024.csv", filepath.Join(directory, "links", "year.csv")), os.Symlink("links/year.csv", linkPath),
+	))
+	for _, step := range []struct {
+		text     string
+		result   error
+		expected string
+	}{{"partial", io.ErrClosedPipe, ""}, {"first", nil, "first"}, {"partial", io.ErrClosedPipe, "first"}, {"second", nil, "second"}} {
+		err := writeOutputText(linkPath, step.text, step.result)
+		actual, readError := os.ReadFile(targetPath)
+		if !errors.Is(err, step.result) || string(actual) != step.expected || (readError == nil) != (step.expected != "") {
+			t.Fatalf("%+v: actual content %q (%v), error %v", step, actual, readError, err)
+		}
+	}
+}
+
+func TestOutputToADescriptorKeepsItsFile(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "redirected.csv"))
+	segmenttest.RequireNoError(t, err)
+	defer file.Close()
+	segmenttest.RequireNoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
+	if actual, err := io.ReadAll(file); string(actual) != "rows" {
+		t.Fatalf("expected the rows in the descriptor's file, actual %q, error %v", actual, err)
+	}
+}
