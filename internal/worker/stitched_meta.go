@@ -2,7 +2,6 @@ package worker
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 
@@ -89,10 +88,4 @@ func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) e
 		failure.Answers = append(failure.Answers, answer)
 	}
 	return &mirror.NoGoodCopyError{Failure: failure}
-}
-
-// getCheckpointHeaders implements meta.Options.GetCheckpointHeaders.
-func (s *source) getCheckpointHeaders(ctx context.Context, ledger chain.Sequence) ([]chain.Ledger, error) {
-	ledgers, _, err := s.pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: ledger})
-	return ledgers, err
 }

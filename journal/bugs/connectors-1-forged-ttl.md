@@ -14,7 +14,7 @@ The prover and the queries netted a TTL's changes separately. The prover kept th
 
 ## Fix
 
-The prover runs the queries' `GetFinalEntries` on the canonical meta, and requires that each value equals the state that the hash has proven. This covers every kind of entry and protocol, including a larger intermediate TTL at protocols 20 to 22, which has no test of its own. The two config settings that change without meta are exempt; queries refuse them. A rule against lower TTLs was not added, since it would cover one case only.
+The prover runs the queries' `GetFinalEntries` on the canonical meta, and requires that each value equals the state that the hash has proven. This covers every kind of entry and protocol, including a larger intermediate TTL at protocols 20 to 22. The two config settings that change without meta are exempt; queries refuse them. A rule against lower TTLs was not added, since it would cover one case only.
 
 ## Test
 

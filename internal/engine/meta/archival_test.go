@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -172,7 +173,7 @@ func (c *archivalChain) proveLedgers() (err error) {
 	mustSucceed(c.t, err)
 	options := Options{Source: c, Meta: c}
 	if c.snapshot != nil {
-		options.GetCheckpointHeaders = func(context.Context, chain.Sequence) ([]chain.Ledger, error) { return c.ledgers, nil }
+		options.GetCheckpointHeaders = c.getCheckpointHeaders
 	}
 	s := &session{Engine: New(options), prover: *c.prover.Clone()}
 	defer s.Close()
@@ -182,6 +183,16 @@ func (c *archivalChain) proveLedgers() (err error) {
 		}
 	}
 	return nil
+}
+
+// getCheckpointHeaders yields another chain, and a fork in the last ledger, before the true headers.
+func (c *archivalChain) getCheckpointHeaders(_ context.Context, ledger chain.Sequence) iter.Seq2[[]chain.Ledger, error] {
+	other, fork := slices.Clone(c.ledgers), slices.Clone(c.ledgers)
+	other[ledger-2].Hash[0] ^= 1
+	fork[len(fork)-1].StateHash[0] ^= 1
+	return func(yield func([]chain.Ledger, error) bool) {
+		_ = yield(other, nil) && yield(fork, nil) && yield(c.ledgers, nil)
+	}
 }
 
 func (c *archivalChain) GetState(context.Context, *chain.Ledger) ([]byte, error) {
@@ -299,6 +310,22 @@ func TestNeitherAnEvictionNorAnUpgradeChangesABalance(t *testing.T) {
 		c.appendLedger(plan)
 		if err := c.proveLedgers(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
+	}
+}
+
+func TestDeletionIsNotAcceptedAsAnEviction(t *testing.T) {
+	t.Parallel()
+	code := newCodeEntry(1, 1, "code")
+	c := newArchivalChain(t, 22, wholeScan, code)
+	c.appendEmptyLedgers(evictionLedger)
+	c.appendLedger(ledgerPlan{evicted: []xdr.LedgerEntry{code}})
+	if err := c.proveLedgers(); err == nil || !strings.Contains(err.Error(), "cannot be evicted at protocol 22") {
+		t.Errorf("a persistent entry at protocol 22: expected a refusal, actual %v", err)
+	}
+	for _, entry := range []xdr.LedgerEntry{code, newTTLEntry(t, code, 1, 1)} {
+		if err := (&changeSet{version: 23}).checkEvictedKeys([][]byte{encodeValue(t, getKey(t, entry))}); !errors.Is(err, errInvalidChange) {
+			t.Errorf("%s alone: expected a refusal, actual %v", entry.Data.Type, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/replay"
@@ -19,9 +20,9 @@ type Options struct {
 	Buckets *bucketlist.Directory
 	Source  engine.Source
 	Meta    engine.MetaSource
-	// GetCheckpointHeaders returns the ledgers of the checkpoint of ledger, which need not be
-	// anchored. Only the upgrade to protocol 24 needs them. It may be nil.
-	GetCheckpointHeaders func(ctx context.Context, ledger chain.Sequence) ([]chain.Ledger, error)
+	// GetCheckpointHeaders yields copies of the ledgers of the checkpoint of ledger, which need not be
+	// anchored, until an error. Only the upgrade to protocol 24 needs them. It may be nil.
+	GetCheckpointHeaders func(ctx context.Context, ledger chain.Sequence) iter.Seq2[[]chain.Ledger, error]
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -94,6 +95,29 @@ func getNextBucket(id bucketlist.BucketID, firstLevel int) bucketlist.BucketID {
 	return bucketlist.BucketID{Level: id.Level + 1, IsCurr: true}
 }
 
+// checkEvictedKeys requires pairs of an entry that the protocol evicts and its TTL. A deletion gives
+// the live list the same record as an eviction, but queries serve an evicted entry as restorable.
+func (c *changeSet) checkEvictedKeys(keys [][]byte) error {
+	surplusCounts := map[string]int{} // of each TTL key over its entry
+	for _, key := range keys {
+		switch keyType := getKeyType(key); {
+		case keyType == xdr.LedgerEntryTypeTtl:
+			surplusCounts[string(key)]++
+		case keyType != xdr.LedgerEntryTypeContractData && keyType != xdr.LedgerEntryTypeContractCode, isPersistent(key) && c.version < versionWithHotArchive:
+			return newChangeError(key, "an entry of this kind cannot be evicted at protocol %d", c.version)
+		default:
+			keyHash := sha256.Sum256(key)
+			surplusCounts[string(append(binary.BigEndian.AppendUint32(nil, uint32(xdr.LedgerEntryTypeTtl)), keyHash[:]...))]--
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(surplusCounts)) {
+		if surplusCounts[key] != 0 {
+			return newChangeError([]byte(key), "it is not evicted together with its entry")
+		}
+	}
+	return nil
+}
+
 // applyEvictions removes the evicted entries, archives the persistent ones, and
 // writes the eviction iterator. The scan precedes the ledger, so it follows the protocol before the ledger's upgrades.
 func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, settings *xdr.StateArchivalSettings) error {
@@ -101,13 +125,12 @@ func (c *changeSet) applyEvictions(list *bucketlist.List, keys [][]byte, setting
 	if len(keys) > 0 {
 		scan.unseen, scan.scannedValues = map[string]bool{}, map[string][]byte{}
 	}
+	if err := c.checkEvictedKeys(keys); err != nil {
+		return err
+	}
 	for _, key := range keys {
-		switch getKeyType(key) {
-		case xdr.LedgerEntryTypeContractData, xdr.LedgerEntryTypeContractCode:
+		if getKeyType(key) != xdr.LedgerEntryTypeTtl {
 			scan.unseen[string(key)] = true
-		case xdr.LedgerEntryTypeTtl:
-		default:
-			return newChangeError(key, "an entry of this kind cannot be evicted")
 		}
 	}
 	setting, err := c.readSetting(xdr.ConfigSettingIdConfigSettingEvictionIterator)

@@ -13,3 +13,8 @@ func (p *Prover) Clone() *Prover {
 	}
 	return clone
 }
+
+// CheckEvictedKeys checks the evicted keys of a ledger that follows one of the given protocol version.
+func CheckEvictedKeys(version uint32, keys [][]byte) error {
+	return (&changeSet{version: version}).checkEvictedKeys(keys)
+}

@@ -66,3 +66,20 @@ func TestForgedFinalTTLIsRefused(t *testing.T) {
 		t.Error("no forgery has the true state hash")
 	}
 }
+
+func TestEvictionsOfThePublicNetworkAreAccepted(t *testing.T) {
+	t.Parallel()
+	keyCount := 0
+	for _, recorded := range laketest.ReadChains(t, "ledger-close-meta/pubnet*") {
+		for _, ledger := range recorded.Ledgers {
+			var parsed ledgermeta.Ledger
+			header, err := archive.ParseHeader(ledger.Header)
+			requireNoError(t, errors.Join(err, parsed.Parse(ledger.Meta)))
+			requireNoError(t, meta.CheckEvictedKeys(header.Version, parsed.EvictedKeys))
+			keyCount += len(parsed.EvictedKeys)
+		}
+	}
+	if keyCount == 0 {
+		t.Error("no recorded ledger has an eviction")
+	}
+}

@@ -29,17 +29,32 @@ func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, is
 	if header.Version < versionWithRepairedArchive {
 		return err
 	}
-	headers, err := s.options.GetCheckpointHeaders(ctx, ledger.Sequence)
-	if err == nil {
-		s.prover.repairs, err = s.findArchiveRepairs(ctx, &headers[len(headers)-1])
+	// A mirror may hold a fork, whose repairs the ledger's hash refutes.
+	err = fmt.Errorf("find the hot archive repairs of ledger %d: no mirror has that ledger's checkpoint", ledger.Sequence)
+	for headers, fetchErr := range s.options.GetCheckpointHeaders(ctx, ledger.Sequence) {
+		if fetchErr != nil {
+			return fmt.Errorf("find the hot archive repairs of ledger %d: %w", ledger.Sequence, fetchErr)
+		}
+		if headers[ledger.Sequence-headers[0].Sequence].Hash != ledger.Hash {
+			continue
+		}
+		if err = s.proveWithCheckpoint(ctx, ledger, &header, headers, isTrusted); err == nil || isEnvironmentError(ctx, err) {
+			break
+		}
 	}
+	return err
+}
+
+// proveWithCheckpoint proves ledger with the repairs that follow from headers, one copy of its checkpoint.
+func (s *session) proveWithCheckpoint(ctx context.Context, ledger *chain.Ledger, header *archive.Header, headers []chain.Ledger, isTrusted bool) (err error) {
+	s.prover.repairs, err = s.findArchiveRepairs(ctx, &headers[len(headers)-1])
 	if err != nil {
 		return fmt.Errorf("find the hot archive repairs of ledger %d: %w", ledger.Sequence, err)
 	}
 	if err = s.prover.proveLedger(ledger, isTrusted); !isStateMismatch(err) || ledger.Sequence.IsCheckpoint() {
 		return err
 	}
-	restored, findErr := s.findRestoredRepairs(ctx, &header, headers[ledger.Sequence+1-headers[0].Sequence:])
+	restored, findErr := s.findRestoredRepairs(ctx, header, headers[ledger.Sequence+1-headers[0].Sequence:])
 	if findErr != nil {
 		return fmt.Errorf("find the restored hot archive repairs of ledger %d: %w", ledger.Sequence, findErr)
 	} else if restored == nil {
