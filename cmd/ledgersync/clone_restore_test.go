@@ -1,10 +1,16 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -52,4 +58,26 @@ func (f *cloneFixture) testFoundSegmentsWithEarlierDigest(t *testing.T) {
 	requireNoError(t, os.RemoveAll(filepath.Join(store, "found", "segments", "0000000001-0000000255.segment")))
 	report, _ = syncToTarget(t, directory, f.status, "--mirror", f.backup, f.trustedHash, f.contentDigest)
 	requireProvenance(t, report, "data directory", "1..1087 content_digest")
+}
+
+// The outage is longer than the time for which replay waits if a mirror can replace the source.
+func (f *cloneFixture) testThrottledBackup(t *testing.T) {
+	files := http.StripPrefix("/bucket/", http.FileServer(http.Dir(f.backup)))
+	var restores []*commandProcess
+	for _, test := range [][]string{{"segments/", f.contentDigest}, {"segments/"}, {"backup.json", f.contentDigest}, {"digests/", f.contentDigest}} {
+		getStartTime := sync.OnceValue(time.Now)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/bucket/"+test[0]) && time.Since(getStartTime()) < cloning.SourceTimeout+3*time.Second {
+				http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+			} else {
+				files.ServeHTTP(writer, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		arguments := append([]string{"--clone-from", "s3://bucket?anonymous=true&region=us-east-1&endpoint="+server.URL, f.trustedHash, "--exit-when-synced"}, test[1:]...)
+		restores = append(restores, startCommand(t, listSyncArguments(t.TempDir(), arguments)...))
+	}
+	for _, restore := range restores {
+		restore.requireExit(t, exitSuccess, f.status.ContentDigest.String())
+	}
 }

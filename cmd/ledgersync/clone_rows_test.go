@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
@@ -111,7 +113,10 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 		sourceArgument string
 		forge          func(*archive.Levels)
 	}{
-		"an omitted merge": {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[4].Next = archive.Next{} }},
+		"an omitted merge":          {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[4].Next = archive.Next{} }},
+		"a false deep merge":        {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[4].Next.Output = levels[0].Curr }},
+		"true merges and no mirror": {"--clone-from=" + backup, func(*archive.Levels) {}},
+		"a false shallow merge":     {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[2].Next.Output = levels[0].Curr }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, replayed := t.TempDir(), segmenttest.ReplayChain(t, source, ledgers.Last)
@@ -124,7 +129,8 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 			requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
 			replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
 			requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "index")))
+			// The name of a segment file ends with its size.
+			requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
 
 			upgraded := startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
 			upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
@@ -133,6 +139,9 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 				}
 				return status.Watermark == 1023
 			})
+			if _, served := fetchURL(t, upgraded.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, ledgers.Last)); served != string(replayed.Snapshots[ledgers.Last].State) {
+				t.Fatalf("expected the forged state file in the node, actual %s", served)
+			}
 			startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
 			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
 		})

@@ -58,6 +58,7 @@ func TestClone(t *testing.T) {
 		"with a digest above the target":             f.testDigestAboveTarget,
 		"to a stored ledger without a header file":   f.testStoredTrustedLedger,
 		"from found segments with an earlier digest": f.testFoundSegmentsWithEarlierDigest,
+		"from a throttled backup":                    f.testThrottledBackup,
 		"from a backup of another chain":             f.testOtherChain,
 		"while the link is cut":                      f.testCutLink,
 		"when the source ends permanently":           f.testLostSource,

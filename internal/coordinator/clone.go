@@ -230,7 +230,7 @@ func (s *workerSet) addCloneFields(lease *protocol.Lease) {
 	if lease.Kind == protocol.LeaseWalk {
 		return
 	}
-	if lease.UnprovenStates = s.prefix.stitcher.ListUnprovenStates(lease.Range); len(lease.CloneSources) > 0 {
+	if lease.UnprovenStates = s.prefix.listUnprovenStates(lease.Range); len(lease.CloneSources) > 0 {
 		lease.CloneDigests = s.prefix.clones.SelectInputDigests(lease.Range)
 	}
 }

@@ -35,6 +35,18 @@ type rowCheck struct {
 	isPassed    bool
 }
 
+// listUnprovenStates returns protocol.Lease.UnprovenStates. The start snapshot of ledgers may also come from a segment that is not stitched yet.
+func (p *prefix) listUnprovenStates(ledgers chain.Range) []chain.Sequence {
+	if index := p.size.Index(ledgers.First) - 1; index >= len(p.stitcher.GetReceipts()) {
+		for _, segment := range p.table.FindChain(index, inventory.Existing) {
+			if segment.Receipt != nil && stitcher.FindMergeSource(segment.Receipt) != "" {
+				return []chain.Sequence{p.size.Range(index).Last}
+			}
+		}
+	}
+	return p.stitcher.ListUnprovenStates(ledgers)
+}
+
 // findOpenRowCheck returns the check that path, the stitchable segments of the aligned range with the given index, has yet to pass, or nil.
 func (p *prefix) findOpenRowCheck(index int, path []*inventory.Segment) *rowCheck {
 	checkpoint := p.size.Range(index).First.Checkpoint()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"ledgersync/internal/source/mirror"
@@ -88,17 +89,27 @@ func (s *source) GetState(ctx context.Context, checkpoint *chain.Ledger) (data [
 	return data, err
 }
 
-// fetchStoredState returns the verified state file of checkpoint from a segment, or nil.
+// fetchStoredState returns the verified state file of checkpoint from a segment, without unproven pending merges, or nil.
 func (s *source) fetchStoredState(ctx context.Context, checkpoint *chain.Ledger) []byte {
+	state := s.getStoredState(ctx, checkpoint)
+	if state == nil {
+		return nil
+	}
+	if slices.Contains(getLease(ctx).UnprovenStates, checkpoint.Sequence) {
+		state.ClearPendingMerges()
+	}
+	return state.Encode()
+}
+
+// getStoredState implements pendingmerge.Resolver.GetStoredState.
+func (s *source) getStoredState(ctx context.Context, checkpoint *chain.Ledger) *archive.State {
 	stores, _, _ := s.worker.getStores()
 	data, err := s.worker.storeClient.FetchState(ctx, stores, checkpoint.Sequence)
-	if err == nil {
-		_, err = archive.VerifyState(data, checkpoint)
-	}
 	if err != nil {
 		return nil
 	}
-	return data
+	state, _ := archive.VerifyState(data, checkpoint) // A mirror then supplies it.
+	return state
 }
 
 // GetResults implements engine.Source.

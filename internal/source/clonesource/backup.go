@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -142,18 +141,13 @@ func (b *Backup) ListRunningDigests(ctx context.Context, ledgers chain.Range) (d
 }
 
 // readRunningDigest takes the digest of a ledger within a checkpoint from its segment.
-func (b *Backup) readRunningDigest(ctx context.Context, ledger chain.Sequence) (chain.Hash, error) {
-	manifest, err := b.GetManifest(ctx)
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	size := manifest.Identity.SegmentSize
-	segments, err := FetchSegments(ctx, b, chain.Range{First: size.Range(size.Index(ledger)).First, Last: ledger}, os.TempDir())
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	defer segments.Close()
-	return segments.GetRunningDigest(ledger)
+func (b *Backup) readRunningDigest(ctx context.Context, ledger chain.Sequence) (digest chain.Hash, err error) {
+	err = b.readSegment(ctx, ledger, func(source *segment.Reader) error {
+		summary, err := source.ReadSummary(ledger)
+		digest = summary.RunningDigest
+		return classifyError(err)
+	})
+	return digest, err
 }
 
 // ReadFile implements Origin.
@@ -174,6 +168,12 @@ func (b *Backup) readSegment(ctx context.Context, ledger chain.Sequence, read fu
 		if index := slices.IndexFunc(manifest.ShortSegments, func(short chain.Range) bool { return short.Contains(ledger) }); index >= 0 {
 			stored = manifest.ShortSegments[index]
 		}
-		return readSegmentObject(func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }, read)
+		open := func(offset int64) (io.ReadCloser, int64, error) { return b.Get(ctx, GetSegmentKey(stored), offset) }
+		return readSegmentObject(open, func(source *segment.Reader) error {
+			if held := source.Info().Receipt.Range; !held.Contains(ledger) {
+				return newWrongDataError("%s holds ledgers %s", GetSegmentKey(stored), held)
+			}
+			return read(source)
+		})
 	})
 }

@@ -25,9 +25,9 @@ import (
 // ErrUnproven reports a snapshot whose pending merges could not be established. An earlier chunk can replay through it.
 var ErrUnproven = errors.New("the pending merges are not proven")
 
-// claim is one mirror's state file.
+// claim is one copy of a state file.
 type claim struct {
-	mirrorURL string
+	mirrorURL string // empty for that of Resolver.GetStoredState
 	levels    archive.Levels
 }
 
@@ -36,6 +36,10 @@ type HeaderFunc func(ctx context.Context, checkpoint chain.Sequence) ([]chain.Le
 
 // Resolver implements bucketlist.MergeResolver for one start snapshot. It is not safe for concurrent use.
 type Resolver struct {
+	// GetStoredState, if not nil, is asked before the mirrors. It returns the node's own
+	// state file of checkpoint, whose pending merges are unproven, or nil. It is safe for concurrent use.
+	GetStoredState func(ctx context.Context, checkpoint *chain.Ledger) *archive.State
+
 	pool       *mirror.Pool
 	start      *chain.Ledger
 	getHeaders HeaderFunc
@@ -101,11 +105,21 @@ func (r *Resolver) fetchAnchoredState(ctx context.Context, checkpoint chain.Sequ
 	if err != nil {
 		return nil, err
 	}
+	if state := r.findStoredState(ctx, &headers[len(headers)-1]); state != nil {
+		return state, nil
+	}
 	data, err := r.pool.GetState(ctx, &headers[len(headers)-1])
 	if err != nil {
 		return nil, err
 	}
 	return archive.ParseState(data)
+}
+
+func (r *Resolver) findStoredState(ctx context.Context, checkpoint *chain.Ledger) *archive.State {
+	if r.GetStoredState == nil {
+		return nil
+	}
+	return r.GetStoredState(ctx, checkpoint)
 }
 
 func (r *Resolver) getStateFile() archive.File {
@@ -114,6 +128,11 @@ func (r *Resolver) getStateFile() archive.File {
 
 // fetchClaim returns a state file that describes the shallow merges, in another way than the refuted ones.
 func (r *Resolver) fetchClaim(ctx context.Context) (result *claim, err error) {
+	if state := r.findStoredState(ctx, r.start); state != nil {
+		if result = (&claim{levels: state.Levels}); r.checkClaim(result) == nil {
+			return result, nil
+		}
+	}
 	result = &claim{}
 	// A mirror may omit pending merges, so a refusal is not held against it.
 	request := mirror.Request{File: r.getStateFile(), IsUnproven: true, IsOptional: len(r.refuted) > 0}
@@ -154,7 +173,9 @@ func (r *Resolver) IsProvisional() bool { return r.current != nil }
 
 // IsClaimed reports whether a mirror's state file names a bucket. It may be called concurrently with itself.
 func (r *Resolver) IsClaimed(hash chain.Hash) bool {
-	return slices.ContainsFunc(r.shallow, func(index int) bool { return slices.Contains(r.current.levels[index].Next.ListBuckets(), hash) })
+	return slices.ContainsFunc(r.shallow, func(index int) bool {
+		return r.current.mirrorURL != "" && slices.Contains(r.current.levels[index].Next.ListBuckets(), hash)
+	})
 }
 
 // ReplaceClaim is called if the snapshot did not load or did not give the next header. After
