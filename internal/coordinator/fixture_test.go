@@ -55,10 +55,26 @@ func newBoundary(ledger chain.Sequence) chain.Boundary {
 
 // newReceipt returns the receipt of ledgers within one checkpoint.
 func newReceipt(first, last chain.Sequence) *chain.Receipt {
-	return &chain.Receipt{
-		Range: chain.Range{First: first, Last: last}, Start: newBoundary(first - 1), End: newBoundary(last),
-		CheckpointDigests: []chain.Hash{{3, byte(last), byte(last >> 8)}},
+	return newForkedReceipt(first, last, 0)
+}
+
+// newRunningDigest returns the running digest of ledger if the ledgers from forkLedger on have other meta. 0 means no fork.
+func newRunningDigest(ledger, forkLedger chain.Sequence) chain.Hash {
+	if ledger < forkLedger {
+		forkLedger = 0
 	}
+	return chain.Hash{3, byte(ledger), byte(ledger >> 8), byte(forkLedger), byte(forkLedger >> 8)}
+}
+
+func newForkedReceipt(first, last, forkLedger chain.Sequence) *chain.Receipt {
+	receipt := &chain.Receipt{
+		Range: chain.Range{First: first, Last: last}, Start: newBoundary(first - 1), End: newBoundary(last),
+		CheckpointDigests: []chain.Hash{newRunningDigest(last, forkLedger)},
+	}
+	if first != first.CheckpointRange().First {
+		receipt.PreviousDigest = newRunningDigest(first-1, forkLedger)
+	}
+	return receipt
 }
 
 // listReceipts returns the receipts of the full segments with the indexes first to last.
@@ -241,6 +257,9 @@ type fakeStore struct {
 	mutex    sync.Mutex
 	record   protocol.Record
 	receipts map[chain.Range]*chain.Receipt
+	marks    map[chain.SegmentID]bool
+	digests  []chain.Hash
+	foreign  []chain.Range
 	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
 	isRecordStuck bool
 	isDrained     bool
@@ -251,7 +270,8 @@ type fakeStore struct {
 }
 
 func (n *testNode) newStore(name string) *fakeStore {
-	return &fakeStore{node: n, address: name + ":1", hello: protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name}, receipts: map[chain.Range]*chain.Receipt{}}
+	return &fakeStore{node: n, address: name + ":1", hello: protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name},
+		marks: map[chain.SegmentID]bool{}, receipts: map[chain.Range]*chain.Receipt{}}
 }
 
 func (n *testNode) startStore(name string) *fakeStore {
@@ -264,7 +284,7 @@ func (s *fakeStore) start() {
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
 		return transport.RunSessions(ctx, s.node.client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
-				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record)}
+				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
 			})
 			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
 		})
@@ -280,7 +300,10 @@ func (s *fakeStore) update(change func()) {
 func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) (err error) {
 	for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		var report protocol.StoreReport
-		s.update(func() { report, s.pending = s.pending, protocol.StoreReport{} })
+		s.update(func() {
+			report, s.pending = s.pending, protocol.StoreReport{}
+			report.DigestCount = len(s.digests)
+		})
 		err = send(&report)
 	}
 	return err
@@ -295,9 +318,15 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 	if command.Inventory != nil {
 		s.pending.Changes, s.pending.InventoryComplete = nil, true
 		for _, receipt := range s.receipts {
-			s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt})
+			if id := receipt.GetSegmentID(); s.marks[id] && testSegmentSize.IsFull(id.Range) && id.Range.Last < command.Inventory.ReceiptsFrom {
+				s.pending.Held = append(s.pending.Held, protocol.HeldRun{First: id.Range.First, Digests: []uint64{id.Digest}})
+			} else {
+				s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt, IsMarked: s.marks[id]})
+			}
 		}
+		s.pending.Digests = s.digests[min(command.Inventory.DigestsFrom, len(s.digests)):]
 	}
+	s.applySegmentChecks(command)
 	if s.unpublished = cmp.Or(command.Publish, s.unpublished); s.unpublished != nil && !s.isRecordStuck {
 		if s.unpublished.Watermark.Ledger < s.record.Watermark.Ledger {
 			s.unpublished.Watermark = s.record.Watermark
@@ -311,12 +340,34 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
 		}
 	}
-	for _, ledgers := range append(command.Delete, command.SetAside...) {
+	for _, ledgers := range slices.Concat(command.Delete, command.SetAside, command.Foreign) {
 		delete(s.receipts, ledgers)
 		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: ledgers})
 	}
 	s.isDrained = command.Drained
 	return nil
+}
+
+// applySegmentChecks requires the mutex.
+func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
+	if len(command.Digests) > 0 {
+		s.digests = slices.Concat(s.digests[:command.DigestStart], command.Digests)
+	}
+	for _, id := range command.Stitched {
+		s.marks[id] = true
+	}
+	s.foreign = append(s.foreign, command.Foreign...)
+	for _, query := range command.ReadLedgers {
+		if receipt := s.receipts[query.Segment.Range]; receipt != nil && receipt.GetSegmentID() == query.Segment {
+			last := receipt.GetRunningDigest()
+			s.pending.Ledgers = append(s.pending.Ledgers, protocol.LedgerHashes{
+				Query: query, HeaderHash: newBoundary(query.Ledger).HeaderHash, RunningDigest: newRunningDigest(query.Ledger, chain.Sequence(last[3])|chain.Sequence(last[4])<<8),
+			})
+		}
+	}
+	for _, ledgers := range command.Verify {
+		s.pending.Verified = append(s.pending.Verified, protocol.Verification{Range: ledgers, IsIntact: s.receipts[ledgers] != nil})
+	}
 }
 
 // addReceipts requires the mutex.
@@ -346,6 +397,7 @@ func (s *fakeStore) countSegments() (count int) {
 func (s *fakeStore) wipeDisk() {
 	_ = s.stop()
 	s.record, s.unpublished, s.receipts = protocol.Record{}, nil, map[chain.Range]*chain.Receipt{}
+	s.marks, s.digests = map[chain.SegmentID]bool{}, nil
 }
 
 // fakeWorker accepts leases and makes no progress, but shows activity.

@@ -207,6 +207,12 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
+	if l.machine.IsRecovered() {
+		if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
+			return err
+		}
+	}
+	l.stores.requestLedgerReads(now)
 	l.stores.requestRowChecks(now)
 	if err := l.checkContentDigest(now); err != nil {
 		return err

@@ -144,7 +144,7 @@ func (l *leader) saveCatalog() error {
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil
 		}
-		receipts, counters := l.prefix.stitcher.GetReceipts()[w.savedReceiptCount:], l.takeUnsavedCounters(time.Now())
+		receipts, counters := l.prefix.stitcher.GetProvenReceipts()[w.savedReceiptCount:], l.takeUnsavedCounters(time.Now())
 		// A leader that has heard no store saves nothing, so its configuration can still be corrected.
 		isDue := (isRecovered || l.isWorking || len(current.Gone)+len(w.saved.Gone) > 0) &&
 			(counters != nil || len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, w.saved))

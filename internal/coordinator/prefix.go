@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -36,6 +34,9 @@ type prefix struct {
 	replicatedLedger chain.Sequence
 	digestCheck      digestCheck
 	rowChecks        rowChecks
+	ledgerReads      ledgerReads
+	// comparedCount is the number of completed aligned ranges that compareRange has seen.
+	comparedCount int
 	// rejected holds the aligned ranges whose segments were deleted as wrong since the last stitchSegments.
 	rejected []int
 }
@@ -45,6 +46,7 @@ func newPrefix(size chain.SegmentSize, problems *problemLog) *prefix {
 	return &prefix{
 		size: size, anchors: anchors, table: inventory.NewTable(size, 1), stitcher: stitcher.New(size, anchors.Check),
 		problems: problems, unavailable: roaring.New(), rowChecks: rowChecks{byIndex: map[int]*rowCheck{}},
+		ledgerReads: ledgerReads{byQuery: map[protocol.LedgerQuery]*ledgerRead{}},
 	}
 }
 
@@ -57,6 +59,7 @@ func (p *prefix) raiseFloor(watermark chain.Watermark) error {
 		return newRefusal("the stores hold another chain: %v", err)
 	}
 	p.floor, p.hasFloorRaised = watermark, true
+	p.stitcher.SetFloor(watermark)
 	for index := range p.size.Index(watermark.Ledger) + 1 {
 		p.updateAvailability(index)
 	}
@@ -70,7 +73,13 @@ func (p *prefix) getStitchedLedger() chain.Sequence {
 
 // updateAvailability records whether the stitched ledgers of an aligned range can be read.
 func (p *prefix) updateAvailability(index int) {
-	if readable, _ := p.table.GetCoverage(index, inventory.Readable); readable < min(p.getStitchedLedger(), p.size.Range(index).Last) {
+	stitched, readable := p.getStitchedLedger(), p.size.Range(index).First-1
+	for _, segment := range p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
+		return segment.Range.Last <= stitched && p.table.IsStitchable(segment, stitched)
+	}) {
+		readable = segment.Range.Last
+	}
+	if readable < min(stitched, p.size.Range(index).Last) {
 		p.unavailable.AddInt(index)
 	} else {
 		p.unavailable.Remove(uint32(index))
@@ -85,6 +94,9 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 	p.rejected = nil
 	changed := p.table.TakeChanged()
 	for _, index := range changed {
+		if int(index) < p.comparedCount {
+			p.compareRange(now, int(index))
+		}
 		covered, isFull := p.table.GetCoverage(int(index), inventory.Existing)
 		replays.SetCoverage(int(index), covered, isFull)
 		if p.clones.SetCoverage(int(index), covered); covered < p.size.Range(int(index)).Last {
@@ -93,72 +105,31 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 		p.updateAvailability(int(index))
 		p.replicatedLedger = min(p.replicatedLedger, p.size.Range(int(index)).First-1)
 	}
-	isDue := len(changed) > 0 || p.hasFloorRaised || p.rowChecks.hasResults
-	p.hasFloorRaised, p.rowChecks.hasResults = false, false
-	for index := -1; isDue && index < len(p.stitcher.GetReceipts()); {
-		index = len(p.stitcher.GetReceipts())
-		segments := p.table.FindStitchableChain(index, p.floor.Ledger)
-		if p.rowChecks.isWaiting = p.findOpenRowCheck(index, segments) != nil; p.rowChecks.isWaiting {
-			break
+	isDue := len(changed) > 0 || p.hasFloorRaised || p.rowChecks.hasResults || p.ledgerReads.hasResults
+	p.hasFloorRaised, p.rowChecks.hasResults, p.ledgerReads.hasResults = false, false, false
+	for p.compareCompleted(now); isDue; p.compareCompleted(now) {
+		var err error
+		if isDue, err = p.extendPrefix(now); err != nil {
+			return err
 		}
-		var path []*chain.Receipt
-		for _, segment := range segments {
-			path = append(path, segment.Receipt)
-		}
-		if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.Extend(path...)); failed {
-			p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: failure.Error() + "; it is replayed again"}, failure.Range)
-			p.rejectSegment(failure.Range)
-			p.clones.RejectRange(failure.Range)
-		}
-		if stitched := p.stitcher.GetWatermark(); stitched.Ledger == p.floor.Ledger && stitched != p.floor {
-			return newRefusal("the segments give content digest %s at ledger %d, but %s was reported", stitched.ContentDigest, p.floor.Ledger, p.floor.ContentDigest)
-		}
-		p.advanceFloor()
 	}
 	p.advanceFloor()
 	p.advanceReplicatedLedger()
 	return nil
 }
 
+// compareCompleted examines each aligned range once it is completed. The catalog's receipts may reach beyond the floor, and beyond every segment.
+func (p *prefix) compareCompleted(now time.Time) {
+	for ; p.comparedCount < len(p.stitcher.GetProvenReceipts()); p.comparedCount++ {
+		p.compareRange(now, p.comparedCount)
+		p.updateAvailability(p.comparedCount)
+	}
+}
+
 func (p *prefix) advanceFloor() {
 	if stitched := p.stitcher.GetWatermark(); stitched.Ledger > p.floor.Ledger && p.unavailable.IsEmpty() && !p.digestCheck.holdsBack(stitched.Ledger) {
 		p.floor = stitched
 	}
-}
-
-// applyChanges records the runs of stitched segments that store holds, and its other segments.
-func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []chain.Range, changes []protocol.SegmentChange) {
-	for _, run := range held {
-		for index := p.size.Index(run.First); index <= p.size.Index(run.Last); index++ {
-			p.table.AddCopy(now, store, p.size.Range(index), nil)
-		}
-	}
-	stitched := p.stitcher.GetReceipts()
-	for _, change := range changes {
-		receipt := change.Receipt
-		if receipt == nil {
-			p.table.RemoveCopy(store, change.Removed)
-			continue
-		}
-		index := p.size.Index(receipt.Range.First)
-		isStitched := index < len(stitched) && p.size.IsFull(receipt.Range)
-		if (isStitched && !stitched[index].Equal(receipt)) || !p.table.AddCopy(now, store, receipt.Range, receipt) {
-			p.table.DeleteCopy(store, receipt.Range)
-			p.resolveConflict(now, store.Name, receipt.Range)
-		}
-	}
-}
-
-// resolveConflict handles two different contents for one range. Stitched content
-// stands. Otherwise neither is trusted, and the range is replayed again.
-func (p *prefix) resolveConflict(now time.Time, source string, ledgers chain.Range) {
-	p.clones.RejectRange(ledgers)
-	message := fmt.Sprintf("two different contents exist for segment %s; the stitched one is kept. Meta sources can differ in what no hash covers", ledgers)
-	if ledgers.First > p.getStitchedLedger() {
-		message = fmt.Sprintf("two different contents exist for segment %s; both are deleted and the range is replayed again", ledgers)
-		p.rejectSegment(ledgers)
-	}
-	p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Source: source, Message: message}, ledgers)
 }
 
 // rejectSegment deletes every copy of a segment that is not stitched, so that its range is replayed again.

@@ -38,12 +38,15 @@ type storeSession struct {
 
 	waits                protocol.StoreWaits // as last reported
 	isInventoryRequested bool
-	// held and changes collect the inventory until it is complete.
-	held    []chain.Range
-	changes []protocol.SegmentChange
+	// recordedStart is the InventoryRequest.DigestsFrom of the session.
+	recordedStart int
+	// recorded, held and changes collect the inventory until it is complete.
+	recorded []chain.Hash
+	held     []protocol.HeldRun
+	changes  []protocol.SegmentChange
 
-	digestCount, sentDigestCount int
-	sentRecord                   *protocol.Record
+	digests    digestSender
+	sentRecord *protocol.Record
 	// isDuplicate is true if the store's record was that of a duplicate when the session began.
 	isDuplicate bool
 }
@@ -57,7 +60,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 		return errNoHello
 	}
 	current := &storeSession{
-		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(), sentDigestCount: report.DigestCount,
+		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
 		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, isDuplicate: report.Record.IsDuplicate,
 	}
 	defer current.end(nil)
@@ -147,13 +150,10 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	if report.Record != nil {
 		set.machine.Acknowledge(s.address.Name, *report.Record)
 	}
-	if report.Record != nil || report.InventoryComplete || len(report.Changes) > 0 {
+	if report.Record != nil || report.InventoryComplete || len(report.Changes)+len(report.Ledgers)+len(report.Verified) > 0 {
 		set.wakeStep.Notify()
 	}
-	if report.DigestCount < s.digestCount {
-		s.sentDigestCount = report.DigestCount
-	}
-	s.digestCount = report.DigestCount
+	s.digests.applyReport(report)
 	set.mirrorUse.applyReport(storePrefix+s.address.Name, report.Hello != nil, report.Mirrors)
 	set.applyCloneFields(s.address.Name, report)
 	if store == nil {
@@ -164,6 +164,10 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	store.isDiskBlocked = report.DiskBlocked
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
+	set.prefix.ledgerReads.applyAnswers(report.Ledgers)
+	for _, result := range report.Verified {
+		set.prefix.table.EndVerification(now, store.Store, result.Range, result.IsIntact)
+	}
 	for _, result := range report.Copied {
 		if set.prefix.table.EndCopy(now, store.Store, result.Range) && result.Failure != "" {
 			set.logger.Info("segment copy failed", "store", store.Name, "range", result.Range, "error", result.Failure)
@@ -178,15 +182,21 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport) {
 	p, store := s.stores.prefix, s.member.Store
 	s.held, s.changes = append(s.held, report.Held...), append(s.changes, report.Changes...)
+	s.recorded = append(s.recorded, report.Digests...)
 	var previousCopies []chain.Range
 	if report.InventoryComplete {
+		p.stitcher.AddRecordedDigests(s.recordedStart, s.recorded)
+		s.recorded = nil
 		previousCopies = p.table.ListCopies(store)
 		p.table.ClearStore(store)
 		p.table.SetCondition(store, inventory.Connected)
 		s.stores.inventoryCount++
 	}
 	if store.Condition == inventory.Connected {
-		p.applyChanges(now, store, s.held, s.changes)
+		if foreign := p.applyChanges(now, store, s.held, s.changes); len(foreign) > 0 {
+			s.pending.Foreign = append(s.pending.Foreign, foreign...)
+			s.wake.Notify()
+		}
 		s.held, s.changes = nil, nil
 	}
 	if lost := slices.DeleteFunc(previousCopies, func(ledgers chain.Range) bool { return p.table.HasCopy(store, ledgers) }); len(lost) > 0 {
@@ -211,8 +221,8 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 		command.Reported = set.reported
 	}
 	if s.member != nil && s.sentSettings != nil && !s.isInventoryRequested {
-		s.isInventoryRequested = true
-		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetReceipts())).First}
+		s.isInventoryRequested, s.recordedStart = true, max(len(set.prefix.stitcher.GetDigests())-1, 0)
+		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetProvenReceipts())).First, DigestsFrom: s.recordedStart}
 	}
 	if s.member != nil && s.member.Condition == inventory.Connected {
 		command.Replicated = set.prefix.replicatedLedger
@@ -222,13 +232,15 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 		return &command
 	}
 	command.Epoch = record.Epoch
-	digests := set.prefix.stitcher.GetDigests()
-	if start := s.sentDigestCount; start < len(digests) {
-		s.sentDigestCount = min(len(digests), start+protocol.MaxBatchItems)
-		command.DigestStart, command.Digests = start, digests[start:s.sentDigestCount]
+	// A later leader may stitch other content above the watermark that the catalog has.
+	saved, stitched := record.Watermark.Ledger, set.prefix.stitcher
+	hasMore := s.digests.fillCommand(&command, stitched.GetProvenDigests(saved), stitched.GetWatermark().Ledger >= saved)
+	if s.member != nil && s.member.Condition == inventory.Connected {
+		command.Stitched = s.member.TakeMarks(saved)
+		hasMore = hasMore || s.member.HasMarks(saved)
 	}
-	if s.sentDigestCount < len(digests) {
-		s.wake.Notify() // a store acknowledges a watermark only after it has the digests below it
+	if hasMore {
+		s.wake.Notify() // a store acknowledges a watermark only after it has the digests and marks below it
 	} else if !reflect.DeepEqual(s.sentRecord, record) {
 		s.sentRecord, command.Publish = record, record
 	}

@@ -64,6 +64,7 @@ func (s *storeSet) wakeSessions() {
 
 func (s *storeSet) setReported(ledger chain.Sequence) {
 	s.reported = ledger
+	s.prefix.table.SetReported(ledger)
 	s.wakeSessions()
 }
 
@@ -96,6 +97,9 @@ func (s *storeSet) updateRoles(now time.Time) {
 // updateMembers marks a store that stays away as lost, and removes a drained one.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
 	for name, store := range s.members {
+		if session := s.sessions[name]; session != nil && store.HasMarks(s.reported) {
+			session.wake.Notify()
+		}
 		if s.sessions[name] == nil && store.Condition != inventory.Lost {
 			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(store.absentSince) > timeout {
 				s.prefix.table.SetCondition(store.Store, inventory.Lost)
@@ -130,6 +134,9 @@ func (s *storeSet) isSettled(now time.Time) bool {
 			return false // its inventory is on the way
 		}
 	}
+	if age < unknownStoreGrace && s.prefix.ledgerReads.hasUnanswered() {
+		return false
+	}
 	grace := storeGrace
 	if state.Record.Epoch == 0 {
 		grace = unknownStoreGrace
@@ -160,6 +167,8 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReport
 		case inventory.CancelCopy:
 			pending.Copy = slices.DeleteFunc(pending.Copy, func(request protocol.CopyRequest) bool { return request.Range == action.Range })
 			pending.CancelCopy = append(pending.CancelCopy, action.Range)
+		case inventory.Verify:
+			pending.Verify = append(pending.Verify, action.Range)
 		case inventory.Delete:
 			if s.prefix.isReplaceable(action.Range) {
 				pending.Delete = append(pending.Delete, action.Range)

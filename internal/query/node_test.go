@@ -195,8 +195,14 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, func(_ context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
 		command := &protocol.StoreCommand{Settings: &protocol.Settings{Identity: identity, Replicas: 1}, Inventory: &protocol.InventoryRequest{ReceiptsFrom: 1}, Digests: digests}
 		for ; ; command = (&protocol.StoreCommand{}) { // each report is answered with a heartbeat
-			if _, err := stream.Receive(); err != nil {
+			report, err := stream.Receive()
+			if err != nil {
 				return err
+			}
+			for _, change := range report.Changes {
+				if change.Receipt != nil {
+					command.Stitched = append(command.Stitched, change.Receipt.GetSegmentID())
+				}
 			}
 			if err := stream.Send(command); err != nil {
 				return err

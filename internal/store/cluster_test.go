@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
@@ -66,6 +67,11 @@ type sessionView struct {
 	receipts    map[chain.Range]*chain.Receipt
 	conflicts   []chain.Range
 	copied      []protocol.CopyResult
+	verified    []protocol.Verification
+	ledgers     []protocol.LedgerHashes
+	// unsentMarks holds the ID of each reported segment, unless testCluster.withholdsMarks is set.
+	unsentMarks []chain.SegmentID
+	hasMarks    wait.Signal
 	mirrors     []protocol.MirrorStats
 	isComplete  bool
 	isEnded     bool
@@ -81,6 +87,7 @@ type testCluster struct {
 	// beforeWatermarkReply, if set, runs after a GetWatermark call has read the watermark.
 	beforeWatermarkReply atomic.Pointer[func()]
 	watermarkCallCount   atomic.Int64
+	withholdsMarks       atomic.Bool
 	hasNoQuorum          atomic.Bool
 	watermark            atomic.Uint32
 
@@ -139,7 +146,7 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 	}
 	view := &sessionView{
 		hello: *report.Hello, firstReport: *report, record: *report.Record,
-		receipts: map[chain.Range]*chain.Receipt{}, commands: make(chan *protocol.StoreCommand, 64),
+		receipts: map[chain.Range]*chain.Receipt{}, commands: make(chan *protocol.StoreCommand, 64), hasMarks: wait.NewSignal(),
 	}
 	c.mutex.Lock()
 	c.sessions[view.hello.Name] = view
@@ -156,6 +163,11 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 		case command = <-view.commands:
 		case <-time.After(protocol.HeartbeatInterval):
 			command = &protocol.StoreCommand{}
+		case <-view.hasMarks:
+			command = &protocol.StoreCommand{}
+			c.mutex.Lock()
+			command.Stitched, view.unsentMarks = view.unsentMarks, nil
+			c.mutex.Unlock()
 		case <-ended:
 			return nil
 		}
@@ -171,7 +183,11 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 		return false
 	}
 	view.lastReport, view.isComplete = *report, view.isComplete || report.InventoryComplete
-	view.held, view.conflicts = append(view.held, report.Held...), append(view.conflicts, report.Conflicts...)
+	for _, run := range report.Held {
+		view.held = append(view.held, chain.Range{First: run.First, Last: segmentSize.Range(segmentSize.Index(run.First) + len(run.Digests) - 1).Last})
+	}
+	view.conflicts, view.verified = append(view.conflicts, report.Conflicts...), append(view.verified, report.Verified...)
+	view.ledgers = append(view.ledgers, report.Ledgers...)
 	view.copied = append(view.copied, report.Copied...)
 	if report.Record != nil {
 		view.record = *report.Record
@@ -182,6 +198,10 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	for _, change := range report.Changes {
 		if change.Receipt != nil {
 			view.receipts[change.Receipt.Range] = change.Receipt
+			if !c.withholdsMarks.Load() {
+				view.unsentMarks = append(view.unsentMarks, change.Receipt.GetSegmentID())
+				view.hasMarks.Notify()
+			}
 		} else {
 			delete(view.receipts, change.Removed)
 		}

@@ -64,7 +64,8 @@ func (s *server) startPeriodic(interval time.Duration, task func(*segmentstore.S
 
 // flushState writes what is persisted lazily. It writes nothing if nothing changed.
 func (s *server) flushState() {
-	if s.segments.Load() != nil {
+	if segments := s.segments.Load(); segments != nil {
+		s.reportDiskError(segments.FlushMarks())
 		s.reportDiskError(s.digests.Flush())
 		s.reportDiskError(s.record.Update(nil, s.reader.GetReportedLedger()))
 	}

@@ -46,7 +46,7 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 		}
 		command := &protocol.StoreCommand{
 			Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()], Reported: confirmed.watermark,
-			Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: ledgers.Last}},
+			Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: ledgers.Last, ContentDigest: source.ComputeContentDigest(ledgers.Last)}},
 		}
 		confirmed.segments = append(slices.DeleteFunc(confirmed.segments, func(held chain.Range) bool {
 			if ledgers.Covers(held) {

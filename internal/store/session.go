@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
@@ -24,6 +26,7 @@ type session struct {
 	isRecordDue       atomic.Bool
 	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
 	rowChecks         rowCheckResults
+	checks            segmentChecks
 
 	// Used only by applyCommand.
 	unpublished *protocol.Record // failed to write, and is tried again with each command
@@ -62,16 +65,21 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 
 	}
 	segments := s.segments.Load()
-	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete)+len(command.SetAside) > 0) {
+	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete)+len(command.SetAside)+len(command.Foreign)+len(command.Stitched)+len(command.ReadLedgers)+len(command.Verify) > 0) {
 		return errors.New("the coordinator sent a segment command before its settings")
 	}
 	if command.Inventory != nil {
+		segments.RevokeMarksAbove(s.record.GetState().Record.Watermark.Ledger)
 		select {
 		case s.inventoryRequests <- *command.Inventory:
 			s.reader.SetMember(true)
 		default:
 			return errors.New("the coordinator requested the inventory twice")
 		}
+	}
+	if len(command.Stitched) > 0 {
+		segments.MarkStitched(command.Stitched)
+		s.reportDiskError(segments.FlushMarks())
 	}
 	if len(command.Digests) > 0 {
 		if err := s.digests.Append(command.DigestStart, command.Digests); err != nil {
@@ -98,6 +106,14 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 		segments.SetAside(ledgers)
 		s.hasSetAside.Store(true)
 	}
+	for _, ledgers := range command.Foreign {
+		segments.RemoveForeign(ledgers)
+	}
+	if len(command.Foreign) > 0 {
+		segments.ReportForeign()
+		s.reader.ClearCache()
+	}
+	s.startSegmentChecks(ctx, segments, command)
 	if command.ReadDigest != 0 && segments != nil {
 		s.background.Go(func() { s.readRunningDigest(segments, command.ReadDigest) })
 	}
@@ -151,7 +167,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 		hello.Identity = new(segments.GetIdentity())
 	}
 	s.isRecordDue.Store(true)
-	report := &protocol.StoreReport{Hello: hello}
+	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
 
 	var subscription *segmentstore.Subscription
 	defer func() {
@@ -180,6 +196,9 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			if err := s.sendFound(send); err != nil {
 				return err
 			}
+			if err := s.sendDigests(request.DigestsFrom, send); err != nil {
+				return err
+			}
 			subscription, requests, report = s.segments.Load().Subscribe(s.requestReport), nil, nil
 			s.background.Go(func() { readInventory(ctx, subscription, request, steps) })
 		case step := <-steps:
@@ -194,10 +213,24 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 			}
 		}
 		if isInventorySent {
+			report.Ledgers, report.Verified = s.checks.takeResults()
 			report.Copied, report.Changes = s.copies.takeResults(), subscription.TakeChanges()
 			report.RunningDigest, report.CheckedRows = s.runningDigest.Swap(nil), s.rowChecks.take()
 		}
 	}
+}
+
+// sendDigests reports the checkpoint digests from the index first on, which a leader with an old catalog lacks.
+func (s *session) sendDigests(first int, send func(*protocol.StoreReport) error) error {
+	digests := s.digests.ListDigests()
+	for batch := range slices.Chunk(digests[min(first, len(digests)):], protocol.MaxBatchItems) {
+		report := &protocol.StoreReport{Digests: batch}
+		s.addCondition(report)
+		if err := send(report); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readInventory runs beside the heartbeats, since the receipts of a large store take long to read.

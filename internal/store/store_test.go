@@ -107,6 +107,7 @@ func TestInventoryAfterRestart(t *testing.T) {
 	s.waitForView("every upload is reported", func(view *sessionView) bool { return len(view.receipts) == 6 })
 	s.send(&protocol.StoreCommand{Delete: []chain.Range{segmentSize.Range(5), {First: 130, Last: 131}}})
 	s.waitForSegments(segmentSize.Range(0), segmentSize.Range(1), short, segmentSize.Range(3), segmentSize.Range(4))
+	s.stitch(source, segmentSize.Range(0), segmentSize.Range(1), segmentSize.Range(3), segmentSize.Range(4))
 	s.stop()
 	if openCount := s.options.FS.(*memfs.FS).GetOpenFileCount(); s.err != nil || openCount != 0 {
 		t.Fatalf("Run returned %v and left %d files open", s.err, openCount)

@@ -60,7 +60,7 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 		}
 	}
 	for _, ledgers := range b.moves {
-		if segment := t.getSegment(ledgers); b.receiver.canStartCopy(now, segment) {
+		if segment := t.GetSegment(ledgers); b.receiver.canStartCopy(now, segment) {
 			actions = append(actions, b.receiver.startCopy(segment))
 		}
 	}
@@ -73,7 +73,7 @@ func (b *balancer) isMoving(store *Store, ledgers chain.Range) bool {
 
 // findMovable returns the segment of ledgers if a store with more than segmentCount full segments holds it, or nil.
 func (t *Table) findMovable(ledgers chain.Range, segmentCount int) *Segment {
-	segment := t.getSegment(ledgers)
+	segment := t.GetSegment(ledgers)
 	if segment == nil || !slices.ContainsFunc(segment.holders, func(store *Store) bool { return store.fullCount > segmentCount }) {
 		return nil
 	}

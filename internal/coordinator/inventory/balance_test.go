@@ -22,7 +22,7 @@ func TestAddedStoreGetsItsShareOfEveryPartOfHistory(t *testing.T) {
 
 	copyCount := 0
 	for range segmentCount {
-		for _, action := range append(table.Plan(laterTime, watermark), table.PlanMoves(laterTime, watermark)...) {
+		for _, action := range append(planVerified(table, laterTime, watermark), table.PlanMoves(laterTime, watermark)...) {
 			if len(action.Sources) > 0 {
 				addCopies(table, action.Range, action.Store)
 				copyCount++

@@ -48,7 +48,7 @@ func (t *Table) EndCopy(now time.Time, store *Store, ledgers chain.Range) bool {
 		return false
 	}
 	store.copies[ledgers] = now.Add(minCopyBackoff)
-	if segment := t.getSegment(ledgers); segment != nil {
+	if segment := t.GetSegment(ledgers); segment != nil {
 		segment.failureCount++
 		segment.retryTime = now.Add(wait.ComputeBackoff(minCopyBackoff, maxCopyBackoff, segment.failureCount))
 	}
@@ -57,7 +57,7 @@ func (t *Table) EndCopy(now time.Time, store *Store, ledgers chain.Range) bool {
 
 // AwaitsCopy reports whether the segment of ledgers still lacks a replica, or is being moved to store.
 func (t *Table) AwaitsCopy(store *Store, ledgers chain.Range) bool {
-	segment := t.getSegment(ledgers)
+	segment := t.GetSegment(ledgers)
 	return segment != nil && !store.Draining && (segment.countCopies().retained < t.replicas || t.balancer.isMoving(store, ledgers))
 }
 

@@ -68,18 +68,22 @@ func (t *Table) meetsRequirement(segment *Segment, requirement Requirement) bool
 // equally long chains it prefers long segments, so a full segment supersedes
 // short ones.
 func (t *Table) FindChain(index int, requirement Requirement) []*Segment {
-	return t.findChain(index, func(segment *Segment) bool { return t.meetsRequirement(segment, requirement) })
+	return t.FindMatchingChain(index, func(segment *Segment) bool { return t.meetsRequirement(segment, requirement) })
 }
 
-// FindStitchableChain is FindChain with the requirement Durable above watermark and Readable up
-// to it. The segments up to it were durable once, and a replica may be on an Unknown store.
+// FindStitchableChain is FindChain for the segments for which IsStitchable is true.
 func (t *Table) FindStitchableChain(index int, watermark chain.Sequence) []*Segment {
-	return t.findChain(index, func(segment *Segment) bool {
-		return t.meetsRequirement(segment, Durable) || segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
-	})
+	return t.FindMatchingChain(index, func(segment *Segment) bool { return t.IsStitchable(segment, watermark) })
 }
 
-func (t *Table) findChain(index int, isEligible func(*Segment) bool) []*Segment {
+// IsStitchable applies the requirement Durable above watermark and Readable up to it.
+// The segments up to it were durable once, and a replica may be on an Unknown store.
+func (t *Table) IsStitchable(segment *Segment, watermark chain.Sequence) bool {
+	return t.meetsRequirement(segment, Durable) || segment.Range.Last <= watermark && t.meetsRequirement(segment, Readable)
+}
+
+// FindMatchingChain is FindChain for the segments that isEligible accepts.
+func (t *Table) FindMatchingChain(index int, isEligible func(*Segment) bool) []*Segment {
 	segments := t.getSegments(index)
 	aligned := t.size.Range(index)
 	if segmentIndex, found := t.findSegment(aligned); found && isEligible(segments[segmentIndex]) {
@@ -131,10 +135,13 @@ func (t *Table) findUnderReplicated() *roaring.Bitmap {
 }
 
 // IsDispensable reports whether every range of which store has a copy has all
-// its replicas on other stores.
+// its replicas on other stores, and one of them was verified since the drain began.
 func (t *Table) IsDispensable(store *Store) bool {
-	for index := range roaring.Values(t.findUnderReplicated()) {
-		if store.Condition != Connected || slices.ContainsFunc(t.ranges[index], func(segment *Segment) bool { return slices.Contains(segment.holders, store) }) {
+	if store.Condition != Connected {
+		return t.findUnderReplicated().IsEmpty()
+	}
+	for index := range roaring.Values(roaring.Or(t.findUnderReplicated(), t.drainsToVerify)) {
+		if slices.ContainsFunc(t.ranges[index], func(segment *Segment) bool { return slices.Contains(segment.holders, store) }) {
 			return false
 		}
 	}

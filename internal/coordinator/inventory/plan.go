@@ -1,9 +1,10 @@
 package inventory
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -25,6 +26,7 @@ const (
 	Copy ActionKind = iota
 	CancelCopy
 	Delete
+	Verify
 )
 
 // Action concerns the segment of Range on Store.
@@ -35,29 +37,35 @@ type Action struct {
 	Sources []protocol.Member // of a Copy
 }
 
-// Plan returns the next cancellations, deletions and copies. A copy is deleted only when all
-// replicas of its replacement are on connected stores. While a store is Unknown,
+// Plan returns the next cancellations, deletions, copies and verifications. A copy is deleted only when
+// connected stores have just verified all replicas of its replacement. While a store is Unknown,
 // ranges up to watermark are not copied, since it probably holds them.
 func (t *Table) Plan(now time.Time, watermark chain.Sequence) []Action {
 	cancellations := t.reviseCopies(now)
-	planner := planner{Table: t, now: now, storeList: t.ListStores()}
+	t.releaseVerificationSlots(now)
+	planner := planner{Table: t, now: now, watermark: watermark, storeList: t.ListStores()}
 	if t.HasUnknownStore() {
 		planner.heldThrough = watermark
 	}
+	for index := range roaring.Values(t.verified) {
+		planner.planRange(int(index))
+	}
+	t.verified.Clear()
 	// The watermark waits for the ranges just above it, so a repair of older ones must not take every slot.
 	planner.planRanges(uint32(t.size.Index(watermark+1)), maxUrgentRanges)
 	t.planCursor = planner.planRanges(t.planCursor, maxPlannedRanges)
-	actions := slices.Concat(cancellations, t.deletions, planner.copies)
+	actions := slices.Concat(cancellations, t.deletions, planner.copies, planner.verifications)
 	t.deletions = nil
 	return actions
 }
 
 type planner struct {
 	*Table
-	now         time.Time
-	storeList   []protocol.StoreInfo
-	heldThrough chain.Sequence
-	copies      []Action
+	now                   time.Time
+	storeList             []protocol.StoreInfo
+	heldThrough           chain.Sequence
+	watermark             chain.Sequence
+	copies, verifications []Action
 }
 
 // planRanges examines up to limit unsettled ranges from the index first. It returns the next such index, or 0.
@@ -81,21 +89,14 @@ func (p *planner) planRanges(first uint32, limit int) (next uint32) {
 
 // planRange reports whether the range needs no action until its segments or a store change.
 func (p *planner) planRange(index int) bool {
-	if segments := p.getSegments(index); len(segments) > 1 {
-		kept := slices.Clone(p.FindChain(index, Replicated))
-		for _, segment := range slices.Clone(segments) {
-			superseded := len(kept) > 0 && segment.Range.Last <= kept[len(kept)-1].Range.Last
-			if superseded && !p.size.IsFull(segment.Range) && !slices.Contains(kept, segment) {
-				p.DeleteSegment(segment.Range)
-			}
-		}
-	}
-	settled := true
+	superseded := p.deleteSuperseded(index)
+	settled := p.releaseDrained(index) && len(superseded) == 0
 	for _, segment := range slices.Clone(p.getSegments(index)) {
 		counts := segment.countCopies()
 		switch {
+		case slices.Contains(superseded, segment):
 		case counts.replicated > p.replicas && !p.keepsSurplus:
-			p.deleteSurplus(segment)
+			settled = p.deleteSurplus(segment) && settled
 		case counts.retained < p.replicas && counts.readable > 0 && segment.Range.Last > p.heldThrough && p.hasTarget(segment):
 			settled = false
 			if p.now.Sub(segment.addedTime) >= uploadGrace && !p.uploading.ContainsInt(index) {
@@ -104,15 +105,6 @@ func (p *planner) planRange(index int) bool {
 		}
 	}
 	return settled
-}
-
-// deleteSurplus deletes the excess copies from the stores with the most full segments.
-func (p *planner) deleteSurplus(segment *Segment) {
-	holders := slices.DeleteFunc(slices.Clone(segment.holders), func(store *Store) bool { return store.Condition != Connected || store.Draining })
-	slices.SortStableFunc(holders, func(a, b *Store) int { return cmp.Compare(a.fullCount, b.fullCount) })
-	for _, store := range holders[p.replicas:] {
-		p.DeleteCopy(store, segment.Range)
-	}
 }
 
 func (p *planner) hasTarget(segment *Segment) bool {

@@ -41,21 +41,29 @@ type Store struct {
 
 	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
 	copies map[chain.Range]time.Time
+	// verifications is the same for the rereading of the store's own segments.
+	verifications map[chain.Range]time.Time
+	unsentMarks   []chain.SegmentID
 	// fullCount is SegmentCount without the short segments, which are small and soon replaced.
 	fullCount int
 }
 
 // Segment is one range that at least one store holds.
 type Segment struct {
-	Range chain.Range
-	// Receipt is nil for a stitched full segment that stores reported by range only.
+	Range   chain.Range
 	Receipt *chain.Receipt
+	// IsStitched is true if this leader knows the content to be the stitched one, and IsMarked if a holder reported it so.
+	IsStitched, IsMarked bool
 
 	holders   []*Store
+	unmarked  []*Store // the holders that wait for MarkStitched
 	addedTime time.Time
 	// failureCount is the number of failed copies since a store last added it. None starts before retryTime.
 	failureCount int
 	retryTime    time.Time
+	// verifiers holds the holders that have found their copy intact.
+	verifiers        []*Store
+	verificationTime time.Time
 }
 
 // Table holds the segments of all stores.
@@ -63,12 +71,16 @@ type Table struct {
 	size         chain.SegmentSize
 	replicas     int
 	keepsSurplus bool
+	reported     chain.Sequence
 	stores       []*Store
 	ranges       [][]*Segment // by index of the aligned range; ascending by first, then last ledger
 
 	changed   *roaring.Bitmap // indexes for TakeChanged
 	unsettled *roaring.Bitmap // indexes that Plan must examine
 	uploading *roaring.Bitmap // see SetUploading
+	verified  *roaring.Bitmap // indexes with a verification that Plan has not seen
+	// drainsToVerify holds the indexes in which a draining store may have the only intact copy.
+	drainsToVerify *roaring.Bitmap
 	// underReplicated is up to date but for the indexes in uncounted.
 	underReplicated, uncounted *roaring.Bitmap
 	planCursor                 uint32
@@ -80,7 +92,7 @@ type Table struct {
 func NewTable(size chain.SegmentSize, replicas int) *Table {
 	return &Table{
 		size: size, replicas: replicas, changed: roaring.New(), unsettled: roaring.New(), uploading: roaring.New(),
-		underReplicated: roaring.New(), uncounted: roaring.New(),
+		underReplicated: roaring.New(), uncounted: roaring.New(), verified: roaring.New(), drainsToVerify: roaring.New(),
 	}
 }
 
@@ -111,7 +123,7 @@ func (t *Table) SetUploading(uploads []chain.Range) {
 
 // AddStore adds a member in the Unknown condition.
 func (t *Table) AddStore(member protocol.Member) *Store {
-	store := &Store{Member: member, copies: map[chain.Range]time.Time{}}
+	store := &Store{Member: member, copies: map[chain.Range]time.Time{}, verifications: map[chain.Range]time.Time{}}
 	t.stores = append(t.stores, store)
 	return store
 }
@@ -128,12 +140,18 @@ func (t *Table) SetCondition(store *Store, condition Condition) {
 	if store.Condition != condition {
 		store.Condition = condition
 		clear(store.copies)
+		clear(store.verifications)
 		t.markAll()
 	}
 }
 
 // SetUsage sets whether store is being drained and whether its disk is full.
 func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
+	if draining && !store.Draining {
+		for _, ledgers := range t.ListCopies(store) {
+			t.drainsToVerify.AddInt(t.size.Index(ledgers.First))
+		}
+	}
 	if store.Draining != draining || store.DiskFull != diskFull {
 		store.Draining, store.DiskFull = draining, diskFull
 		t.markAll()
@@ -169,12 +187,13 @@ func (t *Table) ListCopies(store *Store) []chain.Range {
 
 // HasCopy reports whether store holds the segment of ledgers.
 func (t *Table) HasCopy(store *Store, ledgers chain.Range) bool {
-	segment := t.getSegment(ledgers)
+	segment := t.GetSegment(ledgers)
 	return segment != nil && slices.Contains(segment.holders, store)
 }
 
 // ClearStore removes every copy on store, before its new inventory is added.
 func (t *Table) ClearStore(store *Store) {
+	store.unsentMarks = nil
 	for index := 0; index < len(t.ranges) && store.SegmentCount > 0; index++ {
 		for _, segment := range slices.Backward(t.ranges[index]) {
 			t.RemoveCopy(store, segment.Range)
@@ -199,6 +218,11 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 		segment.Receipt = receipt
 	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
 		return false
+	}
+	if _, isCopied := store.copies[ledgers]; store.Draining {
+		t.drainsToVerify.AddInt(index)
+	} else if isCopied && t.size.IsFull(ledgers) { // It was verified while it was written.
+		t.drainsToVerify.Remove(uint32(index))
 	}
 	delete(store.copies, ledgers)
 	if !slices.Contains(segment.holders, store) {
@@ -225,6 +249,8 @@ func (t *Table) RemoveCopy(store *Store, ledgers chain.Range) {
 		return
 	}
 	segment.holders = slices.Delete(segment.holders, holder, holder+1)
+	segment.verifiers = slices.DeleteFunc(segment.verifiers, func(verifier *Store) bool { return verifier == store })
+	delete(store.verifications, ledgers)
 	store.SegmentCount--
 	if t.size.IsFull(ledgers) {
 		store.fullCount--
@@ -244,7 +270,7 @@ func (t *Table) DeleteCopy(store *Store, ledgers chain.Range) {
 // DeleteSegment removes every copy of a segment and queues their deletion. A
 // disconnected store reports its copy again when it returns.
 func (t *Table) DeleteSegment(ledgers chain.Range) {
-	if segment := t.getSegment(ledgers); segment != nil {
+	if segment := t.GetSegment(ledgers); segment != nil {
 		for _, store := range slices.Clone(segment.holders) {
 			t.DeleteCopy(store, ledgers)
 		}
@@ -266,8 +292,8 @@ func (t *Table) getSegments(index int) []*Segment {
 	return t.ranges[index]
 }
 
-// getSegment returns the segment of exactly ledgers, or nil.
-func (t *Table) getSegment(ledgers chain.Range) *Segment {
+// GetSegment returns the segment of exactly ledgers, or nil.
+func (t *Table) GetSegment(ledgers chain.Range) *Segment {
 	if offset, found := t.findSegment(ledgers); found {
 		return t.ranges[t.size.Index(ledgers.First)][offset]
 	}

@@ -36,12 +36,26 @@ func requireActions(t *testing.T, actions []Action, expected ...string) {
 	t.Helper()
 	var actual []string
 	for _, action := range actions {
-		verb := map[ActionKind]string{Copy: "copy", CancelCopy: "cancel", Delete: "delete"}[action.Kind]
+		verb := map[ActionKind]string{Copy: "copy", CancelCopy: "cancel", Delete: "delete", Verify: "verify"}[action.Kind]
 		actual = append(actual, fmt.Sprint(verb, " ", action.Range, " ", action.Store.Name))
 	}
 	if slices.Sort(actual); !slices.Equal(actual, expected) {
 		t.Fatalf("actions: expected %q, actual %q", expected, actual)
 	}
+}
+
+// planVerified answers the verifications of a Plan, and returns the other actions of that Plan and the next.
+func planVerified(table *Table, now time.Time, watermark chain.Sequence) []Action {
+	actions := slices.DeleteFunc(table.Plan(now, watermark), func(action Action) bool {
+		if action.Kind == Verify {
+			table.EndVerification(now, action.Store, action.Range, true)
+		}
+		return action.Kind == Verify
+	})
+	if table.verified.IsEmpty() {
+		return actions
+	}
+	return append(actions, planVerified(table, now, watermark)...)
 }
 
 func TestMissingReplicaIsCopiedAfterTheUploadGrace(t *testing.T) {
@@ -76,7 +90,7 @@ func TestShortSegmentsAreDeletedOnlyAfterTheirReplacementIsReplicated(t *testing
 	}
 	requireActions(t, table.Plan(startTime, 0))
 	addCopies(table, fullRange, stores[1])
-	requireActions(t, table.Plan(startTime, 0), "delete 256..300 store-0", "delete 256..300 store-1", "delete 301..301 store-0", "delete 301..301 store-1")
+	requireActions(t, planVerified(table, startTime, 0), "delete 256..300 store-0", "delete 256..300 store-1", "delete 301..301 store-0", "delete 301..301 store-1")
 }
 
 func TestOverlappingShortSegmentsLeaveOneChain(t *testing.T) {
@@ -84,7 +98,7 @@ func TestOverlappingShortSegmentsLeaveOneChain(t *testing.T) {
 	for _, ledgers := range []chain.Range{{First: 256, Last: 270}, {First: 271, Last: 272}, {First: 256, Last: 260}, {First: 261, Last: 280}} {
 		addCopies(table, ledgers, stores...)
 	}
-	requireActions(t, table.Plan(startTime, 0), "delete 256..270 store-0", "delete 256..270 store-1", "delete 271..272 store-0", "delete 271..272 store-1")
+	requireActions(t, planVerified(table, startTime, 0), "delete 256..270 store-0", "delete 256..270 store-1", "delete 271..272 store-0", "delete 271..272 store-1")
 }
 
 func TestAbsentStoreIsReplacedOnlyOnceLost(t *testing.T) {
@@ -96,7 +110,7 @@ func TestAbsentStoreIsReplacedOnlyOnceLost(t *testing.T) {
 	requireActions(t, table.Plan(laterTime, 0), "copy 256..511 store-2")
 	addCopies(table, fullRange, stores[2])
 	table.SetCondition(stores[1], Connected)
-	if actions := table.Plan(laterTime, 0); len(actions) != 1 || len(actions[0].Sources) != 0 {
+	if actions := planVerified(table, laterTime, 0); len(actions) != 1 || actions[0].Kind != Delete {
 		t.Fatalf("expected the surplus copy to be deleted, actual %+v", actions)
 	}
 }

@@ -56,10 +56,11 @@ type simulatedStore struct {
 	name string
 	wake chan struct{}
 
-	mutex       sync.Mutex
-	indexes     []int // in order of arrival
-	record      protocol.Record
-	digestCount int
+	mutex          sync.Mutex
+	indexes        []int // in order of arrival
+	record         protocol.Record
+	digestCount    int
+	digestChecksum uint64
 }
 
 func (s *simulatedStore) notify() {
@@ -82,14 +83,14 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 	buildReport := func() *protocol.StoreReport {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		report := &protocol.StoreReport{Hello: hello, DigestCount: s.digestCount}
+		report := &protocol.StoreReport{Hello: hello, DigestCount: s.digestCount, DigestChecksum: s.digestChecksum}
 		if isRecordDue {
 			report.Record = new(s.record)
 		}
 		hello, isRecordDue = nil, false
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
-				report.Held = append(report.Held, ledgers)
+				report.Held = append(report.Held, protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}})
 			} else {
 				report.Changes = append(report.Changes, protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount])})
 			}
@@ -109,6 +110,7 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.digestCount = max(s.digestCount, command.DigestStart+len(command.Digests))
+			s.digestChecksum += chain.ComputeDigestChecksum(command.Digests)
 			if command.Inventory != nil {
 				inventory = command.Inventory
 				s.notify()

@@ -5,16 +5,51 @@ import "ledgersync/internal/stellar/chain"
 // SelectDigests returns the content digests for protocol.Lease.StitchedDigests of a lease of
 // ledgers, which starts a checkpoint. An open-ended lease has no last ledger.
 func (s *Stitcher) SelectDigests(ledgers chain.Range) map[chain.Sequence]chain.Hash {
-	last := s.watermark.Ledger
+	last := s.GetFixed().Ledger
 	if ledgers.First > last || ledgers.First == 0 {
 		return nil
 	}
-	digests := map[chain.Sequence]chain.Hash{0: {}, last: s.watermark.ContentDigest}
+	digests := map[chain.Sequence]chain.Hash{0: {}, last: s.GetFixed().ContentDigest}
 	if ledgers.Count() > 0 {
 		last = min(last, ledgers.Last)
 	}
 	for checkpoint := (ledgers.First - 1).Checkpoint(); checkpoint <= last; checkpoint += chain.CheckpointLedgers {
-		digests[checkpoint] = s.digests[checkpoint.CheckpointIndex()]
+		if digest, isKnown := s.getDigest(checkpoint.CheckpointIndex()); isKnown && checkpoint != s.GetFixed().Ledger {
+			digests[checkpoint] = digest
+		}
 	}
 	return digests
+}
+
+// GetProvenDigests returns the content digests of the checkpoints up to last that are known to be the reported ones.
+func (s *Stitcher) GetProvenDigests(last chain.Sequence) []chain.Hash {
+	if s.provenCount < len(s.receipts) {
+		last = min(last, s.size.Range(s.provenCount).First-1)
+	}
+	return s.digests[:min(len(s.digests), (int(last)+1)/chain.CheckpointLedgers)]
+}
+
+// AddRecordedDigests offers the content digests that a store has from the checkpoint with index start on.
+// Up to the floor they stand in for those that the catalog lacks, while they agree with the stitched ones.
+func (s *Stitcher) AddRecordedDigests(start int, digests []chain.Hash) {
+	if s.continuesDigests(start, digests) && (!s.continuesDigests(s.recordedStart, s.recorded) || start+len(digests) > s.recordedStart+len(s.recorded)) {
+		s.recordedStart, s.recorded = start, digests
+	}
+}
+
+// continuesDigests reports whether digests, from index start, have the last stitched digest and a later one.
+func (s *Stitcher) continuesDigests(start int, digests []chain.Hash) bool {
+	last := len(s.digests) - 1
+	return start+len(digests) > len(s.digests) && (last < 0 || start <= last && digests[last-start] == s.digests[last])
+}
+
+// getDigest returns the stitched or recorded content digest of the checkpoint with index.
+func (s *Stitcher) getDigest(index int) (digest chain.Hash, isKnown bool) {
+	switch {
+	case index < len(s.digests):
+		return s.digests[index], true
+	case index < min((int(s.floor.Ledger)+1)/chain.CheckpointLedgers, s.recordedStart+len(s.recorded)) && s.continuesDigests(s.recordedStart, s.recorded):
+		return s.recorded[index-s.recordedStart], true
+	}
+	return digest, false
 }

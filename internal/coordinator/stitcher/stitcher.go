@@ -5,7 +5,6 @@ package stitcher
 
 import (
 	"fmt"
-	"slices"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -14,6 +13,8 @@ import (
 type BoundaryError struct {
 	Range  chain.Range
 	Detail string
+	// MayBeEarlier is true if the cause may be in a completed aligned range that nothing has proven.
+	MayBeEarlier bool
 }
 
 func (e *BoundaryError) Error() string {
@@ -31,6 +32,14 @@ type Stitcher struct {
 	watermark        chain.Watermark
 	transactionCount uint64 // in receipts
 	tailTransactions uint64 // after receipts
+
+	// floor is the watermark of an earlier leadership. Its ledgers are stitched again if the catalog lacks them.
+	floor chain.Watermark
+	// provenCount is the number of receipts that are known to lead to floor.
+	provenCount int
+	// recorded is a store's content digests from the checkpoint with index recordedStart on.
+	recorded      []chain.Hash
+	recordedStart int
 }
 
 // New returns an empty prefix. checkAnchor returns an error for a hash that
@@ -52,107 +61,60 @@ func (s *Stitcher) GetDigests() []chain.Hash { return s.digests }
 // CountTransactions returns the number of transactions in the prefix.
 func (s *Stitcher) CountTransactions() uint64 { return s.transactionCount + s.tailTransactions }
 
-// Extend stitches path: adjacent segments from the start of the first
-// uncompleted aligned range. A path that ends below the watermark changes
-// nothing. After a BoundaryError the prefix is unchanged.
+// SetFloor sets the watermark of an earlier leadership, which every path must pass with the same content.
+func (s *Stitcher) SetFloor(floor chain.Watermark) { s.floor = floor }
+
+// GetFixed returns the end of the ledgers whose content cannot change: the higher of the watermark and the floor.
+func (s *Stitcher) GetFixed() chain.Watermark {
+	if s.floor.Ledger > s.watermark.Ledger {
+		return s.floor
+	}
+	return s.watermark
+}
+
+// GetProvenReceipts is GetReceipts without those below the floor that nothing has been compared with yet.
+func (s *Stitcher) GetProvenReceipts() []*chain.Receipt { return s.receipts[:s.provenCount] }
+
+// Extend is ExtendWithEvidence without evidence.
 func (s *Stitcher) Extend(path ...*chain.Receipt) error {
-	aligned := s.size.Range(len(s.receipts))
-	joined := chain.Receipt{Range: chain.Range{First: aligned.First, Last: aligned.First - 1}}
-	if len(s.receipts) > 0 {
-		joined.Start = s.receipts[len(s.receipts)-1].End
-	}
-	joined.End = joined.Start
-	for _, receipt := range path {
-		if err := s.checkBoundaries(&joined, receipt, aligned); err != nil {
-			return err
-		}
-		appendReceipt(&joined, receipt)
-	}
-	if len(path) == 0 || joined.Range.Last < s.watermark.Ledger {
+	return s.ExtendWithEvidence(Evidence{}, path...)
+}
+
+// ExtendWithEvidence stitches path: adjacent segments from the start of the first uncompleted aligned range. A path that
+// ends below both GetFixed and the end of that range changes nothing. After a BoundaryError the prefix is unchanged.
+func (s *Stitcher) ExtendWithEvidence(evidence Evidence, path ...*chain.Receipt) error {
+	if len(path) == 0 {
 		return nil
 	}
-	digests, contentDigest, err := s.computeDigests(&joined, path)
+	aligned := s.size.Range(len(s.receipts))
+	joined, err := s.joinPath(len(s.receipts), path)
+	if err != nil || joined.Range.Last < min(s.GetFixed().Ledger, aligned.Last) {
+		return err
+	}
+	digests, err := s.comparePath(joined, path, evidence)
 	if err != nil {
 		return err
 	}
-	s.digests = append(s.digests, digests...)
-	s.extendProvenance(&joined)
-	s.watermark = chain.Watermark{Ledger: joined.Range.Last, Boundary: joined.End, ContentDigest: contentDigest, CloseTime: joined.CloseTime}
+	last, contentDigest := joined.Range.Last, digests[len(digests)-1]
+	recorded, _ := s.getDigest(last.CheckpointIndex())
+	isProven := last >= s.floor.Ledger || recorded == contentDigest || evidence.IsMarked && s.provenCount == len(s.receipts)
+	if !last.IsCheckpoint() {
+		digests = digests[:len(digests)-1]
+	}
+	s.digests = append(s.digests, digests[len(s.digests)-aligned.First.CheckpointIndex():]...)
+	s.extendProvenance(joined)
+	s.watermark = chain.Watermark{Ledger: last, Boundary: joined.End, ContentDigest: contentDigest, CloseTime: joined.CloseTime}
 	s.tailTransactions = joined.TransactionCount
 	if joined.Range == aligned {
-		completed := &joined
 		if len(path) == 1 {
-			completed = path[0]
+			joined = path[0]
 		}
-		s.receipts = append(s.receipts, completed)
+		s.receipts = append(s.receipts, joined)
 		s.transactionCount += joined.TransactionCount
 		s.tailTransactions = 0
 	}
+	if isProven {
+		s.provenCount = len(s.receipts)
+	}
 	return nil
-}
-
-func (s *Stitcher) checkBoundaries(previous, next *chain.Receipt, aligned chain.Range) error {
-	var detail string
-	switch {
-	case next.Range.First != previous.Range.Last+1 || next.Range.Count() == 0 || !aligned.Covers(next.Range):
-		detail = fmt.Sprintf("expected a segment from ledger %d within %s", previous.Range.Last+1, aligned)
-	case len(next.CheckpointDigests) != next.Range.Last.CheckpointIndex()-next.Range.First.CheckpointIndex()+1:
-		detail = fmt.Sprintf("it has %d checkpoint digests", len(next.CheckpointDigests))
-	case next.Start.HeaderHash != previous.End.HeaderHash:
-		detail = fmt.Sprintf("it starts after header hash %s, expected %s", next.Start.HeaderHash, previous.End.HeaderHash)
-	case next.Start.StateHash != previous.End.StateHash:
-		detail = fmt.Sprintf("it starts from state hash %s, expected %s", next.Start.StateHash, previous.End.StateHash)
-	default:
-		err := s.checkAnchor(chain.Anchor{Ledger: next.Range.Last, Hash: next.End.HeaderHash})
-		if err == nil {
-			return nil
-		}
-		detail = err.Error()
-	}
-	return &BoundaryError{Range: next.Range, Detail: detail}
-}
-
-// appendReceipt makes joined the receipt of its own ledgers followed by those of next.
-func appendReceipt(joined, next *chain.Receipt) {
-	if joined.Range.Count() > 0 && !joined.Range.Last.IsCheckpoint() {
-		joined.CheckpointDigests = joined.CheckpointDigests[:len(joined.CheckpointDigests)-1]
-	}
-	joined.CheckpointDigests = append(joined.CheckpointDigests, next.CheckpointDigests...)
-	joined.Range.Last, joined.End, joined.CloseTime = next.Range.Last, next.End, next.CloseTime
-	joined.TransactionCount += next.TransactionCount
-	for _, run := range next.Provenance {
-		joined.Provenance = chain.AppendProvenance(joined.Provenance, run)
-	}
-}
-
-// computeDigests returns the content digests of the checkpoints that joined
-// adds, and the content digest at its last ledger. Where joined covers stitched
-// ledgers again, its digests must be the stitched ones.
-func (s *Stitcher) computeDigests(joined *chain.Receipt, path []*chain.Receipt) (added []chain.Hash, digest chain.Hash, err error) {
-	first := joined.Range.First.CheckpointIndex()
-	if first > 0 {
-		digest = s.digests[first-1]
-	}
-	for offset, running := range joined.CheckpointDigests {
-		digest = chain.ComputeContentDigest(digest, running)
-		index := first + offset
-		ledger := min(chain.Sequence(index*chain.CheckpointLedgers).Checkpoint(), joined.Range.Last)
-		expected := digest
-		switch {
-		case ledger == s.watermark.Ledger:
-			expected = s.watermark.ContentDigest
-		case index < len(s.digests):
-			expected = s.digests[index]
-		case ledger.IsCheckpoint():
-			added = append(added, digest)
-		}
-		if digest != expected {
-			conflicting := path[slices.IndexFunc(path, func(receipt *chain.Receipt) bool { return receipt.Range.Contains(ledger) })]
-			return nil, digest, &BoundaryError{
-				Range:  conflicting.Range,
-				Detail: fmt.Sprintf("content digest at ledger %d is %s, expected %s", ledger, digest, expected),
-			}
-		}
-	}
-	return added, digest, nil
 }

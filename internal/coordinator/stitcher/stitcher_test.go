@@ -31,6 +31,9 @@ func computeDigests(last chain.Sequence) (running, content chain.Hash) {
 
 func newReceipt(first, last chain.Sequence) *chain.Receipt {
 	receipt := &chain.Receipt{Range: chain.Range{First: first, Last: last}, Start: newBoundary(first - 1), End: newBoundary(last), TransactionCount: uint64(last - first + 1)}
+	if first != first.CheckpointRange().First {
+		receipt.PreviousDigest, _ = computeDigests(first - 1)
+	}
 	for ledger := first; ledger <= last; ledger = ledger.Checkpoint() + 1 {
 		running, _ := computeDigests(min(ledger.Checkpoint(), last))
 		receipt.CheckpointDigests = append(receipt.CheckpointDigests, running)
@@ -48,12 +51,13 @@ func TestDigestIsIndependentOfSegmentBoundaries(t *testing.T) {
 		for watermark := chain.Sequence(0); watermark < 600; {
 			aligned := size.Range(size.Index(watermark + 1))
 			first := watermark + 1
+			running, _ := computeDigests(watermark)
 			if first == aligned.First || rapid.Bool().Draw(t, "supersede") {
 				first, path = aligned.First, nil
 			}
 			watermark = chain.Sequence(rapid.IntRange(int(watermark)+1, int(aligned.Last)).Draw(t, "last"))
 			path = append(path, newReceipt(first, watermark))
-			if err := s.Extend(path...); err != nil {
+			if err := s.ExtendWithEvidence(Evidence{RunningDigest: running}, path...); err != nil {
 				t.Fatal(err)
 			}
 			_, digest := computeDigests(watermark)
@@ -90,7 +94,8 @@ func TestMismatchIsRefused(t *testing.T) {
 			watermark, digests := s.GetWatermark(), slices.Clone(s.GetDigests())
 			receipt := newReceipt(256, 511)
 			damage(receipt)
-			if _, refused := errors.AsType[*BoundaryError](s.Extend(receipt)); !refused || s.GetWatermark() != watermark || !slices.Equal(s.GetDigests(), digests) {
+			running, _ := computeDigests(330)
+			if _, refused := errors.AsType[*BoundaryError](s.ExtendWithEvidence(Evidence{RunningDigest: running}, receipt)); !refused || s.GetWatermark() != watermark || !slices.Equal(s.GetDigests(), digests) {
 				t.Fatalf("expected a BoundaryError and watermark 330, actual watermark %d", s.GetWatermark().Ledger)
 			}
 		})

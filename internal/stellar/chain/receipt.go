@@ -90,3 +90,11 @@ func ComputeContentDigest(previousCheckpoint, running Hash) Hash {
 	copy(input[len(Hash{}):], running[:])
 	return sha256.Sum256(input[:])
 }
+
+// ComputeDigestChecksum returns a checksum that tells two lists of content digests apart.
+func ComputeDigestChecksum(digests []Hash) (checksum uint64) {
+	for i := range digests {
+		checksum += binary.BigEndian.Uint64(digests[i][:])
+	}
+	return checksum
+}

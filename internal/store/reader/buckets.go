@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/derivation"
+	"ledgersync/internal/store/segmentstore"
 )
 
 // Derivations in progress and their cache each get this share of the memory, up to a limit.
@@ -34,14 +35,22 @@ type BucketLocation struct {
 	Address string // of the store that holds the segment; empty for this one
 }
 
-// The reply has Checkpoint 0 if the store has no such bucket.
-var findBucketOperation = operation[findHashRequest, BucketLocation]{"FindBucket", execution.findBucket}
+type findBucketRequest struct {
+	Hash   chain.Hash
+	Within chain.Range
+	Scope  segmentstore.Scope
+}
 
-func (e execution) findBucket(request *findHashRequest) (*BucketLocation, error) {
+func (*findBucketRequest) hasStableRules() bool { return true }
+
+// The reply has Checkpoint 0 if the store has no such bucket.
+var findBucketOperation = operation[findBucketRequest, BucketLocation]{"FindBucket", execution.findBucket}
+
+func (e execution) findBucket(request *findBucketRequest) (*BucketLocation, error) {
 	var location BucketLocation
 	for checkpoint, err := range e.snapshot.Search(index.NewBucketKey(request.Hash), request.Within, index.Ascending) {
 		if err == nil {
-			err = e.segments.Read(checkpoint, func(source *segment.Reader) (err error) {
+			err = e.segments.ReadInScope(request.Scope, checkpoint, func(source *segment.Reader) (err error) {
 				location.BucketInfo, err = source.FindBucket(request.Hash)
 				return err
 			})
@@ -69,14 +78,14 @@ func (l *BucketLocation) newMerge(within chain.Range) mergeFunc[BucketLocation] 
 // LocateBucket finds a bucket in any segment, stitched or not. It asks each
 // store once and reports false if none has it or answered in time.
 func (r *Reader) LocateBucket(ctx context.Context, hash chain.Hash) (location BucketLocation, isFound bool) {
-	findBucketOperation.poll(ctx, r, &findHashRequest{hash, allLedgers}, location.newMerge(allLedgers))
+	findBucketOperation.poll(ctx, r, &findBucketRequest{hash, allLedgers, segmentstore.ScopeAll}, location.newMerge(allLedgers))
 	return location, location.Checkpoint != 0
 }
 
 // findBucket describes a bucket that is new within a range, or returns ErrNotFound.
-func (r *Reader) findBucket(ctx context.Context, hash chain.Hash, within chain.Range) (segment.BucketInfo, error) {
+func (r *Reader) findBucket(ctx context.Context, scope segmentstore.Scope, hash chain.Hash, within chain.Range) (segment.BucketInfo, error) {
 	var location BucketLocation
-	err := findBucketOperation.search(ctx, r, within, &findHashRequest{hash, within}, location.newMerge(within))
+	err := findBucketOperation.search(ctx, r, within, &findBucketRequest{hash, within, scope}, location.newMerge(within))
 	if err == nil && location.Checkpoint == 0 {
 		err = fmt.Errorf("bucket %s is %w up to ledger %d", hash, ErrNotFound, within.Last)
 	}
@@ -95,13 +104,13 @@ func (r *Reader) deriveBucket(ctx context.Context, bucket segment.BucketInfo, en
 	return &File{ReadSeeker: file, SizeBytes: file.Size(), MemoryBytes: file.MemoryBytes}, nil
 }
 
-// derivationSource implements derivation.Source.
+// derivationSource implements derivation.Source. Buckets are named by their hash, so any segment may supply one.
 type derivationSource struct{ reader *Reader }
 
 func (s derivationSource) FindBucket(ctx context.Context, hash chain.Hash, last chain.Sequence) (segment.BucketInfo, error) {
-	return s.reader.findBucket(ctx, hash, chain.Range{First: 1, Last: last})
+	return s.reader.findBucket(ctx, segmentstore.ScopeAll, hash, chain.Range{First: 1, Last: last})
 }
 
 func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error) {
-	return s.reader.openStoredFile(ctx, file, checkpoint)
+	return s.reader.openStoredFile(ctx, segmentstore.ScopeAll, file, checkpoint)
 }

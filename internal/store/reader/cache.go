@@ -53,6 +53,17 @@ func (c *ledgerCache) get(sequence chain.Sequence) *Ledger {
 	return ledger
 }
 
+// ClearCache drops the cached ledgers.
+func (r *Reader) ClearCache() {
+	for i := range r.cache.shards {
+		shard := &r.cache.shards[i]
+		shard.mutex.Lock()
+		shard.ledgers.Purge()
+		shard.sizeBytes = 0
+		shard.mutex.Unlock()
+	}
+}
+
 // GetLargestLedgerBytes returns the memory of the largest ledger that was read, and a generous guess before the first.
 func (r *Reader) GetLargestLedgerBytes() int64 {
 	return cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes)

@@ -42,6 +42,11 @@ func (c *storeCoverage) contains(sequence chain.Sequence) bool {
 	return slices.ContainsFunc(c[:], func(part *coverage) bool { return part.findRunEnd(sequence) != 0 })
 }
 
+// hasUnstitched reports whether the store holds sequence in a segment that it has not marked as stitched. c may be nil.
+func (c *storeCoverage) hasUnstitched(sequence chain.Sequence) bool {
+	return c != nil && c[index.PartUnstitched].findRunEnd(sequence) != 0
+}
+
 // stableSearch is implemented by a request whose keys may have index.Key.HasStableRules.
 type stableSearch interface{ hasStableRules() bool }
 

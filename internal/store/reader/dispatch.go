@@ -16,6 +16,9 @@ const (
 	readTimeout = 5 * time.Second
 	// firstAttemptTimeout is when the peers that failed are asked again although another is still silent.
 	firstAttemptTimeout = time.Second
+	// markTimeout is how long a read waits for a holder to learn that its segment is stitched.
+	// The watermark needs only a majority of the stores, so a client can hear of it first.
+	markTimeout = leaderTimeout
 	// hedgeDelay is how long a read waits for one holder before it also asks the next.
 	hedgeDelay = 25 * time.Millisecond
 	// avoidDuration is how long a peer that failed is asked last.
@@ -29,6 +32,21 @@ const (
 // between the replies of two stores is missed by one attempt.
 var retryDelays = []time.Duration{10 * time.Millisecond, 100 * time.Millisecond}
 
+var errUnmarked = errors.New("a store holds a segment with it that the leader has not confirmed")
+
+// explainMiss adds errUnmarked to cause if a store has sequence in a segment that it may be about to mark as stitched.
+func (r *Reader) explainMiss(local *localStore, sequence chain.Sequence, cause error) error {
+	snapshot := local.segments.AcquireIndex()
+	defer snapshot.Release()
+	own, _ := local.getCoverage(snapshot) // nil after an error
+	if own.hasUnstitched(sequence) || slices.ContainsFunc(*r.peers.Load(), func(p *peer) bool {
+		return p.isConnected.Load() && p.coverage.Load().hasUnstitched(sequence)
+	}) {
+		return fmt.Errorf("%w; %w", cause, errUnmarked)
+	}
+	return cause
+}
+
 // runAttempts calls attempt until it returns nil. attempt must return by its deadline.
 func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore, deadline time.Time) error) error {
 	local, err := r.getLocal()
@@ -37,11 +55,11 @@ func (r *Reader) runAttempts(ctx context.Context, attempt func(local *localStore
 	}
 	start := time.Now()
 	err = attempt(local, start.Add(firstAttemptTimeout))
-	for _, delay := range retryDelays {
-		if err == nil || ctx.Err() != nil || time.Since(start) >= readTimeout {
+	for retryCount := 0; err != nil && ctx.Err() == nil && time.Since(start) < readTimeout; retryCount++ {
+		if retryCount >= len(retryDelays) && (!errors.Is(err, errUnmarked) || time.Since(start) >= markTimeout) {
 			break
 		}
-		time.Sleep(delay)
+		time.Sleep(retryDelays[min(retryCount, len(retryDelays)-1)])
 		err = attempt(local, start.Add(readTimeout))
 	}
 	if err != nil {
@@ -106,9 +124,9 @@ func (o operation[Request, Reply]) route(ctx context.Context, r *Reader, sequenc
 			cause = selectCause(cause, err)
 		}
 		if errors.Is(cause, segmentstore.ErrNotHeld) {
-			return fmt.Errorf("no store has a copy of ledger %d", sequence)
+			return r.explainMiss(local, sequence, fmt.Errorf("no store has a copy of ledger %d", sequence))
 		}
-		return fmt.Errorf("no reachable store has a copy of ledger %d: %w", sequence, cause)
+		return r.explainMiss(local, sequence, fmt.Errorf("no reachable store has a copy of ledger %d: %w", sequence, cause))
 	})
 	return reply, err
 }
@@ -217,7 +235,7 @@ func (o operation[Request, Reply]) searchOnce(ctx context.Context, r *Reader, lo
 		}
 	}
 	if cause != nil {
-		return fmt.Errorf("no reachable store has indexed ledger %d: %w", gap, cause)
+		return r.explainMiss(local, gap, fmt.Errorf("no reachable store has indexed ledger %d: %w", gap, cause))
 	}
-	return fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", gap)
+	return r.explainMiss(local, gap, fmt.Errorf("no store has indexed ledger %d; an index may be rebuilding", gap))
 }

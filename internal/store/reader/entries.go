@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
 )
 
 // BalanceSelection selects the accounts and trust lines that Ledger changed and whose index key is in Keys.
@@ -77,7 +78,7 @@ func (e execution) readBalances(request *readBalancesRequest) (*readBalancesRepl
 	if cached := e.reader.cache.get(selections[0].Ledger); cached != nil {
 		return reply, addVersions(&cached.Ledger)
 	}
-	return reply, e.segments.Read(selections[0].Ledger, func(source *segment.Reader) error {
+	return reply, e.segments.ReadInScope(segmentstore.ScopeStitched, selections[0].Ledger, func(source *segment.Reader) error {
 		*reply = readBalancesReply{}
 		var sequences []chain.Sequence
 		for _, selection := range selections {

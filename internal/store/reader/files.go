@@ -13,6 +13,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/derivation"
+	"ledgersync/internal/store/segmentstore"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 type readFileRequest struct {
 	File       archive.File
 	Checkpoint chain.Sequence // selects the segment
+	Scope      segmentstore.Scope
 	Offset     int64
 	MaxBytes   int64 // ignored for a derived file, which is computed as a whole
 	// KeepsDamage selects segmentstore.Store.PeekFile.
@@ -46,7 +48,7 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	if request.KeepsDamage {
 		read = e.segments.PeekFile
 	}
-	err := read(request.Checkpoint, request.File, func(content segment.File) (err error) {
+	err := read(request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
 		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
 			return nil
 		}
@@ -127,8 +129,8 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (byteCount int, _ erro
 }
 
 // openStoredFile opens file in the segment that contains checkpoint, or describes a bucket that is a merge.
-func (r *Reader) openStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, *segment.BucketInfo, error) {
-	content := &chunkedFile{ctx: ctx, reader: r, request: readFileRequest{File: file, Checkpoint: checkpoint}}
+func (r *Reader) openStoredFile(ctx context.Context, scope segmentstore.Scope, file archive.File, checkpoint chain.Sequence) (*File, *segment.BucketInfo, error) {
+	content := &chunkedFile{ctx: ctx, reader: r, request: readFileRequest{File: file, Checkpoint: checkpoint, Scope: scope}}
 	reply, err := content.load(0, firstChunkBytes)
 	switch {
 	case err != nil:
@@ -148,7 +150,7 @@ func (r *Reader) openStoredFile(ctx context.Context, file archive.File, checkpoi
 // OpenSegmentFile opens file in the segment that contains checkpoint, whether or not that is
 // stitched. It is for workers, which verify what they read with segment.DecodeFile. Reads of the file use ctx.
 func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
-	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
+	stored, merge, err := r.openStoredFile(ctx, segmentstore.ScopeAll, file, checkpoint)
 	if merge != nil {
 		return r.deriveBucket(ctx, *merge, derivation.EncodingFast, AccessRandom)
 	}
@@ -167,7 +169,9 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 		}
 		return r.openServedFile(ctx, file, file.Checkpoint, access)
 	}
-	bucket, err := findStitched(ctx, r, func(within chain.Range) (segment.BucketInfo, error) { return r.findBucket(ctx, file.Bucket, within) })
+	bucket, err := findStitched(ctx, r, func(within chain.Range) (segment.BucketInfo, error) {
+		return r.findBucket(ctx, segmentstore.ScopeStitched, file.Bucket, within)
+	})
 	switch {
 	case err != nil:
 		return nil, err
@@ -179,7 +183,7 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 
 // openServedFile is OpenSegmentFile for the bytes that an archive serves.
 func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence, access Access) (*File, error) {
-	stored, merge, err := r.openStoredFile(ctx, file, checkpoint)
+	stored, merge, err := r.openStoredFile(ctx, segmentstore.ScopeStitched, file, checkpoint)
 	if merge != nil { // The search has found a replica of an earlier format version.
 		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}
@@ -206,7 +210,7 @@ func (r *Reader) PeekSegmentFile(ctx context.Context, file archive.File) (conten
 }
 
 func (r *Reader) pollFile(ctx context.Context, file archive.File, keepsDamage bool) (content []byte, isFound bool) {
-	request := &readFileRequest{File: file, Checkpoint: file.Checkpoint, MaxBytes: chunkBytes, KeepsDamage: keepsDamage}
+	request := &readFileRequest{File: file, Checkpoint: file.Checkpoint, Scope: segmentstore.ScopeAll, MaxBytes: chunkBytes, KeepsDamage: keepsDamage}
 	readFileOperation.poll(ctx, r, request, func(_ *peer, reply *readFileReply) chain.Range {
 		if isFound = reply.IsFound && reply.SizeBytes == int64(len(reply.Data)); isFound {
 			content = reply.Data

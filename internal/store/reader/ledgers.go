@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/segmentstore"
 )
 
 // A scan reads batches that grow between these sizes, so that a short scan
@@ -92,7 +93,7 @@ func (request *readLedgersRequest) prepareRead(source *segment.Reader) chain.Ran
 var readLedgersOperation = operation[readLedgersRequest, segment.EncodedLedgers]{"ReadEncodedLedgers", execution.readEncodedLedgers}
 
 func (e execution) readEncodedLedgers(request *readLedgersRequest) (encoded *segment.EncodedLedgers, err error) {
-	err = e.segments.Read(request.Range.First, func(source *segment.Reader) (err error) {
+	err = e.segments.ReadInScope(segmentstore.ScopeStitched, request.Range.First, func(source *segment.Reader) (err error) {
 		encoded, err = source.ReadEncodedLedgers(request.prepareRead(source), request.TargetBytes)
 		return err
 	})
@@ -142,7 +143,7 @@ func (e execution) readLedgers(request *readLedgersRequest) ([]*Ledger, error) {
 	if len(ledgers) > 0 {
 		return ledgers, nil
 	}
-	err := e.segments.Read(request.Range.First, func(source *segment.Reader) error {
+	err := e.segments.ReadInScope(segmentstore.ScopeStitched, request.Range.First, func(source *segment.Reader) error {
 		ledgers, sizeBytes = nil, 0
 		for stored, err := range source.ReadLedgers(request.prepareRead(source)) {
 			ledger := &Ledger{Ledger: stored}
@@ -248,7 +249,7 @@ var findTimeOperation = operation[findTimeRequest, findTimeReply]{"FindTime", ex
 
 func (e execution) findTime(request *findTimeRequest) (*findTimeReply, error) {
 	var reply findTimeReply
-	return &reply, e.segments.Read(request.Ledger, func(source *segment.Reader) (err error) {
+	return &reply, e.segments.ReadInScope(segmentstore.ScopeStitched, request.Ledger, func(source *segment.Reader) (err error) {
 		reply.Range = source.Info().Receipt.Range
 		reply.Ledger, err = source.FindLedgerByTime(request.UnixSeconds)
 		return err

@@ -6,9 +6,9 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// FindLongest returns the longest segment that starts at ledgers.First and includes ledgers.Last.
+// FindLongest returns the longest stitched segment that starts at ledgers.First and includes ledgers.Last.
 func (s *Store) FindLongest(ledgers chain.Range) (chain.Range, bool) {
-	held := s.find(ledgers.First, func(held chain.Range) bool { return held.First == ledgers.First && held.Last >= ledgers.Last })
+	held := s.findInScope(ScopeStitched, ledgers.First, func(held chain.Range) bool { return held.First == ledgers.First && held.Last >= ledgers.Last })
 	if held == nil {
 		return chain.Range{}, false
 	}

@@ -185,6 +185,7 @@ func (s *Store) replaceEntry(held, added *entry, temporaryPath string) error {
 	}
 	s.mutex.Lock()
 	group := s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)]
+	added.isStitched.Store(held.isStitched.Load())
 	group[slices.Index(group, held)] = added
 	s.storedBytes += added.sizeBytes - held.sizeBytes
 	s.mutex.Unlock()

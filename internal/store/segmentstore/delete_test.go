@@ -90,3 +90,29 @@ func TestOfTwoFilesOfARangeTheIntactOneSurvives(t *testing.T) {
 		return s.Read(1, func(*segment.Reader) error { return nil }) == nil
 	})
 }
+
+func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, source.GetRange())
+	fileSystem := memfs.New()
+	s, err := Open(Options{FS: fileSystem, Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
+	requireNoError(t, err)
+	defer s.Close()
+	s.orphanTimeout = 0
+	requireNoError(t, fileSystem.MkdirAll(s.getObjectPath("")))
+	for id, object := range objects {
+		output, err := fileSystem.Create(s.getObjectPath(objectFile{id, int64(len(object))}.getName(objectSuffix)))
+		requireNoError(t, err)
+		for part := range slices.Chunk(object, len(object)/2+1) { // as in a slow restore
+			_, err = output.Write(part)
+			requireNoError(t, err)
+			for range 3 {
+				s.ReconcileDirectory(t.Context(), func() chain.Sequence { return 0 })
+			}
+		}
+		requireNoError(t, output.Close())
+	}
+	if err := s.Put(bytes.NewReader(file), 0); err != nil || len(objects) == 0 {
+		t.Fatalf("expected the segment of the %d objects to be accepted, actual %v", len(objects), err)
+	}
+}

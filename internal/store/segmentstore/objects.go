@@ -143,10 +143,10 @@ func (s *Store) requireObjects(source *segment.Reader) error {
 	return err
 }
 
-// ReadFile is Read for a file of the segment that contains checkpoint. It opens the object of a
+// ReadFile is ReadInScope for a file of the segment that contains checkpoint. It opens the object of a
 // bucket that has one, so file.External is set only for a merge. A damaged object is damage of its segment.
-func (s *Store) ReadFile(checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
-	return s.Read(checkpoint, func(source *segment.Reader) error {
+func (s *Store) ReadFile(scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
+	return s.ReadInScope(scope, checkpoint, func(source *segment.Reader) error {
 		file, err := source.OpenFile(name)
 		if err != nil {
 			return err
@@ -195,13 +195,48 @@ func (s *Store) HoldsObject(id segment.ObjectID) bool {
 	return s.readObject(id, func(object, _ *io.SectionReader) error { return segment.CopyObjectPages(io.Discard, object, id, 0) }) == nil
 }
 
+// adoptObjects adds the objects whose files have appeared since Open, unless the store
+// has an intact copy of another size. It returns the files that such a copy replaces.
+func (s *Store) adoptObjects(names []string) (replaced map[objectFile]bool) {
+	replaced = map[objectFile]bool{}
+	for _, name := range names {
+		file, isValid := parseObjectName(name)
+		switch held := (objectFile{file.id, s.GetObjectSize(file.id)}); {
+		case !isValid || filepath.Ext(name) != objectSuffix || held == file:
+		case s.verifyObjectFile(held) == nil:
+			replaced[file] = true
+		case s.verifyObjectFile(file) == nil && s.options.FS.SyncDirectory(s.getObjectPath("")) == nil:
+			s.objects.mutex.Lock()
+			s.objects.setSize(file.id, file.sizeBytes)
+			s.objects.mutex.Unlock()
+		}
+	}
+	return replaced
+}
+
+// verifyObjectFile returns nil if the file of object is complete, intact and synced.
+func (s *Store) verifyObjectFile(object objectFile) error {
+	file, err := s.options.FS.Open(s.getObjectPath(object.getName(objectSuffix)))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := segment.OpenObject(object.id, file, object.sizeBytes); err != nil {
+		return err
+	}
+	if err := segment.CopyObjectPages(io.Discard, io.NewSectionReader(file, 0, object.sizeBytes), object.id, 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
 // removeOrphans deletes the objects that no held or quarantined segment contains, and
 // the parts of abandoned transfers, once they have been unused for orphanTimeout. An object
-// above replicatedLedger stays, since its segment may return or be proven again.
+// above replicatedLedger stays, since its segment may return or be proven again. It adopts returned objects first.
 func (s *Store) removeOrphans(replicatedLedger chain.Sequence) {
 	names, _ := s.options.FS.List(s.getObjectPath("")) // The next call tries again.
 	t := &s.objects
-	isKept := map[segment.ObjectID]bool{}
+	isReplaced, isKept := s.adoptObjects(names), map[segment.ObjectID]bool{}
 	for _, name := range names {
 		file, isValid := parseObjectName(name)
 		if !isValid {
@@ -212,7 +247,7 @@ func (s *Store) removeOrphans(replicatedLedger chain.Sequence) {
 		t.mutex.Lock()
 		isMember := filepath.Ext(name) == objectSuffix && t.sizes[file.id] == file.sizeBytes
 		switch useTime, isKnown := t.useTimes[file.id]; {
-		case isMember && (hasSegment || file.id.Checkpoint > replicatedLedger):
+		case filepath.Ext(name) == objectSuffix && !isReplaced[file] && (hasSegment || file.id.Checkpoint > replicatedLedger):
 		case !isKnown || t.writing[file] != nil:
 			t.useTimes[file.id], isKept[file.id] = time.Now(), true
 		case time.Since(useTime) > s.orphanTimeout && s.options.FS.Remove(s.getObjectPath(name)) == nil && isMember:

@@ -163,6 +163,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	path := s.getPath(added)
 	err := s.renameDurably(temporaryPath, path)
 	if err == nil {
+		s.index.SetStitched(added.id, added.isStitched.Load())
 		err = s.index.Add(added.id, run)
 	}
 	if err != nil {
@@ -175,6 +176,6 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	if !added.isCurrentFormat.Load() {
 		s.mayHaveOldFormat.Store(true)
 	}
-	s.subscription.add(protocol.SegmentChange{Receipt: receipt})
+	s.subscription.add(protocol.SegmentChange{Receipt: receipt, IsMarked: added.isStitched.Load()})
 	return true, nil
 }

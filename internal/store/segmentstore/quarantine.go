@@ -204,9 +204,14 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 	if err := s.checkContent(ctx, opened.reader); err != nil {
 		return err
 	}
+	if err := opened.file.Sync(); err != nil { // An operator may just have copied it.
+		return err
+	}
 	run, err := opened.reader.BuildIndexRun()
 	if err == nil {
-		_, err = s.publish(path, &opened.reader.Info().Receipt, &entry{id: file.id, sizeBytes: file.sizeBytes}, run)
+		added := &entry{id: file.id, sizeBytes: file.sizeBytes}
+		added.isStitched.Store(file.isStitched.Load())
+		_, err = s.publish(path, &opened.reader.Info().Receipt, added, run)
 	}
 	return err
 }

@@ -13,13 +13,37 @@ import (
 	"ledgersync/internal/storage/vfs"
 )
 
-// Read calls read with the longest segment that contains sequence. If that
-// segment was just deleted or read finds it damaged, Read calls read again with
+// Scope selects the segments that a read may use.
+type Scope uint8
+
+const (
+	// ScopeStitched is for everything that clients see.
+	ScopeStitched Scope = iota
+	// ScopeAll adds the segments that are not marked as stitched. The caller verifies what it reads.
+	ScopeAll
+)
+
+// Read is ReadInScope with ScopeAll.
+func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) error {
+	return s.ReadInScope(ScopeAll, sequence, read)
+}
+
+// ReadSegment calls read with the segment of id. The reader is valid only during the call.
+func (s *Store) ReadSegment(id chain.SegmentID, read func(*segment.Reader) error) error {
+	held := s.findExact(id.Range)
+	if held == nil || held.id != id {
+		return ErrNotHeld
+	}
+	return s.handleReadError(held, s.readUncached(held, func(opened *handle) error { return read(opened.reader) }))
+}
+
+// ReadInScope calls read with the longest segment of scope that contains sequence. If that
+// segment was just deleted or read finds it damaged, it calls read again with
 // the next one, and returns ErrNotHeld when none is left. The reader is valid
 // only during the call.
-func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) error {
+func (s *Store) ReadInScope(scope Scope, sequence chain.Sequence, read func(*segment.Reader) error) error {
 	for {
-		held := s.find(sequence, func(ledgers chain.Range) bool { return ledgers.Contains(sequence) })
+		held := s.findInScope(scope, sequence, func(ledgers chain.Range) bool { return ledgers.Contains(sequence) })
 		if held == nil {
 			return ErrNotHeld
 		}
@@ -35,8 +59,8 @@ func (s *Store) Read(sequence chain.Sequence, read func(*segment.Reader) error) 
 }
 
 // PeekFile is ReadFile for a file other than a bucket. It returns ErrNotHeld for a damaged segment, and leaves that in place.
-func (s *Store) PeekFile(checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
-	held := s.find(checkpoint, func(ledgers chain.Range) bool { return ledgers.Contains(checkpoint) })
+func (s *Store) PeekFile(scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
+	held := s.findInScope(scope, checkpoint, func(ledgers chain.Range) bool { return ledgers.Contains(checkpoint) })
 	if held == nil {
 		return ErrNotHeld
 	}

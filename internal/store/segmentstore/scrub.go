@@ -60,6 +60,16 @@ func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 	}
 }
 
+// VerifySegment verifies the checksums of the segment of exactly ledgers and of its objects, and quarantines it if it is damaged.
+func (s *Store) VerifySegment(ctx context.Context, ledgers chain.Range) error {
+	held := s.findExact(ledgers)
+	if held == nil {
+		return ErrNotHeld
+	}
+	_, err := s.validate(held, rateLimitedSink{ctx, rate.NewLimiter(rate.Inf, 0)})
+	return err
+}
+
 // ScrubIndex verifies the index files at the pace of sink. A damaged one is reported and rebuilt.
 func (s *Store) ScrubIndex(ctx context.Context, sink io.Writer) error {
 	return s.index.Scrub(ctx, sink)
@@ -91,6 +101,7 @@ func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func
 		}
 	}
 	s.removeOrphans(getReplicatedLedger())
+	s.ReportForeign()
 }
 
 // Check is the result of the deep check of one segment.

@@ -26,6 +26,7 @@ func (s *Store) moveFile(path, target string) error {
 // SetAside is Delete for a segment that has no replacement yet. Its file moves to FoundDirectoryName, and its objects stay.
 func (s *Store) SetAside(ledgers chain.Range) {
 	if held := s.findExact(ledgers); held != nil {
+		s.revokeMark(held.id)
 		s.remove(held, func(path string) error { return s.moveFile(path, s.getFoundPath(held.getName())) })
 	}
 }

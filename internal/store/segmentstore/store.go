@@ -3,7 +3,7 @@
 // searchable, and quarantines a segment as soon as a read finds it damaged.
 //
 // A file name holds the segment's range, ID and size, so Open reads one
-// directory and no segment.
+// directory and almost no segment.
 package segmentstore
 
 import (
@@ -26,6 +26,7 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -48,6 +49,9 @@ type Options struct {
 	FS        vfs.FS
 	Directory string // the store's directory
 	Identity  protocol.Identity
+	// Watermark is that of the store's record. With Digests, which may be nil, it tells Open which segments are stitched.
+	Watermark chain.Watermark
+	Digests   *statefile.DigestLog
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
 	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
@@ -63,6 +67,8 @@ type entry struct {
 	sizeBytes int64
 	// isCurrentFormat is set once the file is known to need no conversion.
 	isCurrentFormat atomic.Bool
+	// isStitched marks a segment that clients may read.
+	isStitched atomic.Bool
 }
 
 func (e *entry) getName() string {
@@ -101,6 +107,7 @@ type Store struct {
 	handles       *handleCache
 	space         spaceState
 	suspects      suspects
+	marks         stitchedMarks
 	objects       objectTable
 	orphanTimeout time.Duration // the constant of that name, except in tests
 
@@ -145,6 +152,12 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, held := range slices.Backward(s.listEntries()) {
+		if !held.isStitched.Load() {
+			s.index.SetStitched(held.id, false)
+		}
+	}
+	s.ReportForeign()
 	s.isOpen.Store(true)
 	for held, cause := range s.openErrors.Range {
 		_ = s.handleReadError(held.(*entry), cause.(error)) // It reports the problem, and the index tries again.
@@ -183,28 +196,44 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]index.SegmentID, 0, len(names))
+	var files []*entry
 	for _, name := range names {
-		parsed, isSegment := parseName(name)
-		switch {
-		case isSegment && s.findExact(parsed.id.Range) == nil:
-			s.insertEntry(parsed)
-			ids = append(ids, parsed.id)
-		case isSegment: // An unsynced removal or an interrupted conversion has left two files, and either may be the good one.
-			path, target := filepath.Join(s.segmentDirectory, name), s.getQuarantinePath(name)
-			if s.findExact(parsed.id.Range).id != parsed.id {
-				target = s.getFoundPath(name)
-			}
-			if err := s.moveFile(path, target); err != nil {
-				return nil, err
-			}
-		case strings.HasSuffix(name, vfs.TemporarySuffix): // an unfinished upload
+		if parsed, isSegment := parseName(name); isSegment {
+			files = append(files, parsed)
+		} else if strings.HasSuffix(name, vfs.TemporarySuffix) { // an unfinished upload
 			if err := s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)); err != nil {
 				return nil, err
 			}
 		}
 	}
+	s.loadMarks(files)
+	ids := make([]index.SegmentID, 0, len(files))
+	for _, isStitched := range []bool{true, false} {
+		for _, file := range files {
+			if file.isStitched.Load() != isStitched {
+				continue
+			}
+			if held := s.findExact(file.id.Range); held == nil {
+				s.insertEntry(file)
+				ids = append(ids, file.id)
+			} else if err := s.moveFile(s.getPath(file), s.getDuplicatePath(held, file)); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return ids, nil
+}
+
+// getDuplicatePath returns where file goes, which has the range of held. An unsynced removal or an interrupted
+// conversion leaves two files, and unless only one has the stitched ID, either may be the good one.
+func (s *Store) getDuplicatePath(held, file *entry) string {
+	switch {
+	case held.id == file.id:
+		return s.getQuarantinePath(file.getName())
+	case held.isStitched.Load() && !file.isStitched.Load():
+		return s.getForeignPath(file.getName())
+	}
+	return s.getFoundPath(file.getName())
 }
 
 // CheckAdoption returns an error if options.Directory, which has lost its
@@ -322,10 +351,14 @@ func (s *Store) insertEntry(added *entry) {
 
 // find returns the longest segment in the aligned range of sequence that matches, or nil.
 func (s *Store) find(sequence chain.Sequence, matches func(chain.Range) bool) *entry {
+	return s.findInScope(ScopeAll, sequence, matches)
+}
+
+func (s *Store) findInScope(scope Scope, sequence chain.Sequence, matches func(chain.Range) bool) *entry {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, held := range s.entries[s.options.Identity.SegmentSize.Index(sequence)] {
-		if matches(held.id.Range) {
+		if matches(held.id.Range) && (scope == ScopeAll || held.isStitched.Load()) {
 			return held
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,7 +68,7 @@ func (u *Subscription) TakeChanges() []protocol.SegmentChange {
 
 // InventoryBatch is the inventory fields of one protocol.StoreReport.
 type InventoryBatch struct {
-	Held    []chain.Range
+	Held    []protocol.HeldRun
 	Changes []protocol.SegmentChange
 }
 
@@ -79,20 +80,16 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 		entries := u.inventory
 		u.inventory = nil
 		sortEntries(entries)
-		var runs []chain.Range
-		var described []*entry
+		var named, described []*entry
 		for _, held := range entries {
-			switch ledgers := held.id.Range; {
-			case ledgers.Last >= receiptsFrom || !u.store.options.Identity.SegmentSize.IsFull(ledgers):
+			if ledgers := held.id.Range; ledgers.Last < receiptsFrom && u.store.options.Identity.SegmentSize.IsFull(ledgers) && held.isStitched.Load() {
+				named = append(named, held)
+			} else {
 				described = append(described, held)
-			case len(runs) > 0 && runs[len(runs)-1].Last+1 == ledgers.First:
-				runs[len(runs)-1].Last = ledgers.Last
-			default:
-				runs = append(runs, ledgers)
 			}
 		}
-		for batch := range slices.Chunk(runs, protocol.MaxBatchItems) {
-			if !yield(InventoryBatch{Held: batch}, nil) {
+		for batch := range slices.Chunk(named, protocol.MaxBatchItems) {
+			if !yield(InventoryBatch{Held: groupRuns(batch)}, nil) {
 				return
 			}
 		}
@@ -105,14 +102,33 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 	}
 }
 
+// groupRuns describes entries, which are full segments in ascending order.
+func groupRuns(entries []*entry) (runs []protocol.HeldRun) {
+	for i, held := range entries {
+		if i == 0 || entries[i-1].id.Range.Last+1 != held.id.Range.First {
+			runs = append(runs, protocol.HeldRun{First: held.id.Range.First})
+		}
+		run := &runs[len(runs)-1]
+		run.Digests = append(run.Digests, held.id.Digest)
+	}
+	return runs
+}
+
 func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error) {
 	changes := make([]protocol.SegmentChange, len(entries))
+	var hasForeign atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(inventoryConcurrency)
 	for i, held := range entries {
 		group.Go(func() error {
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
-				changes[i].Receipt = &opened.reader.Info().Receipt
+				info := opened.reader.Info()
+				if s.checkIdentity(info) == nil {
+					changes[i] = protocol.SegmentChange{Receipt: &info.Receipt, IsMarked: held.isStitched.Load()}
+				} else {
+					s.RemoveForeign(held.id.Range)
+					hasForeign.Store(true)
+				}
 				return nil
 			}))
 			if errors.Is(err, ErrNotHeld) {
@@ -123,6 +139,9 @@ func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error)
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if hasForeign.Load() {
+		s.ReportForeign()
 	}
 	return slices.DeleteFunc(changes, func(change protocol.SegmentChange) bool { return change.Receipt == nil }), nil
 }

@@ -64,6 +64,25 @@ func (l *DigestLog) GetCount() int {
 	return len(l.digests)
 }
 
+// GetDigest returns the digest of a checkpoint if the log has it. That of index -1, before genesis, is zero.
+func (l *DigestLog) GetDigest(checkpointIndex int) (digest chain.Hash, isKnown bool) {
+	digests := l.ListDigests()
+	if checkpointIndex >= 0 && checkpointIndex < len(digests) {
+		digest = digests[checkpointIndex]
+	}
+	return digest, checkpointIndex < len(digests)
+}
+
+// ListDigests returns all digests. The result is never modified.
+func (l *DigestLog) ListDigests() []chain.Hash {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.digests
+}
+
+// Clear drops all digests, in memory.
+func (l *DigestLog) Clear() { _ = l.Append(0, nil) } // index 0 is always valid
+
 // WaitForDigest returns the digest of a checkpoint as soon as the log has it.
 func (l *DigestLog) WaitForDigest(ctx context.Context, checkpointIndex int) (chain.Hash, error) {
 	for {
@@ -82,7 +101,7 @@ func (l *DigestLog) WaitForDigest(ctx context.Context, checkpointIndex int) (cha
 	}
 }
 
-// Append sets the digests from index start on, in memory. start is at most GetCount.
+// Append replaces the digests from index start on, in memory. start is at most GetCount.
 func (l *DigestLog) Append(start int, digests []chain.Hash) error {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
@@ -91,9 +110,10 @@ func (l *DigestLog) Append(start int, digests []chain.Hash) error {
 	if start < 0 || start > len(l.digests) {
 		return fmt.Errorf("checkpoint digests start at index %d, expected at most %d", start, len(l.digests))
 	}
-	overwrittenCount := copy(l.digests[start:], digests)
-	l.digests = append(l.digests, digests[overwrittenCount:]...)
-	l.flushedCount = min(l.flushedCount, start)
+	if start < len(l.digests) {
+		l.digests, l.flushedCount = l.digests[:start:start], 0
+	}
+	l.digests = append(l.digests, digests...)
 	close(l.changed)
 	l.changed = make(chan struct{})
 	return nil
@@ -110,7 +130,11 @@ func (l *DigestLog) Flush() error {
 	for i := l.flushedCount; i < len(l.digests); i++ {
 		content = binary.LittleEndian.AppendUint32(append(content, l.digests[i][:]...), computeDigestChecksum(i, l.digests[i][:]))
 	}
-	file, err := l.fileSystem.OpenReadWrite(l.path)
+	open := l.fileSystem.OpenReadWrite
+	if l.flushedCount == 0 {
+		open = l.fileSystem.Create // The file may have more entries, of another chain.
+	}
+	file, err := open(l.path)
 	if err == nil {
 		_, err = file.WriteAt(content, int64(l.flushedCount*digestEntryBytes))
 		err = errors.Join(err, file.Close())

@@ -40,11 +40,14 @@ type StoreReport struct {
 	Record *Record
 	// DigestCount is the number of checkpoint digests that the store holds.
 	DigestCount int
+	// DigestChecksum is their chain.ComputeDigestChecksum, in the first message.
+	DigestChecksum uint64
 
-	// Held and Changes answer StoreCommand.Inventory, in as many messages as
+	// Digests, Held and Changes answer StoreCommand.Inventory, in as many messages as
 	// needed; InventoryComplete marks the last. Afterwards Changes reports each
 	// segment as soon as it is durable and searchable, or gone, in order.
-	Held              []chain.Range // runs of full segments that end below Inventory.ReceiptsFrom
+	Digests           []chain.Hash // the store's checkpoint digests from Inventory.DigestsFrom on
+	Held              []HeldRun    // end below Inventory.ReceiptsFrom
 	Changes           []SegmentChange
 	InventoryComplete bool
 
@@ -62,6 +65,10 @@ type StoreReport struct {
 	Found []chain.Receipt
 	// Copied reports each ended StoreCommand.Copy once, unless it was cancelled.
 	Copied []CopyResult
+	// Ledgers answers StoreCommand.ReadLedgers, as far as the store could read them.
+	Ledgers []LedgerHashes `json:",omitempty"`
+	// Verified answers each StoreCommand.Verify once.
+	Verified []Verification `json:",omitempty"`
 	// RunningDigest answers StoreCommand.ReadDigest, if the store holds that ledger.
 	RunningDigest *RunningDigest
 	// CheckedRows answers StoreCommand.CheckRows, as far as the store could check them.
@@ -85,6 +92,8 @@ type StoreWaits struct {
 type SegmentChange struct {
 	Receipt *chain.Receipt
 	Removed chain.Range
+	// IsMarked is true if the store has marked the added segment as stitched.
+	IsMarked bool `json:",omitempty"`
 }
 
 // StoreCommand is a message from the coordinator to a store. The store applies
@@ -100,10 +109,12 @@ type StoreCommand struct {
 	// Inventory is sent once in a session.
 	Inventory *InventoryRequest
 	// Digests[i] is the content digest at the checkpoint with index
-	// DigestStart+i. DigestStart is at most the store's DigestCount. Digests need
-	// no fsync but must be checksummed; the coordinator resends what is lost.
+	// DigestStart+i. DigestStart is at most the store's DigestCount, and later ones are dropped.
+	// Digests need no fsync but must be checksummed; the coordinator resends what is lost.
 	DigestStart int
 	Digests     []chain.Hash
+	// Stitched names held segments that clients may read. None ends above the watermark that the catalog has.
+	Stitched []chain.SegmentID `json:",omitempty"`
 	// Publish is persisted and then acknowledged by StoreReport.Record.
 	Publish *Record
 	// Reported is a ledger that the leader has reported as stitched. A store
@@ -121,6 +132,12 @@ type StoreCommand struct {
 	Replicated chain.Sequence
 	// SetAside is Delete for segments without a replacement. Their files are kept until Replicated has passed them.
 	SetAside []chain.Range
+	// Foreign is Delete for segments of another node or chain. Their files are never deleted.
+	Foreign []chain.Range `json:",omitempty"`
+	// ReadLedgers asks for hashes that no receipt has.
+	ReadLedgers []LedgerQuery `json:",omitempty"`
+	// Verify rereads the segments with exactly these ranges, before the copies that they replace are deleted.
+	Verify []chain.Range `json:",omitempty"`
 	// ReadDigest, unless it is 0, asks for the running digest of a ledger.
 	ReadDigest chain.Sequence
 	// CheckRows asks whether the first checkpoint of each segment has a row for every bucket that the node's previous state file lacks.
@@ -133,9 +150,11 @@ type StoreCommand struct {
 
 // InventoryRequest asks a store for all its segments.
 type InventoryRequest struct {
-	// ReceiptsFrom starts an aligned range. Full segments below it are reported
+	// ReceiptsFrom starts an aligned range. Marked full segments below it are reported
 	// in Held; all other segments are reported with their receipts.
 	ReceiptsFrom chain.Sequence
+	// DigestsFrom is the index of the last checkpoint whose digest the leader has, or 0.
+	DigestsFrom int
 }
 
 // CopyRequest tells a store to fetch a segment from one of Sources.

@@ -1,0 +1,52 @@
+package inventory
+
+import (
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestSurplusCopyStaysUntilTheOtherIsVerified(t *testing.T) {
+	table, stores := newTestTable(2)
+	addCopies(table, fullRange, stores...)
+	table.SetReplicas(1)
+	now := startTime
+	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
+	table.EndVerification(now, stores[0], fullRange, false)
+	requireActions(t, table.Plan(now, 0))
+	now = now.Add(verificationBackoff)
+	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
+	table.EndVerification(now, stores[0], fullRange, true)
+	now = now.Add(2 * verificationLifetime)
+	requireActions(t, table.Plan(now, 0), "verify 256..511 store-0")
+	table.EndVerification(now, stores[0], fullRange, true)
+	requireActions(t, table.Plan(now, 0), "delete 256..511 store-1")
+}
+
+func TestReportedShortSegmentStaysUntilClientsCanReadItsVerifiedReplacement(t *testing.T) {
+	table, stores := newTestTable(2)
+	addCopies(table, chain.Range{First: 256, Last: 300}, stores...)
+	addCopies(table, fullRange, stores...)
+	table.SetReported(300)
+	requireActions(t, table.Plan(startTime, 300))
+	table.MarkStitched(table.GetSegment(fullRange))
+	requireActions(t, table.Plan(startTime, 511))
+	table.SetReported(511)
+	requireActions(t, table.Plan(startTime, 511), "verify 256..511 store-0", "verify 256..511 store-1")
+	table.EndVerification(startTime, stores[0], fullRange, true)
+	requireActions(t, table.Plan(startTime, 511))
+	table.EndVerification(startTime, stores[1], fullRange, true)
+	requireActions(t, table.Plan(startTime, 511), "delete 256..300 store-0", "delete 256..300 store-1")
+}
+
+func TestDrainedStoreStaysUntilAnotherCopyIsVerified(t *testing.T) {
+	table, stores := newTestTable(2)
+	addCopies(table, fullRange, stores...)
+	table.SetReplicas(1)
+	table.SetUsage(stores[0], true, false)
+	before := table.IsDispensable(stores[0])
+	requireActions(t, planVerified(table, startTime, 0))
+	if before || !table.IsDispensable(stores[0]) {
+		t.Fatalf("dispensable before the verification: %v; after: %v", before, table.IsDispensable(stores[0]))
+	}
+}

@@ -1,0 +1,47 @@
+package inventory
+
+import (
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// SetMarked records whether store, which holds the segment of ledgers, has marked it as stitched.
+func (t *Table) SetMarked(store *Store, ledgers chain.Range, isMarked bool) {
+	segment := t.GetSegment(ledgers)
+	if segment.IsMarked = segment.IsMarked || isMarked; !isMarked && !slices.Contains(segment.unmarked, store) {
+		segment.unmarked = append(segment.unmarked, store)
+	}
+	if segment.IsStitched {
+		t.MarkStitched(segment)
+	}
+}
+
+// MarkStitched records that segments have the stitched content, and queues that for the holders that do not know it.
+func (t *Table) MarkStitched(segments ...*Segment) {
+	for _, segment := range segments {
+		for _, store := range segment.unmarked {
+			store.unsentMarks = append(store.unsentMarks, segment.Receipt.GetSegmentID())
+		}
+		segment.IsStitched, segment.unmarked = true, nil
+		t.unsettled.AddInt(t.size.Index(segment.Range.First))
+	}
+}
+
+// HasMarks reports whether TakeMarks would return an ID.
+func (s *Store) HasMarks(watermark chain.Sequence) bool {
+	return slices.ContainsFunc(s.unsentMarks, func(id chain.SegmentID) bool { return id.Range.Last <= watermark })
+}
+
+// TakeMarks returns the next protocol.StoreCommand.Stitched, of segments that end at or below watermark.
+func (s *Store) TakeMarks(watermark chain.Sequence) (ids []chain.SegmentID) {
+	s.unsentMarks = slices.DeleteFunc(s.unsentMarks, func(id chain.SegmentID) bool {
+		isTaken := id.Range.Last <= watermark && len(ids) < protocol.MaxBatchItems
+		if isTaken {
+			ids = append(ids, id)
+		}
+		return isTaken
+	})
+	return ids
+}

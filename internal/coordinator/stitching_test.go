@@ -1,0 +1,190 @@
+package coordinator
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+// waitForStitched waits until the store holds exactly expected, and has marked each as stitched.
+func (s *fakeStore) waitForStitched(expected ...*chain.Receipt) {
+	s.node.Helper()
+	testutil.WaitUntil(s.node.T, s.hello.Name+" holds only the stitched segments", func() (isEqual bool) {
+		s.update(func() {
+			isEqual = len(s.receipts) == len(expected) && !slices.ContainsFunc(expected, func(receipt *chain.Receipt) bool {
+				return s.receipts[receipt.Range] == nil || !s.receipts[receipt.Range].Equal(receipt) || !s.marks[receipt.GetSegmentID()]
+			})
+		})
+		return isEqual
+	})
+}
+
+func (s *fakeStore) requireUnmarked(receipts ...*chain.Receipt) {
+	s.node.Helper()
+	s.update(func() {
+		for _, receipt := range receipts {
+			if s.marks[receipt.GetSegmentID()] {
+				s.node.Errorf("segment %s has other content, but was marked as stitched", receipt.Range)
+			}
+		}
+	})
+}
+
+func TestOtherMetaNeverReplacesStitchedShortSegments(t *testing.T) {
+	for name, others := range map[string][]*chain.Receipt{
+		"passes the watermark":   {newForkedReceipt(1, 30, 15)},
+		"fills the range":        {newForkedReceipt(1, 63, 15)},
+		"ends below it":          {newForkedReceipt(1, 19, 15)},
+		"continues another path": {newForkedReceipt(21, 21, 15), newForkedReceipt(22, 22, 15)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 1)
+			stitched := []*chain.Receipt{newReceipt(1, 10), newReceipt(11, 19), newReceipt(20, 20)}
+			upload(stitched, stores...)
+			n.waitForWatermark(20)
+			upload(others, stores...)
+			stores[0].waitForStitched(stitched...)
+			stores[0].requireUnmarked(others...)
+			n.waitForWatermark(20)
+
+			longer := newForkedReceipt(1, 40, 21)
+			upload([]*chain.Receipt{longer}, stores...)
+			n.waitForWatermark(40)
+			stores[0].waitForStitched(longer)
+		})
+	}
+}
+
+func TestNewLeaderKeepsTheContentOfLostShortSegments(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	upload([]*chain.Receipt{newReceipt(1, 20)}, stores...)
+	n.waitForWatermark(20)
+	_ = stores[0].stop()
+	clear(stores[0].receipts)
+	n.restart("")
+	stores[0].start()
+	n.waitForWatermark(20)
+	for _, other := range []*chain.Receipt{newForkedReceipt(1, 30, 15), newForkedReceipt(1, 20, 15)} {
+		upload([]*chain.Receipt{other}, stores...)
+		stores[0].waitForStitched()
+		stores[0].requireUnmarked(other)
+	}
+	upload([]*chain.Receipt{newReceipt(1, 25)}, stores...)
+	n.waitForWatermark(25)
+}
+
+func TestRebuiltCatalogChecksARepairWithTheStoresDigests(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	stitched := listReceipts(0, 3)
+	upload(stitched, stores...)
+	n.waitForWatermark(255)
+	_ = stores[0].stop()
+	delete(stores[0].receipts, stitched[1].Range)
+	n.restart(filepath.Join(t.TempDir(), "empty"))
+	stores[0].start()
+	n.waitForWatermark(255)
+	other := newForkedReceipt(64, 127, 100)
+	upload([]*chain.Receipt{other}, stores...)
+	stores[0].waitForStitched(stitched[0], stitched[2], stitched[3])
+	stores[0].requireUnmarked(other)
+	upload(listReceipts(1, 4), stores...)
+	n.waitForWatermark(319)
+}
+
+func TestSegmentsOfAnotherChainAreNoReplicas(t *testing.T) {
+	for name, isMarked := range map[string]bool{"copied files": false, "with their marks": true} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 2)
+			stitched := listReceipts(0, 2)
+			upload(stitched, stores...)
+			n.waitForWatermark(191)
+			_ = stores[1].stop()
+			other := newForkedReceipt(64, 127, 100)
+			other.End.HeaderHash[31]++
+			stores[1].receipts[other.Range], stores[1].marks[other.GetSegmentID()] = other, isMarked
+			stores[1].start()
+			stores[1].waitForStitched(stitched...)
+			stores[1].update(func() {
+				if !slices.Equal(stores[1].foreign, []chain.Range{other.Range}) {
+					t.Errorf("foreign segments: expected %s, actual %v", other.Range, stores[1].foreign)
+				}
+			})
+		})
+	}
+}
+
+func TestDigestsOfAnotherNodeAreReplaced(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, 2), stores...)
+	n.waitForWatermark(191)
+	for _, count := range []int{2, 3, 5} {
+		_ = stores[0].stop()
+		expected := stores[0].digests
+		stores[0].digests = slices.Repeat([]chain.Hash{{9}}, count)
+		stores[0].start()
+		testutil.WaitUntil(t, "the store has the stitched digests", func() (isEqual bool) {
+			stores[0].update(func() { isEqual = len(expected) == 3 && slices.Equal(stores[0].digests, expected) })
+			return isEqual
+		})
+	}
+}
+
+func TestTrustedHashOfAnotherChainWithinASegmentIsRefused(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, 2), stores...)
+	n.waitForWatermark(191)
+	n.options.TrustedHashes = []chain.Anchor{{Ledger: 100, Hash: newBoundary(100).HeaderHash}}
+	n.restart("")
+	n.waitForWatermark(191)
+	n.options.TrustedHashes = []chain.Anchor{{Ledger: 101, Hash: chain.Hash{9}}}
+	n.restart("")
+	requireRefusal(t, n.done, n.stop, "their ledger 101 has the hash")
+}
+
+func TestNewLeaderDoesNotPassSegmentsThatOnlyTheCatalogHas(t *testing.T) {
+	t.Parallel()
+	p := newTestPrefix()
+	for _, receipt := range listReceipts(0, 2) {
+		requireNoError(t, p.stitcher.Extend(receipt))
+		if receipt.Range.Last == 63 {
+			requireNoError(t, p.raiseFloor(p.stitcher.GetWatermark()))
+		}
+	}
+	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: newReceipt(1, 63)})
+	if p.floor.Ledger != 63 {
+		t.Fatalf("floor: expected 63, actual %d", p.floor.Ledger)
+	}
+}
+
+func TestNewLeaderPrefersTheMarkedContentOfARange(t *testing.T) {
+	t.Parallel()
+	p, stitched := newTestPrefix(), []*chain.Receipt{newReceipt(1, 10), newReceipt(11, 20)}
+	floor := chain.Watermark{Ledger: 20, Boundary: newBoundary(20), ContentDigest: chain.ComputeContentDigest(chain.Hash{}, newRunningDigest(20, 0))}
+	requireNoError(t, p.raiseFloor(floor))
+	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: newForkedReceipt(1, 10, 5)})
+	p.addSegments(t, "store-b", protocol.SegmentChange{Receipt: stitched[0], IsMarked: true}, protocol.SegmentChange{Receipt: stitched[1], IsMarked: true})
+	if actual := p.stitcher.GetWatermark(); actual != floor {
+		t.Fatalf("watermark: expected %+v, actual %+v", floor, actual)
+	}
+}
+
+func newTestPrefix() *prefix {
+	p := newPrefix(testSegmentSize, new(problemLog))
+	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, true)
+	return p
+}
+
+// addSegments connects a store with changes as its inventory, and stitches.
+func (p *prefix) addSegments(t *testing.T, name string, changes ...protocol.SegmentChange) {
+	store := p.table.AddStore(protocol.Member{Name: name})
+	p.table.SetCondition(store, inventory.Connected)
+	p.applyChanges(time.Now(), store, nil, changes)
+	requireNoError(t, p.stitchSegments(time.Now(), newWorkerSet(newHub(testIdentity), p, 0, 0).scheduler))
+}

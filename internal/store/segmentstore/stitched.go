@@ -1,0 +1,206 @@
+package segmentstore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/statefile"
+)
+
+// Clients read only the segments that are marked as stitched. A range or a file name proves nothing: a
+// segment below the watermark may be a follower's rejected upload, or a file of another node.
+
+// minStaleMarks is how many entries of removed segments the log may always have before it is compacted.
+const minStaleMarks = 4096
+
+// stitchedMarks persists entry.isStitched.
+type stitchedMarks struct {
+	mutex   sync.Mutex
+	log     *statefile.StitchedLog
+	unsaved []chain.SegmentID
+	// hasRevoked is true if the log has an entry that is no longer true.
+	hasRevoked bool
+}
+
+// MarkStitched lets clients read those of ids that the store holds. FlushMarks persists that.
+func (s *Store) MarkStitched(ids []chain.SegmentID) {
+	var marked []chain.SegmentID
+	for _, id := range ids {
+		if s.setStitched(id, true) {
+			marked = append(marked, id)
+		}
+	}
+	s.marks.mutex.Lock()
+	defer s.marks.mutex.Unlock()
+	s.marks.unsaved = append(s.marks.unsaved, marked...)
+}
+
+// RevokeMarksAbove hides the segments that end above watermark from clients. The leader that marked
+// them has not recorded its watermark here, so a later one may have stitched other content.
+func (s *Store) RevokeMarksAbove(watermark chain.Sequence) {
+	for _, id := range s.listStitched() {
+		if id.Range.Last > watermark {
+			s.revokeMark(id)
+		}
+	}
+}
+
+func (s *Store) revokeMark(id chain.SegmentID) {
+	if s.setStitched(id, false) {
+		s.marks.mutex.Lock()
+		defer s.marks.mutex.Unlock()
+		s.marks.hasRevoked = true
+	}
+}
+
+// setStitched reports whether the store holds the segment of id and its mark has changed.
+func (s *Store) setStitched(id chain.SegmentID, isStitched bool) bool {
+	s.mutex.RLock() // so that replaceEntry copies the mark
+	defer s.mutex.RUnlock()
+	for _, held := range s.entries[s.options.Identity.SegmentSize.Index(id.Range.First)] {
+		if held.id == id && held.isStitched.Swap(isStitched) != isStitched {
+			s.index.SetStitched(id, isStitched)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) listStitched() (ids []chain.SegmentID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, held := range s.collectEntries() {
+		if held.isStitched.Load() {
+			ids = append(ids, held.id)
+		}
+	}
+	return ids
+}
+
+// FlushMarks writes the changes of the marks. It writes nothing if there are none.
+func (s *Store) FlushMarks() (err error) {
+	m := &s.marks
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.unsaved) > 0 {
+		if err := m.log.Append(m.unsaved); err != nil {
+			return err
+		}
+		segmentCount, _ := s.GetUsage()
+		m.unsaved, m.hasRevoked = nil, m.hasRevoked || m.log.GetCount() > 2*segmentCount+minStaleMarks
+	}
+	if m.hasRevoked {
+		err = m.log.Replace(s.listStitched())
+		m.hasRevoked = err != nil
+	}
+	return err
+}
+
+// loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after
+// an upgrade or a power loss, are compared with the store's digests, so that they are served without a leader.
+func (s *Store) loadMarks(files []*entry) {
+	log, ids, err := statefile.OpenStitchedLog(s.options.FS, s.options.Directory)
+	if s.marks.log = log; err != nil {
+		s.reportProblem(nil, err)
+		s.marks.hasRevoked = true
+	}
+	watermark := s.options.Watermark.Ledger
+	for id := range ids {
+		s.marks.hasRevoked = s.marks.hasRevoked || id.Range.Last > watermark
+	}
+	var marked, unmarked []*entry
+	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b *entry) int { return cmp.Compare(b.id.Range.Last, a.id.Range.Last) }) {
+		switch {
+		case file.id.Range.Last > watermark:
+		case ids[file.id]:
+			file.isStitched.Store(true)
+			marked = append(marked, file)
+		default:
+			unmarked = append(unmarked, file)
+		}
+	}
+	if s.options.Digests != nil {
+		s.checkDigests(marked)
+		s.proveSegments(unmarked)
+	}
+}
+
+// checkDigests discards the store's digests if they contradict marked, which descends by last ledger.
+// Each digest covers all earlier ledgers, so the highest comparable segment decides.
+func (s *Store) checkDigests(marked []*entry) {
+	for _, file := range marked {
+		if file.id.Range.First.CheckpointIndex() > s.options.Digests.GetCount() {
+			continue
+		}
+		lastEqual, isDifferent := s.compareDigests(s.peekReceipt(file))
+		if isDifferent {
+			s.options.Digests.Clear()
+			s.reportProblem(nil, fmt.Errorf("the checkpoint digests in %s contradict the stitched segment %s and are fetched again", s.options.Directory, file.id.Range))
+		}
+		if isDifferent || lastEqual > 0 {
+			return
+		}
+	}
+}
+
+// proveSegments marks those of files, which descend by last ledger, whose last running digest is known to be the stitched one.
+func (s *Store) proveSegments(files []*entry) {
+	receipts := make([]*chain.Receipt, len(files))
+	var group errgroup.Group
+	group.SetLimit(inventoryConcurrency)
+	for i, file := range files {
+		group.Go(func() error {
+			receipts[i] = s.peekReceipt(file)
+			return nil
+		})
+	}
+	_ = group.Wait() // no task fails
+	runningDigests := map[chain.Sequence]chain.Hash{}
+	for i, receipt := range receipts {
+		lastEqual, isDifferent := s.compareDigests(receipt)
+		if receipt != nil && !isDifferent && (lastEqual == receipt.Range.Last || runningDigests[receipt.Range.Last] == receipt.GetRunningDigest()) {
+			runningDigests[receipt.Range.First-1] = receipt.PreviousDigest
+			files[i].isStitched.Store(true)
+			s.marks.unsaved = append(s.marks.unsaved, files[i].id)
+		}
+	}
+}
+
+// peekReceipt returns nil if file cannot be read. The inventory or the scrub then handles the error.
+func (s *Store) peekReceipt(file *entry) *chain.Receipt {
+	opened, err := s.openHandle(file)
+	if err != nil {
+		return nil
+	}
+	defer opened.release()
+	return new(opened.reader.Info().Receipt)
+}
+
+// compareDigests compares receipt, which may be nil, with the content digests that the store has for
+// its checkpoints and its watermark. lastEqual is the last ledger at which they agree, or 0.
+func (s *Store) compareDigests(receipt *chain.Receipt) (lastEqual chain.Sequence, isDifferent bool) {
+	if receipt == nil {
+		return 0, false
+	}
+	for offset, running := range receipt.CheckpointDigests {
+		ledger := min(receipt.Range.First.Checkpoint()+chain.Sequence(offset*chain.CheckpointLedgers), receipt.Range.Last)
+		previous, hasPrevious := s.options.Digests.GetDigest(ledger.CheckpointIndex() - 1)
+		expected, isKnown := s.options.Watermark.ContentDigest, ledger == s.options.Watermark.Ledger
+		if !isKnown && ledger.IsCheckpoint() {
+			expected, isKnown = s.options.Digests.GetDigest(ledger.CheckpointIndex())
+		}
+		if !hasPrevious || !isKnown {
+			continue
+		}
+		if chain.ComputeContentDigest(previous, running) != expected {
+			return lastEqual, true
+		}
+		lastEqual = ledger
+	}
+	return lastEqual, false
+}

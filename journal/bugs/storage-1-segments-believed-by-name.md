@@ -1,0 +1,34 @@
+# A store's segments were believed by their file name
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+Segment files of another network, copied into a stopped member, were served by every store while the node was `synced`. With one replica, 3 to 5 of 16 stitched segments were deleted as surplus.
+
+## Cause
+
+A store served the longest file below the watermark, and reported full segments by range alone. The leader counted them as replicas without a comparison.
+
+## Fix
+
+Clients read only segments that are marked as stitched. The leader marks each copy by its ID, once the catalog has a watermark at or above it, and before the store acknowledges that watermark.
+The inventory carries the IDs. A mismatch is no replica and moves to `foreign/`. Unmarked segments form their own part of the index coverage, so a miss in them proves nothing. Workers, copies and `verify` still read them.
+
+Options that were rejected:
+
+- One list of all stitched IDs on every store. It needs a second list for short segments, and rules for a leader that knows less than the store. A mark for each held copy needs neither.
+- Serving everything on an upgraded store until the first marks arrive. Instead, a starting store compares its unmarked segments with its own digests and watermark. That also makes a sync of the marks unnecessary.
+- Failing at once on an unmarked segment. A watermark needs only a majority of the stores, so a client can hear of it before the holder. A read now retries for up to 3 s while some store has the ledger unmarked.
+
+Index entries of a removed foreign segment can stay in a merged file. They are only candidates, which searches confirm against the ledger.
+
+## Test
+
+`TestSegmentsOfAnotherChainAreNoReplicas`, `TestClientsReadNoUnmarkedSegment` and `TestRestartKeepsOnlyTheStitchedContent`.
+
+## Cost
+
+A new file of 20 bytes a segment, and 9 bytes a segment in each inventory. The first start after an upgrade reads the footer of each segment. Time was not measured.
