@@ -196,12 +196,17 @@ func (l *lease) fetchLedgerContent(ctx context.Context, ledgers []chain.Ledger, 
 		copy(ledgers, completed)
 		return nil
 	}
-	if len(l.CloneSources) == 0 || !l.needsClonedMeta(&ledgers[len(ledgers)-1]) {
-		return l.fetchWithCloneSources(ctx, cloneRead{needed, true, read}, fetchFromMirrors)
-	}
-	err := l.fetchWithCloneSources(ctx, cloneRead{needed, true, read}, func() error { return newClonedMetaError(needed.First) })
+	var mirrorError error
+	err := l.fetchWithCloneSources(ctx, cloneRead{needed, true, read}, func() error {
+		mirrorError = fetchFromMirrors()
+		_, isUnsupported := errors.AsType[*engine.UnsupportedError](mirrorError)
+		if last := &ledgers[len(ledgers)-1]; isUnsupported || mirrorError == nil && last.Meta == nil && l.needsClonedMeta(last) {
+			return newClonedMetaError(needed.First)
+		}
+		return mirrorError
+	})
 	if failure := getFileFailure(err); failure != nil && len(failure.Answers) == 0 {
-		return fetchFromMirrors() // No source reaches these ledgers, so the engine asks for a meta source.
+		return mirrorError // No clone source reaches these ledgers, so the engine asks for a meta source.
 	}
 	return err
 }

@@ -117,16 +117,19 @@ func (b *Backup) OpenObject(ctx context.Context, id segment.ObjectID, offset int
 }
 
 // ListRunningDigests implements Source.
-func (b *Backup) ListRunningDigests(ctx context.Context, ledgers chain.Range) (digests []chain.Hash, err error) {
+func (b *Backup) ListRunningDigests(ctx context.Context, ledgers chain.Range) ([]chain.Hash, error) {
+	return readDigestPages(ctx, ledgers, DigestPageSize, b.readDigestPage)
+}
+
+func (b *Backup) readDigestPage(ctx context.Context, ledgers chain.Range) (digests []chain.Hash, err error) {
 	var page []byte
-	pageIndex := -1
+	pageIndex := DigestPageSize.Index(ledgers.First)
 	for _, ledger := range ListDigestLedgers(ledgers) {
 		if !ledger.IsCheckpoint() {
 			digest, err := b.readRunningDigest(ctx, ledger)
 			return append(digests, digest), err
 		}
-		if pageIndex != DigestPageSize.Index(ledger) {
-			pageIndex = DigestPageSize.Index(ledger)
+		if page == nil {
 			if page, err = objectstore.ReadAll(ctx, b.Store, GetDigestKey(pageIndex), maxJSONBytes); err != nil {
 				return nil, err
 			}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
 	"ledgersync/internal/source/objectstore"
@@ -14,9 +17,13 @@ import (
 )
 
 // streamingStore returns streams, as S3 does, and not files.
-type streamingStore struct{ objectstore.Store }
+type streamingStore struct {
+	objectstore.Store
+	beforeGet func(key string)
+}
 
 func (s streamingStore) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
+	s.beforeGet(key)
 	body, sizeBytes, err := s.Store.Get(ctx, key, offset)
 	return struct{ io.ReadCloser }{body}, sizeBytes, err
 }
@@ -28,12 +35,58 @@ func TestDigestWithinALargeSegmentNeedsNoTemporaryFile(t *testing.T) {
 	if len(file) <= maxMemoryBytes {
 		t.Fatalf("expected a segment above %d bytes, actual %d", maxMemoryBytes, len(file))
 	}
-	manifest, err := json.Marshal(Manifest{Identity: protocol.Identity{SegmentSize: 64}, End: Point{Ledger: ledgers.Last}})
-	segmenttest.RequireNoError(t, err)
-	segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, ManifestKey, manifest))
+	writeManifest(t, output, ledgers.Last)
 	segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), file))
 	t.Setenv("TMPDIR", filepath.Join(output.Path, "absent"))
-	digests, err := NewBackup(streamingStore{output}).ListRunningDigests(t.Context(), chain.Range{First: 1, Last: 40})
+	digests, err := NewBackup(streamingStore{output, func(string) {}}).ListRunningDigests(t.Context(), chain.Range{First: 1, Last: 40})
 	segmenttest.RequireNoError(t, err)
 	segmenttest.RequireNoError(t, CheckRunningDigests(digests, chain.Anchor{Ledger: 40, Hash: source.ComputeContentDigest(40)}))
+}
+
+func writeManifest(t *testing.T, output objectstore.Store, last chain.Sequence, shortSegments ...chain.Range) {
+	manifest, err := json.Marshal(Manifest{Identity: protocol.Identity{SegmentSize: 64}, End: Point{Ledger: last}, ShortSegments: shortSegments})
+	segmenttest.RequireNoError(t, err)
+	segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, ManifestKey, manifest))
+}
+
+func TestShortSegmentsAreReadOnceAndMayBeReplacedMeanwhile(t *testing.T) {
+	source, output := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), &objectstore.Directory{Path: t.TempDir()}
+	full, shortSegments := chain.Range{First: 1, Last: 63}, []chain.Range{{First: 1, Last: 10}, {First: 11, Last: 11}, {First: 12, Last: 12}, {First: 13, Last: 13}}
+	for _, ledgers := range append([]chain.Range{full}, shortSegments...) {
+		segmenttest.RequireNoError(t, objectstore.WriteAll(t.Context(), output, GetSegmentKey(ledgers), source.WriteSegment(t, ledgers)))
+	}
+	writeManifest(t, output, 13, shortSegments...)
+	var keys []string
+	_, err := NewBackup(streamingStore{output, func(key string) { keys = append(keys, key) }}).ListRunningDigests(t.Context(), chain.Range{First: 1, Last: 13})
+	if segmenttest.RequireNoError(t, err); len(keys) != 2 {
+		t.Errorf("expected one request each for the manifest and the last segment, actual %v", keys)
+	}
+
+	segments, err := FetchSegments(t.Context(), NewBackup(streamingStore{output, func(key string) {
+		if key == GetSegmentKey(shortSegments[2]) {
+			writeManifest(t, output, full.Last)
+			segmenttest.RequireNoError(t, os.RemoveAll(filepath.Join(output.Path, key)))
+		}
+	}}), chain.Range{First: 1, Last: 13}, "")
+	segmenttest.RequireNoError(t, err)
+	defer segments.Close()
+	if len(segments) != 1 || segments[0].GetRange() != full {
+		t.Errorf("expected only segment %s, actual %d segments", full, len(segments))
+	}
+}
+
+func TestDigestPagesAreReadInParallel(t *testing.T) {
+	var requests sync.WaitGroup
+	requests.Add(3)
+	digests, err := readDigestPages(t.Context(), chain.Range{First: 64, Last: 300}, 128, func(_ context.Context, page chain.Range) (digests []chain.Hash, _ error) {
+		requests.Done()
+		requests.Wait()
+		for _, ledger := range ListDigestLedgers(page) {
+			digests = append(digests, chain.Hash{byte(ledger.CheckpointIndex())})
+		}
+		return digests, nil
+	})
+	if expected := []chain.Hash{{1}, {2}, {3}, {4}}; err != nil || !slices.Equal(expected, digests) {
+		t.Errorf("expected %v, actual %v and error %v", expected, digests, err)
+	}
 }

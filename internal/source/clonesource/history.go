@@ -190,7 +190,13 @@ func readSegmentObject(open objectReader, read func(*segment.Reader) error) erro
 	}
 	defer body.Close()
 	content, isFile := body.(io.ReaderAt)
-	if !isFile {
+	if !isFile && sizeBytes >= 0 && sizeBytes <= maxWholeReadBytes {
+		whole := make([]byte, sizeBytes)
+		if _, err := io.ReadFull(body, whole); err != nil {
+			return err
+		}
+		content = bytes.NewReader(whole)
+	} else if !isFile {
 		content = open
 	}
 	source, err := segment.Open(content, sizeBytes)

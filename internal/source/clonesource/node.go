@@ -135,20 +135,19 @@ func FormatRangeQuery(path string, ledgers chain.Range) string {
 }
 
 // ListRunningDigests implements Source.
-func (n *Node) ListRunningDigests(ctx context.Context, ledgers chain.Range) (digests []chain.Hash, err error) {
-	const pageSize = chain.SegmentSize(MaxDigestLedgers)
-	for first := ledgers.First; first <= ledgers.Last; {
-		page := chain.Range{First: first, Last: min(pageSize.Range(pageSize.Index(first)).Last, ledgers.Last)}
-		var reply DigestsReply
-		if err := n.getJSON(ctx, FormatRangeQuery(DigestsPath, page), &reply); err != nil {
-			return nil, err
-		}
-		if expected := len(ListDigestLedgers(page)); len(reply.RunningDigests) != expected {
-			return nil, newWrongDataError("it lists %d digests for ledgers %s, expected %d", len(reply.RunningDigests), page, expected)
-		}
-		digests, first = append(digests, reply.RunningDigests...), page.Last+1
+func (n *Node) ListRunningDigests(ctx context.Context, ledgers chain.Range) ([]chain.Hash, error) {
+	return readDigestPages(ctx, ledgers, MaxDigestLedgers, n.readDigestPage)
+}
+
+func (n *Node) readDigestPage(ctx context.Context, ledgers chain.Range) ([]chain.Hash, error) {
+	var reply DigestsReply
+	if err := n.getJSON(ctx, FormatRangeQuery(DigestsPath, ledgers), &reply); err != nil {
+		return nil, err
 	}
-	return digests, nil
+	if expected := len(ListDigestLedgers(ledgers)); len(reply.RunningDigests) != expected {
+		return nil, newWrongDataError("it lists %d digests for ledgers %s, expected %d", len(reply.RunningDigests), ledgers, expected)
+	}
+	return reply.RunningDigests, nil
 }
 
 // OpenSegment implements Files.

@@ -23,6 +23,10 @@ const (
 	maxMemoryBytes = 8 << 20
 	// maxSegmentBytes keeps a source from filling the disk with one reply. Version 1 holds whole buckets.
 	maxSegmentBytes = 256 << 30
+	// maxFetchRestarts allows for two replacements of the short segments during one fetch.
+	maxFetchRestarts = 2
+	// maxWholeReadBytes is the largest segment for which one request is cheaper than one for each of its tables.
+	maxWholeReadBytes = 1 << 20
 )
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -116,15 +120,22 @@ func copySegment(body io.ReadCloser, sizeBytes int64, temporaryDirectory string)
 	return &Segment{File: io.NewSectionReader(file, 0, sizeBytes), release: func() { file.Close() }}, nil
 }
 
-// FetchSegments returns adjacent segments from ledgers.First that include ledgers.Last.
-func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, temporaryDirectory string) (segments Segments, err error) {
-	for ledgers.Count() > 0 {
-		held, err := FetchSegment(ctx, files, ledgers, temporaryDirectory)
-		if err != nil {
-			segments.Close()
+// FetchSegments returns adjacent segments from ledgers.First that include ledgers.Last. If a
+// continuation is absent it starts again, since a longer segment may have replaced the short ones meanwhile.
+func FetchSegments(ctx context.Context, files Files, ledgers chain.Range, temporaryDirectory string) (Segments, error) {
+	var segments Segments
+	for needed, restartCount := ledgers, 0; needed.First <= ledgers.Last; {
+		held, err := FetchSegment(ctx, files, needed, temporaryDirectory)
+		if err == nil {
+			next := held.GetRange().Last + 1
+			segments, needed = append(segments, held), chain.Range{First: next, Last: next}
+			continue
+		}
+		segments.Close()
+		if len(segments) == 0 || !errors.Is(err, fs.ErrNotExist) || restartCount == maxFetchRestarts {
 			return nil, err
 		}
-		segments, ledgers.First = append(segments, held), held.GetRange().Last+1
+		segments, needed, restartCount = nil, ledgers, restartCount+1
 	}
 	return segments, nil
 }

@@ -10,6 +10,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/trust"
@@ -143,6 +145,32 @@ func ListDigestLedgers(ledgers chain.Range) (sequences []chain.Sequence) {
 		sequences = append(sequences, min(first.Checkpoint(), ledgers.Last))
 	}
 	return sequences
+}
+
+// maxDigestRequests is the number of pages of running digests that are read at once.
+const maxDigestRequests = 16
+
+// readDigestPages implements Source.ListRunningDigests with one call of readPage for the part of ledgers in each page.
+func readDigestPages(ctx context.Context, ledgers chain.Range, pageSize chain.SegmentSize, readPage func(context.Context, chain.Range) ([]chain.Hash, error)) ([]chain.Hash, error) {
+	digests := make([]chain.Hash, len(ListDigestLedgers(ledgers)))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxDigestRequests)
+	for first := ledgers.First; first <= ledgers.Last; {
+		page := chain.Range{First: first, Last: min(pageSize.Range(pageSize.Index(first)).Last, ledgers.Last)}
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			listed, err := readPage(ctx, page)
+			copy(digests[page.First.CheckpointIndex()-ledgers.First.CheckpointIndex():], listed)
+			return err
+		})
+		first = page.Last + 1
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return digests, nil
 }
 
 // CheckRunningDigests returns nil if digests, as ListRunningDigests gives them from ledger 1,
