@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
@@ -31,7 +32,7 @@ func replaceProvenance(t *testing.T, path string, run chain.Provenance) {
 	requireNoError(t, err)
 	run.Range, run.Method, run.ClonedFrom, run.ProvenBy = reader.Info().Receipt.Range, chain.MethodExecuted, "earlier source", chain.ProofSourceOfTrust
 	var rewritten bytes.Buffer
-	requireNoError(t, reader.CopyWithProvenance(&rewritten, reader.Info().Engine, []chain.Provenance{run}))
+	requireNoError(t, reader.CopyWithProvenance(&rewritten, engine.NameReplay, []chain.Provenance{run}))
 	requireNoError(t, os.WriteFile(path, rewritten.Bytes(), 0o600))
 }
 

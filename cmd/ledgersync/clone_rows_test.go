@@ -133,14 +133,14 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 			requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
 
 			upgraded := startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
-			upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
+			status := upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
 				if status.Halt != nil {
 					t.Fatalf("expected no halt, actual %+v", status.Halt)
 				}
 				return status.Watermark == 1023
 			})
-			if _, served := fetchURL(t, upgraded.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, ledgers.Last)); served != string(replayed.Snapshots[ledgers.Last].State) {
-				t.Fatalf("expected the forged state file in the node, actual %s", served)
+			if len(status.Provenance) != 3 || status.Provenance[1].PendingMergesProvenBy == "" {
+				t.Fatalf("expected the edited segment in the node, actual provenance %+v:\n%s", status.Provenance, upgraded.output.String())
 			}
 			startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
 			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
