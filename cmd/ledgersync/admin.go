@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -77,17 +76,16 @@ A drain is refused if the remaining connected stores could not advance the water
 
 // newAdminCommand completes a command that turns its arguments, joined by spaces, into a request to the leading coordinator.
 func newAdminCommand(command *cobra.Command, confirmation string, parseRequest func(string) (protocol.AdminRequest, error)) *cobra.Command {
-	var membership config.Membership
-	var dataDirectory string
-	membership.AddFlags(command.Flags())
-	command.Flags().StringVar(&dataDirectory, "data", "", "data `directory` of a running sync command, in place of the addresses and the secret")
+	var target clusterSelector
+	target.addFlags(command)
 	if command.Args == nil {
 		command.Args = cobra.ExactArgs(1)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request, err := parseRequest(strings.Join(arguments, " "))
-		if err == nil && dataDirectory != "" && len(membership.CoordinatorAddresses) == 0 {
-			membership, err = cluster.ReadMembership(dataDirectory)
+		var membership config.Membership
+		if err == nil {
+			membership, err = target.selectMembership()
 		}
 		var credentials *transport.Credentials
 		if err == nil {
