@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -74,10 +75,21 @@ func (f *cloneFixture) testThrottledBackup(t *testing.T) {
 			}
 		}))
 		t.Cleanup(server.Close)
-		arguments := append([]string{"--clone-from", "s3://bucket?anonymous=true&region=us-east-1&endpoint="+server.URL, f.trustedHash, "--exit-when-synced"}, test[1:]...)
+		arguments := append([]string{"--clone-from", "s3://bucket?anonymous=true&region=us-east-1&endpoint=" + server.URL, f.trustedHash, "--exit-when-synced"}, test[1:]...)
 		restores = append(restores, startCommand(t, listSyncArguments(t.TempDir(), arguments)...))
 	}
 	for _, restore := range restores {
 		restore.requireExit(t, exitSuccess, f.status.ContentDigest.String())
+	}
+}
+
+// The node was created while its source did not answer.
+func (f *cloneFixture) testOtherSegmentSize(t *testing.T) {
+	status, flags := f.getRestorePoint(t, 127)
+	directory := t.TempDir()
+	syncToTarget(t, directory, status, append(flags, "--mirror", f.chain.ArchiveDirectory, "--segment-ledgers", "64")...)
+	report, _ := syncToTarget(t, directory, f.status, "--clone-from", f.backup, f.trustedHash, f.contentDigest)
+	if requireProvenance(t, report, f.backup, "1..1087 replayed"); strings.Contains(fmt.Sprint(report.Errors), "snapshot") {
+		t.Errorf("expected no error for the snapshots that a backup lacks, actual %+v", report.Errors)
 	}
 }

@@ -127,7 +127,7 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 	view := c.monitor.GetView()
 	if view != c.view {
 		c.view = view
-		l.prefix.clones.SetSources(view.Sources, view.Unanswered)
+		l.prefix.clones.SetSources(view.Sources, view.InputOnly)
 		if view.Digests != nil {
 			l.prefix.clones.SetDigests(view.Digests)
 		}
@@ -145,12 +145,17 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 // getSourceTimeout returns how long replay waits for a source that does not answer. If the
 // only mirrors are the backups themselves, replay would need the same objects and gain nothing.
 func (l *leader) getSourceTimeout() time.Duration {
-	for _, config := range l.settings.Mirrors {
-		if !config.IsCloneSource || clonesource.IsNodeURL(config.URL) {
-			return cloning.SourceTimeout
-		}
+	if l.hasOnlyBackups() {
+		return max(cloning.SourceTimeout, l.settings.TransientTimeout)
 	}
-	return max(cloning.SourceTimeout, l.settings.TransientTimeout)
+	return cloning.SourceTimeout
+}
+
+// hasOnlyBackups reports whether every mirror is a backup, which has no archive files but the headers.
+func (h *hub) hasOnlyBackups() bool {
+	return h.settings != nil && !slices.ContainsFunc(h.settings.Mirrors, func(config protocol.MirrorConfig) bool {
+		return !config.IsCloneSource || clonesource.IsNodeURL(config.URL)
+	})
 }
 
 // updateFoundSegments compares the segments that stores have found with the content

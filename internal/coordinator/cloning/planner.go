@@ -43,9 +43,9 @@ type Planner struct {
 	size    chain.SegmentSize
 	anchors *trust.Anchors
 
-	sources, unanswered []protocol.CloneSource
-	end                 chain.Sequence // the last ledger that a source has
-	found               foundSegments
+	sources, inputOnly []protocol.CloneSource
+	end                chain.Sequence // the last ledger that a source has
+	found              foundSegments
 
 	// hasMeta is true if the ledgers have meta, which only a content digest proves.
 	hasMeta bool
@@ -73,9 +73,9 @@ func New(size chain.SegmentSize, anchors *trust.Anchors, contentDigest chain.Anc
 	}
 }
 
-// SetSources sets the sources that have answered, and those that may yet.
-func (p *Planner) SetSources(sources, unanswered []protocol.CloneSource) {
-	p.sources, p.unanswered, p.end = sources, unanswered, 0
+// SetSources sets the sources that can be cloned, and those that only replay may read.
+func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
+	p.sources, p.inputOnly, p.end = sources, inputOnly, 0
 	for _, source := range sources {
 		p.end = max(p.end, source.End)
 	}
@@ -86,7 +86,7 @@ func (p *Planner) ListInputSources() (sources []protocol.CloneSource) {
 	for _, store := range slices.Sorted(maps.Keys(p.found.ends)) {
 		sources = append(sources, protocol.CloneSource{Name: FoundSourceName, Store: store, End: p.found.ends[store]})
 	}
-	return slices.Concat(sources, p.sources, p.unanswered)
+	return slices.Concat(sources, p.sources, p.inputOnly)
 }
 
 // GetEnd returns the last ledger that a source or a store's found segments have.

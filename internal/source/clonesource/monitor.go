@@ -46,8 +46,9 @@ type View struct {
 	// Sources lists those whose manifest fits the node, and End is the last ledger that any of them has.
 	Sources []protocol.CloneSource
 	End     chain.Sequence
-	// Unanswered lists the configured sources that have given neither a manifest nor a definite answer.
-	Unanswered []protocol.CloneSource
+	// InputOnly lists the configured sources that only replay may read: those of another
+	// segment size, and those that have given neither a manifest nor a definite answer.
+	InputOnly []protocol.CloneSource
 	// Digests is nil until a source has listed running digests that yield the content digest.
 	Digests []chain.Hash
 	// Anchors holds the trusted network's hashes of the sources' last checkpoints, as far as it retains them.
@@ -68,7 +69,8 @@ type polledSource struct {
 	isDiscovered bool
 	addedTime    time.Time
 
-	manifest *Manifest // the latest that fitted
+	manifest *Manifest      // the latest that fitted
+	inputEnd chain.Sequence // of the latest manifest that fitted apart from its segment size
 	anchor   chain.Anchor
 	err      error // of the latest poll
 	// syncingUntil is that of View.
@@ -116,6 +118,7 @@ func isDefinite(err error) bool {
 
 func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 	var anchor chain.Anchor
+	var inputEnd chain.Sequence
 	var digestError error // a definite one, which a repetition would not change
 	var progress syncProgress
 	for interval := minPollInterval; ; interval = min(2*interval, pollInterval) {
@@ -124,6 +127,10 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		}
 		manifest, err := source.GetManifest(ctx)
 		if err == nil {
+			resized := m.options.Identity
+			if resized.SegmentSize = manifest.Identity.SegmentSize; manifest.CheckIdentity(resized) == nil {
+				inputEnd = manifest.End.Ledger
+			}
 			err = manifest.CheckIdentity(m.options.Identity)
 		}
 		var digests []chain.Hash
@@ -145,7 +152,7 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			return
 		}
 		m.mutex.Lock()
-		if source.anchor, source.err = anchor, err; manifest != nil {
+		if source.anchor, source.inputEnd, source.err = anchor, inputEnd, err; manifest != nil {
 			source.manifest, source.syncingUntil = manifest, progress.syncingUntil
 			m.addStores(ctx, source)
 		}
@@ -255,8 +262,8 @@ func (m *Monitor) updateView() {
 			view.DiscoveringUntil = source.addedTime.Add(discoveryTimeout)
 		}
 		if source.manifest == nil {
-			if !source.isDiscovered && !isDefinite(source.err) {
-				view.Unanswered = append(view.Unanswered, protocol.CloneSource{URL: source.url, Name: source.String()})
+			if !source.isDiscovered && (source.inputEnd > 0 || !isDefinite(source.err)) {
+				view.InputOnly = append(view.InputOnly, protocol.CloneSource{URL: source.url, Name: source.String(), End: source.inputEnd})
 			}
 			continue
 		}
