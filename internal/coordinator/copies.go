@@ -55,7 +55,19 @@ func (p *prefix) addCopy(now time.Time, store *inventory.Store, change protocol.
 		p.resolveConflict(now, store.Name, receipt.Range)
 		return
 	}
+	if !change.HasUnknownOrigin {
+		p.table.GetSegment(receipt.Range).HasKnownOrigin = true
+	}
 	p.table.SetMarked(store, receipt.Range, change.IsMarked)
+}
+
+// setAsideUnknown keeps the files that have appeared in an aligned range from extending the prefix.
+func (p *prefix) setAsideUnknown(now time.Time, index int) {
+	if len(p.table.SetAsideUnknown(index, p.getStitchedLedger())) > 0 {
+		p.problems.add(now, protocol.Problem{
+			Party: protocol.PartyLocalDisk, Message: "a store has segment files above the watermark that it has no record of receiving; they move to its directory found/",
+		}, isAlwaysResolved)
+	}
 }
 
 // resolveConflict handles two different contents for one range. Stitched content

@@ -94,6 +94,7 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 	p.rejected = nil
 	changed := p.table.TakeChanged()
 	for _, index := range changed {
+		p.setAsideUnknown(now, int(index))
 		if int(index) < p.comparedCount {
 			p.compareRange(now, int(index))
 		}

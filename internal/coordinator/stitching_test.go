@@ -175,6 +175,16 @@ func TestNewLeaderPrefersTheMarkedContentOfARange(t *testing.T) {
 	}
 }
 
+func TestFileOfUnknownOriginDoesNotExtendThePrefix(t *testing.T) {
+	t.Parallel()
+	p, receipts := newTestPrefix(), listReceipts(0, 1)
+	p.addSegments(t, "store-a", protocol.SegmentChange{Receipt: receipts[0]}, protocol.SegmentChange{Receipt: receipts[1], HasUnknownOrigin: true})
+	actions := p.table.Plan(time.Now(), p.floor.Ledger)
+	if p.floor.Ledger != 63 || len(actions) != 1 || actions[0].Kind != inventory.SetAside || actions[0].Range != receipts[1].Range {
+		t.Fatalf("expected floor 63 and segment %s set aside, actual %d and %+v", receipts[1].Range, p.floor.Ledger, actions)
+	}
+}
+
 func newTestPrefix() *prefix {
 	p := newPrefix(testSegmentSize, new(problemLog))
 	p.clones = cloning.New(p.size, p.anchors, chain.Anchor{}, true)

@@ -169,6 +169,8 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReport
 			pending.CancelCopy = append(pending.CancelCopy, action.Range)
 		case inventory.Verify:
 			pending.Verify = append(pending.Verify, action.Range)
+		case inventory.SetAside:
+			pending.SetAside = append(pending.SetAside, action.Range)
 		case inventory.Delete:
 			if s.prefix.isReplaceable(action.Range) {
 				pending.Delete = append(pending.Delete, action.Range)

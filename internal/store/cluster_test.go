@@ -59,16 +59,17 @@ const testTimeout = 30 * time.Second
 
 // sessionView is what the fake coordinator has learned in one session.
 type sessionView struct {
-	hello       protocol.StoreHello
-	firstReport protocol.StoreReport
-	lastReport  protocol.StoreReport
-	record      protocol.Record
-	held        []chain.Range
-	receipts    map[chain.Range]*chain.Receipt
-	conflicts   []chain.Range
-	copied      []protocol.CopyResult
-	verified    []protocol.Verification
-	ledgers     []protocol.LedgerHashes
+	hello          protocol.StoreHello
+	firstReport    protocol.StoreReport
+	lastReport     protocol.StoreReport
+	record         protocol.Record
+	held           []chain.Range
+	receipts       map[chain.Range]*chain.Receipt
+	conflicts      []chain.Range
+	copied         []protocol.CopyResult
+	verified       []protocol.Verification
+	ledgers        []protocol.LedgerHashes
+	unknownOrigins []chain.Range
 	// unsentMarks holds the ID of each reported segment, unless testCluster.withholdsMarks is set.
 	unsentMarks []chain.SegmentID
 	hasMarks    wait.Signal
@@ -198,6 +199,9 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	for _, change := range report.Changes {
 		if change.Receipt != nil {
 			view.receipts[change.Receipt.Range] = change.Receipt
+			if change.HasUnknownOrigin {
+				view.unknownOrigins = append(view.unknownOrigins, change.Receipt.Range)
+			}
 			if !c.withholdsMarks.Load() {
 				view.unsentMarks = append(view.unsentMarks, change.Receipt.GetSegmentID())
 				view.hasMarks.Notify()

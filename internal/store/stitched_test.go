@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,4 +119,22 @@ func TestVerificationFindsUnreadDamage(t *testing.T) {
 		}
 	}
 	s.waitForSegments(ranges[1])
+}
+
+func TestInventoryTellsCopiedFilesFromUploads(t *testing.T) {
+	t.Parallel()
+	source, uploaded, copied := newChain(t, 3), segmentSize.Range(1), segmentSize.Range(2)
+	s, other := startStitchedStore(t, source, segmentSize.Range(0)), startStitchedStore(t, source, copied)
+	s.uploadRanges(source, uploaded)
+	for _, isUpgrade := range []bool{false, true} {
+		s.stop()
+		copyFiles(t, other, s, other.listFiles("segments")...)
+		if isUpgrade {
+			requireNoError(t, s.options.FS.Remove(filepath.Join(s.options.Directory, "received")))
+		}
+		s = s.cluster.startStore(s.options)
+		if unknown := s.getView().unknownOrigins; isUpgrade && len(unknown) > 0 || !isUpgrade && !slices.Equal(unknown, []chain.Range{copied}) {
+			t.Fatalf("upgrade is %v, and the segments of unknown origin are %v", isUpgrade, unknown)
+		}
+	}
 }

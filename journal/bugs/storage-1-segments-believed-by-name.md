@@ -17,6 +17,9 @@ A store served the longest file below the watermark, and reported full segments 
 Clients read only segments that are marked as stitched. The leader marks each copy by its ID, once the catalog has a watermark at or above it, and before the store acknowledges that watermark.
 The inventory carries the IDs. A mismatch is no replica and moves to `foreign/`. Unmarked segments form their own part of the index coverage, so a miss in them proves nothing. Workers, copies and `verify` still read them.
 
+The same mistake existed above the watermark: copied files of a longer fork continued the prefix by their boundaries, and were stitched beyond every trusted hash. A store now logs the IDs that it receives,
+and the leader sets other files above the watermark aside as found. Requiring an anchor for each segment instead would stall on followers' segments, which have none.
+
 Options that were rejected:
 
 - One list of all stitched IDs on every store. It needs a second list for short segments, and rules for a leader that knows less than the store. A mark for each held copy needs neither.
@@ -27,8 +30,8 @@ Index entries of a removed foreign segment can stay in a merged file. They are o
 
 ## Test
 
-`TestSegmentsOfAnotherChainAreNoReplicas`, `TestClientsReadNoUnmarkedSegment` and `TestRestartKeepsOnlyTheStitchedContent`.
+`TestSegmentsOfAnotherChainAreNoReplicas`, `TestClientsReadNoUnmarkedSegment`, `TestFileOfUnknownOriginDoesNotExtendThePrefix`, `TestInventoryTellsCopiedFilesFromUploads` and `TestRestartKeepsOnlyTheStitchedContent`.
 
 ## Cost
 
-A new file of 20 bytes a segment, and 9 bytes a segment in each inventory. The first start after an upgrade reads the footer of each segment. Time was not measured.
+A power loss on all holders can cost the replay of their latest unstitched segments. Two new files of 20 bytes a segment, and 9 bytes a segment in each inventory. The first start after an upgrade reads the footer of each segment. Time was not measured.

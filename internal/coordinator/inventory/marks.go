@@ -45,3 +45,18 @@ func (s *Store) TakeMarks(watermark chain.Sequence) (ids []chain.SegmentID) {
 	})
 	return ids
 }
+
+// SetAsideUnknown removes the segments of an aligned range that end above stitched and whose origin is unknown.
+// Nothing has proven their content, so they are found files.
+func (t *Table) SetAsideUnknown(index int, stitched chain.Sequence) (removed []chain.Range) {
+	for _, segment := range slices.Backward(t.getSegments(index)) {
+		if !segment.HasKnownOrigin && segment.Range.Last > stitched {
+			removed = append(removed, segment.Range)
+			for _, store := range slices.Clone(segment.holders) {
+				t.RemoveCopy(store, segment.Range)
+				t.deletions = append(t.deletions, Action{Kind: SetAside, Store: store, Range: segment.Range})
+			}
+		}
+	}
+	return removed
+}

@@ -27,6 +27,7 @@ const (
 	CancelCopy
 	Delete
 	Verify
+	SetAside
 )
 
 // Action concerns the segment of Range on Store.

@@ -54,6 +54,8 @@ type Segment struct {
 	Receipt *chain.Receipt
 	// IsStitched is true if this leader knows the content to be the stitched one, and IsMarked if a holder reported it so.
 	IsStitched, IsMarked bool
+	// HasKnownOrigin is true if a holder has received it from the node's own processes.
+	HasKnownOrigin bool
 
 	holders   []*Store
 	unmarked  []*Store // the holders that wait for MarkStitched

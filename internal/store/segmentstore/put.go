@@ -10,7 +10,6 @@ import (
 	"ledgersync/internal/storage/index"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
-	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -58,6 +57,9 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	receipt, added, run, err := s.receive(temporaryPath, source, space)
 	var isPublished bool
 	if err == nil {
+		if held := s.findExact(receipt.Range); held == nil || !held.isStitched.Load() {
+			s.received.add(added.id)
+		}
 		isPublished, err = s.publish(temporaryPath, receipt, added, run)
 	}
 	if !isPublished {
@@ -176,6 +178,6 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	if !added.isCurrentFormat.Load() {
 		s.mayHaveOldFormat.Store(true)
 	}
-	s.subscription.add(protocol.SegmentChange{Receipt: receipt, IsMarked: added.isStitched.Load()})
+	s.subscription.add(s.describeAddition(added, receipt))
 	return true, nil
 }

@@ -2,30 +2,23 @@ package segmentstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/wire/protocol"
 )
 
 // Clients read only the segments that are marked as stitched. A range or a file name proves nothing: a
 // segment below the watermark may be a follower's rejected upload, or a file of another node.
 
-// minStaleMarks is how many entries of removed segments the log may always have before it is compacted.
-const minStaleMarks = 4096
-
-// stitchedMarks persists entry.isStitched.
-type stitchedMarks struct {
-	mutex   sync.Mutex
-	log     *statefile.StitchedLog
-	unsaved []chain.SegmentID
-	// hasRevoked is true if the log has an entry that is no longer true.
-	hasRevoked bool
-}
+const stitchedFileName = "stitched"
 
 // MarkStitched lets clients read those of ids that the store holds. FlushMarks persists that.
 func (s *Store) MarkStitched(ids []chain.SegmentID) {
@@ -33,11 +26,10 @@ func (s *Store) MarkStitched(ids []chain.SegmentID) {
 	for _, id := range ids {
 		if s.setStitched(id, true) {
 			marked = append(marked, id)
+			s.received.remove(id)
 		}
 	}
-	s.marks.mutex.Lock()
-	defer s.marks.mutex.Unlock()
-	s.marks.unsaved = append(s.marks.unsaved, marked...)
+	s.marks.Add(marked...)
 }
 
 // RevokeMarksAbove hides the segments that end above watermark from clients. The leader that marked
@@ -45,6 +37,7 @@ func (s *Store) MarkStitched(ids []chain.SegmentID) {
 func (s *Store) RevokeMarksAbove(watermark chain.Sequence) {
 	for _, id := range s.listStitched() {
 		if id.Range.Last > watermark {
+			s.received.add(id)
 			s.revokeMark(id)
 		}
 	}
@@ -52,9 +45,7 @@ func (s *Store) RevokeMarksAbove(watermark chain.Sequence) {
 
 func (s *Store) revokeMark(id chain.SegmentID) {
 	if s.setStitched(id, false) {
-		s.marks.mutex.Lock()
-		defer s.marks.mutex.Unlock()
-		s.marks.hasRevoked = true
+		s.marks.Invalidate()
 	}
 }
 
@@ -82,36 +73,30 @@ func (s *Store) listStitched() (ids []chain.SegmentID) {
 	return ids
 }
 
-// FlushMarks writes the changes of the marks. It writes nothing if there are none.
-func (s *Store) FlushMarks() (err error) {
-	m := &s.marks
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if len(m.unsaved) > 0 {
-		if err := m.log.Append(m.unsaved); err != nil {
-			return err
-		}
-		segmentCount, _ := s.GetUsage()
-		m.unsaved, m.hasRevoked = nil, m.hasRevoked || m.log.GetCount() > 2*segmentCount+minStaleMarks
-	}
-	if m.hasRevoked {
-		err = m.log.Replace(s.listStitched())
-		m.hasRevoked = err != nil
-	}
-	return err
+// FlushMarks writes the changes of the stitched and the received IDs. It writes nothing if there are none.
+func (s *Store) FlushMarks() error {
+	segmentCount, _ := s.GetUsage()
+	return errors.Join(s.marks.Flush(segmentCount, s.listStitched), s.received.flush())
+}
+
+// describeAddition returns the report of held, whose receipt is given.
+func (s *Store) describeAddition(held *entry, receipt *chain.Receipt) protocol.SegmentChange {
+	isMarked := held.isStitched.Load()
+	return protocol.SegmentChange{Receipt: receipt, IsMarked: isMarked, HasUnknownOrigin: !isMarked && !s.received.contains(held.id)}
 }
 
 // loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after
 // an upgrade or a power loss, are compared with the store's digests, so that they are served without a leader.
 func (s *Store) loadMarks(files []*entry) {
-	log, ids, err := statefile.OpenStitchedLog(s.options.FS, s.options.Directory)
-	if s.marks.log = log; err != nil {
+	log, ids, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, stitchedFileName)
+	if s.marks = log; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.reportProblem(nil, err)
-		s.marks.hasRevoked = true
+		log.Invalidate()
 	}
 	watermark := s.options.Watermark.Ledger
-	for id := range ids {
-		s.marks.hasRevoked = s.marks.hasRevoked || id.Range.Last > watermark
+	if revoked := slices.DeleteFunc(slices.Collect(maps.Keys(ids)), func(id chain.SegmentID) bool { return id.Range.Last <= watermark }); len(revoked) > 0 {
+		s.received.add(revoked...)
+		log.Invalidate()
 	}
 	var marked, unmarked []*entry
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b *entry) int { return cmp.Compare(b.id.Range.Last, a.id.Range.Last) }) {
@@ -166,7 +151,7 @@ func (s *Store) proveSegments(files []*entry) {
 		if receipt != nil && !isDifferent && (lastEqual == receipt.Range.Last || runningDigests[receipt.Range.Last] == receipt.GetRunningDigest()) {
 			runningDigests[receipt.Range.First-1] = receipt.PreviousDigest
 			files[i].isStitched.Store(true)
-			s.marks.unsaved = append(s.marks.unsaved, files[i].id)
+			s.marks.Add(files[i].id)
 		}
 	}
 }

@@ -107,7 +107,8 @@ type Store struct {
 	handles       *handleCache
 	space         spaceState
 	suspects      suspects
-	marks         stitchedMarks
+	marks         *statefile.SegmentIDLog // persists entry.isStitched
+	received      receivedSet
 	objects       objectTable
 	orphanTimeout time.Duration // the constant of that name, except in tests
 
@@ -206,6 +207,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 			}
 		}
 	}
+	s.loadReceived(files)
 	s.loadMarks(files)
 	ids := make([]index.SegmentID, 0, len(files))
 	for _, isStitched := range []bool{true, false} {
@@ -303,6 +305,7 @@ func (s *Store) Holds(ledgers chain.Range) bool { return s.findExact(ledgers) !=
 // reappears after a power loss is in the next inventory.
 func (s *Store) Delete(ledgers chain.Range) {
 	if held := s.findExact(ledgers); held != nil {
+		s.received.remove(held.id)
 		s.remove(held, func(path string) error {
 			err := s.options.FS.Remove(path)
 			if errors.Is(err, fs.ErrNotExist) {

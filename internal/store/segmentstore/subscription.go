@@ -124,7 +124,7 @@ func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error)
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				info := opened.reader.Info()
 				if s.checkIdentity(info) == nil {
-					changes[i] = protocol.SegmentChange{Receipt: &info.Receipt, IsMarked: held.isStitched.Load()}
+					changes[i] = s.describeAddition(held, &info.Receipt)
 				} else {
 					s.RemoveForeign(held.id.Range)
 					hasForeign.Store(true)

@@ -94,6 +94,8 @@ type SegmentChange struct {
 	Removed chain.Range
 	// IsMarked is true if the store has marked the added segment as stitched.
 	IsMarked bool `json:",omitempty"`
+	// HasUnknownOrigin is true if its file has appeared in the store's directory without an upload or a copy.
+	HasUnknownOrigin bool `json:",omitempty"`
 }
 
 // StoreCommand is a message from the coordinator to a store. The store applies

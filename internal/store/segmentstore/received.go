@@ -1,0 +1,67 @@
+package segmentstore
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/statefile"
+)
+
+const receivedFileName = "received"
+
+// receivedSet holds the IDs of the unstitched segments that came from the node's own workers or stores. Stitching
+// compares only boundaries, so a file that has appeared in the directory in another way must not extend the prefix.
+type receivedSet struct {
+	log   *statefile.SegmentIDLog
+	mutex sync.Mutex
+	ids   map[chain.SegmentID]bool
+}
+
+// loadReceived reads the log. Without one the directory is an earlier release's, and all its files count as received.
+func (s *Store) loadReceived(files []*entry) {
+	r := &s.received
+	var err error
+	if r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, receivedFileName); err != nil {
+		for _, file := range files {
+			r.ids[file.id] = true
+		}
+		r.log.Invalidate()
+	}
+	maps.DeleteFunc(r.ids, func(id chain.SegmentID, _ bool) bool { return id.Range.Last <= s.options.Watermark.Ledger })
+	_ = r.flush() // FlushMarks tries again and reports the error.
+}
+
+func (r *receivedSet) add(ids ...chain.SegmentID) {
+	r.mutex.Lock()
+	for _, id := range ids {
+		r.ids[id] = true
+	}
+	r.mutex.Unlock()
+	r.log.Add(ids...)
+	_ = r.flush() // FlushMarks tries again and reports the error.
+}
+
+func (r *receivedSet) remove(id chain.SegmentID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.ids, id)
+}
+
+func (r *receivedSet) contains(id chain.SegmentID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.ids[id]
+}
+
+func (r *receivedSet) flush() error {
+	r.mutex.Lock()
+	count := len(r.ids)
+	r.mutex.Unlock()
+	return r.log.Flush(count, func() []chain.SegmentID {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return slices.Collect(maps.Keys(r.ids))
+	})
+}
