@@ -25,6 +25,7 @@ type scriptedChain struct {
 	testChain
 	t        *testing.T
 	producer *replay.Producer
+	memo     txnbuild.Memo // of the transactions that are built next
 }
 
 func newScriptedChain(t *testing.T) *scriptedChain { return newScriptedChainAtProtocol(t, 19) }
@@ -72,7 +73,7 @@ func (c *scriptedChain) buildTransaction(source *keypair.Full, operations ...txn
 
 func (c *scriptedChain) signTransaction(source *keypair.Full, sequenceNumber int64, operations ...txnbuild.Operation) *txnbuild.Transaction {
 	transaction, err := txnbuild.NewTransaction(txnbuild.TransactionParams{
-		SourceAccount: new(txnbuild.NewSimpleAccount(source.Address(), sequenceNumber)), Operations: operations,
+		SourceAccount: new(txnbuild.NewSimpleAccount(source.Address(), sequenceNumber)), Operations: operations, Memo: c.memo,
 		BaseFee: txnbuild.MinBaseFee, Preconditions: txnbuild.Preconditions{TimeBounds: txnbuild.NewInfiniteTimeout()},
 	})
 	requireNoError(c.t, err)

@@ -1,6 +1,7 @@
 package statuspage_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -80,4 +81,16 @@ func TestNarrowWindowShowsEveryAlertAndEveryMirrorOfAHalt(t *testing.T) {
 	page.SaveScreenshot("narrow-halt")
 	page.RequireNoHorizontalOverflow()
 	page.Require(`[...document.querySelectorAll("#halt, #halt *")].every((element) => element.scrollHeight <= element.clientHeight + 1 || !element.clientHeight)`)
+}
+
+func TestCloneShowsUnprovenMetaAndAFailingSource(t *testing.T) {
+	t.Parallel()
+	status := newLargeStatus()
+	status.Errors = []protocol.Problem{{Party: protocol.PartyCloneSource, Message: "no clone source answers", Time: time.Now()}}
+	if err := json.Unmarshal([]byte(`[{"method": "executed", "meta_proven_by": "trusted_from_source"}]`), &status.Provenance); err != nil {
+		t.Fatal(err)
+	}
+	page := browser.Open(t, startFakeNode(t, status).url)
+	page.WaitForText("#alerts", "no clone source answers")
+	page.WaitForText("#hashes", "meta not proven")
 }

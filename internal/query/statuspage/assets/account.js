@@ -25,30 +25,50 @@ function describeBalances(balances, ledger) {
 }
 
 /**
- * Converts a search to a request for a statement.
+ * Returns every asset that account has held within range: those of its statement's opening balances.
+ * @param {string} account
+ * @param {Lookup} range
+ */
+async function listStatementAssets(account, range) {
+  /** @type {string[]} */
+  const assets = [];
+  for (let cursor = ""; ;) {
+    /** @type {{movements: StatementRow[], next_cursor: string | null}} */
+    const page = await fetchJSON(appendQuery(`v1/accounts/${account}/statement`, { ...range, cursor }));
+    const opening = page.movements.filter((row) => row.type === "opening_balance");
+    assets.push(...opening.map((row) => row.asset));
+    if (opening.length < Math.max(page.movements.length, 1) || !page.next_cursor) return assets;
+    cursor = page.next_cursor;
+  }
+}
+
+/**
+ * Converts a search to a request for a statement, and its last ledger.
  * @param {string} account
  * @param {Lookup} search
- * @param {string[]} heldAssets see parseAsset
  */
-async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }, heldAssets) {
-  const { ledger, notes } = await resolveLedger(to || at);
+async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }) {
+  const { ledger, time, notes } = await resolveLedger(to || at);
   const start = /^latest$/i.test(from) ? { from: String(ledger) } : isLedgerNumber(from) ? { from: from.replaceAll(",", "") } : { from_time: from };
+  // Only by its times can the node tell a reversed range from one in which no ledger closed.
+  const range = { ...start, ...(time ? { to_time: time } : { to: String(ledger) }) };
   return {
-    path: `v1/accounts/${muxedID ? formatMuxedAddress(account, muxedID) : account}/statement`, notes,
-    filters: { memo: memo?.replace(/ \((text|id|hex|\w+, hex)\)$/, ""), asset: parseAsset(asset, heldAssets), ...start, to: String(ledger) },
+    path: `v1/accounts/${muxedID ? formatMuxedAddress(account, muxedID) : account}/statement${memo ? `?memo=${parseMemo(memo)}` : ""}`, ledger, notes,
+    filters: { asset: await parseAsset(asset, () => listStatementAssets(account, range)), ...range },
   };
 }
 
 /**
  * @param {string} account
  * @param {Lookup} lookup
- * @param {string[]} heldAssets
  */
-async function describeMovements(account, lookup, heldAssets) {
-  const { path, filters, notes } = await resolveSearch(account, lookup, heldAssets);
+async function describeMovements(account, lookup) {
+  const { path, filters, ledger, notes } = await resolveSearch(account, lookup);
   // A cursor has the end of its statement, which the watermark may have passed since.
   const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "" } : filters, lookup);
-  const list = items.length === 0 ? createElement("p", "colored warning", lookup.pages ? "No more." : `No match up to ledger ${formatCount(Number(filters.to))}.`)
+  const trimmedMemo = lookup.memo?.trim();
+  const hint = lookup.memo === trimmedMemo ? [] : [" The memo starts or ends with white space. ", createLink("Search without it", { ...lookup, memo: trimmedMemo })];
+  const list = items.length === 0 ? createElement("p", "colored warning", ...(lookup.pages ? ["No more."] : [`No match up to ledger ${formatCount(ledger)}.`, ...hint]))
     : createTable(["Transaction", "Ledger", "Closed", "Type", ">Amount", "Asset", "Counterparty", "Memo", "Muxed ID", ">Balance"], items.map((/** @type {StatementRow} */ row) => [
       row.transaction_hash ? createTransactionLink(row.transaction_hash, account) : "", createLookupLink(row.ledger), formatCloseTime(row.closed_at, row.ledger),
       formatLabel(row.type), createAmount(row.amount), createAsset(row.asset, row.ledger), row.counterparty ? createParty(row.counterparty) : "",
@@ -63,29 +83,27 @@ async function describeMovements(account, lookup, heldAssets) {
 /**
  * @param {string} account
  * @param {Lookup} search
- * @param {string[]} heldAssets
  */
-function downloadStatement(account, search, heldAssets) {
+function downloadStatement(account, search) {
   return downloadFile(`The statement of ${account}`, async () => {
-    const { path, filters, notes } = await resolveSearch(account, search, heldAssets);
-    const first = await fetchJSON(`${path}?${formatQuery({ ...filters, limit: "1" })}`);
+    const { path, filters, notes } = await resolveSearch(account, search);
+    const first = await fetchJSON(appendQuery(path, { ...filters, limit: "1" }));
     if (first.movements.length === 0 && !first.next_cursor) throw new Error("No match, so no file was saved.");
-    return { path: `${path}?${formatQuery({ ...filters, format: "csv" })}`, notes };
+    return { path: appendQuery(path, { ...filters, format: "csv" }), notes };
   });
 }
 
 /**
  * @param {string} account
  * @param {Lookup} lookup
- * @param {string[]} heldAssets
  */
-function createSearchForm(account, lookup, heldAssets) {
+function createSearchForm(account, lookup) {
   const bound = "ledger or 2024-12-31";
   return createForm("statement-form", lookup, [
-    ["memo", "Memo", "text, ID or hash"], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
+    ["memo", "Memo", "text, ID or hash", true], ["muxed_id", "Muxed ID", "number"], ["asset", "Asset", "XLM or CODE:ISSUER"], ["from", "From", bound], ["to", "To", bound],
   ], {
     Find: (search) => openLookup({ q: account, at: lookup.at, ...search, movements: Object.values(search).some(Boolean) ? "" : "all" }),
-    "Download CSV": (search) => downloadStatement(account, { at: lookup.at, ...search }, heldAssets),
+    "Download CSV": (search) => downloadStatement(account, { at: lookup.at, ...search }),
   });
 }
 
@@ -108,12 +126,11 @@ async function describeAccount(address, requested) {
   // An account that was merged, or a node without meta, has a history but no balances.
   /** @type {{balances: Balance[]} | HTMLElement} */
   const state = await fetchJSON(`v1/accounts/${account}?ledger=${ledger}`).catch(createFailure);
-  const heldAssets = state instanceof HTMLElement ? [] : state.balances.map((line) => getAsset(line, "asset"));
-  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup, heldAssets)
+  const list = searchParameters.some((name) => lookup[name]) ? describeMovements(account, lookup)
     : describeTransactionPage(`v1/accounts/${account}/transactions`, { order: "desc", to: String(ledger), movements: "true" }, lookup, account);
   return [
     ...heading, ...notes, ...(state instanceof HTMLElement ? [state] : describeBalances(state.balances, ledger)),
-    createElement("h3", "", "Find a deposit, or make a statement"), createSearchForm(account, lookup, heldAssets),
+    createElement("h3", "", "Find a deposit, or make a statement"), createSearchForm(account, lookup),
     createElement("div", "results", ...(await list.catch((error) => [createFailure(error)]))),
   ];
 }

@@ -67,7 +67,7 @@ function updateChildren(element, template) {
 /**
  * @param {string} id
  * @param {Record<string, string | undefined>} values by the name of their field
- * @param {[name: string, label: string, placeholder: string][]} fields
+ * @param {[name: string, label: string, placeholder: string, keepsWhiteSpace?: boolean][]} fields
  * @param {Record<string, (values: Record<string, string>) => unknown>} actions by the label of their button. Enter selects the first.
  */
 function createForm(id, values, fields, actions) {
@@ -79,7 +79,8 @@ function createForm(id, values, fields, actions) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     for (const input of inputs) input.defaultValue = input.value;
-    actions[(buttons.find((button) => button === event.submitter) ?? buttons[0]).value](Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])));
+    const entered = Object.fromEntries(inputs.map(({ name, value }, index) => [name, fields[index][3] ? value : value.trim()]));
+    actions[(buttons.find((button) => button === event.submitter) ?? buttons[0]).value](entered);
   });
   return form;
 }

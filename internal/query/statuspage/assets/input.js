@@ -106,15 +106,25 @@ function parseLookupKey(text) {
 }
 
 /**
+ * Returns a memo, typed exactly or copied as the page prints it, in percent-encoding, since it need not be UTF-8.
+ * @param {string} text
+ */
+function parseMemo(text) {
+  const [, value = "", label] = /^(.*) \((text|quoted text|id|hex|[a-z ]+, hex)\)$/.exec(text.trim()) ?? [];
+  if (label === "hex") return /^([0-9a-f]{2})+$/i.test(value) ? value.replace(/../g, "%$&") : encodeURIComponent(text);
+  return encodeURIComponent(label === "quoted text" ? value.replace(/^"(.*)"$/, "$1") : value || text);
+}
+
+/**
  * Converts an asset as the page prints it to the form of the API. Other text is left for the node to judge.
  * @param {string} text
- * @param {string[]} heldAssets as CODE:ISSUER, which complete a code without its issuer
+ * @param {() => Promise<string[]>} listAssets returns the assets, as CODE:ISSUER, that complete a code without its issuer
  */
-function parseAsset(text, heldAssets) {
+async function parseAsset(text, listAssets) {
   const [poolID] = /\b([0-9a-f]{64}|L[A-Z2-7]{55})\b/.exec(text) ?? [];
   const [, code, issuer] = /^(\w{1,12})(?:\s+from\s+|\s*[-:]\s*|\s+)(G\w{55})\b/.exec(text) ?? [];
   if (poolID || issuer) return poolID ?? `${code}:${issuer}`;
-  const matches = /^xlm$/i.test(text) ? [] : heldAssets.filter((asset) => asset.startsWith(`${text}:`));
-  if (matches.length > 1) throw new Error(`The account holds ${text} from ${matches.length} issuers; give one of ${matches.join(", ")}.`);
+  const matches = /^(?!xlm$|native$)\w{1,12}$/i.test(text) ? (await listAssets()).filter((asset) => asset.startsWith(`${text}:`)) : [];
+  if (matches.length > 1) throw new Error(`In this range the account has held ${text} from ${matches.length} issuers; give one of ${matches.join(", ")}.`);
   return matches[0] ?? text;
 }

@@ -17,16 +17,16 @@ function openLookup(lookup) {
 /**
  * Returns the ledger that text selects. On a synced node, a later time such as the end of today selects the watermark, with a note.
  * @param {string} [text] a ledger number, a date, a time, "latest" or nothing
- * @returns {Promise<{ledger: number, notes: HTMLElement[]}>}
+ * @returns {Promise<{ledger: number, time?: string, notes: HTMLElement[]}>} time is text, if the node has resolved it as a time
  */
 async function resolveLedger(text = "") {
   if (isLedgerNumber(text)) return { ledger: Number(text.replaceAll(",", "")), notes: [] };
   let notSynced;
   if (!/^(latest)?$/i.test(text)) {
     try {
-      return { ledger: (await fetchJSON(`v1/ledgers?${formatQuery({ at: text })}`)).sequence, notes: [] };
+      return { ledger: (await fetchJSON(`v1/ledgers?${formatQuery({ at: text })}`)).sequence, time: text, notes: [] };
     } catch (error) {
-      if (!(error instanceof ReplyError && error.statusCode === 409)) throw error;
+      if (!(error instanceof ReplyError && error.statusCode === 409)) throw new Error(formatError(error).replace(/^at is /, "The time is "));
       notSynced = error;
     }
   }
@@ -94,6 +94,7 @@ async function showLookup(lookup = Object.fromEntries(new URLSearchParams(locati
   const [card, focusName] = [getElement("lookup"), document.activeElement?.getAttribute("data-focus") ?? undefined];
   /** @type {HTMLInputElement} */ (getElement("lookup-input")).value = lookup.q ?? "";
   card.hidden = !lookup.q;
+  for (const input of card.querySelectorAll("input")) input.defaultValue = input.value; // renderLookup keeps only what is typed from now on
   // Another page of the same lookup replaces the last only when it has arrived.
   if (lookup.q !== shownKey) renderLookup("Lookup", ["Searching…"]);
   shownKey = lookup.q;

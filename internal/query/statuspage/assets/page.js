@@ -25,8 +25,8 @@ function renderConnection() {
 /** Reads and renders the status. After a failure the previous one stays. */
 async function refreshPage() {
   try {
-    const [node, timeline] = await Promise.all([fetchJSON("v1/status"), fetchJSON("v1/timeline")]);
-    [statusTime, statusFailure] = [Date.now(), null];
+    const [[node, replyTime], timeline] = await Promise.all([fetchJSON("v1/status").then((reply) => [reply, Date.now()]), fetchJSON("v1/timeline")]);
+    [statusTime, statusFailure] = [replyTime, null];
     getElement("token-form").hidden = true;
     getElement("node").hidden = false;
     renderNode(node, timeline.samples);
@@ -56,8 +56,8 @@ function handleSubmit(name, handleValue) {
 
 handleSubmit("lookup", (key) => openLookup({ q: key }));
 handleSubmit("token", (token) => {
-  // A header cannot hold other characters, and a stored token that fetch rejects would hide the form.
-  sessionStorage.setItem(tokenKey, token.replace(/[^\x20-\x7e]/g, "?"));
+  // A header holds bytes without control characters, and a stored token that fetch rejects would hide the form.
+  sessionStorage.setItem(tokenKey, String.fromCharCode(...new TextEncoder().encode(token)).replace(/[^\x20-\x7e\x80-\xff]/g, "?"));
   return Promise.all([refreshPage(), showLookup()]);
 });
 getElement("audit-button").addEventListener("click", () => downloadFile("The audit report", async () => ({ path: "v1/audit", notes: [] }), "ledgersync-audit.json"));

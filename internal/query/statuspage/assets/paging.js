@@ -18,7 +18,7 @@ function listCursors(lookup) {
  */
 async function fetchPage(path, listName, filters, lookup) {
   for (let cursor = listCursors(lookup).at(-1); ;) {
-    const page = await fetchJSON(`${path}?${formatQuery({ ...filters, limit: String(lookupPageSize), cursor })}`, lookupController.signal);
+    const page = await fetchJSON(appendQuery(path, { ...filters, limit: String(lookupPageSize), cursor }), lookupController.signal);
     if (page[listName].length > 0 || !page.next_cursor) return { items: page[listName], nextCursor: page.next_cursor, warning: page.warning };
     cursor = page.next_cursor;
   }

@@ -68,7 +68,7 @@ function listRemedies(halt) {
 /** @param {NodeStatus} node */
 function renderAlerts({ halt, unavailable_ranges: unavailable, errors }) {
   // An error without a process concerns the whole node, such as mirrors, a network or a coordinator that do not answer.
-  const alerts = errors.filter(({ party, source, range, message }) => ["mirror", "trust_source", "cluster"].includes(party) && !source && !range && message !== halt?.message);
+  const alerts = errors.filter(({ party, source, range, message }) => ["mirror", "clone_source", "trust_source", "cluster"].includes(party) && !source && !range && message !== halt?.message);
   getElement("alerts").hidden = alerts.length === 0;
   setContent("alerts", ...alerts.map(({ time, message }) => createElement("p", "", createElement("strong", "", `Since ${formatClockTime(time)}: `), message)));
   getElement("halt").hidden = !halt;
@@ -202,8 +202,10 @@ function renderNode(node, samples) {
   setContent("errors", createTable(["Time", "Party", "Process", "Message"], problems.map((problem) => [
     formatClockTime(problem.time), problem.party, problem.source ?? "", problem.message + (problem.range ? ` (ledgers ${formatRange(problem.range)})` : ""),
   ])));
+  const hasUnprovenMeta = node.provenance?.some((run) => run.meta_proven_by === "trusted_from_source");
+  const digest = createElement("span", "", createCode(node.content_digest), ...(hasUnprovenMeta ? [" ", createElement("span", "colored warning", "cloned, meta not proven")] : []));
   setContent("hashes", createFieldList([
-    ["Header hash", createCode(node.header_hash)], ["State hash", createCode(node.state_hash)], ["Content digest", createCode(node.content_digest)],
+    ["Header hash", createCode(node.header_hash)], ["State hash", createCode(node.state_hash)], ["Content digest", digest],
   ]));
   setContent("provenance", createTable(["Ledgers", "Closed by", "Cloned from", "Not proven"], (node.provenance ?? []).map((run) => {
     const unproven = [[run.meta_proven_by, "meta"], [run.pending_merges_proven_by, "pending merges"]].filter(([proof]) => proof === "trusted_from_source");

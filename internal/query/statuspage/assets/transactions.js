@@ -38,7 +38,7 @@ function listFields(object, ledger) {
     if (prefix) return [[formatLabel(prefix), createAsset(getAsset(values, prefix), ledger)]];
     if (name === "liquidity_pool_id") return [["Pool", createPoolName(String(value), ledger)]];
     if (name === "value" && "decoded" in values) return [["XDR in base64", createCode(String(value))]]; // of a contract's parameter
-    if (name === "value" && "name" in values) return [["Value", createBytes(String(value))]]; // of a data entry
+    if (name === "value" && "name" in values) return [["Value", createBytes(decodeBase64(String(value)))]]; // of a data entry
     return [[formatLabel(name), createValue(value, ledger)]];
   });
 }
@@ -64,15 +64,16 @@ function createOperationResult(code, isApplied) {
 /**
  * @param {Operation} operation
  * @param {boolean} isApplied
+ * @param {number} ledger
  */
-function summarizeOperation(operation, isApplied) {
+function summarizeOperation(operation, isApplied, ledger) {
   // A strict send names what it sends. What it delivers is known only if it succeeds.
   const isSent = operation.type === "path_payment_strict_send" && !isApplied;
   const amount = isSent ? operation.source_amount : operation.amount ?? operation.starting_balance;
   const prefix = isSent ? "source_asset" : operation.type === "manage_buy_offer" ? "buying_asset" : "selling_asset_type" in operation ? "selling_asset" : "asset";
   const recipient = operation.to ?? operation.into ?? operation.account;
   return createElement("div", isApplied ? "" : "muted", isApplied ? "" : "Not applied: ", formatLabel(operation.type),
-    amount ? ` ${amount} ${getAssetCode(getAsset(operation, prefix))}` : "", ...(recipient ? [" to ", createParty(String(recipient))] : []));
+    ...(amount ? [` ${amount} `, createAsset(getAsset(operation, prefix), ledger)] : []), ...(recipient ? [" to ", createParty(String(recipient))] : []));
 }
 
 /** @param {string | null} amount with its sign if it is negative */
@@ -113,10 +114,10 @@ function summarizeTransaction({ operations, movements = [], successful, ledger }
   /** @type {(operation: Operation, index: number) => boolean} */
   const isShown = (operation, index) => !account || (hasParty(operation, account) && !moved.some((movement) => movement.operation_index === index));
   const lines = [
-    ...moved.map((movement) => summarizeMovement(movement, ledger)), ...operations.filter(isShown).map((operation) => summarizeOperation(operation, successful)),
+    ...moved.map((movement) => summarizeMovement(movement, ledger)), ...operations.filter(isShown).map((operation) => summarizeOperation(operation, successful, ledger)),
     ...movements.filter((movement) => movement.operation_index === null).map((movement) => summarizeMovement(movement, ledger)),
   ];
-  return lines.length > 0 ? lines : operations.map((operation) => summarizeOperation(operation, successful));
+  return lines.length > 0 ? lines : operations.map((operation) => summarizeOperation(operation, successful, ledger));
 }
 
 /**

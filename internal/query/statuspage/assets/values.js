@@ -12,6 +12,14 @@ function formatQuery(parameters) {
 }
 
 /**
+ * @param {string} path which may have a query already
+ * @param {Lookup} parameters
+ */
+function appendQuery(path, parameters) {
+  return `${path}${path.includes("?") ? "&" : "?"}${formatQuery(parameters)}`;
+}
+
+/**
  * @param {Content} label
  * @param {Lookup} lookup
  */
@@ -69,8 +77,12 @@ function getAsset(values, prefix) {
   return values[`${prefix}_issuer`] ? `${values[`${prefix}_code`]}:${values[`${prefix}_issuer`]}` : String(values[prefix] ?? "XLM");
 }
 
-/** @param {string} asset XLM, native or CODE:ISSUER */
-function getAssetCode(asset) {
+/**
+ * Returns the code of an asset, with the start of its issuer if it could be taken for lumens.
+ * @param {string} asset XLM, native or CODE:ISSUER
+ */
+function formatShortAsset(asset) {
+  if (/^xlm:/i.test(asset)) return `${asset.slice(0, 10)}…`;
   return asset.includes(":") ? asset.slice(0, asset.lastIndexOf(":")) : "XLM";
 }
 
@@ -81,7 +93,7 @@ function getAssetCode(asset) {
  */
 function createPoolName(id, ledger) {
   const name = poolNames.get(id) ?? fetchJSON(`v1/liquidity_pools/${encodeURIComponent(id)}?ledger=${ledger}`)
-    .then((/** @type {{reserves: {asset: string}[]}} */ pool) => pool.reserves.map(({ asset }) => getAssetCode(asset)).join("/"));
+    .then((/** @type {{reserves: {asset: string}[]}} */ pool) => pool.reserves.map(({ asset }) => formatShortAsset(asset)).join("/"));
   poolNames.set(id, name);
   const label = createElement("span", "", "pool ");
   name.then((codes) => label.prepend(sanitizeText(`${codes} `)), () => poolNames.delete(id));
@@ -95,7 +107,8 @@ function createPoolName(id, ledger) {
 function createAsset(asset, ledger) {
   if (asset === "XLM" || asset === "native") return "XLM";
   if (!asset.includes(":")) return createElement("span", "", "shares of ", createPoolName(asset, ledger));
-  return createElement("span", "", `${getAssetCode(asset)}:`, createLookupLink(asset.slice(asset.lastIndexOf(":") + 1), true));
+  const issuerOffset = asset.lastIndexOf(":") + 1;
+  return createElement("span", "", asset.slice(0, issuerOffset), createLookupLink(asset.slice(issuerOffset), true));
 }
 
 /** @param {string} base64 */
@@ -112,24 +125,27 @@ function createHex(bytes, label) {
 }
 
 /**
- * Shows bytes as text if they are printable UTF-8, and else in hex.
- * @param {string} base64
+ * Shows bytes as text if they are printable UTF-8, and else in hex. Text is quoted if its spaces would not be visible.
+ * @param {Uint8Array} bytes
  */
-function createBytes(base64) {
-  const bytes = decodeBase64(base64);
+function createBytes(bytes) {
   const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  return /[\p{C}\uFFFD]/u.test(text) ? createHex(bytes, "hex") : createElement("span", "", text, createElement("span", "muted", " (text)"));
+  if (/[\p{C}\p{Default_Ignorable_Code_Point}\uFFFD]|[^\S ]/u.test(text)) return createHex(bytes, "hex");
+  const isQuoted = /^ | $| {2}/.test(text);
+  return createElement("span", "", isQuoted ? createElement("code", "quoted", `"${text}"`) : text, createElement("span", "muted", isQuoted ? " (quoted text)" : " (text)"));
 }
 
 /**
- * @param {{memo: string | null, memo_type?: string, memo_bytes?: string}} owner a transaction or a movement
+ * Shows a memo in a form that parseMemo reads.
+ * @param {{memo: string | null, memo_type?: string, memo_bytes?: string}} owner a transaction, or a movement, which has no type
  * @returns {Content}
  */
 function createMemo({ memo, memo_type: type, memo_bytes: bytes }) {
   if (memo === null) return "";
-  if (bytes) return createBytes(bytes);
+  if (bytes) return createBytes(decodeBase64(bytes));
   // A hash is in base64, and longer than any text.
-  if (/^[A-Za-z0-9+/]{43}=$/.test(memo)) return createHex(decodeBase64(memo), `${type ?? "hash"}, hex`);
+  if (/^[A-Za-z0-9+/]{43}=$/.test(memo)) return createHex(decodeBase64(memo), `${type ?? "hash or return"}, hex`);
+  if (!/^\d+$/.test(memo)) return createBytes(new TextEncoder().encode(memo));
   return createElement("span", "", memo, ...(type ? [createElement("span", "muted", ` (${type})`)] : []));
 }
 
