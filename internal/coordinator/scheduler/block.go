@@ -152,6 +152,24 @@ func (s *Scheduler) endBlock(index int) {
 	}
 }
 
+// isObsolete reports whether no ledger after the block with the given index is known, so that nothing would retry it.
+func (s *Scheduler) isObsolete(index int) bool {
+	return !s.isNeeded(index) && (s.isFollowingStopped || s.tip <= s.blocks[index].Boundary)
+}
+
+// needsHeaders reports whether the watermark can depend on the header file of ledgers. Followers need no anchors.
+func (s *Scheduler) needsHeaders(ledgers chain.Range) bool {
+	return s.lacksLedgers() && (s.followStart > s.firstNeeded || s.segments[s.firstNeeded].covered < ledgers.Last)
+}
+
+// expireBlocks forgets the failures that no needed ledger depends on. The tip that a follower has failed at may be reported a little later.
+func (s *Scheduler) expireBlocks(now time.Time) {
+	maps.DeleteFunc(s.blocks, func(index int, block *Block) bool { return s.isObsolete(index) && now.Sub(block.Since) > stallTimeout })
+	if !s.retries.failedStarts[s.firstNeeded] {
+		s.walker.ForgetFailures(s.findWalkFloor())
+	}
+}
+
 // advanceRetries lets no block wait in the queue once a source was repaired, since the repair rarely concerns one file.
 func (s *Scheduler) advanceRetries(now time.Time) {
 	if !s.retries.isSourceRepaired {
@@ -189,12 +207,12 @@ func (s *Scheduler) ListBlocks() []Block {
 	var blocks []Block
 	lowest := s.findLowestBlock()
 	for index, block := range s.blocks {
-		if !block.isPassed && (index != lowest || !s.isUnconfirmed(newReplayTask(index))) {
+		if !block.isPassed && !s.isObsolete(index) && (index != lowest || !s.isUnconfirmed(newReplayTask(index))) {
 			blocks = append(blocks, *block)
 		}
 	}
 	for index, failure := range s.walker.ListFailures() {
-		if index == 0 && s.isUnconfirmed(newWalkTask(failure)) {
+		if index == 0 && s.isUnconfirmed(newWalkTask(failure)) || !s.needsHeaders(failure.File.Range) {
 			continue
 		}
 		// The ledgers below the file are proven only up to the next trusted hash.

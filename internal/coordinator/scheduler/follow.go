@@ -43,6 +43,7 @@ func (s *Scheduler) assignFollowers(now time.Time) {
 		// The only follower starts without the deep levels if a second can load them meanwhile.
 		mayBeShallow := len(current) == 0 && len(s.workers) > 1 && s.config.RemoteLevel > 0
 		l := s.startLease(now, w, protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(index).First}, MayBeShallow: mayBeShallow})
+		l.startsAtTip = index >= s.size.Index(s.tip)-1
 		l.stallTimeout <<= overdueCount // if the stores are at fault, every copy stalls
 	}
 }
@@ -99,11 +100,20 @@ func (s *Scheduler) reviseFollowers(now time.Time) (current []*lease, overdueCou
 	return current, overdueCount
 }
 
+// isNetworkBehind reports whether anchored ledgers must come from the mirrors, since followers cannot get them.
+func (s *Scheduler) isNetworkBehind() bool {
+	return s.isNetworkDown || s.tip > 0 && s.tip < s.config.Anchors.GetHighest()
+}
+
 func (s *Scheduler) getLag(l *lease) chain.Sequence { return s.tip - min(s.tip, l.Replayed) }
 
 // isBehind reports whether the follower l has lost a checkpoint to the tip, which is in a later aligned range.
-// A follower that catches up after a long load is not behind.
+// A follower that catches up after a long load is not behind. One that started far below the
+// tip for want of a snapshot is, once the tip's may be tried again, since it would replay the history alone.
 func (s *Scheduler) isBehind(l *lease) bool {
+	if index := s.size.Index(s.tip); !l.startsAtTip && !l.Loading && s.starts[index] == nil && index > max(s.size.Index(l.Replayed+1), s.firstNeeded)+1 {
+		return true
+	}
 	return l.minLag != math.MaxUint32 && s.getLag(l) >= l.minLag+chain.CheckpointLedgers && s.size.Index(s.tip) > s.size.Index(l.Replayed+1)
 }
 

@@ -30,6 +30,8 @@ type lease struct {
 	startTime          time.Time
 	activityTime       time.Time
 	stallTimeout       time.Duration
+	// startsAtTip is true for a follower that this Scheduler has started at the newest snapshot.
+	startsAtTip bool
 	// minLag is the least distance of a loaded follower from the tip, or math.MaxUint32.
 	minLag chain.Sequence
 
@@ -184,6 +186,7 @@ func (s *Scheduler) expireState(now time.Time) {
 		}
 	}
 	s.expireBadStarts(now)
+	s.expireBlocks(now)
 	s.advanceRetries(now)
 }
 

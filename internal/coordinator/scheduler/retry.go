@@ -121,7 +121,7 @@ func (s *Scheduler) retryLowestBlock(now time.Time) {
 
 // retryLowestWalk starts the retry of the first header file without a good copy, if it is due.
 func (s *Scheduler) retryLowestWalk(now time.Time) {
-	if walk, failure := s.walker.PlanRetry(now); failure != nil && s.lacksLedgers() {
+	if walk, failure := s.walker.PlanRetry(now); failure != nil {
 		s.startUrgentRetry(now, newWalkTask(failure), failure.Since, true, func(w *worker) *lease { return s.startWalk(now, w, walk) })
 	}
 }

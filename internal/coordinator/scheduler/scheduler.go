@@ -201,7 +201,7 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	if !s.isCloning && !s.isFollowingStopped && !s.isSuspended {
 		s.assignFollowers(now)
 	}
-	if s.isNetworkDown || s.isFollowingStopped {
+	if s.isNetworkBehind() || s.isFollowingStopped {
 		s.followStart = len(s.segments)
 	}
 	if !s.isSuspended && !s.assignWalks(now) && !s.isCloning {

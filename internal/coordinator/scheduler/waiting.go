@@ -41,7 +41,7 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 		}
 	}
 	for l := range s.iterateLeases(protocol.LeaseFollow) {
-		if !l.isStalled(now) && !s.isNetworkDown { // one that is behind finishes its present range
+		if !l.isStalled(now) && !s.isNetworkBehind() { // one that is behind finishes its present range
 			markTaken(s.size.Index(l.settled+1), s.size.Index(l.Replayed+1))
 		}
 	}

@@ -28,13 +28,8 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 	}
 	idle := s.listIdleWorkers(now)
 	if len(idle) > 0 && s.lacksLedgers() {
-		// Ranges before a bad snapshot are anchored too, so that it can be replayed through.
-		lowest := s.firstNeeded
-		for lowest > 0 && s.starts[lowest] != nil {
-			lowest--
-		}
 		workerCount := s.countSlots() + s.countJoiningSlots(now)
-		for _, walk := range s.walker.PlanWalks(now, s.size.Range(lowest).First-1, running, workerCount, len(idle)) {
+		for _, walk := range s.walker.PlanWalks(now, s.findWalkFloor(), running, workerCount, len(idle)) {
 			planned := task{protocol.LeaseWalk, walk.Range.Last.CheckpointIndex()}
 			index := slices.Index(idle, slices.MinFunc(idle, func(a, b *worker) int { return s.compareFailures(planned, a, b) }))
 			s.startWalk(now, idle[index], walk)
@@ -44,6 +39,16 @@ func (s *Scheduler) assignWalks(now time.Time) bool {
 	}
 	anchors := s.config.Anchors
 	return len(running) > 0 && len(failures) == 0 && anchors.CountLedgers() < anchors.GetHighest()/10*9
+}
+
+// findWalkFloor returns the lowest ledger that needs an anchor.
+// Ranges before a bad snapshot are anchored too, so that it can be replayed through.
+func (s *Scheduler) findWalkFloor() chain.Sequence {
+	lowest := s.firstNeeded
+	for lowest > 0 && s.starts[lowest] != nil {
+		lowest--
+	}
+	return s.size.Range(lowest).First - 1
 }
 
 func (s *Scheduler) startWalk(now time.Time, w *worker, walk trust.Walk) *lease {

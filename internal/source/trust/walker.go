@@ -237,6 +237,11 @@ func (w *Walker) TakeProven() [][]chain.Anchor {
 	return proven
 }
 
+// ForgetFailures drops the failures of the header files that end at or below ledger.
+func (w *Walker) ForgetFailures(ledger chain.Sequence) {
+	maps.DeleteFunc(w.failed, func(last chain.Sequence, _ *FailedWalk) bool { return last <= ledger })
+}
+
 // ListFailures returns the header files without a good copy, in ascending order.
 func (w *Walker) ListFailures() []*FailedWalk {
 	var failures []*FailedWalk
