@@ -70,6 +70,8 @@ type DeepProvider interface {
 type MetaSource interface {
 	// HasSources reports whether any source is configured, and whether any is trusted.
 	HasSources() (hasAny, hasTrusted bool)
+	// HasNetwork reports whether network endpoints are asked too. They retain only recent ledgers, and are no source for HasSources.
+	HasNetwork() bool
 	// FindMeta calls request.Accept with the copy of one source after another, until it returns nil.
 	FindMeta(ctx context.Context, request MetaRequest) error
 	// ListCopies returns each source's copy of ledgers, which are consecutive and of one checkpoint.

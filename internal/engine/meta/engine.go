@@ -46,7 +46,7 @@ func New(options Options) *Engine {
 // anchored, will be closed from meta, so that the caller should fetch that and no transactions.
 func (e *Engine) NeedsMeta(ledgers []chain.Ledger) bool {
 	hasSources, _ := e.options.Meta.HasSources()
-	return hasSources && !e.canExecute(&ledgers[0])
+	return (hasSources || e.options.Meta.HasNetwork()) && !e.canExecute(&ledgers[0])
 }
 
 // MayUseMeta reports whether ledger, or one before it, may be closed from meta.
@@ -108,7 +108,7 @@ func (s *session) setLast(ledger *chain.Ledger) {
 // hasMeta reports whether there is any source for the meta of ledger. One that has meta is from the network, which has later ledgers too.
 func (s *session) hasMeta(ledger *chain.Ledger) bool {
 	hasSources, _ := s.options.Meta.HasSources()
-	return hasSources || ledger.Meta != nil
+	return hasSources || ledger.Meta != nil || s.options.Meta.HasNetwork() && !s.canExecute(ledger)
 }
 
 // newMissingSourceError reports that the ledger with the given sequence, which has the protocol of known, needs meta.

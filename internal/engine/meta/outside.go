@@ -84,6 +84,15 @@ func (s *session) proveMeta(ctx context.Context, anchored *chain.Ledger, horizon
 	if !hasSources && anchored.StitchedMeta != nil {
 		return s.startTrusting(ctx, anchored, rejection)
 	} else if !hasSources {
+		if s.options.Meta.HasNetwork() { // Another endpoint may have a good copy.
+			findErr := s.options.Meta.FindMeta(ctx, engine.MetaRequest{Ledger: anchored, IsUnproven: true, Accept: accept})
+			if findErr == nil || isEnvironmentError(ctx, findErr) {
+				return closed, findErr
+			}
+			if err = rejection; rejection == nil {
+				return closed, newMissingSourceError(anchored, anchored.Sequence)
+			}
+		}
 		return closed, &engine.DivergenceError{Ledger: anchored.Sequence, Detail: err.Error()}
 	}
 	// The first ledger commits the pending merges of an old snapshot, which no hash has proven.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
@@ -19,6 +20,13 @@ import (
 
 // pageLedgers is the page size for Stellar RPC. A ledger of the public network takes a few MiB.
 const pageLedgers = 16
+
+const (
+	// layoutLifetime is the least time between two reads of a lake's manifest.
+	layoutLifetime = 2 * time.Second
+	// styleProbeBytes is the length of the magic number of an object.
+	styleProbeBytes = 4
+)
 
 // LayoutHint is the remedy for a source without a manifest.
 const LayoutHint = "expected the directory with " + sep54.ConfigPath + ", or #ledgers_per_batch=N&batches_per_partition=N for a lake without it"
@@ -48,6 +56,9 @@ type member struct {
 	isNetwork bool
 	// layout is nil until the source has answered.
 	layout atomic.Pointer[layout]
+	// isLayoutInDoubt is true after a fetch without a good copy.
+	isLayoutInDoubt atomic.Bool
+	client          atomic.Pointer[tip.Client]
 	// lowestServed and highestServed bound the ledgers that the source should have.
 	lowestServed, highestServed atomic.Uint32
 }
@@ -58,6 +69,9 @@ type layout struct {
 	lake     sep54.Config
 	// styles holds the path styles that the lake may have. It has one element once an object was found.
 	styles []sep54.PathStyle
+	// isAssumed is true if lake is from the options of the URL, for want of a manifest.
+	isAssumed bool
+	readTime  time.Time
 }
 
 // getBatchSize returns the number of ledgers that one request yields, or 0 if that is not known yet.
@@ -87,15 +101,9 @@ func (m *member) isDue(ledger chain.Sequence) bool {
 
 // locate implements mirror.ObjectRequest.Locate for the batch with the first of ledgers.
 func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphrase string, ledgers chain.Range) (path string, content []byte, err error) {
-	known := m.layout.Load()
-	if known == nil {
-		if known, err = m.discoverLayout(ctx, endpoint, passphrase); err != nil {
-			return sep54.ConfigPath, nil, err
-		}
-		if !m.layout.CompareAndSwap(nil, known) {
-			known.close()
-			known = m.layout.Load()
-		}
+	known, err := m.getLayout(ctx, endpoint, passphrase)
+	if err != nil {
+		return sep54.ConfigPath, nil, err
 	}
 	switch {
 	case known.endpoint != nil:
@@ -103,17 +111,54 @@ func (m *member) locate(ctx context.Context, endpoint mirror.Endpoint, passphras
 	case len(known.styles) == 1:
 		return known.lake.FormatPath(ledgers.First, known.styles[0]), nil, nil
 	}
+	var failure error
 	for _, style := range known.styles {
 		path = known.lake.FormatPath(ledgers.First, style)
-		if content, err = endpoint.ReadFile(ctx, path, sep54.MaxBatchBytes); !mirror.IsMissingError(err) {
-			// An error page with the status 200 says nothing about the style.
-			if err == nil && sep54.IsCompressed(content) {
-				m.layout.Store(&layout{lake: known.lake, styles: []sep54.PathStyle{style}})
-			}
-			return path, content, err
+		prefix, err := endpoint.ReadPrefix(ctx, path, styleProbeBytes)
+		switch {
+		case mirror.IsMissingError(err):
+			failure = cmp.Or(failure, err)
+			continue
+		case mirror.IsForbiddenError(err):
+			failure = err
+			continue
+		case err == nil && sep54.IsCompressed(prefix): // An error page with the status 200 says nothing about the style.
+			m.layout.CompareAndSwap(known, &layout{lake: known.lake, styles: []sep54.PathStyle{style}, readTime: known.readTime})
 		}
+		return path, nil, err
 	}
-	return known.lake.GetPath(ledgers.First), nil, err
+	return known.lake.GetPath(ledgers.First), nil, failure
+}
+
+// getLayout returns the layout of m. A lake's is discovered again until an object is found with it, and after a fetch without a good copy.
+func (m *member) getLayout(ctx context.Context, endpoint mirror.Endpoint, passphrase string) (*layout, error) {
+	known := m.layout.Load()
+	isConfirmed := known != nil && len(known.styles) == 1
+	if known != nil && (known.endpoint != nil || time.Since(known.readTime) < layoutLifetime || isConfirmed && !m.isLayoutInDoubt.Swap(false)) {
+		return known, nil
+	}
+	found, err := m.discoverLayout(ctx, endpoint, passphrase)
+	if isConfirmed && (err != nil || found.isAssumed || found.endpoint != nil || found.lake == known.lake) {
+		found, err = new(*known), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	found.readTime = time.Now()
+	m.layout.CompareAndSwap(known, found)
+	return m.layout.Load(), nil
+}
+
+// getClient returns the one client of m, which remembers Retry-After between attempts.
+func (m *member) getClient() (*tip.Client, error) {
+	if m.client.Load() == nil {
+		client, err := tip.NewClient(m.config.URL)
+		if err != nil {
+			return nil, err
+		}
+		m.client.CompareAndSwap(nil, client)
+	}
+	return m.client.Load(), nil
 }
 
 // discoverLayout reads the manifest of a lake. An HTTP source with neither that nor layout options must be Stellar RPC.
@@ -128,14 +173,17 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 		if lakeErr == nil {
 			return &layout{lake: config, styles: sep54.PathStyles}, cmp.Or(checkPassphrase(config.NetworkPassphrase, passphrase), m.checkStatedLayout(config))
 		}
+		if mirror.IsRateLimitError(lakeErr) {
+			return nil, lakeErr
+		}
 		if m.config.HasLayout() && ctx.Err() == nil { // A server may refuse an absent manifest in any way.
-			return &layout{lake: sep54.NewLayout(m.config.LedgersPerBatch, m.config.BatchesPerPartition), styles: sep54.OlderPathStyles}, nil
+			return &layout{lake: sep54.NewLayout(m.config.LedgersPerBatch, m.config.BatchesPerPartition), styles: sep54.OlderPathStyles, isAssumed: true}, nil
 		}
 		if !isHTTP(endpoint.URL) {
 			return nil, describeLayoutError(lakeErr, data != nil, "it is not a SEP-54 data lake: "+lakeErr.Error())
 		}
 	}
-	client, err := tip.NewClient(m.config.URL)
+	client, err := m.getClient()
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ const (
 // Settings is the part of a Source that can change while it runs.
 type Settings struct {
 	Sources []protocol.MirrorConfig
-	// NetworkURLs are the trusted endpoints. If there are Sources, they supply the ledgers that those lack.
+	// NetworkURLs are the trusted endpoints. They supply the ledgers that Sources lack.
 	NetworkURLs      []string
 	TransientTimeout time.Duration
 	// OnRejection is that of mirror.Config.
@@ -82,8 +82,10 @@ func NewSource(passphrase string) *Source {
 // Configure replaces the settings. It is not safe for concurrent use with itself. On error nothing changes.
 func (s *Source) Configure(settings Settings) error {
 	configs := slices.Clone(settings.Sources)
-	for index := 0; len(settings.Sources) > 0 && index < len(settings.NetworkURLs); index++ {
-		configs = append(configs, protocol.MirrorConfig{URL: settings.NetworkURLs[index], MaxConcurrency: 2})
+	for _, networkURL := range settings.NetworkURLs {
+		if _, err := mirror.NormalizeURL(networkURL); err == nil { // A follower can use an endpoint that is no valid mirror URL.
+			configs = append(configs, protocol.MirrorConfig{URL: networkURL, MaxConcurrency: 2})
+		}
 	}
 	previous, members := *s.members.Load(), memberSet{}
 	for index, config := range configs {
@@ -137,14 +139,25 @@ func (s *Source) GetStats() (stats []protocol.MirrorStats) {
 // HasSources implements engine.MetaSource.
 func (s *Source) HasSources() (hasAny, hasTrusted bool) {
 	for _, m := range *s.members.Load() {
-		hasAny, hasTrusted = true, hasTrusted || m.config.IsTrusted
+		hasAny, hasTrusted = hasAny || !m.isNetwork, hasTrusted || m.config.IsTrusted
 	}
 	return hasAny, hasTrusted
 }
 
+// HasNetwork implements engine.MetaSource.
+func (s *Source) HasNetwork() bool {
+	for _, m := range *s.members.Load() {
+		if m.isNetwork {
+			return true
+		}
+	}
+	return false
+}
+
 // GetMeta sets Meta in ledgers, consecutive anchored ledgers of one checkpoint. It is
 // well-formed and states the anchored hash; the engine checks the rest.
-// The error is a *mirror.NoGoodCopyError, or the cause of ctx.
+// The error is a *mirror.NoGoodCopyError, or the cause of ctx. If only the network could
+// have the ledgers and does not retain them, it is an *engine.UnsupportedError, which asks for a source.
 func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	if ledgers[0].Sequence < sep54.FirstLedger {
 		ledgers = ledgers[1:]
@@ -155,7 +168,14 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 			largest = max(largest, m.getBatchSize())
 		}
 	}
-	return s.fillLedgers(ctx, ledgers, largest, "")
+	err := s.fillLedgers(ctx, ledgers, largest, "")
+	failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err)
+	if hasSources, _ := s.HasSources(); isFailure && !hasSources && failure.IsMissing() && !mirror.IsTransientFailure(err) {
+		missing := &ledgers[max(0, slices.IndexFunc(ledgers, func(ledger chain.Ledger) bool { return ledger.Meta == nil }))]
+		header, _ := archive.ParseHeader(missing.Header) // An anchored header parses.
+		return &engine.UnsupportedError{Ledger: missing.Sequence, Feature: fmt.Sprintf("protocol %d", header.Version)}
+	}
+	return err
 }
 
 // fillLedgers fetches the part of ledgers in each batch of batchSize in parallel.
@@ -284,6 +304,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 	if failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err); isFailure && !errors.Is(context.Cause(ctx), failure) {
 		for index := range failure.Failure.Answers {
 			answer := &failure.Failure.Answers[index]
+			members[answer.URL].isLayoutInDoubt.Store(true)
 			answer.URL = members[answer.URL].name
 		}
 	}

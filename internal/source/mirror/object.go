@@ -40,10 +40,22 @@ type Endpoint struct {
 	transfer *transfer
 }
 
-// ReadFile returns a file of the mirror that has at most maxBytes. It makes one request.
+// ReadFile returns a file of the mirror that has at most maxBytes. It makes one request, past caches.
 func (e Endpoint) ReadFile(ctx context.Context, path string, maxBytes int64) ([]byte, error) {
-	t := e.transfer
-	opened, err := t.location.openFile(ctx, t.pool.client, fileRequest{path: path, bypassCache: t.request.bypassCache})
+	content, err := e.readPrefix(ctx, fileRequest{path: path, bypassCache: true}, maxBytes+1)
+	if err == nil && int64(len(content)) > maxBytes {
+		err = archive.ErrLimitExceeded
+	}
+	return content, err
+}
+
+// ReadPrefix returns the first maxBytes of a file of the mirror, or all of a shorter one. It makes one request.
+func (e Endpoint) ReadPrefix(ctx context.Context, path string, maxBytes int64) ([]byte, error) {
+	return e.readPrefix(ctx, fileRequest{path: path, bypassCache: e.transfer.request.bypassCache}, maxBytes)
+}
+
+func (e Endpoint) readPrefix(ctx context.Context, request fileRequest, maxBytes int64) ([]byte, error) {
+	opened, err := e.transfer.location.openFile(ctx, e.transfer.pool.client, request)
 	if err != nil {
 		return nil, err
 	}
@@ -54,11 +66,19 @@ func (e Endpoint) ReadFile(ctx context.Context, path string, maxBytes int64) ([]
 		defer decoder.Close()
 		body = decoder
 	}
-	content, err := io.ReadAll(io.LimitReader(body, maxBytes+1))
-	if err == nil && int64(len(content)) > maxBytes {
-		err = archive.ErrLimitExceeded
-	}
-	return content, err
+	return io.ReadAll(io.LimitReader(body, maxBytes))
+}
+
+// IsRateLimitError reports whether err is a reply that asks for fewer or later requests.
+func IsRateLimitError(err error) bool {
+	status, isStatus := errors.AsType[*statusError](err)
+	return isStatus && (status.code == http.StatusTooManyRequests || status.retryAfter > 0)
+}
+
+// IsForbiddenError reports whether err is the status 403, which some servers give for an absent file.
+func IsForbiddenError(err error) bool {
+	status, isStatus := errors.AsType[*statusError](err)
+	return isStatus && status.code == http.StatusForbidden
 }
 
 // NewMissingError returns the definite answer that a mirror lacks an object.

@@ -30,7 +30,8 @@ const (
 
 // Client calls the endpoints of one network. It is safe for concurrent use.
 type Client struct {
-	endpoints []*endpoint
+	endpoints  []*endpoint
+	hedgeDelay time.Duration
 	// passphrase is that of the network. An endpoint that reports another is not used.
 	passphrase atomic.Pointer[string]
 	// announcedLedger is the last argument of AnnounceLedger.
@@ -47,7 +48,7 @@ func NewClient(rawURLs ...string) (*Client, error) {
 	if len(rawURLs) == 0 {
 		return nil, errors.New("no network URL is given")
 	}
-	c := &Client{progressTime: time.Now()}
+	c := &Client{hedgeDelay: staleTimeout, progressTime: time.Now()}
 	for _, rawURL := range rawURLs {
 		e, err := newEndpoint(rawURL)
 		if err != nil {
@@ -147,19 +148,19 @@ func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 // second request only when the newest ledger has changed. If the endpoint refuses
 // getLedgers, the window is the newest ledger alone.
 func (c *Client) GetLatest(ctx context.Context) (Latest, error) {
-	return callPreferred(ctx, c, func(e *endpoint) (Latest, error) { return e.getLatest(ctx) })
+	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) (Latest, error) { return e.getLatest(ctx) })
 }
 
 // GetAnchor returns the hash of ledger, or an OutOfWindowError.
 func (c *Client) GetAnchor(ctx context.Context, ledger chain.Sequence) (chain.Anchor, error) {
-	return callPreferred(ctx, c, func(e *endpoint) (chain.Anchor, error) { return e.getAnchor(ctx, ledger) })
+	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) (chain.Anchor, error) { return e.getAnchor(ctx, ledger) })
 }
 
 // GetLedgers returns between 1 and limit consecutive ledgers from first, or an
 // OutOfWindowError. They are canonical engine input: each has its header and
 // transactions, matches its header's hashes, and links to the one before it.
 func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
-	return callPreferred(ctx, c, func(e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
+	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
 }
 
 // checkNetwork returns an error unless e has the passphrase of the network. The only endpoint need not offer getNetwork.
@@ -213,14 +214,40 @@ func (c *Client) recordAnswer(index int) {
 
 // callPreferred calls one endpoint after the other until one answers. That a
 // ledger has not closed yet is an answer, unless another endpoint has reported it, or it was announced.
-func callPreferred[Result any](ctx context.Context, c *Client, call func(*endpoint) (Result, error)) (result Result, err error) {
+// After hedgeDelay without an answer, the next endpoint races the slow one.
+func callPreferred[Result any](ctx context.Context, c *Client, call func(context.Context, *endpoint) (Result, error)) (result Result, err error) {
+	type outcome struct {
+		index  int
+		result Result
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, startedCount, outcomes := c.selectEndpoint(), 0, make(chan outcome, len(c.endpoints))
+	startNext := func() {
+		if startedCount == len(c.endpoints) {
+			return
+		}
+		current := outcome{index: (first + startedCount) % len(c.endpoints)}
+		startedCount++
+		go func() {
+			if current.err = c.checkNetwork(ctx, c.endpoints[current.index]); current.err == nil {
+				current.result, current.err = call(ctx, c.endpoints[current.index])
+			}
+			outcomes <- current
+		}()
+	}
 	var failures []error
 	var widest *OutOfWindowError
-	first := c.selectEndpoint()
-	for offset := range c.endpoints {
-		index := (first + offset) % len(c.endpoints)
-		if err = c.checkNetwork(ctx, c.endpoints[index]); err == nil {
-			result, err = call(c.endpoints[index])
+	for endedCount := 0; endedCount < len(c.endpoints); {
+		startNext()
+		var index int
+		select {
+		case <-time.After(c.hedgeDelay):
+			continue
+		case ended := <-outcomes:
+			index, result, err = ended.index, ended.result, ended.err
+			endedCount++
 		}
 		c.endpoints[index].recordOutcome(err)
 		outside, isOutside := errors.AsType[*OutOfWindowError](err)

@@ -143,3 +143,19 @@ func TestPassphraseOfASingleEndpointIsCheckedIfItIsOffered(t *testing.T) {
 		requireEqual(t, fmt.Sprint(test, err), test.isAccepted, err == nil)
 	}
 }
+
+func TestTricklingReplyIsRacedByTheNextEndpoint(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	client := newClientOf(t, overrideMethod(live, rpc.GetLedgersMethodName, func(writer http.ResponseWriter, request *http.Request) {
+		for ; request.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			fmt.Fprint(writer, " ")
+			_ = http.NewResponseController(writer).Flush()
+		}
+	}), live)
+	client.hedgeDelay = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err := client.GetLedgers(ctx, 90, 1)
+	requireNoError(t, err)
+	requireEqual(t, "preferred endpoint", 1, client.preferredIndex)
+}

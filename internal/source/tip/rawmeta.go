@@ -9,7 +9,7 @@ import (
 // GetRawMeta returns the LedgerCloseMeta of between 1 and limit ledgers from
 // first, or an OutOfWindowError. It checks nothing, so the endpoint need not be trusted.
 func (c *Client) GetRawMeta(ctx context.Context, first chain.Sequence, limit int) ([][]byte, error) {
-	return callPreferred(ctx, c, func(e *endpoint) ([][]byte, error) {
+	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) ([][]byte, error) {
 		elements, err := getPage[struct {
 			Meta []byte `json:"metadataXdr"`
 		}](ctx, e, first, limit)
