@@ -86,6 +86,8 @@ type server struct {
 	stop context.CancelCauseFunc
 	// resetsAnchors makes the next leadership discard the anchors above the watermark. Only leaderships use it.
 	resetsAnchors bool
+	// hasAppliedFlags is true once a leadership of this process has saved its settings.
+	hasAppliedFlags bool
 
 	leaderMutex sync.Mutex
 	leader      *leader

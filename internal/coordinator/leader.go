@@ -143,7 +143,7 @@ func (l *leader) step(now time.Time) error {
 // updateNodeSettings adds this coordinator's configuration to the node's settings, and follows a change of the network.
 func (l *leader) updateNodeSettings() (err error) {
 	record := l.machine.GetState().Record
-	l.nodeSettings = mergeSettings(record.Settings, l.options, len(record.Members))
+	l.nodeSettings = mergeSettings(l.restoreFlaggedSources(record.Settings), l.options, len(record.Members))
 	// A node of format 1 has no stored settings. Its inventories give the replicas, since a lower configured count would delete copies.
 	isUpgrade := record.Settings.Revision == 0 && record.Watermark.Ledger > 0 && !l.options.ReplacesSettings
 	if isUpgrade {

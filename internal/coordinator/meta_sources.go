@@ -38,10 +38,24 @@ func listMetaSources(settings *protocol.NodeSettings) []protocol.MirrorConfig {
 	})
 }
 
+func isMetaSource(settings *protocol.NodeSettings, name string) bool {
+	return slices.ContainsFunc(settings.MetaSources, func(config protocol.MirrorConfig) bool { return datalake.GetName(config.URL) == name })
+}
+
+// restoreMetaSource undoes the removal of the meta source url, and reports whether url is only that and no mirror.
+func restoreMetaSource(settings *protocol.NodeSettings, url string) bool {
+	name := datalake.GetName(url)
+	isKnown := isMetaSource(settings, name)
+	if isKnown {
+		settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
+	}
+	return isKnown && findMirror(slices.Concat(settings.Mirrors, settings.SetMirrors), url) < 0
+}
+
 // removeMetaSource reports whether url, which may be the name in status, is a meta source. If so it removes it.
 func removeMetaSource(settings *protocol.NodeSettings, url string) bool {
 	name := datalake.GetName(url)
-	isKnown := slices.ContainsFunc(settings.MetaSources, func(config protocol.MirrorConfig) bool { return datalake.GetName(config.URL) == name })
+	isKnown := isMetaSource(settings, name)
 	if isKnown {
 		settings.RemovedMirrors = append(withoutName(settings.RemovedMirrors, name), name)
 	}

@@ -125,6 +125,12 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 }
 
 func (u *mirrorUse) listStatus(mirrors []protocol.MirrorConfig) []protocol.MirrorStatus {
+	isListed := map[string]bool{}
+	mirrors = slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) (isDuplicate bool) {
+		name := getMirrorName(config.URL) // Sources of one name share their statistics, and the labels of their metrics.
+		isDuplicate, isListed[name] = isListed[name], true
+		return isDuplicate
+	})
 	list := make([]protocol.MirrorStatus, len(mirrors))
 	for i, config := range mirrors {
 		name := getMirrorName(config.URL)

@@ -39,6 +39,14 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 	return merged
 }
 
+// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed before this process started, since its flags list the sources.
+func (l *leader) restoreFlaggedSources(settings protocol.NodeSettings) protocol.NodeSettings {
+	if l.hasAppliedFlags = l.hasAppliedFlags || l.isReportable; l.options.ReplacesSettings && !l.hasAppliedFlags {
+		settings.RemovedMirrors = nil
+	}
+	return settings
+}
+
 func (o *Options) getValues() protocol.SettingsChange {
 	return protocol.SettingsChange{Replicas: o.Replicas, TransientTimeout: o.TransientTimeout, PublishGrace: o.PublishGrace, StoreTimeout: o.StoreTimeout}
 }
@@ -68,6 +76,9 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 			messages = append(messages, fmt.Sprintf("mirror %s has other caps or credentials in the configuration of %s than in the node; to change them, run 'ledgersync mirror add'", getMirrorName(config.URL), options.Name))
 		}
 	}
+	if len(options.MetaSources) > 0 && len(listMetaSources(settings)) == 0 {
+		messages = append(messages, fmt.Sprintf("every meta source in the configuration of %s was removed; correct the configuration, or run 'ledgersync mirror add --no-check URL' to use one again", options.Name))
+	}
 	if options.Stores < memberCount {
 		messages = append(messages, fmt.Sprintf("--stores is %d in the configuration of %s, but the node has %d; raise it, or the loss of the catalog and of %[1]d stores goes unnoticed", options.Stores, options.Name, memberCount))
 	}
@@ -77,6 +88,7 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 // changeSettings returns settings after the change of request. storeCount is the number of stores that can hold a replica.
 func changeSettings(settings protocol.NodeSettings, request *protocol.AdminRequest, storeCount int) (_ protocol.NodeSettings, err error) {
 	switch {
+	case request.SetMirror != nil && restoreMetaSource(&settings, request.SetMirror.URL):
 	case request.SetMirror != nil:
 		err = setMirror(&settings, *request.SetMirror)
 	case request.RemoveMirror != "" && removeMetaSource(&settings, request.RemoveMirror):

@@ -141,7 +141,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	if search := l.finder.getSearch(); search.err != nil && search.block == nil {
 		add(search.party, search.since, search.err.Error())
 	}
-	if isClosed(l.survey.done) && l.survey.unsupported != nil && len(listMetaSources(&l.nodeSettings)) == 0 {
+	if l.survey.predictsHalt(l.reported.Ledger) && len(listMetaSources(&l.nodeSettings)) == 0 {
 		add(protocol.PartyReplay, l.startTime, l.survey.unsupported.Error())
 	}
 	switch doubt := l.tip.describeDoubt(now); {

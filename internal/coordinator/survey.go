@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -147,6 +148,15 @@ func (s *surveyor) applySamples(samples []*headerSample) {
 		}
 	}
 	s.samples, s.estimate = samples, scheduler.NewEstimate(listLoadSamples(samples))
+}
+
+// predictsHalt reports whether unsupported is set and concerns a ledger above watermark. The sample is unproven, and the network may have its meta.
+func (s *surveyor) predictsHalt(watermark chain.Sequence) bool {
+	if !isClosed(s.done) {
+		return false
+	}
+	unsupported, isSet := errors.AsType[*engine.UnsupportedError](s.unsupported)
+	return isSet && unsupported.Ledger > watermark
 }
 
 // findVerifiedCheckpoint returns the highest sample that anchors prove, or 0. After a

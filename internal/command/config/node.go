@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -173,14 +174,17 @@ func (n *Node) resolveMetaSources() ([]protocol.MirrorConfig, error) {
 
 func resolveSources(values *[]string, flagName string, parse func(string) (protocol.MirrorConfig, error)) ([]protocol.MirrorConfig, error) {
 	var configs []protocol.MirrorConfig
-	var texts []string
+	var texts, names []string
 	for _, text := range *values {
 		parsed, err := parse(text)
 		if err != nil {
 			return nil, fmt.Errorf("--%s: %w", flagName, err)
 		}
-		if !slices.ContainsFunc(configs, func(other protocol.MirrorConfig) bool { return other.URL == parsed.URL }) {
-			configs, texts = append(configs, parsed), append(texts, formatMirror(parsed))
+		name, _ := mirror.NormalizeURL(parsed.URL) // it has been parsed
+		if index := slices.Index(names, name); index < 0 {
+			configs, texts, names = append(configs, parsed), append(texts, formatMirror(parsed)), append(names, name)
+		} else if strings.TrimRight(configs[index].URL, "/") != strings.TrimRight(parsed.URL, "/") {
+			return nil, fmt.Errorf("--%s: two URLs of %s differ only in their user information or query; keep one, or give them different hosts or paths", flagName, name)
 		}
 	}
 	*values = texts
