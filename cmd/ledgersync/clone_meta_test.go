@@ -68,6 +68,10 @@ func TestCloneOfTrustedMetaNeedsItsContentDigest(t *testing.T) {
 	arguments := []string{"--clone-from", source.url, "--engine", "meta", trustedHash}
 	startCommand(t, listSyncArguments(directory, append(arguments, "--exit-when-synced"))...).requireExit(t, exitNoGoodCopy, "feeCharged", "--content-digest")
 	syncToTarget(t, directory, status, append(arguments, "--content-digest", formatLedgerHash(recordedLastLedger, status.ContentDigest))...)
+	// Replay, and not a clone, stores the checkpoint of this digest.
+	header, err := source.client.GetHeader(t.Context(), 40)
+	requireNoError(t, err)
+	syncToTarget(t, t.TempDir(), status, append(arguments, "--content-digest", formatLedgerHash(40, header.ContentDigest))...)
 	removeSegmentFiles(t, directory)
 	// Neither a clone nor replay may repair them with the other source's meta, although the engine would prove that.
 	repair := startNodeIn(t, directory, "", "--clone-from", proven.url, "--engine", "meta", trustedHash)

@@ -186,6 +186,9 @@ func (l *lease) fetchLedgerContent(ctx context.Context, ledgers []chain.Ledger, 
 			return err
 		case matchesDigests(completed, &l.CloneDigests):
 			l.inputOrigins.Store(needed.First.Checkpoint(), *source)
+			for index := range completed { // A digest settles their content, as it does for a clone.
+				completed[index].IsStitched = completed[index].Sequence <= l.CloneDigests.Last && needed.First == needed.First.CheckpointRange().First
+			}
 		case l.mayUseMeta(&ledgers[len(ledgers)-1]):
 			return fmt.Errorf("%w: neither --content-digest nor the stitched digest proves its meta", clonesource.ErrWrongData)
 		default:
