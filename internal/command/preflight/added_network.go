@@ -22,7 +22,7 @@ func CheckAddedNetwork(ctx context.Context, url string, node RunningNode) error 
 	}
 	// The endpoint need not retain that ledger.
 	if actual, err := client.GetAnchor(ctx, node.Anchor.Ledger); err == nil && actual != node.Anchor {
-		return fmt.Errorf("network %s is another chain: its ledger %d has the hash %s, but the node's has %s", client, actual.Ledger, actual.Hash, node.Anchor.Hash)
+		return fmt.Errorf("network %s is another chain: its ledger %d has the hash %s, expected %s", client, actual.Ledger, actual.Hash, node.Anchor.Hash)
 	}
 	return nil
 }

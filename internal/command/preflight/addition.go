@@ -44,13 +44,18 @@ func CheckAddedMirror(ctx context.Context, config protocol.MirrorConfig, node Ru
 	if node.Anchor.Ledger == 0 {
 		return nil
 	}
-	ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: node.Anchor.Ledger, IsOptional: true})
+	return compareMirrorHash(ctx, pool, result.name, node.Anchor)
+}
+
+// compareMirrorHash returns an error if the only mirror of pool has the ledger of anchor with another hash.
+func compareMirrorHash(ctx context.Context, pool *mirror.Pool, name string, anchor chain.Anchor) error {
+	ledgers, _, err := pool.GetHeaders(ctx, mirror.HeaderRequest{Checkpoint: anchor.Ledger, IsOptional: true})
 	if _, isAbsent := errors.AsType[*mirror.NoGoodCopyError](err); isAbsent {
 		return nil
 	}
 	for _, ledger := range ledgers {
-		if ledger.Sequence == node.Anchor.Ledger && ledger.Hash != node.Anchor.Hash {
-			return fmt.Errorf("mirror %s: it serves another chain: its ledger %d has the hash %s, but the node's has %s", result.name, ledger.Sequence, ledger.Hash, node.Anchor.Hash)
+		if ledger.Sequence == anchor.Ledger && ledger.Hash != anchor.Hash {
+			return fmt.Errorf("mirror %s: it serves another chain: its ledger %d has the hash %s, expected %s", name, ledger.Sequence, ledger.Hash, anchor.Hash)
 		}
 	}
 	return err

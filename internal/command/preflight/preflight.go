@@ -82,12 +82,16 @@ func Run(ctx context.Context, options Options) error {
 	return startChecks(ctx, options, new(sync.WaitGroup))
 }
 
-// RunAll is Run, but also checks every trusted hash and samples of the history,
+// RunAll is Run, but also checks every source, every trusted hash and samples of the history,
 // and returns only when every check has ended.
 func RunAll(ctx context.Context, options Options) error {
 	options.checkpointsPerSample, options.isThorough = 1, true
 	var background sync.WaitGroup
+	options.adoptPassphrase(ctx)
 	err := startChecks(ctx, options, &background)
+	if err == nil {
+		options.compareSources(ctx)
+	}
 	background.Wait()
 	return cmp.Or(err, ctx.Err())
 }

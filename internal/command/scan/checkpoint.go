@@ -51,12 +51,26 @@ func (s *scanner) checkState(ctx context.Context, checkpoint chain.Sequence, led
 		return err
 	})
 	if s.root != nil && s.root.CurrentLedger == checkpoint && ledgers != nil {
-		if _, err := archive.VerifyState(s.root.Encode(), &ledgers[len(ledgers)-1]); err != nil {
-			s.addProblem(foundProblem{Problem{archive.RootStatePath, ProblemBad, checkpoint, err.Error()}, true})
-		}
+		s.checkRoot(ctx, &ledgers[len(ledgers)-1], state)
 	}
 	for _, hash := range state.ListBuckets() {
 		s.queueBucket(ctx, hash, checkpoint)
+	}
+}
+
+// checkRoot compares the root state file with the header of its ledger and with state, which is that
+// checkpoint's state file or nil. No hash covers its pending merges, so their buckets are queued too.
+func (s *scanner) checkRoot(ctx context.Context, ledger *chain.Ledger, state *archive.State) {
+	_, err := archive.VerifyState(s.root.Encode(), ledger)
+	if passphrase := s.root.NetworkPassphrase; err == nil && passphrase != "" && state != nil && state.NetworkPassphrase != "" && passphrase != state.NetworkPassphrase {
+		err = fmt.Errorf("networkPassphrase is %.200q, but the state file of checkpoint %d has %.200q", passphrase, ledger.Sequence, state.NetworkPassphrase)
+	}
+	if err != nil {
+		s.addProblem(foundProblem{Problem{archive.RootStatePath, ProblemBad, ledger.Sequence, err.Error()}, true})
+		return
+	}
+	for _, hash := range s.root.ListBuckets() {
+		s.queueBucket(ctx, hash, ledger.Sequence)
 	}
 }
 

@@ -123,8 +123,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 func (s *scanner) resolveRange(ctx context.Context) (chain.Range, error) {
 	requested, anchors := chain.Range{First: max(s.options.From, 1), Last: s.options.To}, s.options.Anchors
 	root := s.pool.GetRootStates(ctx, true)[0]
-	s.root = root.State
 	s.recordOutcome(archive.RootStatePath, 0, root.Err, false)
+	if s.root = root.State; s.root != nil && s.root.CurrentLedger != s.root.CurrentLedger.Checkpoint() {
+		reason := fmt.Sprintf("currentLedger is %d, expected a checkpoint", s.root.CurrentLedger)
+		s.addProblem(foundProblem{Problem: Problem{archive.RootStatePath, ProblemBad, 0, reason}})
+		s.root, root.Err = nil, fmt.Errorf("%s: %s", archive.RootStatePath, reason)
+	}
 	switch {
 	case requested.Last != 0:
 	case root.Err == nil:

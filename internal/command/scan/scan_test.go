@@ -135,3 +135,26 @@ func TestScanSlowsDownAfter429(t *testing.T) {
 		t.Errorf("expected a clean scan with at most one 429 for ten files, actual %d with %+v", refusalCount, report)
 	}
 }
+
+func TestDamagedRootStateIsListed(t *testing.T) {
+	generated := generatortest.Generate(t, 191, 1)
+	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	path := filepath.Join(generated.ArchiveDirectory, archive.RootStatePath)
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	for name, damage := range map[string]func(*archive.State){
+		"currentLedger is no checkpoint": func(state *archive.State) { state.CurrentLedger = 91 },
+		"currentLedger is 0":             func(state *archive.State) { state.CurrentLedger = 0 },
+		"networkPassphrase differs":      func(state *archive.State) { state.NetworkPassphrase += "x" },
+	} {
+		state, err := archive.ParseState(data)
+		requireNoError(t, err)
+		damage(state)
+		requireNoError(t, os.WriteFile(path, state.Encode(), 0o600))
+		report, err := scan.Run(t.Context(), scan.Options{URL: generated.ArchiveDirectory, Anchors: anchors})
+		if err != nil || report.Range.Last != 191 || len(report.Problems) != 1 || report.Problems[0].Path != archive.RootStatePath {
+			t.Errorf("%s: expected a scan to ledger 191 that lists only the root state file, actual %+v, error %v", name, report, err)
+		}
+	}
+}
