@@ -40,7 +40,7 @@ func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 		// The caller tries again. A running store must not be taken for a gone one.
 		return fmt.Errorf("store %s may not have found this leader yet", name)
 	case name != "":
-		err = l.machine.Drain(name, l.nodeSettings.Replicas)
+		err = l.machine.Drain(name, l.nodeSettings.Replicas, l.stores.checkWritable(l.nodeSettings.Replicas, name))
 	case request.CancelDrain != "":
 		err = l.machine.CancelDrain(request.CancelDrain)
 	case request.ChangeSettings != nil && l.options.ReplacesSettings:
@@ -48,7 +48,11 @@ func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 	default:
 		record := l.machine.GetState().Record
 		var settings protocol.NodeSettings
-		if settings, err = changeSettings(record.Settings, request, len(record.Members)-len(record.Draining)); err == nil {
+		settings, err = changeSettings(record.Settings, request, len(record.Members)-len(record.Draining))
+		if cause := l.stores.checkWritable(settings.Replicas, ""); err == nil && cause != nil && settings.Replicas > l.nodeSettings.Replicas {
+			err = fmt.Errorf("replicas=%d would stop the watermark: %w", settings.Replicas, cause)
+		}
+		if err == nil {
 			l.machine.SetSettings(settings)
 			err = l.updateNodeSettings()
 		}

@@ -267,6 +267,8 @@ type fakeStore struct {
 	copyFailure   string // if not empty, every copy fails with it
 	unpublished   *protocol.Record
 	pending       protocol.StoreReport
+
+	isDiskFull, hasWriteFailure, isInventoryStuck bool
 }
 
 func (n *testNode) newStore(name string) *fakeStore {
@@ -302,7 +304,8 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 		var report protocol.StoreReport
 		s.update(func() {
 			report, s.pending = s.pending, protocol.StoreReport{}
-			report.DigestCount = len(s.digests)
+			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
+			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
 		})
 		err = send(&report)
 	}

@@ -98,7 +98,7 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 		if int(index) < p.comparedCount {
 			p.compareRange(now, int(index))
 		}
-		covered, isFull := p.table.GetCoverage(int(index), inventory.Existing)
+		covered, isFull := p.table.GetAwaitedCoverage(int(index), p.getStitchedLedger())
 		replays.SetCoverage(int(index), covered, isFull)
 		if p.clones.SetCoverage(int(index), covered); covered < p.size.Range(int(index)).Last {
 			delete(p.rowChecks.byIndex, int(index)+1) // Its replacement may have another state file.

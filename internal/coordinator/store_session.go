@@ -131,10 +131,10 @@ func (s *storeSession) disconnect(now time.Time, cause error) {
 	delete(set.sessions, name)
 	set.machine.Disconnect(name)
 	set.prefix.clones.DisconnectStore(name)
-	if store := s.member; store != nil {
-		if store.absentSince = now; store.Condition == inventory.Connected {
-			set.prefix.table.SetCondition(store.Store, inventory.Absent)
-		}
+	// A session that ends before its inventory is complete does not restart the store's timeout.
+	if store := s.member; store != nil && store.Condition == inventory.Connected {
+		store.absentSince = now
+		set.prefix.table.SetCondition(store.Store, inventory.Absent)
 	}
 	if set.ctx.Err() == nil {
 		set.logger.Warn("store disconnected", "store", name, "cause", cause)
@@ -161,7 +161,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	set.problems.addEnded(s.problems, report.Problems)
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
-	store.isDiskBlocked = report.DiskBlocked
+	store.isDiskBlocked, store.hasWriteFailure = report.DiskBlocked, report.HasWriteFailure
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
 	set.prefix.ledgerReads.applyAnswers(report.Ledgers)

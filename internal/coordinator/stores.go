@@ -48,6 +48,8 @@ type member struct {
 	absentSince   time.Time
 	build         string
 	isDiskBlocked bool
+	// hasWriteFailure is that of the store's last report.
+	hasWriteFailure bool
 	// copyFailure is the last failed copy to the store, or nil.
 	copyFailure *protocol.Problem
 }
@@ -100,8 +102,15 @@ func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration)
 		if session := s.sessions[name]; session != nil && store.HasMarks(s.reported) {
 			session.wake.Notify()
 		}
-		if s.sessions[name] == nil && store.Condition != inventory.Lost {
-			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(store.absentSince) > timeout {
+		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > absenceDelay {
+			s.prefix.table.MarkOverdue(store.Store)
+		}
+		if store.Condition != inventory.Connected && store.Condition != inventory.Lost {
+			since := store.absentSince
+			if session := s.sessions[name]; session != nil && session.startTime.After(since) {
+				since = session.startTime // Its inventory may take as long again.
+			}
+			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
 				s.prefix.table.SetCondition(store.Store, inventory.Lost)
 				s.logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
 			}
@@ -247,6 +256,8 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 			Party: protocol.PartyCluster, Time: lastLossTime,
 			Message: fmt.Sprintf("the watermark cannot advance: %d stores are connected, and %d are required", connectedCount, required),
 		})
+	} else if err := s.checkWritable(replicaCount, ""); err != nil {
+		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: lastLossTime, Message: "the watermark cannot advance: " + err.Error()})
 	}
 	return problems
 }
@@ -276,4 +287,23 @@ func (s *storeSet) describeWait() string {
 	}
 	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so none is reported until they connect, "+
 		"the node reaches the tip, or 'ledgersync store drain' declares them gone", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing)
+}
+
+// checkWritable returns an error unless replicaCount stores other than excludedName accept new segments.
+func (s *storeSet) checkWritable(replicaCount int, excludedName string) error {
+	var writableCount int
+	var others []string
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		switch store := s.members[name]; {
+		case name == excludedName:
+		case s.sessions[name] == nil || store.Draining || store.DiskFull || store.hasWriteFailure:
+			others = append(others, name)
+		default:
+			writableCount++
+		}
+	}
+	if writableCount >= replicaCount {
+		return nil
+	}
+	return fmt.Errorf("%d stores are writable for %d replicas; %v are disconnected or draining, or their disks refuse writes", writableCount, replicaCount, others)
 }

@@ -272,6 +272,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	space := segments.GetSpace()
 	_, storedBytes := segments.GetUsage()
 	report.FreeBytes, report.StoredBytes, report.DiskFull = space.FreeBytes, uint64(storedBytes), space.FullError != nil
+	report.HasWriteFailure = segments.HasWriteFailure()
 	if report.DiskBlocked = errors.Is(space.FullError, vfs.ErrBlocked); report.DiskFull {
 		report.Problems = append(report.Problems, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: space.FullError.Error(), Time: space.FullSince,

@@ -37,14 +37,17 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 	}
 	share := totalCount / max(1, len(t.stores))
 	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.fullCount >= share {
+		b.receiver, b.moves = nil, nil
+	}
+	for _, store := range t.stores {
 		// Uploads spread unevenly too, and a small difference is not worth its traffic.
-		index := slices.IndexFunc(t.stores, func(store *Store) bool {
-			return store.hasSpace() && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
-		})
-		if b.receiver, b.moves = nil, nil; index < 0 {
-			return nil
+		isCandidate := store.hasSpace() && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
+		if isCandidate && (b.receiver == nil || store.failures.countRecent(now) < b.receiver.failures.countRecent(now)) {
+			b.receiver, b.moves = store, nil
 		}
-		b.receiver = t.stores[index]
+	}
+	if b.receiver == nil {
+		return nil
 	}
 	b.moves = slices.DeleteFunc(b.moves, func(ledgers chain.Range) bool {
 		return t.HasCopy(b.receiver, ledgers) || t.findMovable(ledgers, 0) == nil

@@ -115,3 +115,51 @@ func TestRangesThatCannotBeCopiedAreNotExaminedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyGoesToAnotherStoreAfterAFailure(t *testing.T) {
+	table, stores := newTestTable(3)
+	addCopies(table, fullRange, stores[0])
+	failing := table.Plan(laterTime, 0)[0].Store
+	healthy := stores[3-slices.Index(stores, failing)]
+	table.EndCopy(laterTime, failing, fullRange)
+	requireActions(t, table.Plan(laterTime, 0), "copy 256..511 "+healthy.Name)
+	for index := 2; index < 10; index++ {
+		ledgers := table.size.Range(index)
+		addCopies(table, ledgers, stores[0])
+		requireActions(t, table.Plan(laterTime, 0), "copy "+ledgers.String()+" "+healthy.Name)
+	}
+}
+
+func TestFailingStoreIsUsedOnlyUntilAnotherReturns(t *testing.T) {
+	table, stores := newTestTable(3)
+	table.SetCondition(stores[2], Absent)
+	addCopies(table, fullRange, stores[0])
+	requireActions(t, table.Plan(laterTime, 0), "copy 256..511 store-1")
+	table.EndCopy(laterTime, stores[1], fullRange)
+	now := laterTime.Add(maxCopyBackoff)
+	requireActions(t, table.Plan(now, 0), "copy 256..511 store-1")
+	table.SetCondition(stores[2], Connected)
+	requireActions(t, table.Plan(now, 0), "copy 256..511 store-2")
+	addCopies(table, fullRange, stores[2])
+	requireActions(t, table.Plan(now, 0), "cancel 256..511 store-1")
+}
+
+func TestFailingReceiverDoesNotStopTheMovesToAnother(t *testing.T) {
+	table, stores := newTestTable(4)
+	for index := range 100 {
+		addCopies(table, table.size.Range(index), stores[0], stores[1])
+	}
+	for step := range 100 {
+		now := laterTime.Add(time.Duration(step) * planInterval)
+		for _, action := range table.PlanMoves(now, table.size.Range(99).Last) {
+			if action.Store == stores[2] {
+				table.EndCopy(now, action.Store, action.Range)
+			} else {
+				addCopies(table, action.Range, action.Store)
+			}
+		}
+	}
+	if count := stores[3].SegmentCount; count < 50 {
+		t.Fatalf("segments of the healthy receiver: expected at least 50, actual %d", count)
+	}
+}

@@ -109,7 +109,20 @@ func (t *Table) FindMatchingChain(index int, isEligible func(*Segment) bool) []*
 // GetCoverage returns the last ledger of FindChain, or the ledger before the
 // aligned range, and whether the chain is one full segment.
 func (t *Table) GetCoverage(index int, requirement Requirement) (last chain.Sequence, full bool) {
-	path := t.FindChain(index, requirement)
+	return t.measureChain(index, t.FindChain(index, requirement))
+}
+
+// GetAwaitedCoverage is GetCoverage for the segments that need no replay. It is that of Existing, less the
+// segments above stitched that only overdue stores hold: the watermark would wait for those until the stores are Lost.
+func (t *Table) GetAwaitedCoverage(index int, stitched chain.Sequence) (last chain.Sequence, full bool) {
+	return t.measureChain(index, t.FindMatchingChain(index, func(segment *Segment) bool {
+		return slices.ContainsFunc(segment.holders, func(store *Store) bool {
+			return store.Condition != Lost && (!store.isOverdue || segment.Range.Last <= stitched)
+		})
+	}))
+}
+
+func (t *Table) measureChain(index int, path []*Segment) (last chain.Sequence, full bool) {
 	if len(path) == 0 {
 		return t.size.Range(index).First - 1, false
 	}

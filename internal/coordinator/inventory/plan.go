@@ -116,12 +116,9 @@ func (p *planner) planCopies(index int, segment *Segment, missingCount int) {
 	if !slices.ContainsFunc(p.stores, func(store *Store) bool { return store.isWritable() && store.canStartCopy(p.now, segment) }) {
 		return
 	}
-	for _, member := range protocol.RankStores(p.storeList, uint64(index)) {
-		store := p.findStore(member)
-		if missingCount == 0 || slices.Contains(segment.holders, store) {
-			continue
-		}
-		if missingCount--; store.canStartCopy(p.now, segment) {
+	targets := p.rankTargets(index, segment)
+	for _, store := range targets[:min(missingCount, len(targets))] {
+		if store.canStartCopy(p.now, segment) {
 			p.copies = append(p.copies, store.startCopy(segment))
 		}
 	}

@@ -46,6 +46,10 @@ type Store struct {
 	unsentMarks   []chain.SegmentID
 	// fullCount is SegmentCount without the short segments, which are small and soon replaced.
 	fullCount int
+	// failures counts the failed copies of any segment since one has succeeded.
+	failures copyFailures
+	// isOverdue is true for an Absent store whose unstitched segments are no longer awaited.
+	isOverdue bool
 }
 
 // Segment is one range that at least one store holds.
@@ -60,9 +64,8 @@ type Segment struct {
 	holders   []*Store
 	unmarked  []*Store // the holders that wait for MarkStitched
 	addedTime time.Time
-	// failureCount is the number of failed copies since a store last added it. None starts before retryTime.
-	failureCount int
-	retryTime    time.Time
+	// failures holds, by target, the failed copies since a store last added the segment.
+	failures map[*Store]copyFailures
 	// verifiers holds the holders that have found their copy intact.
 	verifiers        []*Store
 	verificationTime time.Time
@@ -140,9 +143,17 @@ func (t *Table) RemoveStore(store *Store) {
 // SetCondition sets the condition of store.
 func (t *Table) SetCondition(store *Store, condition Condition) {
 	if store.Condition != condition {
-		store.Condition = condition
+		store.Condition, store.isOverdue, store.failures = condition, false, copyFailures{}
 		clear(store.copies)
 		clear(store.verifications)
+		t.markAll()
+	}
+}
+
+// MarkOverdue records that an Absent store has been away for longer than a restart takes. See GetAwaitedCoverage.
+func (t *Table) MarkOverdue(store *Store) {
+	if !store.isOverdue {
+		store.isOverdue = true
 		t.markAll()
 	}
 }
@@ -221,14 +232,18 @@ func (t *Table) AddCopy(now time.Time, store *Store, ledgers chain.Range, receip
 	} else if receipt != nil && !segment.Receipt.Equal(receipt) {
 		return false
 	}
-	if _, isCopied := store.copies[ledgers]; store.Draining {
+	_, isCopied := store.copies[ledgers]
+	if isCopied {
+		store.failures = copyFailures{}
+	}
+	if store.Draining {
 		t.drainsToVerify.AddInt(index)
 	} else if isCopied && t.size.IsFull(ledgers) { // It was verified while it was written.
 		t.drainsToVerify.Remove(uint32(index))
 	}
 	delete(store.copies, ledgers)
 	if !slices.Contains(segment.holders, store) {
-		segment.holders, segment.failureCount, segment.retryTime = append(segment.holders, store), 0, time.Time{}
+		segment.holders, segment.failures = append(segment.holders, store), nil
 		store.SegmentCount++
 		if t.size.IsFull(ledgers) {
 			store.fullCount++

@@ -180,8 +180,8 @@ func (m *Machine) removeGoneStore(name string) {
 
 // Drain starts to move the segments of a connected member. It removes a disconnected one at once:
 // that is the operator's statement that the store is gone. It refuses a drain after which the
-// remaining stores could not hold replicaCount copies or persist a watermark.
-func (m *Machine) Drain(name string, replicaCount int) error {
+// remaining stores could not hold replicaCount copies or persist a watermark. writeError, if not nil, is why their disks could not.
+func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 	record, stores := &m.state.Record, m.ListStores()
 	remaining := slices.DeleteFunc(withoutMember(stores, name), func(member protocol.Member) bool { return slices.Contains(record.Draining, member.Name) })
 	absence := m.GetAbsence()
@@ -205,6 +205,9 @@ func (m *Machine) Drain(name string, replicaCount int) error {
 	default:
 		if connectedCount, requiredCount := m.countConnected(remaining), max(replicaCount, getMajority(len(remaining))); connectedCount < requiredCount {
 			return fmt.Errorf("draining store %s would leave %d connected stores, and the watermark needs %d; restart or drain the disconnected ones first", name, connectedCount, requiredCount)
+		}
+		if writeError != nil {
+			return fmt.Errorf("draining store %s would stop the watermark: without it, %w", name, writeError)
 		}
 		record.Draining = append(slices.Clone(record.Draining), name)
 		record.MembershipVersion++

@@ -168,7 +168,7 @@ func (w *world) drain(store *modelStore) {
 	if store.isRetired && !w.machine.named[store.name] {
 		return // the leader waits for another store, so the statement would be false
 	}
-	if err := w.machine.Drain(store.name, 1); err != nil || store.isConnected {
+	if err := w.machine.Drain(store.name, 1, nil); err != nil || store.isConnected {
 		return
 	}
 	w.logf("%s is declared gone", store.name)
@@ -283,7 +283,7 @@ func (w *world) heal() error {
 			if store.isRetired {
 				w.disconnect(store)
 				if w.machine.named[store.name] {
-					_ = w.machine.Drain(store.name, 1) // refused until a replacement is connected
+					_ = w.machine.Drain(store.name, 1, nil) // refused until a replacement is connected
 				}
 			} else {
 				w.connect(store)

@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -61,6 +63,17 @@ type FS interface {
 // IsDiskFull reports whether err results from a full disk or an exceeded quota.
 func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// FindUnreadablePath returns the path of the file whose operation has failed with err, whatever the errno. It returns
+// false for an absent file, and for an error of the process that says nothing about the file: no descriptor, no memory, or ErrBlocked.
+func FindUnreadablePath(err error) (path string, isUnreadable bool) {
+	failure, isFileError := errors.AsType[*os.PathError](err)
+	if !isFileError || slices.ContainsFunc([]error{os.ErrNotExist, os.ErrClosed, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, ErrBlocked},
+		func(excluded error) bool { return errors.Is(failure, excluded) }) {
+		return "", false
+	}
+	return failure.Path, true
 }
 
 // Publish durably replaces path with what write produces. After an error or a

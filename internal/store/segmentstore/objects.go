@@ -72,7 +72,7 @@ func (s *Store) loadObjects() error {
 		if file, isValid := parseObjectName(name); isValid && filepath.Ext(name) == objectSuffix {
 			t.setSize(file.id, file.sizeBytes)
 		} else if filepath.Ext(name) == vfs.TemporarySuffix {
-			err = errors.Join(err, s.options.FS.Remove(s.getObjectPath(name)))
+			_ = s.options.FS.Remove(s.getObjectPath(name)) // otherwise the next Open tries again
 		}
 	}
 	// A process that was killed may have renamed files without syncing the directory.

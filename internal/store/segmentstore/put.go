@@ -78,7 +78,7 @@ func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
 	case isDiskError && vfs.IsDiskFull(err):
 		return s.markFull(sizeHintBytes, err)
 	case isDiskError:
-		s.reportProblem(nil, fmt.Errorf("write segment: %w", err))
+		s.recordWriteFailure(err)
 	case errors.Is(err, segment.ErrUnknownVersion):
 		return fmt.Errorf("%w: %w", storeclient.ErrOtherIdentity, err)
 	case errors.Is(err, segment.ErrCorrupt):

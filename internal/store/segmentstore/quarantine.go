@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/storage/vfs"
 )
 
 // A copy that fails a check leaves the inventory, so that it is replaced, but its
@@ -45,6 +45,17 @@ func isDamage(err error) bool {
 	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 
+// isUnreadable reports whether err is a failed read of the file of held or of one of its objects.
+// A caller's function may also fail with the error of another file.
+func (s *Store) isUnreadable(held *entry, err error) bool {
+	path, isUnreadable := vfs.FindUnreadablePath(err)
+	if !isUnreadable {
+		return false
+	}
+	object, isObject := parseObjectName(filepath.Base(path))
+	return path == s.getPath(held) || isObject && held.id.Range.Contains(object.id.Checkpoint)
+}
+
 // damageError reports a segment that a read found damaged. It matches ErrNotHeld.
 type damageError struct{ message string }
 
@@ -57,7 +68,7 @@ func (s *Store) handleReadError(held *entry, err error) error {
 	if isDamage(err) {
 		return s.quarantine(held, err)
 	}
-	if errors.Is(err, syscall.EIO) {
+	if s.isUnreadable(held, err) {
 		s.suspects.mutex.Lock()
 		isFirst := len(s.suspects.failingSince) == 0
 		if _, isKnown := s.suspects.failingSince[held]; !isKnown {
@@ -133,7 +144,7 @@ func (s *Store) RecheckSuspects(ctx context.Context, isReplaced func(chain.Range
 			return
 		}
 		_, err := s.validate(held, io.Discard)
-		if errors.Is(err, syscall.EIO) && time.Since(since) > unreadableTimeout {
+		if s.isUnreadable(held, err) && time.Since(since) > unreadableTimeout {
 			err = s.quarantine(held, err)
 		}
 		if err == nil || errors.Is(err, ErrNotHeld) {
@@ -142,6 +153,7 @@ func (s *Store) RecheckSuspects(ctx context.Context, isReplaced func(chain.Range
 			s.suspects.mutex.Unlock()
 		}
 	}
+	s.announceOmitted()
 	for _, file := range quarantined {
 		if ctx.Err() != nil || time.Now().Before(file.nextCheck) {
 			continue

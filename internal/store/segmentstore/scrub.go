@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -54,7 +53,7 @@ func (s *Store) ScrubSegments(ctx context.Context, sink io.Writer) {
 		if _, err := sink.Write(fileCost); err != nil {
 			return
 		}
-		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && !errors.Is(err, syscall.EIO) && ctx.Err() == nil {
+		if _, err := s.validate(held, sink); err != nil && !errors.Is(err, ErrNotHeld) && !s.isUnreadable(held, err) && ctx.Err() == nil {
 			s.reportProblem(&held.id.Range, fmt.Errorf("scrub segment: %w", err))
 		}
 	}

@@ -36,6 +36,8 @@ type spaceState struct {
 	refusedBytes int64 // the size of the segment that did not fit
 	// unwrittenBytes is the sum of the reservations, less what they have written.
 	unwrittenBytes atomic.Int64
+	// writeFailure is the last failed write other than for lack of space, or nil once a probe has succeeded.
+	writeFailure atomic.Pointer[error]
 }
 
 // GetSpace returns the condition of the disk. A full disk accepts segments

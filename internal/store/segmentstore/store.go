@@ -202,9 +202,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 		if parsed, isSegment := parseName(name); isSegment {
 			files = append(files, parsed)
 		} else if strings.HasSuffix(name, vfs.TemporarySuffix) { // an unfinished upload
-			if err := s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)); err != nil {
-				return nil, err
-			}
+			_ = s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)) // otherwise the next Open tries again
 		}
 	}
 	s.loadReceived(files)
@@ -249,7 +247,7 @@ func CheckAdoption(options Options) error {
 	}
 	for _, name := range names {
 		if parsed, isSegment := parseName(name); isSegment {
-			if err := s.readUncached(parsed, func(h *handle) error { return s.checkIdentity(h.reader.Info()) }); err != nil && !isDamage(err) {
+			if err := s.readUncached(parsed, func(h *handle) error { return s.checkIdentity(h.reader.Info()) }); err != nil && !isDamage(err) && !s.isUnreadable(parsed, err) {
 				return fmt.Errorf("%s: %w", s.getPath(parsed), err)
 			}
 		}

@@ -23,6 +23,8 @@ type Subscription struct {
 	inventory []*entry
 	notify    func()
 	changes   []protocol.SegmentChange // guarded by store.mutex
+	// omitted holds the members that the inventory lacks because they were unreadable. It is guarded by store.mutex.
+	omitted []*entry
 }
 
 // Subscribe starts a subscription and ends the previous one. notify is called
@@ -74,7 +76,7 @@ type InventoryBatch struct {
 
 // ReadInventory yields the segments at the start of the subscription, as
 // protocol.InventoryRequest specifies. It omits those whose receipt cannot be
-// read because they were lost or deleted since. It may be called once.
+// read; one that is readable later appears as a change. It may be called once.
 func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[InventoryBatch, error] {
 	return func(yield func(InventoryBatch, error) bool) {
 		entries := u.inventory
@@ -94,7 +96,7 @@ func (u *Subscription) ReadInventory(receiptsFrom chain.Sequence) iter.Seq2[Inve
 			}
 		}
 		for batch := range slices.Chunk(described, inventoryBatchSize) {
-			changes, err := u.store.readReceipts(batch)
+			changes, err := u.readReceipts(batch)
 			if !yield(InventoryBatch{Changes: changes}, err) || err != nil {
 				return
 			}
@@ -114,7 +116,35 @@ func groupRuns(entries []*entry) (runs []protocol.HeldRun) {
 	return runs
 }
 
-func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error) {
+// announceOmitted adds a change for each member that the subscription's inventory omitted and that is readable now.
+func (s *Store) announceOmitted() {
+	s.mutex.Lock()
+	u := s.subscription
+	if u == nil || len(u.omitted) == 0 {
+		s.mutex.Unlock()
+		return
+	}
+	omitted := u.omitted
+	u.omitted = nil
+	s.mutex.Unlock()
+	for _, previous := range omitted {
+		held := s.findExact(previous.id.Range) // A conversion may have replaced the file.
+		if held == nil {
+			continue
+		}
+		changes, err := u.readReceipts([]*entry{held})
+		s.mutex.Lock()
+		if err != nil || !slices.Contains(s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)], held) {
+			u.omitted = append(u.omitted, held)
+		} else if len(changes) > 0 {
+			u.add(changes[0])
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (u *Subscription) readReceipts(entries []*entry) ([]protocol.SegmentChange, error) {
+	s := u.store
 	changes := make([]protocol.SegmentChange, len(entries))
 	var hasForeign atomic.Bool
 	var group errgroup.Group
@@ -131,10 +161,14 @@ func (s *Store) readReceipts(entries []*entry) ([]protocol.SegmentChange, error)
 				}
 				return nil
 			}))
-			if errors.Is(err, ErrNotHeld) {
-				return nil
+			if s.isUnreadable(held, err) {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				u.omitted = append(u.omitted, held)
+			} else if !errors.Is(err, ErrNotHeld) {
+				return err
 			}
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -54,10 +54,12 @@ type StoreReport struct {
 	Waits       StoreWaits
 	FreeBytes   uint64
 	StoredBytes uint64
-	DiskFull    bool          // the store refuses uploads
-	DiskBlocked bool          // it does so because the disk does not respond
-	Mirrors     []MirrorStats // of read-through fetches; sent when changed
-	Problems    []Problem     // errors that persist or are recent
+	DiskFull    bool // the store refuses uploads
+	DiskBlocked bool // it does so because the disk does not respond
+	// HasWriteFailure is true from a failed write until one succeeds. The store still attempts uploads and copies.
+	HasWriteFailure bool
+	Mirrors         []MirrorStats // of read-through fetches; sent when changed
+	Problems        []Problem     // errors that persist or are recent
 	// Conflicts reports uploads that were refused because the store holds
 	// different content for the same range.
 	Conflicts []chain.Range
