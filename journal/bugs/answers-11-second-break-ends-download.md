@@ -18,7 +18,7 @@ It restarts after an attempt that received more than every earlier one.
 
 ## Test
 
-`TestRetryTimeoutRestartsAfterProgress`.
+`TestRetryTimeoutRestartsAfterProgress`. The tester's script breaks only CSV replies, which the command no longer requests; a copy that breaks its JSON pages passes.
 
 ## Cost
 

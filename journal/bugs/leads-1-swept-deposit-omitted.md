@@ -22,7 +22,8 @@ key is in every index of the present rules, so stored data gives the right answe
 
 ## Test
 
-`TestContractTransfersWithoutNetChangeAreListed`, for lumens and an issued asset.
+`TestContractTransfersWithoutNetChangeAreListed`, for lumens and an issued asset. Nodes that commits 3b8b471 and 3652da2 had synced from the tester's chain gave both rows
+after an upgrade, in one run each. Commit b07d963 takes no meta source, so it could not sync that chain.
 
 ## Cost
 
