@@ -17,11 +17,11 @@ func TestRestoreFromABackupThatWorkersCannotRead(t *testing.T) {
 	}
 	source, directory := generatortest.Generate(t, 1087, 2), t.TempDir()
 	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
-	node.waitForLedger(t, 1087)
+	contentDigest := formatLedgerHash(1087, node.waitForLedger(t, 1087).ContentDigest)
 	startCommand(t, "backup", "--node", node.url, "--output", filepath.Join(directory, "backup")).requireExit(t, exitSuccess)
 
 	t.Chdir(directory)
-	cluster := startCluster(t, source, "--clone-from", "/proc/self/cwd/backup")
+	cluster := startCluster(t, source, "--clone-from", "/proc/self/cwd/backup", "--content-digest", contentDigest)
 	cluster.startStore("store-a")
 	t.Chdir(t.TempDir())
 	status := cluster.waitForStatus("the clone in status", func(status *protocol.Status) bool { return status.Clone != nil && status.Clone.SourceLedger == 1087 })
