@@ -66,6 +66,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	segmentSize := chain.SegmentSize(node.SegmentLedgers)
 	// A source that has gone must not keep an existing node from starting. Status reports it while it is needed.
 	if err := preflight.AdoptCloneSources(ctx, node, sources); err != nil {
 		slog.Warn("no clone source is usable", "error", err)
@@ -95,7 +96,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 				Name: self.Name, Directory: options.directory, Peers: peers, Credentials: credentials, Reform: options.reform,
 				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
 			},
-			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
+			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),
 			Replicas: replicaCount, Stores: node.Stores, Workers: node.Workers,
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,

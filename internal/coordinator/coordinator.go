@@ -44,9 +44,10 @@ type Options struct {
 
 	Engine string
 	// Passphrase is found from the network or the mirrors if it is empty.
-	Passphrase  string
-	SegmentSize chain.SegmentSize
-	Replicas    int
+	Passphrase string
+	// SegmentSize, if 0, is that of the stored node, or else SourceSegmentSize, that of the clone sources, or else the default.
+	SegmentSize, SourceSegmentSize chain.SegmentSize
+	Replicas                       int
 	// Stores is the number of stores that a leader waits for after a cold start, and admits.
 	Stores int
 	// Workers is the number of workers expected at the start, or 0 if unknown.
@@ -86,6 +87,8 @@ type server struct {
 	stop context.CancelCauseFunc
 	// resetsAnchors makes the next leadership discard the anchors above the watermark. Only leaderships use it.
 	resetsAnchors bool
+	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
+	storedSegmentSize chain.SegmentSize
 	// hasAppliedFlags is true once a leadership of this process has saved its settings.
 	hasAppliedFlags bool
 
@@ -128,6 +131,9 @@ func (s *server) lead(ctx context.Context, term *catalog.Term) error {
 		s.setLeader(l)
 		err = l.run()
 		s.setLeader(nil)
+	}
+	if mismatch, isMismatch := errors.AsType[*segmentSizeError](err); isMismatch {
+		s.storedSegmentSize = mismatch.stored
 	}
 	_, isMisconfigured := errors.AsType[*ConfigurationError](err)
 	if _, isRefused := errors.AsType[*transport.RefusedError](err); isRefused || isMisconfigured {

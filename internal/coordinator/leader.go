@@ -63,7 +63,9 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	if err != nil {
 		return nil, err
 	}
+	isSizeAssumed := s.assumeSegmentSize(&stored.Identity)
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
+	l.isSegmentSizeAssumed = isSizeAssumed
 	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
@@ -179,7 +181,7 @@ func (l *leader) updateIdentity() error {
 	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
 		return &ConfigurationError{l.survey.intervalError}
 	}
-	if !l.hasIdentity() {
+	if l.isSegmentSizeAssumed = l.isSegmentSizeAssumed && !l.machine.IsRecovered(); l.identity.Passphrase == "" {
 		if l.finder == nil {
 			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.nodeSettings, l.wakeStep)
 		}

@@ -95,7 +95,7 @@ func loadValues[Value any](ctx context.Context, term *catalog.Term, prefix strin
 	return nil
 }
 
-// loadMetadata returns the stored metadata, or that of a new node. Its passphrase may be empty.
+// loadMetadata returns the stored metadata, or that of a new node. Its passphrase and segment size may be zero.
 func loadMetadata(ctx context.Context, term *catalog.Term, options Options) (loaded metadata, err error) {
 	identity := protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: options.Engine, Passphrase: options.Passphrase, SegmentSize: options.SegmentSize}
 	err = loadValues(ctx, term, metadataKey, func(stored storedMetadata) error {
@@ -109,7 +109,6 @@ func loadMetadata(ctx context.Context, term *catalog.Term, options Options) (loa
 		loaded.Identity.FormatVersion = max(loaded.Identity.FormatVersion, protocol.FormatVersion)
 		return identity.CheckMatch(loaded.Identity)
 	})
-	identity.SegmentSize = cmp.Or(identity.SegmentSize, chain.DefaultSegmentSize)
 	loaded.Identity = identity
 	return loaded, err
 }
@@ -139,7 +138,7 @@ func (l *leader) saveCatalog() error {
 		case <-w.wake:
 		}
 		l.mutex.Lock()
-		current, isRecovered := metadata{l.identity, l.machine.GetState()}, l.machine.IsRecovered()
+		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState()}, l.machine.IsRecovered()
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

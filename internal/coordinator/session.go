@@ -34,6 +34,8 @@ type hub struct {
 	mutex sync.Mutex
 	// identity has no passphrase until that is found.
 	identity protocol.Identity
+	// isSegmentSizeAssumed is true while a store may have another size than identity.
+	isSegmentSizeAssumed bool
 	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase.
 	settings  *protocol.Settings
 	storeList []protocol.StoreInfo
@@ -46,7 +48,7 @@ func newHub(identity protocol.Identity) *hub {
 	return &hub{logger: slog.Default(), wakeStep: wait.NewSignal(), identity: identity}
 }
 
-func (h *hub) hasIdentity() bool { return h.identity.Passphrase != "" }
+func (h *hub) hasIdentity() bool { return h.identity.Passphrase != "" && !h.isSegmentSizeAssumed }
 
 // distribute sets what every session sends, and reports whether that has changed.
 func (h *hub) distribute(settings *protocol.Settings, storeList []protocol.StoreInfo) (hasChanged bool) {
@@ -107,6 +109,9 @@ func (h *hub) checkHello(hello *protocol.Hello) error {
 	case hello.Identity != nil:
 		identity := h.identity
 		identity.Passphrase = cmp.Or(identity.Passphrase, hello.Identity.Passphrase)
+		if h.isSegmentSizeAssumed {
+			identity.SegmentSize = hello.Identity.SegmentSize
+		}
 		if err := identity.CheckMatch(*hello.Identity); err != nil {
 			return newRefusal("%s belongs to another node: %v", hello.Name, err)
 		}

@@ -100,6 +100,9 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 		previous.disconnect(now, errReplaced)
 	}
 	if identity := report.Hello.Identity; identity != nil {
+		if err := s.confirmSegmentSize(identity.SegmentSize); err != nil {
+			return err
+		}
 		s.identity.Passphrase = cmp.Or(s.identity.Passphrase, identity.Passphrase)
 	}
 	s.sessions[name] = current
