@@ -16,7 +16,7 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// checkAddedMirror probes a mirror that the node of leader does not have yet. A
+// checkAddedMirror probes a URL that the node of leader does not have yet. A
 // node that has not started has no status, and then only its trusted hashes are compared.
 func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, config protocol.MirrorConfig) error {
 	if command.Flag("no-check").Changed {
@@ -31,8 +31,10 @@ func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, co
 	}
 	if status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{}); err == nil {
 		name, _ := mirror.NormalizeURL(config.URL) // it has been parsed
-		if slices.ContainsFunc(status.Mirrors, func(known protocol.MirrorStatus) bool { return known.URL == name }) {
-			return nil
+		if slices.ContainsFunc(status.Mirrors, func(known protocol.MirrorStatus) bool {
+			return known.URL == name && (mirror.IsName(config.URL) || known.Kind == protocol.KindMetaSource)
+		}) {
+			return nil // The node keeps its stored URL.
 		}
 		node.Passphrase, node.Halt = status.Identity.Passphrase, status.Halt
 		if first := status.Identity.SegmentSize.Range(0); first.Last > 0 && status.Watermark >= first.Last {

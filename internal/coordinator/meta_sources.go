@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/datalake"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -50,6 +53,26 @@ func restoreMetaSource(settings *protocol.NodeSettings, url string) bool {
 		settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
 	}
 	return isKnown && findMirror(slices.Concat(settings.Mirrors, settings.SetMirrors), url) < 0
+}
+
+// checkRestoredMetaSource refuses caps or credentials in requested that its meta source lacks, since only the configuration changes those.
+func checkRestoredMetaSource(settings *protocol.NodeSettings, requested protocol.MirrorConfig) error {
+	name := datalake.GetName(requested.URL)
+	if slices.ContainsFunc(settings.MetaSources, func(config protocol.MirrorConfig) bool {
+		return datalake.GetName(config.URL) == name && (requested.URL == config.URL || mirror.IsName(requested.URL)) &&
+			cmp.Or(requested.MaxConcurrency, config.MaxConcurrency) == config.MaxConcurrency && cmp.Or(requested.MaxMbitPerSecond, config.MaxMbitPerSecond) == config.MaxMbitPerSecond
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s is a meta source; change its caps or credentials in meta_source, and restart the coordinators", name)
+}
+
+// checkMetaSourceRemains refuses a change from previous to next that leaves engineName without the meta source that it requires.
+func checkMetaSourceRemains(engineName string, previous, next *protocol.NodeSettings) error {
+	if sources := listMetaSources(previous); engine.RequiresMetaSource(engineName) && len(sources) > 0 && len(listMetaSources(next)) == 0 {
+		return fmt.Errorf("%s is the only meta source, and the engine %s requires one; add another to meta_source first", datalake.GetName(sources[0].URL), engineName)
+	}
+	return nil
 }
 
 // removeMetaSource reports whether url, which may be the name in status, is a meta source. If so it removes it.

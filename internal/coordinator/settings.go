@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -39,10 +40,13 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 	return merged
 }
 
-// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed before this process started, since its flags list the sources.
+// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed or changed before this process started, since its flags list the sources.
 func (l *leader) restoreFlaggedSources(settings protocol.NodeSettings) protocol.NodeSettings {
 	if l.hasAppliedFlags = l.hasAppliedFlags || l.isReportable; l.options.ReplacesSettings && !l.hasAppliedFlags {
 		settings.RemovedMirrors = nil
+		for _, config := range l.options.Mirrors {
+			settings.SetMirrors = withoutMirror(settings.SetMirrors, config.URL)
+		}
 	}
 	return settings
 }
@@ -70,9 +74,10 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 	compare("transient_timeout", options.TransientTimeout != 0, options.TransientTimeout, settings.TransientTimeout)
 	compare("publish_grace", options.PublishGrace != 0, options.PublishGrace, settings.PublishGrace)
 	compare("store_timeout", options.StoreTimeout != 0, options.StoreTimeout, settings.StoreTimeout)
+	used := listMirrors(settings)
 	for _, config := range options.Mirrors {
-		if index := findMirror(settings.Mirrors, config.URL); index >= 0 && settings.Mirrors[index] != config &&
-			findMirror(settings.SetMirrors, config.URL) < 0 && !slices.Contains(settings.RemovedMirrors, getMirrorName(config.URL)) {
+		// An entry that is unchanged since the node stored it may have been overridden on purpose.
+		if index := findMirror(used, config.URL); index >= 0 && used[index] != config && !slices.Contains(settings.Mirrors, config) {
 			messages = append(messages, fmt.Sprintf("mirror %s has other caps or credentials in the configuration of %s than in the node; to change them, run 'ledgersync mirror add'", getMirrorName(config.URL), options.Name))
 		}
 	}
@@ -89,6 +94,7 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 func changeSettings(settings protocol.NodeSettings, request *protocol.AdminRequest, storeCount int) (_ protocol.NodeSettings, err error) {
 	switch {
 	case request.SetMirror != nil && restoreMetaSource(&settings, request.SetMirror.URL):
+		err = checkRestoredMetaSource(&settings, *request.SetMirror)
 	case request.SetMirror != nil:
 		err = setMirror(&settings, *request.SetMirror)
 	case request.RemoveMirror != "" && removeMetaSource(&settings, request.RemoveMirror):
@@ -160,6 +166,10 @@ func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig) er
 	if err != nil {
 		return err
 	}
+	used := listMirrors(settings)
+	if index := findMirror(used, name); index >= 0 && mirror.IsName(config.URL) { // Only the caps change.
+		config.URL, config.IsCloneSource = used[index].URL, used[index].IsCloneSource
+	}
 	settings.SetMirrors = append(withoutMirror(settings.SetMirrors, name), config)
 	settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
 	return nil
@@ -176,10 +186,17 @@ func removeMirror(settings *protocol.NodeSettings, url string) error {
 		return fmt.Errorf("%s is not a mirror of this node", name)
 	case len(remaining) == 0:
 		return fmt.Errorf("%s is the only mirror; add another first", name)
+	case slices.ContainsFunc(mirrors, isArchive) && !slices.ContainsFunc(remaining, isArchive):
+		return fmt.Errorf("%s is the only mirror, since a backup has no transactions files; add another first", name)
 	}
 	settings.SetMirrors = withoutMirror(settings.SetMirrors, name)
 	settings.RemovedMirrors = append(withoutName(settings.RemovedMirrors, name), name)
 	return nil
+}
+
+// isArchive reports false for a backup, which is a clone source that is not the query URL of a node.
+func isArchive(config protocol.MirrorConfig) bool {
+	return !config.IsCloneSource || strings.HasPrefix(getMirrorName(config.URL), "http")
 }
 
 func withoutName(names []string, name string) []string {

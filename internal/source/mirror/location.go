@@ -33,6 +33,12 @@ func NormalizeURL(text string) (string, error) {
 	return location.name, nil
 }
 
+// IsName reports whether text is a result of NormalizeURL, apart from trailing slashes, and so has no credentials or options.
+func IsName(text string) bool {
+	name, err := NormalizeURL(text)
+	return err == nil && strings.EqualFold(strings.TrimRight(text, "/"), strings.TrimRight(name, "/"))
+}
+
 func parseLocation(text string) (*location, error) {
 	text = strings.TrimSpace(text)
 	parse := parseURL

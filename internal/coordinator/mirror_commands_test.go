@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
+	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
+		options := Options{Stores: 1, Mirrors: []protocol.MirrorConfig{{URL: url}}}
+		request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: getMirrorName(url) + "/", MaxConcurrency: 8}}
+		settings, err := changeSettings(mergeSettings(protocol.NodeSettings{}, options, 1), request, 1)
+		requireNoError(t, err)
+		if expected, actual := []protocol.MirrorConfig{{URL: url, MaxConcurrency: 8}}, listMirrors(&settings); !slices.Equal(expected, actual) {
+			t.Errorf("expected %+v, actual %+v", expected, actual)
+		}
+		for expectedCount, configured := range []string{url, "https://user:rotated@a.example/archive"} {
+			options.Mirrors = []protocol.MirrorConfig{{URL: configured}}
+			if messages := listIgnoredKeys(&settings, &options, 1); len(messages) != expectedCount {
+				t.Errorf("configured URL %s: expected %d messages, actual %q", configured, expectedCount, messages)
+			}
+		}
+	}
+}
+
+func TestFlagsReplaceAChangedMirrorAtTheNextStart(t *testing.T) {
+	n, _ := newTestNode(t, 1)
+	for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
+		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
+	}
+	n.options.ReplacesSettings = true
+	n.restart("")
+	if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 2 || mirrors[0].MaxConcurrency != 0 || mirrors[1].MaxConcurrency != 8 {
+		t.Fatalf("expected the flag's mirror without a cap and the added one with it, actual %+v", mirrors)
+	}
+}
+
+func TestCapsOfAMetaSourceAreNotSilentlyIgnored(t *testing.T) {
+	settings := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
+	if _, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://lake.example", MaxConcurrency: 8}}, 1); err == nil {
+		t.Fatal("expected a refusal")
+	}
+}
+
+func TestLastArchiveBesideABackupIsNotRemoved(t *testing.T) {
+	for url, isRefused := range map[string]bool{"/srv/backup": true, "https://node.example/archive": false} {
+		settings := protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: "https://a.example"}, {URL: url, IsCloneSource: true}}}
+		if _, err := changeSettings(settings, &protocol.AdminRequest{RemoveMirror: "https://a.example"}, 1); (err != nil) != isRefused {
+			t.Errorf("beside %s: refused: expected %t, actual %v", url, isRefused, err)
+		}
+	}
+}
+
+func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	stores[0].wipeDisk()
+	n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}, {URL: "file://" + t.TempDir()}}
+	n.wipeCatalog()
+	stores[0].start()
+	n.waitForWatermark(0)
+	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+	if err := n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL}); err == nil || !strings.Contains(err.Error(), "only meta source") {
+		t.Fatalf("expected a refusal for the only meta source, actual %v", err)
+	}
+}
