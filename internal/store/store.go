@@ -204,7 +204,10 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	if err := s.openFound(identity == nil && err == nil && s.record.GetState().Record.Epoch == 0); err != nil {
 		return nil, err
 	}
-	if s.digests, err = statefile.OpenDigestLog(options.FS, options.Directory); err != nil {
+	s.digests, err = statefile.OpenDigestLog(options.FS, options.Directory)
+	if _, isUnreadable := vfs.FindUnreadablePath(err); isUnreadable {
+		s.reportDiskError(err)
+	} else if err != nil {
 		return nil, err
 	}
 	s.bucketCache = bucketcache.New(bucketcache.Options{

@@ -34,12 +34,12 @@ type DigestLog struct {
 	changed      chan struct{} // closed and replaced by each Append
 }
 
-// OpenDigestLog reads the digests of directory. It modifies nothing.
+// OpenDigestLog reads the digests of directory. It modifies nothing. After an error the log is usable and empty.
 func OpenDigestLog(fileSystem vfs.FS, directory string) (*DigestLog, error) {
 	l := &DigestLog{fileSystem: fileSystem, path: filepath.Join(directory, digestFileName), changed: make(chan struct{})}
 	content, err := vfs.ReadFile(fileSystem, l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read checkpoint digests: %w", err)
+		return l, fmt.Errorf("read checkpoint digests: %w; they are fetched again", err)
 	}
 	l.digests = make([]chain.Hash, 0, len(content)/digestEntryBytes)
 	for ; len(content) >= digestEntryBytes; content = content[digestEntryBytes:] {

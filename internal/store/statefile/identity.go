@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
+	"strconv"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -36,7 +38,28 @@ func UpgradeIdentity(fileSystem vfs.FS, directory string) error {
 		return err
 	}
 	identity.FormatVersion = protocol.FormatVersion
-	return WriteIdentity(fileSystem, directory, *identity)
+	if err = WriteIdentity(fileSystem, directory, *identity); vfs.IsDiskFull(err) && overwriteVersion(fileSystem, directory) == nil {
+		return nil
+	}
+	return err
+}
+
+var versionPattern = regexp.MustCompile(`"format_version":\s*(\d+)`)
+
+// overwriteVersion raises the format version in place, which needs no free space. The write of one byte cannot be torn.
+func overwriteVersion(fileSystem vfs.FS, directory string) error {
+	path, version := filepath.Join(directory, identityFileName), strconv.Itoa(protocol.FormatVersion)
+	content, err := vfs.ReadFile(fileSystem, path)
+	match := versionPattern.FindSubmatchIndex(content)
+	if match == nil || match[3]-match[2] != 1 || len(version) != 1 {
+		return errors.Join(err, fmt.Errorf("%s has no format_version of one digit", path))
+	}
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte(version), int64(match[2]))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func readStoredIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, error) {

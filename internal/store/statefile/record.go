@@ -50,17 +50,31 @@ type State struct {
 // there is no record file. It modifies nothing.
 func ReadState(fileSystem vfs.FS, directory string) (State, error) {
 	path := filepath.Join(directory, recordFileName)
-	content, err := vfs.ReadFile(fileSystem, path)
+	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return State{}, nil
 	}
 	if err != nil {
 		return State{}, fmt.Errorf("read record: %w", err)
 	}
+	defer file.Close()
 	var newest State
-	for offset := 0; offset < len(content); offset += slotBytes {
-		if state, isIntact := decodeSlot(content[offset:min(offset+slotBytes, len(content))]); isIntact && state.Generation > newest.Generation {
+	var readErrors [2]error // by the parity of the slot
+	var hasIntactCopy [2]bool
+	slot := make([]byte, slotBytes)
+	for i := range slotCount {
+		byteCount, err := file.ReadAt(slot, int64(i)*slotBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			readErrors[i%2] = err
+		}
+		state, isIntact := decodeSlot(slot[:byteCount])
+		if hasIntactCopy[i%2] = hasIntactCopy[i%2] || isIntact; isIntact && state.Generation > newest.Generation {
 			newest = state
+		}
+	}
+	for parity, err := range readErrors {
+		if err != nil && !hasIntactCopy[parity] { // A later read may yield the newest generation.
+			return State{}, fmt.Errorf("read record: %w", err)
 		}
 	}
 	if newest.Generation == 0 {
@@ -186,7 +200,11 @@ func (f *RecordFile) write(state State) error {
 		for i := int64(state.Generation % 2); i < slotCount && err == nil; i += 2 {
 			_, err = file.WriteAt(slot, i*slotBytes)
 		}
-		return errors.Join(err, file.Sync(), file.Close())
+		// A bad sector fails every write in place, so the file is then replaced.
+		needsNewFile := err != nil && !vfs.IsDiskFull(err) && !errors.Is(err, vfs.ErrBlocked)
+		if err = errors.Join(err, file.Sync(), file.Close()); !needsNewFile {
+			return err
+		}
 	}
 	content := make([]byte, slotCount*slotBytes)
 	for i := range slotCount {
