@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/command/statustext"
+	"ledgersync/internal/engine"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/objectstore"
 )
@@ -65,9 +66,13 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 	if reporter.Finish(); err != nil {
 		return err
 	}
+	var engineFlag string
+	if !engine.ComputesState(summary.Engine) {
+		engineFlag = " --engine " + engine.NameNone
+	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
-		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s\n",
-		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest)
+		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s%[8]s\n",
+		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest, engineFlag)
 	if err != nil || summary.IncompleteReason == "" {
 		return err
 	}

@@ -122,6 +122,16 @@ func TestCheckAcceptsTheRestoreFlagsOfABackup(t *testing.T) {
 	startCommand(t, "check", "--clone-from", location, "--trusted-hash", formatLedgerHash(134, chain.Hash{1})).requireExit(t, exitFailure, "ledger 134")
 }
 
+func TestBackupWithoutAnEngineIsRestoredWithItsPrintedFlags(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 127, 1)
+	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--engine", "none", "--workers", "1")
+	node.waitForLedger(t, 127)
+	output := startCommand(t, "backup", "--node", node.url, "--output", t.TempDir()).requireExit(t, exitSuccess)
+	_, flags, _ := strings.Cut(strings.ReplaceAll(output, "'", ""), "To restore it: ")
+	startCommand(t, append(strings.Fields(flags), "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--workers", "1", "--exit-when-synced")...).requireExit(t, exitSuccess)
+}
+
 func TestBackupOfAnUnfinishedNodeIsWrittenButFails(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 191, 1)

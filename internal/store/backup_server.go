@@ -36,14 +36,10 @@ func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Requ
 // serveBackup uploads one segment to a location that the store's configuration allows.
 // It sends a space each second, so that the client can tell a long upload from a stalled store.
 func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
-	output, err := backup.OpenAllowed(request.URL.Query().Get("location"), c.options.BackupLocations)
+	output, err := c.backupLocations.OpenAllowed(request.URL.Query().Get("location"))
 	if err != nil {
 		return &cloneError{http.StatusForbidden, "permission_denied", err.Error()}
 	}
-	if latest := c.backupOutput.Load(); latest != nil && (*latest).String() == output.String() {
-		output = *latest
-	}
-	c.backupOutput.Store(&output)
 	ledgers, err := c.parseRange(request)
 	if err != nil {
 		return err

@@ -14,13 +14,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/jsonreply"
+	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
-	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
@@ -41,11 +40,10 @@ const (
 // query port, and on the internal port for the requests that other stores relay.
 type cloneServer struct {
 	*server
-	leader      *transport.LeaderClient
-	peers       *http.Client
-	uploadSlots chan struct{}
-	// backupOutput is the location of the latest upload, with its credentials and connections.
-	backupOutput atomic.Pointer[objectstore.Store]
+	leader          *transport.LeaderClient
+	peers           *http.Client
+	uploadSlots     chan struct{}
+	backupLocations backup.Locations
 }
 
 // cloneError is the body of an error reply.
@@ -59,6 +57,7 @@ func (e *cloneError) Error() string { return e.Message }
 
 func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 	c := &cloneServer{server: s, leader: leader, peers: transport.NewBulkClient(s.options.Credentials), uploadSlots: make(chan struct{}, maxBackupUploads)}
+	c.backupLocations = backup.OpenLocations(s.options.BackupLocations)
 	context.AfterFunc(s.ctx, c.peers.CloseIdleConnections)
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request, *segmentstore.Store) error{

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
@@ -122,7 +123,7 @@ func checkBackup(ctx context.Context, source *clonesource.Backup, manifest *clon
 
 func (c *backupChecker) addFailure(ledgers chain.Range, err error) {
 	switch {
-	case errors.Is(err, clonesource.ErrWrongData), errors.Is(err, segment.ErrCorrupt), errors.Is(err, fs.ErrNotExist):
+	case backup.IsDamage(err):
 		c.report.addDamage(ledgers, "%v", err)
 	case err != nil:
 		c.report.Problems = append(c.report.Problems, protocol.Problem{Party: protocol.PartyMirror, Source: c.source.String(), Message: err.Error(), Range: &ledgers})
@@ -132,9 +133,12 @@ func (c *backupChecker) addFailure(ledgers chain.Range, err error) {
 func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) error {
 	segments, err := clonesource.FetchSegments(ctx, c.source, ledgers, os.TempDir())
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), err)
 	}
 	defer segments.Close()
+	if err := c.checkIdentity(segments[0]); err != nil {
+		return err
+	}
 	err = segments.CheckContent(ctx, c.manifest.Identity, &clonesource.History{Readers: []clonesource.FileReader{c.source.ReadFile}, Shadows: &c.shadows})
 	if errors.Is(err, clonesource.ErrNoHistory) && errors.Is(err, fs.ErrNotExist) { // The earlier segment is the damaged one.
 		c.mutex.Lock()
@@ -143,7 +147,7 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 		err = segments.CheckContent(ctx, c.manifest.Identity, nil)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), err)
 	}
 	start, _ := slices.BinarySearchFunc(c.anchors, ledgers.First, func(anchor chain.Anchor, ledger chain.Sequence) int { return cmp.Compare(anchor.Ledger, ledger) })
 	for index := start; index < len(c.anchors) && ledgers.Contains(c.anchors[index].Ledger) && err == nil; index++ {
@@ -164,6 +168,29 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 	return err
 }
 
+// formatSegmentKeys names the segment files of ledgers, which start an aligned range.
+func (c *backupChecker) formatSegmentKeys(ledgers chain.Range) string {
+	size := c.manifest.Identity.SegmentSize
+	stored := slices.DeleteFunc(slices.Clone(c.manifest.ShortSegments), func(short chain.Range) bool { return !ledgers.Contains(short.First) })
+	switch len(stored) {
+	case 0:
+		return clonesource.GetSegmentKey(size.Range(size.Index(ledgers.First)))
+	case 1:
+		return clonesource.GetSegmentKey(stored[0])
+	}
+	return fmt.Sprintf("one of the files from %s to %s", clonesource.GetSegmentKey(stored[0]), clonesource.GetSegmentKey(stored[len(stored)-1]))
+}
+
+// checkIdentity compares the network and the engine that the manifest states with held, as a restore does.
+func (c *backupChecker) checkIdentity(held *clonesource.Segment) error {
+	identity := c.manifest.Identity
+	if held.Info().NetworkID == archive.ComputeNetworkID(identity.Passphrase) && held.Info().Capabilities.Has(engine.GetCapabilities(identity.Engine)) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s states the passphrase %.200q and the engine %.20q, but the segment is of another network or engine",
+		clonesource.ErrWrongData, clonesource.ManifestKey, identity.Passphrase, identity.Engine)
+}
+
 // checkCompanionFiles checks the bucket objects and the archive files of held.
 func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesource.Segment) error {
 	objects, err := held.ListObjects()
@@ -180,6 +207,12 @@ func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesour
 		}
 	}
 	for _, file := range backup.ListArchiveFiles(held.GetRange()) {
+		if file.Category == archive.CategoryHistory {
+			if err := backup.CheckStateFile(ctx, c.source, held.Reader); err != nil {
+				return err
+			}
+			continue
+		}
 		checkpoint, err := held.ReadLedger(file.Checkpoint)
 		if err != nil {
 			return err
@@ -188,12 +221,7 @@ func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesour
 		if err != nil {
 			return err
 		}
-		if file.Category == archive.CategoryHistory {
-			_, err = archive.VerifyState(stored, &checkpoint)
-		} else {
-			_, err = segment.DecodeHeaders(stored, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash})
-		}
-		if err != nil {
+		if _, err := segment.DecodeHeaders(stored, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash}); err != nil {
 			return fmt.Errorf("%w: %s: %w", clonesource.ErrWrongData, file.Path(), err)
 		}
 	}
@@ -223,5 +251,11 @@ func (c *backupChecker) checkDigests(ctx context.Context, receipts []*chain.Rece
 	if !end.Ledger.IsCheckpoint() {
 		digests = append(digests, c.endDigest)
 	}
-	return clonesource.CheckRunningDigests(digests, chain.Anchor{Ledger: end.Ledger, Hash: end.ContentDigest})
+	if err := clonesource.CheckRunningDigests(digests, chain.Anchor{Ledger: end.Ledger, Hash: end.ContentDigest}); err != nil {
+		return fmt.Errorf("%s does not match the backup: %w", clonesource.ManifestKey, err)
+	}
+	if target := c.manifest.Target; target.Ledger <= end.Ledger && target != end && target != (clonesource.Point{}) {
+		return fmt.Errorf("%w: the target of %s contradicts its end at ledger %d", clonesource.ErrWrongData, clonesource.ManifestKey, end.Ledger)
+	}
+	return nil
 }

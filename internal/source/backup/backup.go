@@ -4,12 +4,10 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,11 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
-	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/source/ownership"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -47,12 +44,14 @@ type Options struct {
 	Concurrency int
 	// Progress, if not nil, receives the totals after each aligned range. Calls do not overlap.
 	Progress func(Summary)
-	// Warn, if not nil, is called once if the stores refuse to upload, so that the data passes through this process.
+	// Warn, if not nil, is called once if the stores refuse to upload, so that the data passes through this process,
+	// and if unused files cannot be deleted.
 	Warn func(message string)
 }
 
 // Summary counts the work of a backup.
 type Summary struct {
+	Engine                        string
 	End                           clonesource.Point
 	LedgersDone                   uint64
 	SegmentsWritten, SegmentsKept int
@@ -75,13 +74,18 @@ type writer struct {
 	manifest      clonesource.Manifest
 	// storedManifest is the content of the manifest that this run last read or wrote, or nil.
 	storedManifest []byte
-	isRelayed      atomic.Bool
+	// knownVersions holds the keys of the manifest's copies at the start.
+	knownVersions []string
+	digests       []chain.Hash // the node's running digest of each checkpoint up to summary.End
+	isLocked      bool         // no other run can write to Output
+	isRelayed     atomic.Bool
 
-	mutex   sync.Mutex
-	summary Summary
-	isDone  []bool        // by aligned range
-	short   []chain.Range // short segments of the finished ranges
-	objects []string      // IDs of the objects of the finished ranges
+	mutex     sync.Mutex
+	summary   Summary
+	isDone    []bool        // by aligned range
+	fullSizes []int64       // of the full segment of each finished range, or 0
+	short     []chain.Range // short segments of the finished ranges
+	objects   []string      // IDs of the objects of the finished ranges
 }
 
 // Run extends the backup in options.Output to the node's watermark. After an
@@ -95,7 +99,8 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if status.Watermark == 0 {
 		return Summary{}, errors.New("the node has no stitched ledger")
 	}
-	if directory, isDirectory := options.Output.(*objectstore.Directory); isDirectory {
+	directory, isDirectory := options.Output.(*objectstore.Directory)
+	if isDirectory {
 		lock, err := directory.Lock()
 		if err != nil {
 			return Summary{}, err
@@ -106,11 +111,17 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	transfers.StallTimeout = stallTimeout
 	end := clonesource.Point{Ledger: status.Watermark, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}
 	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize}
-	w.summary = Summary{End: end, IncompleteReason: getIncompleteReason(status), IsNodeHalted: status.Halt != nil}
+	w.summary = Summary{Engine: status.Identity.Engine, End: end, IncompleteReason: getIncompleteReason(status), IsNodeHalted: status.Halt != nil}
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
-	w.manifest.Identity = status.Identity
+	w.manifest.Identity, w.fullSizes, w.isLocked = status.Identity, make([]int64, len(w.isDone)), isDirectory
+	if err := w.fetchDigests(ctx); err != nil {
+		return Summary{}, err
+	}
 	if err := w.readExisting(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", w.Output, err)
+	}
+	if err := ownership.CheckOutput(ctx, client, status, w.Output); err != nil {
+		return Summary{}, err
 	}
 	w.manifest.Identity, w.manifest.Target = status.Identity, end
 	// Target lets the next run check that the files which it finds are of its chain.
@@ -123,7 +134,10 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if err := w.writeRanges(ctx); err != nil {
 		return w.summary, err
 	}
-	return w.summary, w.deleteUnused(ctx)
+	if err := w.deleteUnused(ctx); err != nil && w.Warn != nil {
+		w.Warn(fmt.Sprintf("the backup is complete, but unused files remain: %v", err))
+	}
+	return w.summary, nil
 }
 
 func getIncompleteReason(status *protocol.Status) string {
@@ -136,71 +150,6 @@ func getIncompleteReason(status *protocol.Status) string {
 	return ""
 }
 
-// readExisting reads the manifest and lists the segments. It refuses a backup that is not a prefix of the node.
-func (w *writer) readExisting(ctx context.Context) (err error) {
-	// If another run changes the manifest after this read, the first write fails.
-	if w.storedManifest, err = readIfPresent(ctx, w.Output, clonesource.ManifestKey); err != nil {
-		return err
-	}
-	w.sizes, w.listedObjects = map[string]int64{}, map[int][]segment.ObjectID{}
-	var segmentCount int
-	for _, directory := range []string{clonesource.SegmentDirectory, clonesource.ObjectDirectory, string(archive.CategoryLedger), string(archive.CategoryHistory)} {
-		if err := w.Output.List(ctx, directory, func(key string, sizeBytes int64) {
-			if w.sizes[key] = sizeBytes; directory == clonesource.SegmentDirectory {
-				segmentCount++
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	existing, err := clonesource.NewBackup(w.Output).GetManifest(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		if segmentCount > 0 {
-			return fmt.Errorf("it has %s/ but no %s; give a new location", clonesource.SegmentDirectory, clonesource.ManifestKey)
-		}
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := existing.CheckIdentity(w.manifest.Identity); err != nil {
-		return fmt.Errorf("it is the backup of another node: %w", err)
-	}
-	if existing.Target.Ledger > w.summary.End.Ledger {
-		return fmt.Errorf("it has files up to ledger %d, beyond the node's watermark %d", existing.Target.Ledger, w.summary.End.Ledger)
-	}
-	if actual, err := w.getPoint(ctx, existing.Target.Ledger); err != nil {
-		return err
-	} else if actual != existing.Target {
-		return fmt.Errorf("it is the backup of other content: at ledger %d it has the content digest %s, and the node has %s", actual.Ledger, existing.Target.ContentDigest, actual.ContentDigest)
-	}
-	w.manifest, w.previous, w.listedEnd = *existing, existing.ShortSegments, existing.ObjectsEnd
-	for _, text := range existing.Objects {
-		if id, err := segment.ParseObjectID(text); err == nil {
-			index := w.size.Index(id.Checkpoint)
-			w.listedObjects[index] = append(w.listedObjects[index], id)
-		}
-	}
-	return nil
-}
-
-// readIfPresent returns the content of a manifest or digest file, or nil if it is absent.
-func readIfPresent(ctx context.Context, store objectstore.Store, key string) ([]byte, error) {
-	content, err := objectstore.ReadAll(ctx, store, key, maxManifestBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return content, err
-}
-
-// replaceFile is a conditional write. No run may overwrite the manifest or a digest file of a later one.
-func (w *writer) replaceFile(ctx context.Context, key string, previous, content []byte) error {
-	err := w.Output.Replace(ctx, key, previous, content)
-	if errors.Is(err, objectstore.ErrConflict) {
-		return fmt.Errorf("another backup is running or has run at this location, so this one stops: %w", err)
-	}
-	return err
-}
-
 func (w *writer) getPoint(ctx context.Context, ledger chain.Sequence) (clonesource.Point, error) {
 	if ledger == w.summary.End.Ledger {
 		return w.summary.End, nil
@@ -209,57 +158,10 @@ func (w *writer) getPoint(ctx context.Context, ledger chain.Sequence) (clonesour
 	return clonesource.Point{Ledger: ledger, HeaderHash: header.Hash, ContentDigest: header.ContentDigest}, err
 }
 
-func (w *writer) writeManifest(ctx context.Context) error {
-	content, err := jsonreply.MarshalIndented(&w.manifest)
-	if err != nil {
-		return err
-	}
-	content = append(content, '\n')
-	if err := w.replaceFile(ctx, clonesource.ManifestKey, w.storedManifest, content); err != nil {
-		return err
-	}
-	w.storedManifest = content
-	return nil
-}
-
-// writeDigests writes the digest files that are absent or have grown. A longer file starts with the shorter one.
-func (w *writer) writeDigests(ctx context.Context) error {
-	last := w.summary.End.Ledger.LastCheckpoint()
-	for index := 0; last > 0 && index <= clonesource.DigestPageSize.Index(last); index++ {
-		page, key := clonesource.DigestPageSize.Range(index), clonesource.GetDigestKey(index)
-		page.Last = min(page.Last, last)
-		stored, err := readIfPresent(ctx, w.Output, key)
-		if err != nil {
-			return err
-		}
-		if page.Last <= w.manifest.End.Ledger && len(stored) >= len(clonesource.ListDigestLedgers(page))*len(chain.Hash{}) {
-			continue
-		}
-		var content []byte
-		if err := w.retry(ctx, func() error {
-			digests, err := w.node.ListRunningDigests(ctx, page)
-			for _, digest := range digests {
-				content = append(content, digest[:]...)
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-		if bytes.HasPrefix(stored, content) {
-			continue
-		}
-		if err := w.replaceFile(ctx, key, stored, content); err != nil {
-			return err
-		}
-		w.summary.BytesWritten += int64(len(content))
-	}
-	return nil
-}
-
 // retry repeats attempt for the client's RetryTimeout after its first failure.
 func (w *writer) retry(ctx context.Context, attempt func() error) error {
 	err := attempt()
-	for deadline := time.Now().Add(w.client.RetryTimeout); err != nil && !vfs.IsDiskFull(err) && time.Now().Before(deadline) && wait.Sleep(ctx, retryInterval); {
+	for deadline := time.Now().Add(w.client.RetryTimeout); err != nil && !vfs.IsDiskFull(err) && !errors.Is(err, errOtherContent) && time.Now().Before(deadline) && wait.Sleep(ctx, retryInterval); {
 		err = attempt()
 	}
 	return err
@@ -292,6 +194,7 @@ func (w *writer) publish(ctx context.Context) (err error) {
 	if index := slices.Index(w.isDone, false); index >= 0 {
 		last = w.size.Range(index).First - 1
 	}
+	fullSizes := slices.Clone(w.fullSizes)
 	w.mutex.Unlock()
 	if last < w.manifest.End.Ledger {
 		return nil
@@ -303,20 +206,17 @@ func (w *writer) publish(ctx context.Context) (err error) {
 	slices.SortFunc(short, func(a, b chain.Range) int { return cmp.Compare(a.First, b.First) })
 	w.manifest.End, w.manifest.ShortSegments = end, slices.DeleteFunc(short, func(ledgers chain.Range) bool { return ledgers.First > last })
 	w.manifest.Objects, w.manifest.ObjectsEnd = objects, last
+	w.manifest.ObjectsDigest = w.computeObjectsDigest(&w.manifest, fullSizes)
 	return w.writeManifest(ctx)
 }
 
-// deleteUnused removes the short segments that the manifest no longer lists, and what killed runs have left.
+// deleteUnused removes temporary files, and the short segments of the complete ranges that have a full segment. No reader
+// and no later run uses those, however late a deletion arrives. Another node's run may need any other short segment.
 func (w *writer) deleteUnused(ctx context.Context) error {
-	for index := range w.isDone {
-		delete(w.sizes, clonesource.GetSegmentKey(w.size.Range(index)))
-	}
-	for _, ledgers := range w.manifest.ShortSegments {
-		delete(w.sizes, clonesource.GetSegmentKey(ledgers))
-	}
-	for key := range w.sizes {
-		if clonesource.IsSegmentKey(key) {
-			if err := w.Output.Delete(ctx, key); err != nil {
+	for _, ledgers := range w.listSegments() {
+		index := w.size.Index(ledgers.First)
+		if aligned := w.size.Range(index); ledgers != aligned && aligned.Covers(ledgers) && aligned.Last <= w.summary.End.Ledger && w.fullSizes[index] > 0 {
+			if err := w.Output.Delete(ctx, clonesource.GetSegmentKey(ledgers)); err != nil {
 				return err
 			}
 		}

@@ -29,6 +29,7 @@ type rangeContent struct {
 	objects                 []string
 	writtenCount, keptCount int
 	writtenBytes            int64
+	fullSizeBytes           int64 // 0 if the range is in short segments
 }
 
 // writeRange writes an aligned range. A retry starts at its first ledger,
@@ -46,6 +47,7 @@ func (w *writer) writeRange(ctx context.Context, index int) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isDone[index], w.short, w.objects = true, append(w.short, content.short...), append(w.objects, content.objects...)
+	w.fullSizes[index] = content.fullSizeBytes
 	w.summary.LedgersDone += uint64(last - aligned.First + 1)
 	w.summary.SegmentsKept += content.keptCount
 	w.summary.SegmentsWritten += content.writtenCount
@@ -61,7 +63,7 @@ func (w *writer) writeSegments(ctx context.Context, aligned chain.Range, last ch
 		stored, err := w.findKept(ctx, remaining, aligned)
 		if err == nil {
 			content.keptCount++
-		} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrCorrupt) {
+		} else if IsDamage(err) {
 			stored, err = w.writeSegment(ctx, remaining)
 			for attempt := 1; err != nil && remaining.First > aligned.First && attempt < continuationAttempts; attempt++ {
 				stored, err = w.writeSegment(ctx, remaining)
@@ -74,7 +76,13 @@ func (w *writer) writeSegments(ctx context.Context, aligned chain.Range, last ch
 		content.objects, content.writtenBytes = append(content.objects, stored.Objects...), content.writtenBytes+stored.BytesWritten
 		if remaining.First = stored.Range.Last + 1; stored.Range != aligned {
 			content.short = append(content.short, stored.Range)
+		} else {
+			content.fullSizeBytes = stored.segmentBytes
 		}
+	}
+	// A reader prefers the full segment of a complete range.
+	if key := clonesource.GetSegmentKey(aligned); len(content.short) > 0 && last == aligned.Last && w.sizes[key] > 0 {
+		return content, fmt.Errorf("%s needs repair, but the node has only short segments of its ledgers; run backup again later", key)
 	}
 	return content, nil
 }
@@ -98,7 +106,7 @@ func (w *writer) checkComplete(ctx context.Context, ledgers chain.Range) (Upload
 		return Upload{}, fs.ErrNotExist
 	}
 	objects, err := w.listObjects(ctx, ledgers)
-	kept := Upload{Range: ledgers}
+	kept := Upload{Range: ledgers, segmentBytes: w.sizes[clonesource.GetSegmentKey(ledgers)]}
 	for _, id := range objects {
 		if w.sizes[clonesource.GetObjectKey(id)] == 0 {
 			return Upload{}, fs.ErrNotExist
@@ -108,14 +116,17 @@ func (w *writer) checkComplete(ctx context.Context, ledgers chain.Range) (Upload
 	return kept, err
 }
 
-// listObjects returns the objects of a segment of the backup. Where the manifest is
-// incomplete, as for the segments of an interrupted run, it reads the segment's file table.
+// listObjects returns the objects of a segment of the backup. Unless the manifest lists them, it opens the segment and
+// compares it with the node. It always does so for the first checkpoint, whose state file gives a restore its passphrase.
 func (w *writer) listObjects(ctx context.Context, ledgers chain.Range) ([]segment.ObjectID, error) {
-	if ledgers.Last <= w.listedEnd {
-		return slices.DeleteFunc(slices.Clone(w.listedObjects[w.size.Index(ledgers.First)]), func(id segment.ObjectID) bool { return !ledgers.Contains(id.Checkpoint) }), nil
+	hasStateFile := ledgers.Contains(stateFile.Checkpoint)
+	if ledgers.Last <= w.listedEnd && w.size.IsFull(ledgers) && !hasStateFile {
+		return w.listedObjects[w.size.Index(ledgers.First)], nil
 	}
-	key := clonesource.GetSegmentKey(ledgers)
-	reader, err := segment.Open(objectstore.NewReaderAt(ctx, w.Output, key), w.sizes[key])
+	reader, err := w.openMatchingSegment(ctx, ledgers)
+	if err == nil && hasStateFile {
+		err = CheckStateFile(ctx, w.Output, reader)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +169,7 @@ func (w *writer) requestUpload(ctx context.Context, ledgers chain.Range) (upload
 	case upload.Range.First != ledgers.First || upload.Range.Count() == 0:
 		return upload, fmt.Errorf("the store wrote ledgers %s", upload.Range)
 	}
-	if err := checkPresent(ctx, w.Output, clonesource.GetSegmentKey(upload.Range)); err != nil {
+	if upload.segmentBytes, err = objectstore.GetNonzeroSize(ctx, w.Output, clonesource.GetSegmentKey(upload.Range)); err != nil {
 		return upload, fmt.Errorf("the store's upload is not visible here; %s must be the same location on every machine: %w", w.Output, err)
 	}
 	return upload, nil

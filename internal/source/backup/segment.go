@@ -1,13 +1,13 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
-	"strings"
 
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
@@ -23,6 +23,8 @@ type Upload struct {
 	BytesWritten int64       `json:"bytes_written"`
 	// Error is set only in a reply, whose status is sent before the upload starts.
 	Error string `json:"error,omitempty"`
+
+	segmentBytes int64
 }
 
 type countingWriter struct {
@@ -45,7 +47,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		return upload, err
 	}
 	defer clonesource.Segments{held}.Close()
-	upload.Range = held.GetRange()
+	upload.Range, upload.segmentBytes = held.GetRange(), held.File.Size()
 	put := func(key string, write func(io.Writer) error) error {
 		return output.Put(ctx, key, func(file io.Writer) error { return write(countingWriter{file, &upload.BytesWritten}) })
 	}
@@ -56,7 +58,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 	for _, id := range objects {
 		upload.Objects = append(upload.Objects, id.String())
 		key := clonesource.GetObjectKey(id)
-		if err = checkPresent(ctx, output, key); errors.Is(err, fs.ErrNotExist) {
+		if _, err = objectstore.GetNonzeroSize(ctx, output, key); errors.Is(err, fs.ErrNotExist) {
 			err = put(key, func(file io.Writer) error { return copyObject(ctx, files, id, file) })
 		}
 		if err != nil {
@@ -64,6 +66,13 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		}
 	}
 	for _, file := range ListArchiveFiles(upload.Range) {
+		if file == stateFile { // A valid one may be that of an archive, whose pending merges must stay those of its buckets.
+			if err := CheckStateFile(ctx, output, held.Reader); err == nil {
+				continue
+			} else if !IsDamage(err) {
+				return upload, err
+			}
+		}
 		if err := put(file.Path(), func(output io.Writer) error { return writeArchiveFile(output, held.Reader, file) }); err != nil {
 			return upload, err
 		}
@@ -73,18 +82,6 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		return err
 	})
 	return upload, err
-}
-
-// checkPresent returns fs.ErrNotExist for an absent or empty file.
-func checkPresent(ctx context.Context, store objectstore.Store, key string) error {
-	body, sizeBytes, err := store.Get(ctx, key, 0)
-	if err != nil {
-		return err
-	}
-	if sizeBytes == 0 {
-		return errors.Join(fs.ErrNotExist, body.Close())
-	}
-	return body.Close()
 }
 
 func copyObject(ctx context.Context, files clonesource.Files, id segment.ObjectID, output io.Writer) error {
@@ -101,7 +98,7 @@ func copyObject(ctx context.Context, files clonesource.Files, id segment.ObjectI
 func ListArchiveFiles(ledgers chain.Range) (files []archive.File) {
 	for checkpoint := ledgers.First.Checkpoint(); checkpoint <= ledgers.Last; checkpoint += chain.CheckpointLedgers {
 		if files = append(files, archive.File{Category: archive.CategoryLedger, Checkpoint: checkpoint}); checkpoint.CheckpointIndex() == 0 {
-			files = append(files, archive.File{Category: archive.CategoryHistory, Checkpoint: checkpoint})
+			files = append(files, stateFile)
 		}
 	}
 	return files
@@ -119,23 +116,31 @@ func writeArchiveFile(output io.Writer, reader *segment.Reader, file archive.Fil
 	return segment.ConvertFile(output, stored)
 }
 
-// OpenAllowed returns the store at location if that is one of allowed or lies below one, with the same parameters.
-func OpenAllowed(location string, allowed []string) (objectstore.Store, error) {
-	store, err := objectstore.Open(location)
+// stateFile is the only state file of a backup.
+var stateFile = archive.File{Category: archive.CategoryHistory, Checkpoint: chain.CheckpointLedgers - 1}
+
+// CheckStateFile checks the state file in store against the segment of the first checkpoint. No hash covers its passphrase.
+func CheckStateFile(ctx context.Context, store objectstore.Store, reader *segment.Reader) error {
+	checkpoint, err := reader.ReadLedger(stateFile.Checkpoint)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	requested, err := url.Parse(store.String())
+	stored, err := objectstore.ReadAll(ctx, store, stateFile.Path(), archive.MaxStateBytes)
+	var original bytes.Buffer
+	if err = cmp.Or(err, writeArchiveFile(&original, reader, stateFile)); err != nil {
+		return err
+	}
+	state, err := archive.VerifyState(stored, &checkpoint)
+	if err == nil && archive.ComputeNetworkID(state.NetworkPassphrase) != reader.Info().NetworkID && !bytes.Equal(stored, original.Bytes()) {
+		err = fmt.Errorf("networkPassphrase is %.200q, which is not that of the segments", state.NetworkPassphrase)
+	}
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w: %s: %w", clonesource.ErrWrongData, stateFile.Path(), err)
 	}
-	for _, text := range allowed {
-		if root, err := objectstore.Open(text); err == nil {
-			if base, err := url.Parse(root.String()); err == nil && base.Scheme == requested.Scheme && base.Host == requested.Host &&
-				base.RawQuery == requested.RawQuery && strings.HasPrefix(requested.Path+"/", strings.TrimSuffix(base.Path, "/")+"/") {
-				return store, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("%s is not within the store's --backup-location", store)
+	return nil
+}
+
+// IsDamage reports whether err means that a file of a backup is absent or wrong, and not merely unreadable.
+func IsDamage(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrCorrupt) || errors.Is(err, clonesource.ErrWrongData)
 }

@@ -2,12 +2,11 @@ package clonesource
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"regexp"
+	"path"
 	"slices"
 	"sync/atomic"
 
@@ -33,10 +32,11 @@ func GetSegmentKey(ledgers chain.Range) string {
 	return fmt.Sprintf("%s/%04d/%010d-%010d.segment", SegmentDirectory, ledgers.First/1_000_000, ledgers.First, ledgers.Last)
 }
 
-var segmentKey = regexp.MustCompile(`^` + SegmentDirectory + `/\d{4}/\d{10}-\d{10}\.segment$`)
-
-// IsSegmentKey reports whether key has the form of GetSegmentKey.
-func IsSegmentKey(key string) bool { return segmentKey.MatchString(key) }
+// ParseSegmentKey is the inverse of GetSegmentKey.
+func ParseSegmentKey(key string) (ledgers chain.Range, isSegment bool) {
+	_, err := fmt.Sscanf(path.Base(key), "%d-%d.segment", &ledgers.First, &ledgers.Last)
+	return ledgers, err == nil && ledgers.First > 0 && ledgers.Count() > 0 && GetSegmentKey(ledgers) == key
+}
 
 // GetObjectKey returns the key of a bucket object in a backup.
 func GetObjectKey(id segment.ObjectID) string { return ObjectDirectory + "/" + id.String() + ".bucket" }
@@ -58,17 +58,8 @@ func (b *Backup) GetArchiveURL() string { return b.String() }
 
 // GetManifest implements Source. The error matches fs.ErrNotExist if there is no backup.
 func (b *Backup) GetManifest(ctx context.Context) (*Manifest, error) {
-	content, err := objectstore.ReadAll(ctx, b.Store, ManifestKey, maxJSONBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, newWrongDataError("it is not a backup: %w", err)
-	} else if err != nil {
-		return nil, err
-	}
-	manifest := new(Manifest)
-	if err := json.Unmarshal(content, manifest); err != nil {
-		return nil, newWrongDataError("%s: %w", ManifestKey, err)
-	}
-	if err := manifest.validate(); err != nil {
+	manifest, err := b.readManifest(ctx)
+	if err != nil {
 		return nil, err
 	}
 	b.manifest.Store(manifest)
@@ -130,7 +121,7 @@ func (b *Backup) readDigestPage(ctx context.Context, ledgers chain.Range) (diges
 			return append(digests, digest), err
 		}
 		if page == nil {
-			if page, err = objectstore.ReadAll(ctx, b.Store, GetDigestKey(pageIndex), maxJSONBytes); err != nil {
+			if page, err = b.readDigestFile(ctx, pageIndex, ledgers.Last.LastCheckpoint()); err != nil {
 				return nil, err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -31,7 +32,7 @@ type Directory struct {
 	deletedThrough atomic.Uint32
 
 	receipts []chain.Receipt
-	segments map[chain.Sequence]listedSegment // the longest by first ledger
+	segments map[chain.Sequence]listedSegment // by first ledger; see selectSegments
 	objects  map[segment.ObjectID]string      // keys
 	// files holds the segments and objects that DeleteThrough has not deleted, by ascending last ledger.
 	files []listedSegment
@@ -45,6 +46,7 @@ type listedSegment struct {
 // OpenDirectory lists path, which may be absent. It leaves out the segments whose footer is unreadable.
 func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
 	d := &Directory{store: &objectstore.Directory{Path: path}, segments: map[chain.Sequence]listedSegment{}, objects: map[segment.ObjectID]string{}}
+	keys := map[chain.Range]string{}
 	err := d.store.List(ctx, "", func(key string, _ int64) {
 		if !strings.HasSuffix(key, ".segment") {
 			if id, err := segment.ParseObjectID(objectID.FindString(filepath.Base(key))); err == nil && strings.HasSuffix(key, ".bucket") {
@@ -60,16 +62,29 @@ func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
 		if reader, err := segment.Open(body.(io.ReaderAt), sizeBytes); err == nil {
 			receipt := reader.Info().Receipt
 			d.files = append(d.files, listedSegment{key, receipt.Range.Last})
-			if receipt.Provenance = nil; receipt.Range.Last > d.segments[receipt.Range.First].last {
-				d.segments[receipt.Range.First] = listedSegment{key, receipt.Range.Last}
-				d.receipts = append(d.receipts, receipt)
-			}
+			receipt.Provenance, keys[receipt.Range] = nil, key
+			d.receipts = append(d.receipts, receipt)
 		}
 	})
 	slices.SortFunc(d.files, func(a, b listedSegment) int { return cmp.Compare(a.last, b.last) })
-	d.receipts = slices.DeleteFunc(d.receipts, func(receipt chain.Receipt) bool { return d.segments[receipt.Range.First].last != receipt.Range.Last })
-	slices.SortFunc(d.receipts, func(a, b chain.Receipt) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	d.selectSegments(keys)
 	return d, err
+}
+
+// selectSegments keeps, for each first ledger, the longest of the segments whose adjacent successors reach
+// furthest. The last range of a backup may hold overlapping short segments of several nodes.
+func (d *Directory) selectSegments(keys map[chain.Range]string) {
+	slices.SortStableFunc(d.receipts, func(a, b chain.Receipt) int {
+		return cmp.Or(cmp.Compare(a.Range.First, b.Range.First), cmp.Compare(a.Range.Last, b.Range.Last))
+	})
+	reached, selected := map[chain.Sequence]chain.Sequence{}, map[chain.Sequence]chain.Receipt{}
+	for _, receipt := range slices.Backward(d.receipts) {
+		if ledgers := receipt.Range; max(ledgers.Last, reached[ledgers.Last+1]) > reached[ledgers.First] {
+			reached[ledgers.First] = max(ledgers.Last, reached[ledgers.Last+1])
+			d.segments[ledgers.First], selected[ledgers.First] = listedSegment{keys[ledgers], ledgers.Last}, receipt
+		}
+	}
+	d.receipts = slices.SortedFunc(maps.Values(selected), func(a, b chain.Receipt) int { return cmp.Compare(a.Range.First, b.Range.First) })
 }
 
 // ListReceipts returns what the readable segments that are not deleted state about themselves, in ascending order.

@@ -113,6 +113,8 @@ type Manifest struct {
 	Objects []string `json:"objects,omitempty"`
 	// ObjectsEnd is the ledger up to which Objects is complete.
 	ObjectsEnd chain.Sequence `json:"objects_end,omitempty"`
+	// ObjectsDigest covers both, and the sizes of the full segments from which Objects was taken. Without a match, a run reads the segments instead.
+	ObjectsDigest chain.Hash `json:"objects_digest,omitzero"`
 }
 
 func (m *Manifest) validate() error {

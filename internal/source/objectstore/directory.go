@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -129,9 +130,14 @@ func (d *Directory) syncDirectory(path string) error {
 	return vfs.OS{}.SyncDirectory(path)
 }
 
-// List implements Store.
+// List implements Store. It reports an unreadable directory, such as lost+found, after it has visited the others.
 func (d *Directory) List(ctx context.Context, directory string, visit func(string, int64)) error {
-	return fs.WalkDir(os.DirFS(d.Path), filepath.ToSlash(filepath.Clean(directory)), func(key string, entry fs.DirEntry, err error) error {
+	var permissionError error
+	err := fs.WalkDir(os.DirFS(d.Path), filepath.ToSlash(filepath.Clean(directory)), func(key string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrPermission) {
+			permissionError = fmt.Errorf("list %s: %w", d, err)
+			return ctx.Err()
+		}
 		var info fs.FileInfo
 		if err == nil && !entry.IsDir() {
 			if info, err = entry.Info(); err == nil {
@@ -143,6 +149,7 @@ func (d *Directory) List(ctx context.Context, directory string, visit func(strin
 		}
 		return ctx.Err()
 	})
+	return cmp.Or(err, permissionError)
 }
 
 // Delete implements Store.
@@ -167,11 +174,15 @@ func (d *Directory) Lock() (io.Closer, error) {
 
 var temporaryName = regexp.MustCompile(`\.[A-Z2-7]{8}` + regexp.QuoteMeta(vfs.TemporarySuffix) + `$`)
 
-// DeleteTemporaryFiles removes what killed calls of Put have left. A Put that is running fails.
+// DeleteTemporaryFiles removes what killed calls of Put have left, apart from unreadable directories. A Put that is running fails.
 func (d *Directory) DeleteTemporaryFiles(ctx context.Context) error {
-	return d.List(ctx, "", func(key string, _ int64) {
+	err := d.List(ctx, "", func(key string, _ int64) {
 		if temporaryName.MatchString(key) {
 			_ = d.Delete(ctx, key) // it only takes space
 		}
 	})
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }

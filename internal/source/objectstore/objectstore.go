@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path/filepath"
 	"regexp"
@@ -102,6 +103,27 @@ func ReadAll(ctx context.Context, store Store, key string, maxBytes int64) ([]by
 		return nil, fmt.Errorf("%s in %s has %d bytes, expected at most %d", key, store, sizeBytes, maxBytes)
 	}
 	return io.ReadAll(io.LimitReader(body, maxBytes))
+}
+
+// ReadIfPresent is ReadAll, except that it returns nil for an absent object.
+func ReadIfPresent(ctx context.Context, store Store, key string, maxBytes int64) ([]byte, error) {
+	content, err := ReadAll(ctx, store, key, maxBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// GetNonzeroSize returns the size of an object. The error matches fs.ErrNotExist if it is absent or empty.
+func GetNonzeroSize(ctx context.Context, store Store, key string) (int64, error) {
+	body, sizeBytes, err := store.Get(ctx, key, 0)
+	if err != nil {
+		return 0, err
+	}
+	if sizeBytes == 0 {
+		return 0, errors.Join(fs.ErrNotExist, body.Close())
+	}
+	return sizeBytes, body.Close()
 }
 
 // NewReaderAt returns an object for a few reads within its size, each of which is one Get.

@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -45,9 +44,7 @@ type S3 struct {
 
 	name, bucket, prefix string
 	parameters           url.Values
-
-	mutex   sync.Mutex
-	clients *s3Clients // nil before the first request
+	*s3Connection
 }
 
 // OpenS3 returns the store at s3://BUCKET/PREFIX, optionally with the query
@@ -69,7 +66,7 @@ func OpenS3(location string) (*S3, error) {
 	if err := normalizeParameters(parameters); err != nil {
 		return nil, err
 	}
-	store := &S3{bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, RetryTimeout: defaultRetryTimeout}
+	store := &S3{bucket: parsed.Host, prefix: strings.Trim(path.Clean("/"+parsed.Path), "/"), parameters: parameters, RetryTimeout: defaultRetryTimeout, s3Connection: new(s3Connection)}
 	name := url.URL{Scheme: "s3", Host: store.bucket, Path: store.prefix, RawQuery: strings.NewReplacer("%3A", ":", "%2F", "/").Replace(parameters.Encode())}
 	if store.name = name.String(); store.prefix != "" {
 		store.prefix += "/"

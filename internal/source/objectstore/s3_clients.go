@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -37,6 +38,15 @@ type s3Clients struct {
 	uploader    *transfermanager.Client
 	expiry      time.Time // zero unless no credentials were found
 }
+
+// s3Connection holds the clients of one or more prefixes of a bucket.
+type s3Connection struct {
+	mutex   sync.Mutex
+	clients *s3Clients // nil before the first request
+}
+
+// ShareClients makes s use the connections and credentials of other, which has the same bucket and parameters. Call it before the first request.
+func (s *S3) ShareClients(other *S3) { s.s3Connection = other.s3Connection }
 
 func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
 	s.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"slices"
 
 	"github.com/aws/smithy-go"
 )
@@ -34,6 +35,14 @@ func (e *ReplyError) Error() string {
 
 // Is makes the reply for an absent object match fs.ErrNotExist.
 func (e *ReplyError) Is(target error) bool { return target == fs.ErrNotExist && e.Code == "NoSuchKey" }
+
+// IsListingRefused reports whether an error of List means that the caller may not list, or that the server has no listings.
+func IsListingRefused(err error) bool {
+	if reply, isReply := errors.AsType[*ReplyError](err); isReply && !slices.Contains(credentialErrorCodes, reply.Code) {
+		return slices.Contains([]int{http.StatusMovedPermanently, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, reply.Response.StatusCode)
+	}
+	return errors.Is(err, fs.ErrPermission)
+}
 
 // getErrorCode returns the error code of the server's reply, or "".
 func getErrorCode(err error) string {
