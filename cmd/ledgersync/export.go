@@ -53,7 +53,8 @@ file by hash. Running it again keeps the valid files and adds the rest. The
 root state file is written last, so the directory is never an incomplete archive.
 
 With --format data-lake it writes the meta of ledgers 2 to the watermark as a
-SEP-54 data lake, and checks it against the node's content digests.`,
+SEP-54 data lake, in whole batches, and checks it against the node's content digests.
+It exits 1 and names each existing object whose meta contradicts the node's.`,
 		Example: "  ledgersync export --node http://127.0.0.1:8000 --output archive",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runExport(command, &node, options, format) },
@@ -105,9 +106,13 @@ func runExport(command *cobra.Command, node *nodeFlags, options export.Options, 
 			sep54.FirstLedger, summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept)
 		return err
 	}
+	hashesNote := ". The existing file " + export.TrustedHashesName + " is unchanged"
+	if summary.HasTrustedHashes {
+		hashesNote = ", which its file " + export.TrustedHashesName + " also holds"
+	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Exported ledgers 1..%d to %s: %d files written (%s), %d kept.\n"+
-		"To restore it, give --trusted-hash %d:%s, which its file %s also holds.\n",
+		"To restore it, give --trusted-hash %d:%s%s.\n",
 		summary.Checkpoint, options.Directory, summary.FilesWritten, humanize.Bytes(summary.BytesWritten), summary.FilesKept,
-		summary.Checkpoint, summary.CheckpointHash, export.TrustedHashesName)
+		summary.Checkpoint, summary.CheckpointHash, hashesNote)
 	return err
 }

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,12 +10,15 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/source/ownership"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgermeta"
@@ -26,6 +30,9 @@ import (
 // one content digest. It holds their compressed objects in memory until then.
 const lakeGroupLedgers = 2 * chain.CheckpointLedgers
 
+// maxWrongPaths bounds the objects that an error names.
+const maxWrongPaths = 100
+
 // LakeLayout is the layout of a data lake. A zero field selects that of the existing lake, or the default.
 type LakeLayout struct{ LedgersPerBatch, BatchesPerPartition uint32 }
 
@@ -33,6 +40,9 @@ type lakeExporter struct {
 	exporter
 	config        sep54.Config
 	writerVersion string
+	// wrongCount counts the existing objects that contradict the node, and wrongPaths holds the first of them. mutex guards both.
+	wrongCount int
+	wrongPaths []string
 }
 
 // RunDataLake exports the meta of ledgers 2 to the watermark, in whole batches,
@@ -55,7 +65,11 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 		return Summary{}, err
 	}
 	defer e.output.Close()
-	if err := e.resolveConfig(ctx, status.Identity.Passphrase, layout); err != nil {
+	if err := ownership.CheckOutput(ctx, client, status, e.output); err != nil {
+		return Summary{}, err
+	}
+	isNew, err := e.resolveConfig(ctx, status.Identity.Passphrase, layout)
+	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", store, err)
 	}
 	batchSize := chain.Sequence(e.config.LedgersPerBatch)
@@ -64,8 +78,10 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 		return Summary{}, fmt.Errorf("the node has no complete batch of %d ledgers; its watermark is %d", batchSize, status.Watermark)
 	}
 	e.summary.Checkpoint = last
-	if err := objectstore.WriteAll(ctx, e.output, sep54.ConfigPath, e.config.Encode()); err != nil {
-		return Summary{}, err
+	if isNew {
+		if err := objectstore.WriteAll(ctx, e.output, sep54.ConfigPath, e.config.Encode()); err != nil {
+			return Summary{}, err
+		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(options.Concurrency, min(2*runtime.GOMAXPROCS(0), 64)))
@@ -76,27 +92,27 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 		group.Go(func() error { return e.exportLakeGroup(groupContext, ledgers) })
 	}
 	err = cmp.Or(group.Wait(), ctx.Err(), e.output.Flush())
+	if slices.Sort(e.wrongPaths); err == nil && e.wrongCount > 0 {
+		err = fmt.Errorf("%s has %d objects whose meta contradicts the node's; if the node is right, delete them and export again: %s", store, e.wrongCount, strings.Join(e.wrongPaths, " "))
+	}
 	return e.summary, err
 }
 
-func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, layout LakeLayout) error {
+func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, layout LakeLayout) (isNew bool, err error) {
 	existing := sep54.NewConfig(passphrase, sep54.DefaultLedgersPerBatch, sep54.DefaultBatchesPerPartition)
 	data, err := objectstore.ReadAll(ctx, e.output, sep54.ConfigPath, archive.MaxStateBytes)
-	isNew := errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 // A power loss may leave it empty.
+	isNew = errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 // A power loss may leave it empty.
 	if err == nil && !isNew {
 		existing, err = sep54.ParseConfig(data)
 	}
 	if err != nil && !isNew {
-		return err
+		return false, err
 	}
 	e.config = sep54.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
-	switch {
-	case existing.NetworkPassphrase != passphrase:
-		return fmt.Errorf("it holds a lake of the network %.100q, expected %q", existing.NetworkPassphrase, passphrase)
-	case !isNew && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition):
-		return fmt.Errorf("it holds a lake with --ledgers-per-batch %d and --batches-per-partition %d", existing.LedgersPerBatch, existing.BatchesPerPartition)
+	if !isNew && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition) {
+		return false, fmt.Errorf("it holds a lake with --ledgers-per-batch %d and --batches-per-partition %d", existing.LedgersPerBatch, existing.BatchesPerPartition)
 	}
-	return e.config.Validate()
+	return isNew, e.config.Validate()
 }
 
 // digestChain computes the content digest of consecutive ledgers from the start of a checkpoint.
@@ -194,15 +210,46 @@ func (e *lakeExporter) readObject(ctx context.Context, first chain.Sequence) ([]
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	defer content.Close()
-	return sep54.DecodeBatch(content, e.config.GetBatchRange(first))
+	reader := &errorRecorder{input: content}
+	records, err := sep54.DecodeBatch(reader, e.config.GetBatchRange(first))
+	if reader.err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreadable, reader.err)
+	}
+	return records, err
+}
+
+// matchMeta reports whether existing is the node's meta expected, in the form of any writer.
+func matchMeta(existing, expected []byte) bool {
+	if bytes.Equal(existing, expected) {
+		return true
+	}
+	ledger, err := ledgermeta.Canonicalize(existing)
+	return err == nil && bytes.Equal(ledger.Meta, expected)
+}
+
+// compareObject counts the existing records of the batch at first as kept or as wrong. content is the node's object.
+func (e *lakeExporter) compareObject(first chain.Sequence, existing [][]byte, content []byte) error {
+	expected, err := sep54.DecodeBatch(bytes.NewReader(content), e.config.GetBatchRange(first))
+	if err != nil {
+		return err
+	}
+	if slices.EqualFunc(existing, expected, matchMeta) {
+		e.countKept()
+		return nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.wrongCount++; e.wrongCount <= maxWrongPaths {
+		e.wrongPaths = append(e.wrongPaths, e.config.GetPath(first))
+	}
+	return nil
 }
 
 func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
 	type object struct {
-		first     chain.Sequence
-		firstHash chain.Hash
-		content   []byte
-		metadata  map[string]string
+		first    chain.Sequence
+		content  []byte
+		metadata map[string]string
 	}
 	var objects []object
 	var records [][]byte
@@ -210,10 +257,9 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 	err := e.readMeta(ctx, &digests, ledgers.Last, func(meta []byte) {
 		records = append(records, meta)
 		if batch := e.config.GetBatchRange(digests.next - 1); len(records) == batch.Count() {
-			hash, _ := ledgermeta.GetLedgerHash(records[0]) // addLedger has read it.
 			metadata, err := e.config.GetObjectMetadata(records, e.writerVersion)
 			metadataError = cmp.Or(metadataError, err)
-			objects, records = append(objects, object{batch.First, hash, sep54.EncodeBatch(batch.First, records), metadata}), records[:0]
+			objects, records = append(objects, object{batch.First, sep54.EncodeBatch(batch.First, records), metadata}), records[:0]
 		}
 	})
 	if err = cmp.Or(err, metadataError); err != nil {
@@ -224,12 +270,11 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 	}
 	for _, current := range objects {
 		path := e.config.GetPath(current.first)
-		// An intact object may be another writer's, with events that the node does not store.
+		// An intact object may be another writer's, with events that the node does not store, or right where the node's meta is not proven.
 		if existing, err := e.readObject(ctx, current.first); err == nil {
-			if hash, err := ledgermeta.GetLedgerHash(existing[0]); err != nil || hash != current.firstHash {
-				return fmt.Errorf("%s has the object %s of another chain", e.output, path)
+			if err := e.compareObject(current.first, existing, current.content); err != nil {
+				return err
 			}
-			e.countKept()
 			continue
 		} else if errors.Is(err, errUnreadable) {
 			return err

@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/source/ownership"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
@@ -44,12 +46,13 @@ type Options struct {
 type Summary struct {
 	// Checkpoint is the last ledger of the archive.
 	Checkpoint chain.Sequence
-	// CheckpointHash is its hash, which the file TrustedHashesName of the archive also holds.
-	CheckpointHash chain.Hash
-	LedgersDone    uint64
-	FilesWritten   uint64
-	FilesKept      uint64 // present and valid already
-	BytesWritten   uint64
+	// CheckpointHash is its hash, which the file TrustedHashesName of the archive also holds if HasTrustedHashes is true.
+	CheckpointHash   chain.Hash
+	HasTrustedHashes bool
+	LedgersDone      uint64
+	FilesWritten     uint64
+	FilesKept        uint64 // present and valid already
+	BytesWritten     uint64
 }
 
 type exporter struct {
@@ -58,6 +61,10 @@ type exporter struct {
 	output  *objectstore.Output
 	// inFlight serializes the groups that need the same bucket.
 	inFlight singleflight.Group
+	// hasPendingMerges is false if the node's state files omit them.
+	hasPendingMerges bool
+	// mergeOutputs holds, by hash, a func() error that exports the output of a pending merge once.
+	mergeOutputs sync.Map
 
 	mutex   sync.Mutex
 	summary Summary
@@ -65,7 +72,7 @@ type exporter struct {
 
 // Run exports ledgers 1 to the node's last stitched checkpoint. After an
 // interruption, or when the node has advanced, running it again adds the rest.
-// It refuses a directory whose root state is not a state of the node's chain.
+// It refuses a directory of another chain, or whose root state is ahead of the node.
 func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summary, error) {
 	if options.Concurrency <= 0 {
 		options.Concurrency = min(2*runtime.GOMAXPROCS(0), 64)
@@ -92,16 +99,22 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 		return Summary{}, err
 	}
 	e := &exporter{client: client, options: options, output: output, summary: Summary{Checkpoint: last, CheckpointHash: top.Hash}}
-	root, err := objectstore.ReadAll(ctx, output, archive.RootStatePath, archive.MaxStateBytes)
-	if err == nil {
-		if err := e.checkExistingRoot(ctx, root, last); err != nil {
-			return Summary{}, fmt.Errorf("%s holds another archive: %w", options.Directory, err)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	e.hasPendingMerges = engine.ComputesState(status.Identity.Engine)
+	root, err := objectstore.ReadIfPresent(ctx, output, archive.RootStatePath, archive.MaxStateBytes)
+	if err != nil {
 		return Summary{}, err
 	}
+	if err := checkExistingRoot(root, last); err != nil {
+		return Summary{}, fmt.Errorf("%s holds another archive: %w", options.Directory, err)
+	}
+	if err := ownership.CheckOutput(ctx, client, status, output); err != nil {
+		return Summary{}, err
+	}
+	if e.summary.HasTrustedHashes, err = e.checkTrustedHashes(ctx, status.Watermark, root != nil); err != nil {
+		return Summary{}, fmt.Errorf("%s in %s: %w", TrustedHashesName, options.Directory, err)
+	}
 	if err = e.exportGroups(ctx, last); err == nil {
-		err = e.publishRoot(ctx, last)
+		err = e.publishRoot(ctx, root, last)
 	}
 	return e.summary, err
 }
@@ -118,7 +131,10 @@ func (e *exporter) exportGroups(ctx context.Context, last chain.Sequence) error 
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-func (e *exporter) checkExistingRoot(ctx context.Context, content []byte, last chain.Sequence) error {
+func checkExistingRoot(content []byte, last chain.Sequence) error {
+	if content == nil {
+		return nil
+	}
 	state, err := archive.ParseState(content)
 	if err != nil {
 		return fmt.Errorf("%s: %w", archive.RootStatePath, err)
@@ -126,11 +142,34 @@ func (e *exporter) checkExistingRoot(ctx context.Context, content []byte, last c
 	if state.CurrentLedger > last {
 		return fmt.Errorf("it ends at ledger %d, beyond the node's last checkpoint %d", state.CurrentLedger, last)
 	}
-	header, err := e.client.GetHeader(ctx, state.CurrentLedger)
-	if err == nil {
-		_, err = archive.VerifyState(content, &header.Ledger)
+	return nil
+}
+
+// checkTrustedHashes compares an existing file TrustedHashesName with the node. It reports whether the export
+// may write that file: if it is absent, or is the single hash of an earlier export. Any other is the operator's source of trust.
+func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Sequence, hasRoot bool) (isWritable bool, err error) {
+	body, _, err := e.output.Get(ctx, TrustedHashesName, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
-	return err
+	defer body.Close()
+	anchors, err := archive.ReadTrustedHashes(body)
+	if err != nil {
+		return false, fmt.Errorf("%w; if the file is damaged, delete it", err)
+	}
+	var highest chain.Anchor
+	for _, anchor := range anchors {
+		if anchor.Ledger <= watermark && anchor.Ledger > highest.Ledger {
+			highest = anchor
+		}
+	}
+	header, err := e.client.GetHeader(ctx, highest.Ledger)
+	if err == nil && header.Hash != highest.Hash {
+		err = fmt.Errorf("it is of another chain: ledger %d has the hash %s, and the node has %s", highest.Ledger, highest.Hash, header.Hash)
+	}
+	return hasRoot && len(anchors) == 1 && anchors[0].Ledger <= e.summary.Checkpoint, err
 }
 
 // readState reads at most one byte more than archive.ParseState accepts.
@@ -158,7 +197,7 @@ func (e *exporter) exportGroup(ctx context.Context, ledgers chain.Range) error {
 		}
 		content, state, err := e.fetchState(ctx, &checkpoint[len(checkpoint)-1])
 		if err == nil {
-			err = e.saveState(ctx, anchor.Ledger, content)
+			err = e.saveState(ctx, &checkpoint[len(checkpoint)-1], state, content)
 		}
 		if err == nil {
 			err = e.exportBuckets(ctx, laterState.ListNewBuckets(state))
@@ -226,13 +265,13 @@ func (e *exporter) exportBuckets(ctx context.Context, hashes []chain.Hash) error
 	return nil
 }
 
-// publishRoot makes every file durable before the root state refers to it.
-func (e *exporter) publishRoot(ctx context.Context, last chain.Sequence) error {
+// publishRoot makes every file durable before the root state refers to it. It fails if another export has replaced the root state previous.
+func (e *exporter) publishRoot(ctx context.Context, previous []byte, last chain.Sequence) error {
 	content, err := objectstore.ReadAll(ctx, e.output, archive.GetCheckpointPath(archive.CategoryHistory, last), archive.MaxStateBytes)
 	if err = cmp.Or(err, e.output.Flush()); err != nil {
 		return err
 	}
-	if err := objectstore.WriteAll(ctx, e.output, archive.RootStatePath, content); err != nil {
+	if err := e.output.Replace(ctx, archive.RootStatePath, previous, content); err != nil || !e.summary.HasTrustedHashes {
 		return err
 	}
 	return e.output.Put(ctx, TrustedHashesName, func(file io.Writer) error {

@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"net/http"
+	"sync"
 
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 const archivePrefix = "/archive/"
@@ -23,10 +27,15 @@ func (e *exporter) exportFile(ctx context.Context, path string, check func(conte
 		return check(content)
 	}
 	if existing, _, err := e.output.Get(ctx, path, 0); err == nil {
-		if err := errors.Join(checkCompressed(existing), existing.Close()); err == nil {
+		reader := &errorRecorder{input: existing}
+		if err := errors.Join(checkCompressed(reader), existing.Close()); err == nil {
 			e.countKept()
 			return ctx.Err()
+		} else if reader.err != nil {
+			return reader.err
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return e.client.Get(ctx, archivePrefix+path, func(body io.Reader) error {
 		counter := &countingWriter{}
@@ -44,17 +53,61 @@ func (e *exporter) exportFile(ctx context.Context, path string, check func(conte
 	})
 }
 
-func (e *exporter) saveState(ctx context.Context, checkpoint chain.Sequence, content []byte) error {
-	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
-	if existing, err := objectstore.ReadAll(ctx, e.output, path, archive.MaxStateBytes); err == nil && bytes.Equal(existing, content) {
+// saveState writes content, the node's file of state, unless the existing one has pending merges that the node cannot know.
+func (e *exporter) saveState(ctx context.Context, checkpoint *chain.Ledger, state *archive.State, content []byte) error {
+	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint.Sequence)
+	existing, err := objectstore.ReadIfPresent(ctx, e.output, path, archive.MaxStateBytes)
+	if err == nil && !e.hasPendingMerges {
+		content, err = e.keepPendingMerges(ctx, checkpoint, state, content, existing)
+	}
+	if err != nil {
+		return err
+	}
+	if bytes.Equal(existing, content) {
 		e.countKept()
 		return nil
 	}
-	err := objectstore.WriteAll(ctx, e.output, path, content)
+	err = objectstore.WriteAll(ctx, e.output, path, content)
 	if err == nil {
 		e.countWritten(len(content))
 	}
 	return err
+}
+
+// keepPendingMerges returns the file existing if it is valid and has pending merges whose outputs are available, or else content.
+func (e *exporter) keepPendingMerges(ctx context.Context, checkpoint *chain.Ledger, state *archive.State, content, existing []byte) ([]byte, error) {
+	kept, _ := archive.VerifyState(existing, checkpoint)
+	if kept == nil || kept.Levels == state.Levels {
+		return content, nil
+	}
+	for _, hash := range kept.ListNewBuckets(state) {
+		exportOnce, _ := e.mergeOutputs.LoadOrStore(hash, sync.OnceValue(func() error { return e.exportBuckets(ctx, []chain.Hash{hash}) }))
+		err := exportOnce.(func() error)()
+		if failure, isAnswer := errors.AsType[*nodeclient.StatusError](err); isAnswer && failure.StatusCode == http.StatusNotFound {
+			return content, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if kept.NetworkPassphrase != "" && kept.NetworkPassphrase != state.NetworkPassphrase {
+		kept.NetworkPassphrase = state.NetworkPassphrase
+		return kept.Encode(), nil
+	}
+	return existing, nil
+}
+
+// errorRecorder tells a failed read from invalid content. A file that cannot be read may be intact, so it must not be replaced.
+type errorRecorder struct {
+	input io.Reader
+	err   error
+}
+
+func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if err != nil && err != io.EOF { // A wrapped io.EOF is a lost connection.
+		r.err = err
+	}
+	return count, err
 }
 
 type countingWriter struct {

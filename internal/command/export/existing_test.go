@@ -1,0 +1,149 @@
+package export_test
+
+import (
+	"bytes"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/command/export"
+	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/sep54"
+	"ledgersync/internal/storage/segment/segmenttest"
+)
+
+var lakeConfig = sep54.NewConfig("", 8, 4)
+
+func runLakeExport(t *testing.T, source *segmenttest.Chain, directory string) error {
+	client := source.StartNode(t, source.NewStatus(source.GetRange().Last), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		first, _ := strconv.Atoi(request.FormValue("from"))
+		last, _ := strconv.Atoi(request.FormValue("to"))
+		for _, ledger := range source.GetLedgers(chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}) {
+			_, _ = writer.Write(archive.AppendRecord(nil, ledger.Meta))
+		}
+	}))
+	layout := export.LakeLayout{LedgersPerBatch: lakeConfig.LedgersPerBatch, BatchesPerPartition: lakeConfig.BatchesPerPartition}
+	_, err := export.RunDataLake(t.Context(), client, export.Options{Directory: directory}, layout)
+	return err
+}
+
+func writeDirectory(t *testing.T, files map[string][]byte, paths ...string) string {
+	directory := t.TempDir()
+	for _, path := range paths {
+		requireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, path), files[path], 0o600))
+	}
+	return directory
+}
+
+func TestExportLeavesPartialOutputOfAnotherChainUnmodified(t *testing.T) {
+	source, fork, lake := newChain(t, 1, 300), newChain(t, 2, 400), t.TempDir()
+	requireNoError(t, runLakeExport(t, fork, lake))
+	files := fork.WriteArchive(t)
+	maps.Copy(files, readDirectory(t, lake))
+	for _, ledger := range []chain.Sequence{191, 383} {
+		for _, path := range []string{archive.GetCheckpointPath(archive.CategoryLedger, ledger), lakeConfig.GetPath(ledger)} {
+			directory := writeDirectory(t, files, path)
+			_, archiveError := runExport(t, source, serveFiles(source.WriteArchive(t)), directory)
+			for _, err := range []error{archiveError, runLakeExport(t, source, directory)} {
+				if err == nil || !strings.Contains(err.Error(), "another chain") {
+					t.Errorf("%s: expected a refusal of another chain, actual %v", path, err)
+				}
+			}
+			if actual := readDirectory(t, directory); len(actual) != 1 || !bytes.Equal(actual[path], files[path]) {
+				t.Errorf("%s: expected only that file, unmodified, actual %d files", path, len(actual))
+			}
+		}
+	}
+}
+
+func TestExportWithoutAnEngineKeepsPendingMerges(t *testing.T) {
+	source, output := newChain(t, 1, 127), segmenttest.Bucket(archive.AppendRecord(nil, []byte("next")))
+	files, statePath, outputPath := source.WriteArchive(t), archive.GetCheckpointPath(archive.CategoryHistory, 127), archive.GetBucketPath(output.Hash())
+	state, err := archive.ParseState(files[statePath])
+	requireNoError(t, err)
+	state.Levels[2].Next = archive.Next{State: archive.NextOutput, Output: output.Hash()}
+	var bucket bytes.Buffer
+	requireNoError(t, archive.WriteBucketFile(&bucket, output))
+	files[statePath], files[archive.RootStatePath], files[outputPath] = state.Encode(), state.Encode(), bucket.Bytes()
+	status := source.NewStatus(127)
+	status.Identity.Engine = engine.NameNone
+	client, directory := source.StartNode(t, status, serveFiles(source.WriteArchive(t))), writeDirectory(t, files, slices.Collect(maps.Keys(files))...)
+	_, err = export.Run(t.Context(), client, export.Options{Directory: directory})
+	requireNoError(t, err)
+	requireArchive(t, directory, files)
+
+	requireNoError(t, os.Remove(filepath.Join(directory, outputPath))) // No state file may refer to an absent bucket.
+	_, err = export.Run(t.Context(), client, export.Options{Directory: directory})
+	requireNoError(t, err)
+	requireArchive(t, directory, source.WriteArchive(t))
+}
+
+func TestLakeExportComparesTheMetaOfExistingObjects(t *testing.T) {
+	source, directory := segmenttest.ReplayChain(t, generatortest.Generate(t, 127, 1), 127), t.TempDir()
+	ledgers, path := source.GetLedgers(lakeConfig.GetBatchRange(100)), lakeConfig.GetPath(100)
+	requireNoError(t, runLakeExport(t, source, directory))
+	for isWrong, edit := range map[bool]func(*xdr.LedgerCloseMetaV0){
+		false: func(meta *xdr.LedgerCloseMetaV0) {
+			meta.ScpInfo = []xdr.ScpHistoryEntry{{V0: new(xdr.ScpHistoryEntryV0)}}
+		},
+		true: func(meta *xdr.LedgerCloseMetaV0) {
+			for _, transaction := range meta.TxProcessing {
+				transaction.FeeProcessing[1].Updated.Data.Account.Balance++
+			}
+		},
+	} {
+		var records [][]byte
+		for _, ledger := range ledgers {
+			var meta xdr.LedgerCloseMeta
+			requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+			edit(meta.V0)
+			records = append(records, segmenttest.Encode(t, meta))
+		}
+		content := sep54.EncodeBatch(ledgers[0].Sequence, records)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
+		if err := runLakeExport(t, source, directory); (err != nil) != isWrong || isWrong && !strings.Contains(err.Error(), path) {
+			t.Errorf("isWrong=%v: actual error %v", isWrong, err)
+		}
+		if !bytes.Equal(readDirectory(t, directory)[path], content) {
+			t.Errorf("isWrong=%v: %s was replaced", isWrong, path)
+		}
+	}
+}
+
+func TestExportKeepsTheTrustedHashesOfTheOperator(t *testing.T) {
+	source, fork := newChain(t, 1, 191), newChain(t, 2, 191)
+	var content bytes.Buffer
+	requireNoError(t, archive.WriteTrustedHashes(&content, []chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}, {Ledger: 127, Hash: source.GetLedger(127).Hash}}))
+	directory := writeDirectory(t, map[string][]byte{export.TrustedHashesName: content.Bytes()}, export.TrustedHashesName)
+	if _, err := runExport(t, fork, serveFiles(fork.WriteArchive(t)), directory); err == nil || len(readDirectory(t, directory)) != 1 {
+		t.Errorf("another chain: expected a refusal before any write, actual error %v", err)
+	}
+	summary, err := runExport(t, source, serveFiles(source.WriteArchive(t)), directory)
+	if err != nil || summary.HasTrustedHashes || !bytes.Equal(readDirectory(t, directory)[export.TrustedHashesName], content.Bytes()) {
+		t.Errorf("expected an unmodified %s, actual summary %+v and error %v", export.TrustedHashesName, summary, err)
+	}
+}
+
+func TestExportKeepsTheRootStateOfAnOverlappingExport(t *testing.T) {
+	source, laterFiles := newChain(t, 1, 127), newChain(t, 1, 191).WriteArchive(t)
+	files := source.WriteArchive(t)
+	directory := writeDirectory(t, newChain(t, 1, 63).WriteArchive(t), archive.RootStatePath)
+	_, err := runExport(t, source, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = os.WriteFile(filepath.Join(directory, archive.RootStatePath), laterFiles[archive.RootStatePath], 0o600) // as in S3, which has no lock
+		serveFiles(files)(writer, request)
+	}), directory)
+	if err == nil || !bytes.Equal(readDirectory(t, directory)[archive.RootStatePath], laterFiles[archive.RootStatePath]) {
+		t.Errorf("expected an error and the later root state, actual error %v", err)
+	}
+}
