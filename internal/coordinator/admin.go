@@ -53,7 +53,7 @@ func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 		if cause := l.stores.checkWritable(settings.Replicas, ""); err == nil && cause != nil && settings.Replicas > l.nodeSettings.Replicas {
 			err = fmt.Errorf("replicas=%d would stop the watermark: %w", settings.Replicas, cause)
 		}
-		if err = cmp.Or(err, checkMetaSourceRemains(l.identity.Engine, &record.Settings, &settings)); err == nil {
+		if err = cmp.Or(err, checkMetaSourceRemains(l.identity.Engine, l.condition.state == protocol.StateHalted, &record.Settings, &settings)); err == nil {
 			l.machine.SetSettings(settings)
 			err = l.updateNodeSettings()
 		}

@@ -68,8 +68,9 @@ func checkRestoredMetaSource(settings *protocol.NodeSettings, requested protocol
 }
 
 // checkMetaSourceRemains refuses a change from previous to next that leaves engineName without the meta source that it requires.
-func checkMetaSourceRemains(engineName string, previous, next *protocol.NodeSettings) error {
-	if sources := listMetaSources(previous); engine.RequiresMetaSource(engineName) && len(sources) > 0 && len(listMetaSources(next)) == 0 {
+// A halted node may drop it, since the source may be the cause of the halt.
+func checkMetaSourceRemains(engineName string, isHalted bool, previous, next *protocol.NodeSettings) error {
+	if sources := listMetaSources(previous); engine.RequiresMetaSource(engineName) && !isHalted && len(sources) > 0 && len(listMetaSources(next)) == 0 {
 		return fmt.Errorf("%s is the only meta source, and the engine %s requires one; add another to meta_source first", datalake.GetName(sources[0].URL), engineName)
 	}
 	return nil

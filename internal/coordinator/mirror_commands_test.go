@@ -67,3 +67,8 @@ func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
 		t.Fatalf("expected a refusal for the only meta source, actual %v", err)
 	}
 }
+
+func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
+	previous := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
+	requireNoError(t, checkMetaSourceRemains(engine.NameMeta, true, &previous, &protocol.NodeSettings{}))
+}

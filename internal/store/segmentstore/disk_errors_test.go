@@ -79,6 +79,9 @@ func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
 	if s.ProbeWrites(); !s.HasWriteFailure() {
 		t.Fatalf("expected a write failure after the error %v", err)
 	}
+	if message := (*s.space.writeFailure.Load()).Error(); !strings.Contains(message, s.segmentDirectory+": ") {
+		t.Errorf("expected a message with the directory and no temporary name, actual %q", message)
+	}
 	fileSystem.SetFault(nil)
 	if s.ProbeWrites(); s.HasWriteFailure() {
 		t.Fatal("expected no write failure after a successful probe")

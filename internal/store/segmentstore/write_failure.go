@@ -3,12 +3,18 @@ package segmentstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"ledgersync/internal/storage/vfs"
 )
 
 func (s *Store) recordWriteFailure(cause error) {
+	if failure, isFileError := errors.AsType[*fs.PathError](cause); isFileError && strings.HasSuffix(failure.Path, vfs.TemporarySuffix) {
+		// Each attempt has another temporary name, and would be a separate entry in status.
+		cause = &fs.PathError{Op: failure.Op, Path: filepath.Dir(failure.Path), Err: failure.Err}
+	}
 	err := fmt.Errorf("write segment: %w", cause)
 	if !errors.Is(err, vfs.ErrBlocked) { // GetSpace reports that.
 		s.space.writeFailure.Store(&err)
