@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -65,6 +66,9 @@ func (f *cloneFixture) testStoreWithOnlySegments(t *testing.T) {
 		return slices.Equal(status.UnavailableRanges, []chain.Range{{First: 256, Last: 511}})
 	})
 	testutil.WaitUntil(t, "the deletion of the first file", func() bool { return len(listStoreSegments(t, filepath.Join(store, "found"))) < 5 })
+	for query, expected := range map[string]int{"from=256&to=511": http.StatusServiceUnavailable, "from=2&to=2": http.StatusNotFound, "from=1024&to=1088": http.StatusConflict} {
+		downloadBody(t, node.url+clonesource.SegmentsPath+"?"+query, expected)
+	}
 	node.stopGracefully(t)
 	foundPath := filepath.Join(store, "found", "segments", filepath.Base(damagedPath))
 	if actual := readTextFile(t, foundPath); len(actual) != len(intact) {

@@ -44,6 +44,21 @@ func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Req
 	return err
 }
 
+// relaySegmentRequest is relayRequest for a segment of ledgers, which are stitched. The error
+// matches fs.ErrNotExist only if they are in other segments, and not if the node lacks them.
+func (c *cloneServer) relaySegmentRequest(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store, ledgers chain.Range) error {
+	err := c.relayRequest(writer, request, segments, ledgers.First)
+	if !errors.Is(err, fs.ErrNotExist) || isLocalOnly(request) {
+		return err
+	}
+	for _, readError := range c.reader.ReadAllLedgers(request.Context(), chain.Range{First: ledgers.First, Last: ledgers.First}) {
+		if readError != nil {
+			return errors.New(readError.Error())
+		}
+	}
+	return err
+}
+
 func (c *cloneServer) relayToPeer(writer http.ResponseWriter, request *http.Request, peer protocol.Member) (isAnswered bool, err error) {
 	ctx, stall := httpclient.StartStallTimer(request.Context(), peerStallTimeout)
 	defer stall.Stop()

@@ -126,7 +126,7 @@ func newCloneArgumentError(format string, arguments ...any) error {
 	return &cloneError{http.StatusBadRequest, "invalid_argument", fmt.Sprintf(format, arguments...)}
 }
 
-// parseRange returns the ledgers of a request, the first of which is stitched.
+// parseRange returns the ledgers of a request, which are stitched.
 func (c *cloneServer) parseRange(request *http.Request) (chain.Range, error) {
 	query := request.URL.Query()
 	first, firstError := parseSequence(query.Get("from"))
@@ -134,7 +134,7 @@ func (c *cloneServer) parseRange(request *http.Request) (chain.Range, error) {
 	if firstError != nil || lastError != nil || first == 0 || last < first || last-first >= clonesource.MaxDigestLedgers {
 		return chain.Range{}, newCloneArgumentError("from is %.20q and to is %.20q, expected a range of 1 to %d ledgers", query.Get("from"), query.Get("to"), clonesource.MaxDigestLedgers)
 	}
-	return chain.Range{First: first, Last: last}, c.reader.CheckSynced(request.Context(), first)
+	return chain.Range{First: first, Last: last}, c.reader.CheckSynced(request.Context(), last)
 }
 
 func isLocalOnly(request *http.Request) bool {
@@ -170,9 +170,6 @@ func (c *cloneServer) serveManifest(writer http.ResponseWriter, request *http.Re
 func (c *cloneServer) serveDigests(writer http.ResponseWriter, request *http.Request, segments *segmentstore.Store) error {
 	ctx, size := request.Context(), segments.GetIdentity().SegmentSize
 	ledgers, err := c.parseRange(request)
-	if err == nil {
-		err = c.reader.CheckSynced(ctx, ledgers.Last)
-	}
 	if err != nil {
 		return err
 	}
@@ -241,7 +238,10 @@ func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Req
 	}
 	held, isHeld := segments.FindLongest(ledgers)
 	if !isHeld {
-		return c.relayRequest(writer, request, segments, ledgers.First)
+		return c.relaySegmentRequest(writer, request, segments, ledgers)
+	}
+	if err := c.reader.CheckSynced(request.Context(), held.Last); err != nil {
+		return fmt.Errorf("segment %s is not reported yet: %s", held, err.Error()) // not wrapped, since ledgers is synced
 	}
 	return sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
 }
