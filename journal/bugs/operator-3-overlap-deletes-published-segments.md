@@ -28,6 +28,8 @@ the end, so `OpenDirectory` selects by reach.
 `TestOverlappingRunsKeepEverySuccessfulBackup` delays each write and deletion of one run until another has ended, with and without a kill
 afterwards. `TestShortSegmentsAreDeletedWhenTheirRangeIsFull`.
 
+The tester's script delays the first deletion, which is now that of a copy of the manifest. A copy of the script that delays a segment's passes too.
+
 ## Cost
 
 Replaced short segments stay until their range is complete.

@@ -161,17 +161,17 @@ func TestBackupRepairsTheFileThatVerifyNames(t *testing.T) {
 }
 
 func TestBackupRestoresAnObjectThatAKilledRunHasAdded(t *testing.T) {
-	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 70, BucketBytes: 33 << 20})
-	node, store := startNode(t, source, 63, 70), newMemoryStore(nil)
+	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 255, BucketBytes: 33 << 20})
+	node, store := startNode(t, source, 63, 127, 191, 255), newMemoryStore(nil)
 	requireBackup(t, node, store)
 	complete := store.copyObjects()
 	// The published segment holds its buckets itself. The killed run has replaced it with one that needs an object.
-	ledgers := chain.Range{First: 1, Last: 63}
+	ledgers := chain.Range{First: 192, Last: 255}
 	store.objects[clonesource.GetSegmentKey(ledgers)] = source.WriteSegment(t, ledgers)
 	deletePrefixes(store.objects, clonesource.ManifestKey, "versions")
 	requireBackup(t, node, store)
 	store.objects[clonesource.GetSegmentKey(ledgers)] = complete[clonesource.GetSegmentKey(ledgers)]
-	if len(deletePrefixes(store.objects, clonesource.ObjectDirectory)) == len(complete) {
+	if len(deletePrefixes(store.objects, clonesource.ObjectDirectory+"/0000000255")) == len(complete) {
 		t.Fatal("the backup has no object")
 	}
 	requireBackup(t, node, store)
