@@ -16,7 +16,7 @@ Backfilling removes the administrator from an event, and the result hashes the o
 
 The administrator is derived: from the `set_admin` events earlier in the ledger, or else the contract's instance in the state, or else the issuer. Only two forms are then left for a mint, and for a burn: the event itself or a transfer with the issuer. The search tries the fewest deviations first, and equal forms for all events of one name before anything else. Guessing among the authorizers remains for readers that have no state, such as the follower's.
 
-Backfilling loses the difference between a burn and a transfer to the issuer, so the search remains bounded: a call that mixes both forms freely in more than about 15 events can exceed it (computed from the limit, not run). Accepting unhashed events from a trusted source was rejected, since stored meta would then fail its own verification.
+Backfilling loses the difference between a burn and a transfer to the issuer, so the search remains bounded: a call that mixes both forms freely in more than about 15 events without authorization entries can exceed it (computed from the limit, not run). Accepting unhashed events from a trusted source was rejected, since stored meta would then fail its own verification.
 
 ## Test
 
@@ -24,4 +24,4 @@ Backfilling loses the difference between a burn and a transfer to the issuer, so
 
 ## Cost
 
-A copy with false events can cost six bounded searches instead of two.
+A copy with false events can cost nine bounded searches instead of two.

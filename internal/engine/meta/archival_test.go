@@ -329,3 +329,25 @@ func TestDeletionIsNotAcceptedAsAnEviction(t *testing.T) {
 		}
 	}
 }
+
+func TestArchivedEntryIsCreatedOnlyAfterItsRestoration(t *testing.T) {
+	t.Parallel()
+	code := newCodeEntry(1, evictionLedger, "code")
+	key, value := encodeValue(t, getKey(t, code)), encodeValue(t, code)
+	changes := changeSet{live: partialState{}, hotArchive: partialState{string(key): value}}
+	applyChanges := func(types ...xdr.LedgerEntryChangeType) error {
+		list := []ledgermeta.Change{{Type: types[0], Key: key, Entry: value}}
+		for _, later := range types[1:] {
+			list = append(list, ledgermeta.Change{Type: later, Key: key})
+		}
+		_, err := changes.applyKeyChanges(list, true)
+		return err
+	}
+	changes.begin(evictionLedger, 23)
+	if err := applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryCreated); !errors.Is(err, errInvalidChange) {
+		t.Errorf("expected an invalid change, actual %v", err)
+	}
+	changes.begin(evictionLedger, 23)
+	mustSucceed(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryRestored, xdr.LedgerEntryChangeTypeLedgerEntryRemoved))
+	mustSucceed(t, applyChanges(xdr.LedgerEntryChangeTypeLedgerEntryCreated))
+}

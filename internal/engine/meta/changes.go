@@ -139,6 +139,7 @@ func (c *changeSet) applyKeyChanges(changes []ledgermeta.Change, isGeneralized b
 		if entry.value != nil {
 			return nil, newChangeError(entry.key, "it is CREATED although it exists")
 		}
+		err = c.checkNotArchived(entry.key)
 		c.write(entry, first.Entry)
 	case first.Type == xdr.LedgerEntryChangeTypeLedgerEntryRestored && (isSingle || len(changes) == 2 && isWrite):
 		err = c.restore(entry, first.Entry)
@@ -159,6 +160,19 @@ func (c *changeSet) applyKeyChanges(changes []ledgermeta.Change, isGeneralized b
 		c.write(entry, last.Entry)
 	}
 	return changes, err
+}
+
+// checkNotArchived refuses the creation of an archived entry. With a later removal it would change no
+// bucket, but queries would serve the entry as deleted.
+func (c *changeSet) checkNotArchived(key []byte) error {
+	if c.hotArchive == nil || !isPersistent(key) {
+		return nil
+	}
+	_, isArchived, err := c.hotArchive.Get(nil, key)
+	if isArchived && !slices.ContainsFunc(c.hotChanges, func(restored bucketlist.Change) bool { return bytes.Equal(restored.Data, key) }) {
+		return newChangeError(key, "it is CREATED although it is archived")
+	}
+	return err
 }
 
 // hasUnsetLedger reports whether state is the value of a data entry with lastModifiedLedgerSeq 0.

@@ -46,12 +46,18 @@ func recoverEvents(transaction *Transaction, protocolVersion uint32, transaction
 			return candidate
 		}
 	}
-	authorizers := listAuthorizers(transaction, transactionsRecord)
+	envelopes := listCandidateEnvelopes(transaction, transactionsRecord)
+	authorizers, transfers := listAuthorizers(envelopes), countAuthorizedTransfers(envelopes)
 	originals := make([]originalForms, len(events))
-	derivedForms, allForms := make([][][]byte, len(events)), make([][][]byte, len(events))
+	// The first form of each event is the likeliest one, or else its transfer.
+	likelyForms, transferForms, allForms := make([][][]byte, len(events)), make([][][]byte, len(events)), make([][][]byte, len(events))
 	for index, event := range events {
-		originals[index] = listOriginalForms(event, administrators, authorizers)
-		derivedForms[index], allForms[index] = originals[index].forms[:originals[index].derivedCount], originals[index].forms
+		original := listOriginalForms(event, administrators, authorizers)
+		derived := original.forms[:original.derivedCount]
+		originals[index], likelyForms[index], transferForms[index], allForms[index] = original, derived, derived, original.forms
+		if transfers[original.transferKey]--; len(derived) > 1 && transfers[original.transferKey] < 0 {
+			likelyForms[index] = [][]byte{derived[1], derived[0]}
+		}
 		administrators.applyEvent(event)
 	}
 	// Events of one name, and more so those of one name and contract, nearly always had the same form.
@@ -66,7 +72,7 @@ func recoverEvents(transaction *Transaction, protocolVersion uint32, transaction
 		},
 		func(index int) int { return index },
 	} {
-		for _, forms := range [][][][]byte{derivedForms, allForms} {
+		for _, forms := range [][][][]byte{likelyForms, transferForms, allForms} {
 			if found := searchForms(transaction, forms, getLeader); found != nil {
 				return found
 			}
@@ -136,6 +142,8 @@ type originalForms struct {
 	// forms starts with derivedCount forms that need no guess of an administrator. It includes the event itself.
 	forms        [][]byte
 	derivedCount int
+	// transferKey is empty unless the first form is a transfer from or to the issuer.
+	transferKey string
 	// name and contract are zero for an event that is never rewritten.
 	name     xdr.ScSymbol
 	contract xdr.ContractId
@@ -161,16 +169,19 @@ func listOriginalForms(event []byte, administrators *administratorTable, authori
 		original.forms = append(original.forms, mustEncode(decoded))
 	}
 	issuer := newAddressValue(newAccountAddress(issuerID))
+	addTransfer := func(from, to xdr.ScVal) {
+		addForm("transfer", from, to)
+		original.transferKey = getTransferKey(original.contract, xdr.ScVec{from, to, decoded.Body.V0.Data})
+	}
 	switch name {
 	case "burn":
-		original.forms = unchanged.forms // A burn had its present form.
-		addForm("transfer", topics[1], issuer)
-		original.derivedCount = len(original.forms)
-		return original
-	case "mint", "clawback", "set_authorized":
-		if addForm(name, administrators.getAdministrator(original.contract, issuer), topics[1]); name == "mint" {
-			addForm("transfer", issuer, topics[1])
-		}
+		addTransfer(topics[1], issuer)
+		original.derivedCount = len(original.forms) + 1 // A burn had its present form.
+	case "mint":
+		addTransfer(issuer, topics[1])
+		fallthrough
+	case "clawback", "set_authorized":
+		addForm(name, administrators.getAdministrator(original.contract, issuer), topics[1])
 		original.derivedCount = len(original.forms)
 		for _, administrator := range authorizers {
 			addForm(name, newAddressValue(administrator), topics[1])
@@ -182,15 +193,39 @@ func listOriginalForms(event []byte, administrators *administratorTable, authori
 	return original
 }
 
-// listAuthorizers returns the addresses that can have authorized a call of
-// transaction: its sources, the signers of its authorization entries, and the contracts of its footprint.
-func listAuthorizers(transaction *Transaction, transactionsRecord []byte) (addresses []xdr.ScAddress) {
+func getTransferKey(contract xdr.ContractId, arguments xdr.ScVec) string {
+	return string(contract[:]) + string(mustEncode(arguments))
+}
+
+// countAuthorizedTransfers counts the calls of transfer that the envelopes authorize, by getTransferKey. An account authorizes each of its own.
+func countAuthorizedTransfers(envelopes []*xdr.TransactionV1Envelope) map[string]int {
+	counts := map[string]int{}
+	var visit func(invocation xdr.SorobanAuthorizedInvocation)
+	visit = func(invocation xdr.SorobanAuthorizedInvocation) {
+		if call := invocation.Function.ContractFn; call != nil && call.FunctionName == "transfer" && call.ContractAddress.ContractId != nil {
+			counts[getTransferKey(*call.ContractAddress.ContractId, call.Args)]++
+		}
+		for _, inner := range invocation.SubInvocations {
+			visit(inner)
+		}
+	}
+	for _, envelope := range envelopes {
+		for _, entry := range envelope.Tx.Operations[0].Body.InvokeHostFunctionOp.Auth {
+			visit(entry.RootInvocation)
+		}
+	}
+	return counts
+}
+
+// listAuthorizers returns the addresses that can have authorized a call in one of
+// envelopes: its sources, the signers of its authorization entries, and the contracts of its footprint.
+func listAuthorizers(envelopes []*xdr.TransactionV1Envelope) (addresses []xdr.ScAddress) {
 	add := func(address xdr.ScAddress) {
 		if !slices.ContainsFunc(addresses, address.Equals) {
 			addresses = append(addresses, address)
 		}
 	}
-	for _, envelope := range listCandidateEnvelopes(transaction, transactionsRecord) {
+	for _, envelope := range envelopes {
 		add(newAccountAddress(envelope.Tx.SourceAccount.ToAccountId()))
 		operation := envelope.Tx.Operations[0]
 		if operation.SourceAccount != nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
+
+	"ledgersync/internal/stellar/archive"
 )
 
 type entryMap map[string][]byte
@@ -82,12 +84,54 @@ func TestBackfilledEventsOfManyAdministratorsAreRecovered(t *testing.T) {
 		}
 	}
 	call.addEvent(39, "mint", "transfer", issuer)
-	expected := encodeEvents(call.hashed)
+	call.requireRecovery(t, nil, newAdministratorTable(state, []Transaction{{Events: encodeEvents(earlier.hashed)}}))
+}
+
+// encodeCallRecord returns the transactions record of one call by testIssuer that authorizes invocations.
+func encodeCallRecord(invocations []xdr.SorobanAuthorizedInvocation) []byte {
+	call := &xdr.InvokeContractArgs{ContractAddress: newContractAddress(xdr.ContractId{9})}
+	root := xdr.SorobanAuthorizedInvocation{Function: xdr.SorobanAuthorizedFunction{ContractFn: call}, SubInvocations: invocations}
+	envelope := xdr.TransactionEnvelope{Type: xdr.EnvelopeTypeEnvelopeTypeTx, V1: &xdr.TransactionV1Envelope{Tx: xdr.Transaction{
+		SourceAccount: testIssuer.ToMuxedAccount(), Ext: xdr.TransactionExt{V: 1, SorobanData: &xdr.SorobanTransactionData{}},
+		Operations: []xdr.Operation{{Body: xdr.OperationBody{Type: xdr.OperationTypeInvokeHostFunction, InvokeHostFunctionOp: &xdr.InvokeHostFunctionOp{
+			HostFunction: xdr.HostFunction{InvokeContract: call}, Auth: []xdr.SorobanAuthorizationEntry{{RootInvocation: root}},
+		}}}},
+	}}}
+	components := []xdr.TxSetComponent{{TxsMaybeDiscountedFee: &xdr.TxSetComponentTxsMaybeDiscountedFee{Txs: []xdr.TransactionEnvelope{envelope}}}}
+	return archive.EncodeGeneralizedRecord(2, mustEncode(xdr.GeneralizedTransactionSet{V: 1, V1TxSet: &xdr.TransactionSetV1{Phases: []xdr.TransactionPhase{{V0Components: &components}}}}))
+}
+
+func TestBackfilledMintsAreToldFromTransfersOfTheIssuer(t *testing.T) {
+	t.Parallel()
+	issuer := newAddressValue(newAccountAddress(testIssuer))
+	// A transfer from an allowance has no authorization of the issuer.
+	for mintInterval, isAuthorized := range map[int]bool{20: false, 2: true} {
+		var call backfilledCall
+		var invocations []xdr.SorobanAuthorizedInvocation
+		for index := range 40 {
+			amount, original := xdr.ScVal{Type: xdr.ScValTypeScvU32, U32: new(xdr.Uint32(index))}, xdr.ScSymbol("transfer")
+			holder := newAddressValue(newContractAddress(xdr.ContractId{2}))
+			if index%mintInterval == 0 {
+				original = "mint"
+			} else if isAuthorized {
+				invocations = append(invocations, xdr.SorobanAuthorizedInvocation{Function: xdr.SorobanAuthorizedFunction{ContractFn: &xdr.InvokeContractArgs{
+					ContractAddress: newContractAddress(xdr.ContractId{1}), FunctionName: original, Args: []xdr.ScVal{issuer, holder, amount},
+				}}})
+			}
+			call.hashed = append(call.hashed, encodeAssetEvent(1, amount, newSymbol(original), issuer, holder))
+			call.backfilled = append(call.backfilled, encodeAssetEvent(1, amount, newSymbol("mint"), holder))
+		}
+		call.requireRecovery(t, encodeCallRecord(invocations), newAdministratorTable(nil, nil))
+	}
+}
+
+func (c *backfilledCall) requireRecovery(t *testing.T, transactionsRecord []byte, administrators *administratorTable) {
+	t.Helper()
+	expected := encodeEvents(c.hashed)
 	hash := sha256.Sum256(expected)
-	transaction := Transaction{Events: encodeEvents(call.backfilled)}
+	transaction := Transaction{Events: encodeEvents(c.backfilled), Before: []Change{{Key: mustEncode(xdr.LedgerKey{Account: &xdr.LedgerKeyAccount{AccountId: testIssuer}})}}}
 	transaction.outcome.invocationHash = hash[:]
-	administrators := newAdministratorTable(state, []Transaction{{Events: encodeEvents(earlier.hashed)}})
-	if actual := recoverEvents(&transaction, 22, nil, administrators); !bytes.Equal(actual, expected) {
+	if actual := recoverEvents(&transaction, 22, transactionsRecord, administrators); !bytes.Equal(actual, expected) {
 		t.Errorf("expected the %d bytes of the hashed events, actual %d bytes", len(expected), len(actual))
 	}
 }
