@@ -24,6 +24,7 @@ type ledgerReads struct {
 
 type ledgerRead struct {
 	requestTime time.Time
+	hasTimedOut bool
 	answer      *protocol.LedgerHashes
 }
 
@@ -43,9 +44,10 @@ func (r *ledgerReads) applyAnswers(answers []protocol.LedgerHashes) {
 	}
 }
 
+// hasUnanswered ignores the queries that have timed out, so that a blocked disk does not delay a new leader further.
 func (r *ledgerReads) hasUnanswered() bool {
 	for _, read := range r.byQuery {
-		if read.answer == nil {
+		if read.answer == nil && !read.hasTimedOut {
 			return true
 		}
 	}
@@ -61,7 +63,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 		case p.table.GetSegment(query.Segment.Range) == nil || !isAnchor && query.Ledger != p.getStitchedLedger():
 			delete(p.ledgerReads.byQuery, query)
 		case read.answer == nil && now.Sub(read.requestTime) > ledgerReadTimeout:
-			read.requestTime = now
+			read.requestTime, read.hasTimedOut = now, !read.requestTime.IsZero()
 			for name, store := range s.members {
 				if store.Condition == inventory.Connected && p.table.HasCopy(store.Store, query.Segment.Range) {
 					s.sendCommand(name, func(command *protocol.StoreCommand) { command.ReadLedgers = append(command.ReadLedgers, query) })

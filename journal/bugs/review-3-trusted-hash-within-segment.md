@@ -14,7 +14,7 @@ Anchors were compared only with each other and with the ends of segments.
 
 ## Fix
 
-A new leader has a store read the hashes of the highest 64 trusted ledgers that are stitched, and exits 2 on a difference. It waits up to 5 s for the answers before it reports.
+A new leader has a store read the hashes of the highest 64 trusted ledgers that are stitched, and exits 2 on a difference. It waits up to 1 s for the answers before it reports.
 
 ## Test
 

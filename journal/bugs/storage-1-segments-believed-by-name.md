@@ -34,4 +34,12 @@ Index entries of a removed foreign segment can stay in a merged file. They are o
 
 ## Cost
 
-A power loss on all holders can cost the replay of their latest unstitched segments. Two new files of 20 bytes a segment, and 9 bytes a segment in each inventory. The first start after an upgrade reads the footer of each segment. Time was not measured.
+A power loss on all holders can cost the replay of their latest unstitched segments. Two new files of 20 bytes a segment, and 9 bytes a segment in each inventory. The first start after an upgrade reads the footer of each segment. That time was not measured.
+
+`BenchmarkCoordinatorAtFullSize` (187,500 segments, emulated stores) ran once before and twice after the change, on a loaded machine and not alternated:
+
+| Seconds | Before | After |
+|---|---|---|
+| Failover midway | 2.9 | 2.0, 2.0 |
+| Failover when synced | 2.7 | 4.4, 3.2 |
+| Rebuild of the catalog | 4.4 | 6.2, 7.1 |

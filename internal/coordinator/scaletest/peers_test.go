@@ -79,6 +79,7 @@ func (s *simulatedStore) addSegment(index int) {
 func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 	hello := &protocol.StoreHello{Hello: newHello(s.name), Address: s.name}
 	var inventory *protocol.InventoryRequest
+	var answers []protocol.LedgerHashes
 	sentCount, isComplete, isRecordDue := 0, false, true
 	buildReport := func() *protocol.StoreReport {
 		s.mutex.Lock()
@@ -87,7 +88,7 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		if isRecordDue {
 			report.Record = new(s.record)
 		}
-		hello, isRecordDue = nil, false
+		hello, isRecordDue, report.Ledgers, answers = nil, false, answers, nil
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
 				report.Held = append(report.Held, protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}})
@@ -113,6 +114,10 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 			s.digestChecksum += chain.ComputeDigestChecksum(command.Digests)
 			if command.Inventory != nil {
 				inventory = command.Inventory
+				s.notify()
+			}
+			for _, query := range command.ReadLedgers {
+				answers = append(answers, protocol.LedgerHashes{Query: query, HeaderHash: computeHash(query.Ledger)})
 				s.notify()
 			}
 			if command.Publish != nil {
