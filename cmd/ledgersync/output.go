@@ -1,13 +1,14 @@
 package main
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/storage/vfs"
@@ -16,13 +17,18 @@ import (
 // maxSymbolicLinks is the kernel's limit for one path.
 const maxSymbolicLinks = 40
 
+// resolveDirectory returns the directory that holds path, without symbolic links.
+func resolveDirectory(path string) (string, error) {
+	directory, _ := filepath.Split(path) // Dir would remove ".." without resolving the link before it
+	return filepath.EvalSymlinks(directory + ".")
+}
+
 // resolveSymbolicLinks returns the path that path refers to, which need not exist. It
 // stops at a link under /proc, such as that of /dev/stdout, which refers to an open file.
 func resolveSymbolicLinks(path string) string {
 	for range maxSymbolicLinks {
 		target, linkError := os.Readlink(path)
-		directory, _ := filepath.Split(path) // Dir would remove ".." without resolving the link before it
-		directory, err := filepath.EvalSymlinks(directory + ".")
+		directory, err := resolveDirectory(path)
 		if linkError != nil || err != nil || strings.HasPrefix(directory, "/proc/") {
 			break
 		}
@@ -40,16 +46,31 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	}
 	path = resolveSymbolicLinks(path)
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
-		var writeError error // reported as it is, since its cause is usually not the file
-		err := vfs.Publish(vfs.OS{}, path, func(output io.Writer) error {
-			writeError = write(output)
-			return writeError
-		})
-		return cmp.Or(writeError, err)
+		return replaceFile(path, write)
 	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(write(file), file.Close())
+}
+
+// replaceFile keeps the mode of an existing file. Each call has its own temporary file, since commands may overlap.
+func replaceFile(path string, write func(io.Writer) error) error {
+	directory, err := resolveDirectory(path)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer func() { _ = file.Cleanup() }() // It does nothing after the replacement.
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDirectory(directory)
 }

@@ -47,3 +47,20 @@ func TestOutputToADescriptorKeepsItsFile(t *testing.T) {
 		t.Fatalf("expected the rows in the descriptor's file, actual %q, error %v", actual, err)
 	}
 }
+
+func TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "2024.csv")
+	segmenttest.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	err := writeOutput(nil, path, func(output io.Writer) error {
+		otherErr := writeOutputText(path, "the longer rows of another command", nil)
+		_, err := io.WriteString(output, "rows")
+		return errors.Join(otherErr, err)
+	})
+	if actual, readErr := os.ReadFile(path); err != nil || string(actual) != "rows" {
+		t.Errorf("expected the rows of the command that ended last, actual %q, error %v", actual, errors.Join(err, readErr))
+	}
+	info, err := os.Stat(path)
+	if segmenttest.RequireNoError(t, err); info.Mode() != 0o600 {
+		t.Errorf("expected mode 0600, actual %s", info.Mode())
+	}
+}
