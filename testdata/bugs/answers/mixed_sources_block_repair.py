@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""A lost segment is never repaired if its checkpoint came from two lakes that differ in an unproven value of each ledger.
+
+Both lakes are unchanged and reachable. Expected: ledger 100 is served again. With --no-trigger the lakes are equal.
+"""
+from common import *
+
+
+def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
+    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
+    directory = create_directory()
+    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
+    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
+
+
+def check_repair() -> tuple[bool, str]:
+    chain, hashes = extract_chain("two-lakes")
+    shutil.copytree(chain / ("lake-b" if HAS_TRIGGER else "lake-a"), chain / "second")
+    node = Node("--mirror", chain / "archive", "--meta-source", chain / "lake-a", "--meta-source", chain / "second", "--trusted-hash", hashes["127"], "--segment-ledgers", 64)
+    assert node.wait_until(), describe_status(node.get_status())
+    expected = fetch(node.url + "/v1/ledgers/100")
+    node.stop()
+    segments = sorted(path for path in node.data_directory.glob("*/segments/**/*") if path.is_file())
+    assert expected[0] == 200 and len(segments) == 2, segments
+    segments[-1].unlink()
+    node.start()
+    status = node.wait_until(lambda _: fetch(node.url + "/v1/ledgers/100") == expected, 55)
+    return status is not None, f"ledger 100 has HTTP status {fetch(node.url + '/v1/ledgers/100')[0]}; " + describe_status(node.get_status())
+
+
+run_case(check_repair)

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""A cloned node of protocol 26 that follows --network halts after downtime, although the endpoint has every ledger.
+
+The node is stopped at ledger 300 and restarted when the tip is 1000. Expected: it reaches ledger 1000.
+With --no-trigger the node stays up while the tip advances.
+"""
+from common import *
+
+
+def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
+    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
+    directory = create_directory()
+    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
+    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
+
+
+def check_restart() -> tuple[bool, str]:
+    chain, hashes = extract_chain("protocol-26")
+    endpoint, source = (Node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes[ledger]) for ledger in ("1023", "255"))
+    assert endpoint.wait_until() and source.wait_until()
+    tip = 270
+    network_url = start_rpc_proxy(lambda _, call: forward_with_lag(endpoint.url + "/rpc", call, 1023 - tip))
+    node = Node("--clone-from", source.url, "--mirror", chain / "archive", "--network", network_url)
+    assert node.wait_until(lambda status: status["watermark"] == tip, 30), describe_status(node.get_status())
+    tip = 300
+    assert node.wait_until(lambda status: status["watermark"] == tip, 30), describe_status(node.get_status())
+    if HAS_TRIGGER:
+        node.stop()
+        tip = 1000
+        node.start()
+    while tip < 1000:
+        tip += 20
+        node.wait_until(lambda status: status["watermark"] == tip, 5)
+    status = node.wait_until(lambda status: status["watermark"] == tip, 40)
+    return status is not None, f"tip {tip}: " + describe_status(node.get_status())
+
+
+run_case(check_restart)

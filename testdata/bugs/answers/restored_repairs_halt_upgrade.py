@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""An honest sync halts at the upgrade to protocol 24 if three repaired entries are restored in the same checkpoint.
+
+Expected: watermark 511. With --no-trigger one repaired entry is restored.
+"""
+from common import *
+
+
+def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
+    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
+    directory = create_directory()
+    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
+    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
+
+
+def check_upgrade() -> tuple[bool, str]:
+    chain, hashes = extract_chain("restore-3" if HAS_TRIGGER else "restore-1")
+    node = Node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes["511"])
+    status = node.wait_until(lambda status: status["state"] in ("synced", "halted"), 55)
+    assert status, describe_status(node.get_status())
+    return status["watermark"] == 511, describe_status(status)
+
+
+run_case(check_upgrade)

@@ -1,0 +1,24 @@
+"""D8, E4: `verify` counts the copies of one store twice if that has taken the address of a dead store.
+
+Two stores hold two replicas. Both stop, s1 loses its disk, and s0 restarts at the former address of s1, as pods can.
+Expected: `verify` exits 1, since each segment has one copy. --no-trigger restarts s0 at its own address.
+"""
+from common import *
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=2, worker_count=1)
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    cluster.kill_nodes("s0", "s1")
+    cluster.wipe_disks("s1")
+    if is_triggered:
+        cluster.ports["s0"] = cluster.ports["s1"]
+    cluster.start_nodes("s0")
+    require_value(cluster.wait_for_status(lambda status: status["state"] == "synced" and status["stores"][0]["connected"], 30), "s0 returns")
+    result = cluster.run_command("verify", "--node", cluster.get_url("s0-query"))
+    log_message("files:", len(list(cluster.directory.glob("s?/segments/*.segment"))), "verify exits", result.returncode, (result.stdout + result.stderr)[-400:])
+    return result.returncode == 0
+
+
+run_script(main)

@@ -1,0 +1,73 @@
+"""G4, G7, B6: when `sync` restarts its killed coordinator, acknowledged `mirror add` and `mirror remove` commands are undone.
+
+The operator rotates the key of one mirror and removes the other, which then refuses requests. The coordinator child
+is killed; `sync` itself keeps running. A deleted segment is then never repaired. --no-trigger kills no process.
+"""
+import functools
+import http.server
+
+from common import *
+
+
+class KeyedMirror:
+    """Serves directory over HTTP. A request whose query differs from expected_query gets 403."""
+
+    def __init__(self, directory: Path, expected_query: str) -> None:
+        self.expected_query, self.refusal_count = expected_query, 0
+        mirror = self
+
+        class Handler(http.server.SimpleHTTPRequestHandler):
+            def do_GET(self) -> None:
+                if self.path.partition("?")[2] == mirror.expected_query:
+                    super().do_GET()
+                else:
+                    mirror.refusal_count += 1
+                    self.send_error(403)
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+            def handle_error(self, *_: object) -> None:
+                pass
+
+        server = Server(("127.0.0.1", allocate_port()), functools.partial(Handler, directory=str(directory)))
+        self.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
+def find_coordinator(parent_id: int) -> int:
+    for path in Path(f"/proc/{parent_id}/task").glob("*/children"):
+        for child_id in path.read_text().split():
+            if Path(f"/proc/{child_id}/cmdline").read_bytes().split(b"\0")[1:2] == [b"coordinator"]:
+                return int(child_id)
+    raise ScriptError(f"process {parent_id} has no coordinator child")
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=1)
+    keyed, removed = KeyedMirror(cluster.chain / "archive", "key=old"), KeyedMirror(cluster.chain / "archive", "")
+    data_directory = cluster.directory / "node"
+    cluster.spawn_process("s0", ["sync", "--data", data_directory, "--workers", 2, "--stores", 1, "--listen", cluster.get_address("s0-query"),
+                                 "--mirror", keyed.url + "?key=old", "--mirror", removed.url, "--trusted-hashes", cluster.chain / "trusted-hashes.json"])
+    epoch = cluster.wait_until_synced()["epoch"]
+    keyed.expected_query = "key=new"
+    cluster.run_checked("mirror", "add", keyed.url + "?key=new", "--data", data_directory)
+    cluster.run_checked("mirror", "remove", removed.url, "--data", data_directory)
+    removed.expected_query = "decommissioned"
+    if is_triggered:
+        os.kill(find_coordinator(cluster.processes["s0"].pid), signal.SIGKILL)
+        require_value(cluster.wait_for_status(lambda status: status["epoch"] > epoch, 30), "sync restarts the coordinator")
+    urls = [mirror["url"].rstrip("/") for mirror in cluster.wait_until_synced()["mirrors"]]
+    log_message("status lists the removed mirror:", removed.url in urls)
+    min(data_directory.glob("**/segments/*.seg")).unlink()
+    cluster.run_command("verify", "--url", cluster.get_url("s0-query"))
+    is_repaired = wait_until(lambda: cluster.query_store("s0", "/v1/ledgers/5")[0] == 200, 25)
+    log_message(f"repaired: {bool(is_repaired)}; requests with the revoked key: {keyed.refusal_count}; to the removed mirror: {removed.refusal_count}")
+    log_message(summarize_status(cluster.get_status()))
+    return removed.url in urls or not is_repaired
+
+
+run_script(main)

@@ -1,0 +1,64 @@
+"""G4, S5: `mirror add URL` exits 0 but keeps a revoked key, so a node whose mirror has become public stays halted.
+
+The node halts because its only mirror refuses the stored key. The operator removes the key from the configuration,
+restarts the coordinator, and runs `mirror add URL` as status advises. --no-trigger replaces the key by another one.
+"""
+import functools
+import http.server
+
+from common import *
+
+
+class KeyedMirror:
+    """Serves directory over HTTP. A request whose query differs from expected_query gets 403."""
+
+    def __init__(self, directory: Path, expected_query: str) -> None:
+        self.expected_query, self.refusal_count = expected_query, 0
+        mirror = self
+
+        class Handler(http.server.SimpleHTTPRequestHandler):
+            def do_GET(self) -> None:
+                if self.path.partition("?")[2] == mirror.expected_query:
+                    super().do_GET()
+                else:
+                    mirror.refusal_count += 1
+                    self.send_error(403)
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+            def handle_error(self, *_: object) -> None:
+                pass
+
+        server = Server(("127.0.0.1", allocate_port()), functools.partial(Handler, directory=str(directory)))
+        self.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=1)
+    mirror = KeyedMirror(cluster.chain / "archive", "key=old")
+    template = cluster.config_path.read_text()
+    cluster.config_path.write_text(template.replace(cluster.get_url("mirror"), mirror.url + "?key=old"))
+    cluster.extra_flags["c"] = ["--transient-timeout", "3s"]
+    cluster.start_nodes("c0", "s0")
+    require_value(cluster.wait_for_status(lambda status: status["state"] == "syncing" or status["stores"], 30), "the node starts")
+    time.sleep(2)
+    mirror.expected_query = "" if is_triggered else "key=new"
+    corrected_url = mirror.url if is_triggered else mirror.url + "?key=new"
+    cluster.kill_nodes("c0")
+    cluster.config_path.write_text(template.replace(cluster.get_url("mirror"), corrected_url))
+    cluster.start_nodes()
+    log_message(summarize_status(require_value(cluster.wait_for_status(lambda status: status["state"] == "halted", 60), "the revoked key halts the node")))
+    cluster.run_admin("mirror", "add", corrected_url)
+    is_synced = cluster.wait_for_status(lambda status: status["state"] == "synced", 30)
+    log_message(summarize_status(cluster.get_status()))
+    if not is_synced:
+        cluster.run_admin("mirror", "remove", mirror.url)
+    return not is_synced
+
+
+run_script(main)

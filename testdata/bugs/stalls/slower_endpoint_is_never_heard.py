@@ -1,0 +1,72 @@
+"""S7, W8, Q9: the leader never hears an endpoint that answers over 500 ms after another, however far that one lags.
+
+The first endpoint lags by 40 ledgers and answers at once. The second is current and answers in 700 ms.
+--frozen stops the first endpoint at one ledger instead. --no-trigger gives the second a latency of 200 ms.
+"""
+import http.server
+from collections.abc import Callable
+
+from common import *
+
+LAG_LEDGERS = 40
+
+
+def start_endpoint(answer_call: Callable[[dict], dict]) -> str:
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = json.dumps(answer_call(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    class Server(http.server.ThreadingHTTPServer):
+        def handle_error(self, *_: object) -> None:
+            pass
+
+    server = Server(("127.0.0.1", allocate_port()), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f"http://127.0.0.1:{server.server_port}"
+
+
+def answer_up_to(port: int, call: dict, latest: int) -> dict:
+    """Answers call as an endpoint that has ingested the ledgers of the network at port up to latest."""
+    health, reply = call_rpc(port, "getHealth")["result"], {"jsonrpc": "2.0", "id": call["id"]}
+    if call["method"] == "getHealth":
+        return {**reply, "result": {**health, "latestLedger": latest}}
+    if call["method"] == "getLatestLedger":
+        ledger = call_rpc(port, "getLedgers", {"startLedger": latest, "pagination": {"limit": 1}})["result"]["ledgers"][0]
+        return {**reply, "result": {"id": ledger["hash"], "sequence": latest, "protocolVersion": 19}}
+    if call["method"] == "getLedgers" and not health["oldestLedger"] <= call["params"]["startLedger"] <= latest:
+        return {**reply, "error": {"code": -32600, "message": f"start ledger ({call['params']['startLedger']}) must be between the oldest ledger: "
+                                                              f"{health['oldestLedger']} and the latest ledger: {latest} for this rpc instance"}}
+    reply = send_request(port, "/rpc", call)[1]
+    if call["method"] == "getLedgers" and (result := reply.get("result")):
+        result["ledgers"] = [ledger for ledger in result["ledgers"] if ledger["sequence"] <= latest]
+        result.update(latestLedger=latest, cursor=str(result["ledgers"][-1]["sequence"]))
+    return reply
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=1, close_interval="500ms", has_network=False)
+    port, first_tip = cluster.get_port("network"), cluster.get_tip()
+
+    def answer_late(call: dict) -> dict:
+        time.sleep(0.7 if is_triggered else 0.2)
+        return send_request(port, "/rpc", call)[1]
+
+    lagging_url = start_endpoint(lambda call: answer_up_to(port, call, first_tip if "--frozen" in sys.argv else max(first_tip, cluster.get_tip() - LAG_LEDGERS)))
+    cluster.extra_flags["c"] = ["--network", lagging_url, "--network", start_endpoint(answer_late)]
+    require_value(wait_until(lambda: cluster.get_tip() > first_tip + LAG_LEDGERS, 60), "the network advances")
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    is_current = cluster.wait_for_status(lambda status: status["state"] == "synced" and cluster.get_tip() - status["watermark"] <= 12, 30)
+    status = cluster.get_status()
+    log_message(f"tip {cluster.get_tip()}, lag_ledgers {status['lag_ledgers']}, /readyz {cluster.query_store('s0', '/readyz')[0]}:", summarize_status(status))
+    return not is_current
+
+
+run_script(main)
