@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -43,14 +44,15 @@ func TestDownloadsAreRefusedWhileOthersHoldTheMemory(t *testing.T) {
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/archive/"+archive.GetCheckpointPath(archive.CategoryLedger, 63), nil))
 		return response.Code
 	}
-	var concurrentStatus int
+	// Each download starts the next. The first fills the budget, and the second is the one request beyond it.
+	var statuses []int // innermost first
 	backend.onRead = func() {
-		backend.onRead = func() {}
-		concurrentStatus = downloadFile()
+		status := downloadFile()
+		statuses = append(statuses, status)
 	}
-	if first, later := downloadFile(), downloadFile(); first != http.StatusOK || concurrentStatus != http.StatusServiceUnavailable || later != http.StatusOK {
-		t.Fatalf("expected 200, 503 meanwhile and 200 afterwards, actual %d, %d and %d", first, concurrentStatus, later)
-	}
+	backend.onRead()
+	backend.onRead = func() {}
+	requireEqual(t, "[503 200 200 200]", fmt.Sprint(append(statuses, downloadFile())))
 }
 
 // streamBackend has a bucket that it can only stream, and whose stream fails if err is set.

@@ -15,6 +15,8 @@ import (
 const (
 	minDefaultMemoryBytes = 128 << 20
 	maxDefaultMemoryBytes = 4 << 30
+	// statusMemoryBytes is the separate budget of the requests with costOfStatus, which no query delays.
+	statusMemoryBytes = 64 << 20
 	// requestBytes is the memory of a request that reads no ledger.
 	requestBytes = 64 << 10
 	// scanBatchBytes is what the backend holds beside one ledger while it reads consecutive ledgers.
@@ -70,7 +72,11 @@ func (h *Handler) computeBytes(cost memoryCost) int64 {
 
 // admitRequest waits for the memory of a request until ctx ends. The caller must call Release on the result.
 func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, cost memoryCost) (*replyWriter, error) {
-	grant, err := h.memory.Acquire(ctx, h.computeBytes(cost), func() { setWriteDeadline(writer, time.Now()) })
+	budget := h.memory
+	if cost == costOfStatus {
+		budget = h.statusMemory
+	}
+	grant, err := budget.Acquire(ctx, h.computeBytes(cost), func() { setWriteDeadline(writer, time.Now()) })
 	if err != nil {
 		return nil, newUnavailableError("%v", err)
 	}

@@ -9,17 +9,23 @@ import (
 	"time"
 )
 
-// slowReaderDelay is the time that a reply must have spent waiting for its client to count as slowly read.
-const slowReaderDelay = 500 * time.Millisecond
+const (
+	// slowReaderDelay is the time that a reply must have spent waiting for its client to count as slowly read.
+	slowReaderDelay = 500 * time.Millisecond
+	// preemptionDelay is how long a request waits before it aborts a slowly read reply that alone holds over half of the capacity.
+	preemptionDelay = 2 * time.Second
+)
 
 // Budget admits requests while their memory fits. It is safe for concurrent use.
 //
-// A request is admitted only if as much again stays free, so large requests
-// cannot lock out smaller ones. While requests wait, slowly read replies may hold
-// half of the budget, and the newest beyond that are aborted: the older ones still finish.
+// A request fits if as much again, or a quarter of the capacity, stays free, so large requests
+// cannot lock out smaller ones. An admitted request that needs more than its estimate waits for that too.
 //
-// An admitted request that needs more than its estimate waits for that too. One
-// at a time may exceed the capacity, so that such requests never wait for each other.
+// One request that does not fit runs outside the capacity: the one that has waited longest. So no request
+// needs an idle store or excludes the others, and growing requests never wait for each other.
+//
+// While requests wait, slowly read replies may hold half of the capacity, and the
+// newest beyond that are aborted: the older ones still finish.
 type Budget struct {
 	capacityBytes int64
 
@@ -28,7 +34,7 @@ type Budget struct {
 	admitted  list.List // of *Grant, oldest first
 	waiting   list.List // of *Grant, oldest first
 	growing   list.List // of *growth, oldest first
-	// overdrawn is the grant that may exceed the capacity, until it is released or the sum fits again.
+	// overdrawn is the grant that does not count against the capacity, until it is released or fits.
 	overdrawn *Grant
 	// isWatching is true while a goroutine looks for slow readers.
 	isWatching bool
@@ -42,6 +48,7 @@ type Grant struct {
 	budget    *Budget
 	abort     func()
 	admission chan struct{}
+	waitStart time.Time
 
 	// The fields below are guarded by the budget's mutex.
 	element     *list.Element // in waiting, then in admitted
@@ -62,7 +69,7 @@ func (b *Budget) Acquire(ctx context.Context, sizeBytes int64, abort func()) (*G
 		b.mutex.Unlock()
 		return g, nil
 	}
-	g.admission, g.element = make(chan struct{}), b.waiting.PushBack(g)
+	g.admission, g.waitStart, g.element = make(chan struct{}), time.Now(), b.waiting.PushBack(g)
 	b.startWatching()
 	b.mutex.Unlock()
 	select {
@@ -82,6 +89,7 @@ func (b *Budget) newTimeoutError(sizeBytes int64) error {
 type growth struct {
 	grant     *Grant
 	sizeBytes int64
+	waitStart time.Time
 	done      chan struct{}
 }
 
@@ -93,7 +101,7 @@ func (g *Grant) Grow(ctx context.Context, sizeBytes int64) error {
 		b.mutex.Unlock()
 		return nil
 	}
-	pending := &growth{grant: g, sizeBytes: sizeBytes, done: make(chan struct{})}
+	pending := &growth{grant: g, sizeBytes: sizeBytes, waitStart: time.Now(), done: make(chan struct{})}
 	element := b.growing.PushBack(pending)
 	b.startWatching()
 	b.mutex.Unlock()
@@ -113,11 +121,8 @@ func (b *Budget) grow(g *Grant, sizeBytes int64) bool {
 	if sizeBytes <= g.sizeBytes || g.isReleased {
 		return true
 	}
-	if b.usedBytes+sizeBytes-g.sizeBytes > b.capacityBytes {
-		if b.overdrawn != nil && b.overdrawn != g {
-			return false
-		}
-		b.overdrawn = g
+	if sizeBytes-g.sizeBytes > b.getFreeBytes() && !b.claimOverdraft(g) {
+		return false
 	}
 	b.usedBytes, g.sizeBytes = b.usedBytes+sizeBytes-g.sizeBytes, sizeBytes
 	return true
@@ -130,9 +135,40 @@ func (b *Budget) GetUsedBytes() int64 {
 	return b.usedBytes
 }
 
-// admit reports whether g fits, and then records it. A request larger than the budget runs alone.
+func (b *Budget) getFreeBytes() int64 {
+	if b.overdrawn != nil {
+		return b.capacityBytes - b.usedBytes + b.overdrawn.sizeBytes
+	}
+	return b.capacityBytes - b.usedBytes
+}
+
+// hasCapacityFor reports whether g, which is waiting or overdrawn, fits.
+func (b *Budget) hasCapacityFor(g *Grant) bool {
+	return g.sizeBytes+min(g.sizeBytes, b.capacityBytes/4) <= b.getFreeBytes()
+}
+
+func (b *Budget) claimOverdraft(g *Grant) bool {
+	if b.overdrawn == nil {
+		b.overdrawn = g
+	}
+	return b.overdrawn == g
+}
+
+// measureWaits returns how long the oldest Acquire and the oldest Grow have waited, or -1 if none does.
+func (b *Budget) measureWaits() (acquireWait, growWait time.Duration) {
+	acquireWait, growWait = -1, -1
+	if oldest := b.waiting.Front(); oldest != nil {
+		acquireWait = time.Since(oldest.Value.(*Grant).waitStart)
+	}
+	if oldest := b.growing.Front(); oldest != nil {
+		growWait = time.Since(oldest.Value.(*growth).waitStart)
+	}
+	return acquireWait, growWait
+}
+
+// admit reports whether g may run, and then records it.
 func (b *Budget) admit(g *Grant) bool {
-	if b.usedBytes > 0 && b.usedBytes+2*g.sizeBytes > b.capacityBytes {
+	if !b.hasCapacityFor(g) && !b.claimOverdraft(g) {
 		return false
 	}
 	if g.element != nil {
@@ -146,8 +182,11 @@ func (b *Budget) admit(g *Grant) bool {
 
 // admitWaiting serves the admitted requests first, since they free their memory when they finish.
 func (b *Budget) admitWaiting() {
-	if b.overdrawn != nil && (b.overdrawn.isReleased || b.usedBytes <= b.capacityBytes) {
+	if b.overdrawn != nil && (b.overdrawn.isReleased || b.hasCapacityFor(b.overdrawn)) {
 		b.overdrawn = nil
+		if acquireWait, growWait := b.measureWaits(); acquireWait > growWait {
+			b.admit(b.waiting.Front().Value.(*Grant))
+		}
 	}
 	for element := b.growing.Front(); element != nil; {
 		pending, next := element.Value.(*growth), element.Next()
@@ -183,15 +222,19 @@ func (b *Budget) abortSlowReaders() bool {
 	if b.isWatching = b.waiting.Len()+b.growing.Len() > 0; !b.isWatching {
 		return false
 	}
-	now, slowBytes := time.Now(), int64(0)
+	acquireWait, growWait := b.measureWaits()
+	now, slowBytes, mayExemptOne := time.Now(), int64(0), max(acquireWait, growWait) < preemptionDelay
 	for element := b.admitted.Front(); element != nil; element = element.Next() {
 		g := element.Value.(*Grant)
 		if g.isAborted || g.writeStart.IsZero() || g.blockedTime+now.Sub(g.writeStart) < slowReaderDelay {
 			continue
 		}
-		if slowBytes == 0 || slowBytes+g.sizeBytes <= b.capacityBytes/2 {
+		switch {
+		case slowBytes+g.sizeBytes <= b.capacityBytes/2:
 			slowBytes += g.sizeBytes
-		} else {
+		case mayExemptOne && g.sizeBytes > b.capacityBytes/2:
+			mayExemptOne = false
+		default:
 			g.isAborted = true
 			g.abort()
 		}

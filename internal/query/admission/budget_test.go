@@ -16,9 +16,15 @@ func acquireWithTimeout(t *testing.T, budget *Budget, sizeBytes int64, abort fun
 	return grant
 }
 
+// newOverdrawnBudget returns a budget of 100 bytes in which a request of 1,000 runs outside the capacity.
+func newOverdrawnBudget(t *testing.T) (*Budget, *Grant) {
+	budget := NewBudget(100)
+	return budget, acquireWithTimeout(t, budget, 1000, nil)
+}
+
 func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewBudget(100)
+		budget, overdrawn := newOverdrawnBudget(t)
 		first, second := acquireWithTimeout(t, budget, 30, nil), acquireWithTimeout(t, budget, 30, nil)
 		if acquireWithTimeout(t, budget, 30, nil) != nil {
 			t.Fatal("a third large request was admitted")
@@ -26,20 +32,20 @@ func TestLargeRequestsLeaveRoomForSmallOnes(t *testing.T) {
 		acquireWithTimeout(t, budget, 10, nil).Release()
 		time.AfterFunc(time.Second, func() { first.Resize(5) })
 		third := acquireWithTimeout(t, budget, 30, nil)
-		if actual := budget.GetUsedBytes(); actual != 65 {
-			t.Fatalf("used bytes: expected 65, actual %d", actual)
+		if actual := budget.GetUsedBytes(); actual != 1065 {
+			t.Fatalf("used bytes: expected 1065, actual %d", actual)
 		}
-		for _, grant := range []*Grant{first, second, third} {
+		for _, grant := range []*Grant{first, second, third, overdrawn} {
 			grant.Release()
 		}
-		acquireWithTimeout(t, budget, 1000, nil).Release() // runs alone
+		acquireWithTimeout(t, budget, 1000, nil).Release()
 		time.Sleep(time.Second)
 	})
 }
 
 func TestOnlyTheNewestSlowReadersAreAbortedAndOnlyUnderPressure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := NewBudget(100)
+		budget, _ := newOverdrawnBudget(t)
 		var grants []*Grant
 		for range 9 {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -87,13 +93,49 @@ func TestGrowingRequestsExceedTheCapacityOneAtATimeAndAllFinish(t *testing.T) {
 		first, second := acquireWithTimeout(t, budget, 1, nil), acquireWithTimeout(t, budget, 1, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if first.Grow(ctx, 500) != nil || second.Grow(ctx, 2) == nil {
+		if first.Grow(ctx, 500) != nil || second.Grow(ctx, capacityBytes+1) == nil {
 			t.Error("expected the first request to exceed the capacity, and the second to time out")
 		}
 		first.Release()
 		second.Release()
 		if second.Grow(t.Context(), 50) != nil || budget.GetUsedBytes() != 0 {
 			t.Errorf("%d bytes are used after all releases", budget.GetUsedBytes())
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestOversizedAndSmallRequestsDoNotExcludeEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		for _, sizeBytes := range []int64{2, 1000, 51, 10} {
+			if acquireWithTimeout(t, budget, sizeBytes, nil) == nil {
+				t.Errorf("a request of %d bytes was refused with %d bytes in use", sizeBytes, budget.GetUsedBytes())
+			}
+		}
+		if acquireWithTimeout(t, budget, 1000, nil) != nil {
+			t.Error("a second oversized request was admitted")
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestOversizedSlowReaderIsAbortedOnceAnotherRequestNeedsItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		slow := acquireWithTimeout(t, budget, 1000, cancel)
+		go func() {
+			defer slow.Release()
+			slow.TimeWrite(func() { <-ctx.Done() })
+		}()
+		time.Sleep(time.Minute)
+		if acquireWithTimeout(t, budget, 10, nil) == nil || slow.IsAborted() {
+			t.Error("expected a small request to run beside the slow reader")
+		}
+		if acquireWithTimeout(t, budget, 1000, nil) == nil || !slow.IsAborted() {
+			t.Error("expected an oversized request to replace the slow reader")
 		}
 		time.Sleep(time.Second)
 	})
