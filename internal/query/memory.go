@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"time"
@@ -57,6 +58,9 @@ type replyWriter struct {
 	cost    memoryCost
 	// hasExactSize is true once Resize has replaced cost.
 	hasExactSize bool
+	// isHead is true if net/http discards the body, of which it has been given discardedBytes.
+	isHead         bool
+	discardedBytes int
 }
 
 type replyWriterKey struct{}
@@ -134,6 +138,12 @@ func setWriteDeadline(writer http.ResponseWriter, deadline time.Time) {
 func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *replyWriter) Write(data []byte) (writtenBytes int, err error) {
+	if w.isHeadComplete() {
+		return 0, http.ErrBodyNotAllowed
+	}
+	if w.isHead {
+		w.discardedBytes += len(data)
+	}
 	if !w.hasExactSize { // A stream may have reached larger ledgers.
 		w.Grant.Resize(w.handler.computeBytes(w.cost))
 	}
@@ -146,6 +156,20 @@ func (w *replyWriter) Write(data []byte) (writtenBytes int, err error) {
 		writtenBytes, data = writtenBytes+count, data[count:]
 	}
 	return writtenBytes, err
+}
+
+// isHeadComplete reports whether net/http has fixed the header of a reply to HEAD. It never fails a write of that body.
+func (w *replyWriter) isHeadComplete() bool { return w.discardedBytes > writeBlockBytes }
+
+// recoverHeadAbort, when deferred, keeps a stream that Write has ended for HEAD from aborting the connection.
+func (w *replyWriter) recoverHeadAbort() {
+	if !w.isHeadComplete() {
+		return
+	}
+	value := recover()
+	if err, _ := value.(error); value != nil && !errors.Is(err, http.ErrAbortHandler) {
+		panic(value)
+	}
 }
 
 // Release returns the memory. If the reply was aborted it ends the handler, so
@@ -174,6 +198,8 @@ func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve func(ctx
 		admitted, err := h.admitRequest(ctx, writer, cost)
 		if err == nil {
 			defer admitted.Release()
+			admitted.isHead = request.Method == http.MethodHead
+			defer admitted.recoverHeadAbort()
 			err = serve(admitted.bindContext(ctx), admitted, request)
 		}
 		if err != nil {

@@ -26,7 +26,7 @@ func writeStream(writer http.ResponseWriter, header http.Header, produce func(io
 // writeDelimitedStream is writeStream for a format that does not mark its own end. Without
 // chunks it first calls produce to compute Content-Length, so produce must be deterministic.
 func writeDelimitedStream(writer http.ResponseWriter, request *http.Request, header http.Header, produce func(io.Writer) error) error {
-	if !supportsChunks(request) {
+	if !supportsChunks(request) && request.Method != http.MethodHead {
 		counter := &byteCounter{ctx: request.Context()}
 		if err := produce(counter); err != nil {
 			return err
