@@ -97,7 +97,7 @@ type Handler struct {
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
 
-	memory, statusMemory *admission.Budget
+	memory, statusMemory, bodyMemory *admission.Budget
 }
 
 // NewHandler returns the API over backend.
@@ -106,7 +106,8 @@ func NewHandler(backend Backend, options Options) *Handler {
 	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),
-		memory: admission.NewBudget(cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())), statusMemory: admission.NewBudget(statusMemoryBytes),
+		memory:       admission.NewBudget(cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())),
+		statusMemory: admission.NewBudget(statusMemoryBytes), bodyMemory: admission.NewBudget(bodyMemoryBytes),
 	}
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)
 	h.handleJSON("GET /v1/ledgers/{sequence}", costOfLedger, h.getLedger)

@@ -7,15 +7,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/jsonreply"
 )
-
-const maxBatchRequests = 100
 
 // rpcMethod is one method of Stellar RPC. It has either call or writePage.
 type rpcMethod struct {
@@ -81,23 +78,20 @@ type rpcResponse struct {
 func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request) {
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), h.options.RequestTimeout)
 	defer cancel()
-	body, err := h.readBody(writer, httpRequest)
+	body, release, err := h.readRPCBody(ctx, writer, httpRequest)
+	defer release()
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	requests, err := jrpc2.ParseRequests(body)
-	if err == nil && (len(requests) == 0 || len(requests) > maxBatchRequests) {
-		err = jrpc2.Errorf(jrpc2.InvalidRequest, "batch has %d requests, expected 1 to %d", len(requests), maxBatchRequests)
-	}
-	if err != nil {
-		writeJSON(writer, http.StatusOK, rpcResponse{Version: jrpc2.Version, Error: convertToRPCError(err)})
+	if body.err != nil {
+		writeJSON(writer, http.StatusOK, rpcResponse{Version: jrpc2.Version, Error: convertToRPCError(body.err)})
 		return
 	}
 
 	// Responses are written one by one, so a batch holds the memory of one method.
 	// Write errors mean that the client has gone, which also cancels ctx.
-	isBatch, responseCount := bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")), 0
+	isBatch, responseCount := body.isBatch, 0
 	startResponse := func() {
 		separator := ","
 		if responseCount++; responseCount == 1 {
@@ -108,7 +102,7 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 			_, _ = io.WriteString(writer, separator)
 		}
 	}
-	for _, request := range requests {
+	for _, request := range body.requests {
 		if request.ID != "" || request.Error != nil { // a notification has no effect on a read-only server
 			h.serveRPCMethod(ctx, writer, request, startResponse)
 		}
@@ -118,22 +112,6 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 	} else if isBatch {
 		_, _ = io.WriteString(writer, "]\n")
 	}
-}
-
-func (h *Handler) readBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
-	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(h.options.RequestTimeout)) // fails only without a connection
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		failure := newArgumentError("request body exceeds the limit of %d bytes", maxRequestBodyBytes)
-		failure.statusCode = http.StatusRequestEntityTooLarge
-		return nil, failure
-	}
-	if err != nil {
-		return nil, newArgumentError("read request body: %v", err)
-	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
 }
 
 // serveRPCMethod writes one response, after it has called startResponse exactly once.
@@ -158,6 +136,7 @@ func (h *Handler) serveRPCMethod(ctx context.Context, writer http.ResponseWriter
 	if request.Method == rpc.GetLedgersMethodName && bytes.Contains(request.Params, []byte(rpc.FormatJSON)) {
 		method.cost.ledgerCount += jsonExpansion
 	}
+	method.cost.sizeBytes += max(parameterExpansion*int64(len(request.Params))-requestBytes, 0)
 	if err == nil {
 		admitted, err = h.admitRequest(ctx, writer, method.cost)
 	}

@@ -1,0 +1,56 @@
+package query_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ledgersync/internal/query"
+)
+
+func TestOversizedBatchIsRefusedBeforeItsElementsAreParsed(t *testing.T) {
+	handler, body := query.NewHandler(blockedAuditBackend{}, query.Options{}), "["+strings.Repeat("{},", 50_000)+"{}]"
+	var reply string
+	allocationCount := testing.AllocsPerRun(1, func() { reply = serveRequest(t.Context(), handler, http.MethodPost, "/rpc", body).Body.String() })
+	if !strings.Contains(reply, "expected 1 to 100") || allocationCount > 25_000 {
+		t.Errorf("expected a refusal without an allocation for each element, actual %.0f allocations and %s", allocationCount, reply)
+	}
+}
+
+// stalledBody counts its first read, which blocks until ctx ends.
+type stalledBody struct {
+	ctx       context.Context
+	readCount *atomic.Int32
+}
+
+func (b stalledBody) Read([]byte) (int, error) {
+	b.readCount.Add(1)
+	<-b.ctx.Done()
+	return 0, b.ctx.Err()
+}
+
+func TestLargeRPCBodiesAreReadWithinABudgetThatSmallOnesBypass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, prefix := query.NewHandler(blockedAuditBackend{}, query.Options{}), strings.Repeat(" ", 64<<10)
+		ctx, cancel := context.WithCancel(t.Context())
+		var readCount atomic.Int32
+		for range 200 {
+			body := io.MultiReader(strings.NewReader(prefix), stalledBody{ctx, &readCount})
+			go handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/rpc", body))
+		}
+		if synctest.Wait(); readCount.Load() < 1 || readCount.Load() > 64 {
+			t.Errorf("expected 1 to 64 bodies in memory, actual %d", readCount.Load())
+		}
+		if reply := serveRequest(ctx, handler, http.MethodPost, "/rpc", `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`); !strings.Contains(reply.Body.String(), `"healthy"`) {
+			t.Errorf("getHealth: expected healthy, actual %s", reply.Body)
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}
