@@ -81,6 +81,21 @@ func ReadStateFile(content io.Reader) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
+// levelList is a JSON array of levels. The decoder skips the elements beyond its length, so the input does not choose the memory.
+type levelList [LevelCount + 1]*Level
+
+func (l *levelList) copyTo(levels *Levels, fieldName string) error {
+	if count := slices.Index(l[:], nil); count < 0 {
+		return fmt.Errorf("parse state file: %s has more than %d levels", fieldName, LevelCount)
+	} else if count < LevelCount {
+		return fmt.Errorf("parse state file: %s has %d levels, expected %d", fieldName, count, LevelCount)
+	}
+	for index := range levels {
+		levels[index] = *l[index]
+	}
+	return nil
+}
+
 // ParseState parses a state file of version 1 or 2.
 func ParseState(data []byte) (*State, error) {
 	if len(data) > MaxStateBytes {
@@ -90,8 +105,8 @@ func ParseState(data []byte) (*State, error) {
 		Version           int            `json:"version"`
 		CurrentLedger     chain.Sequence `json:"currentLedger"`
 		NetworkPassphrase string         `json:"networkPassphrase"`
-		CurrentBuckets    []Level        `json:"currentBuckets"`
-		HotArchiveBuckets []Level        `json:"hotArchiveBuckets"`
+		CurrentBuckets    levelList      `json:"currentBuckets"`
+		HotArchiveBuckets levelList      `json:"hotArchiveBuckets"`
 	}
 	if err := json.Unmarshal(data, &file); err != nil {
 		return nil, fmt.Errorf("parse state file: %w", err)
@@ -99,15 +114,15 @@ func ParseState(data []byte) (*State, error) {
 	if file.Version != 1 && file.Version != 2 {
 		return nil, fmt.Errorf("parse state file: version is %d, expected 1 or 2", file.Version)
 	}
-	if len(file.CurrentBuckets) != LevelCount {
-		return nil, fmt.Errorf("parse state file: currentBuckets has %d levels, expected %d", len(file.CurrentBuckets), LevelCount)
+	state := &State{CurrentLedger: file.CurrentLedger, NetworkPassphrase: file.NetworkPassphrase}
+	if err := file.CurrentBuckets.copyTo(&state.Levels, "currentBuckets"); err != nil {
+		return nil, err
 	}
-	state := &State{CurrentLedger: file.CurrentLedger, NetworkPassphrase: file.NetworkPassphrase, Levels: Levels(file.CurrentBuckets)}
-	if file.Version == 2 && len(file.HotArchiveBuckets) > 0 {
-		if len(file.HotArchiveBuckets) != LevelCount {
-			return nil, fmt.Errorf("parse state file: hotArchiveBuckets has %d levels, expected %d", len(file.HotArchiveBuckets), LevelCount)
+	if file.Version == 2 && file.HotArchiveBuckets != (levelList{}) {
+		state.HotArchive = new(Levels)
+		if err := file.HotArchiveBuckets.copyTo(state.HotArchive, "hotArchiveBuckets"); err != nil {
+			return nil, err
 		}
-		state.HotArchive = (*Levels)(file.HotArchiveBuckets)
 	}
 	return state, nil
 }
