@@ -153,6 +153,8 @@ func (p *Prover) sealWithSizeWindow(header *archive.Header, samplePeriod uint32)
 	case header.Version < versionWithHotArchive:
 		window = window.appendSample(uint64(p.state.live.SumBucketSizes()))
 		next, err = p.sealAfterSample(header, window)
+	case len(window) > maxSearchedWindowSamples:
+		return state{}, fmt.Errorf("the size window has %d samples, the limit is %d", len(window), maxSearchedWindowSamples)
 	default:
 		err = fmt.Errorf("no sample gives the size window the mean %d", p.parsed.MeanStateSizeBytes)
 		for _, window = range window.listSuccessors(p.parsed.MeanStateSizeBytes) {

@@ -41,6 +41,9 @@ func (c *changeSet) writeSetting(setting xdr.ConfigSettingEntry) error {
 	return nil
 }
 
+// maxSearchedWindowSamples bounds listSuccessors, whose memory and time are quadratic in a length that unproven meta can set. The public network has 30.
+const maxSearchedWindowSamples = 1024
+
 // sizeWindow holds the last samples of the state size, oldest first.
 type sizeWindow []xdr.Uint64
 
