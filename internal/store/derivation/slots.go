@@ -6,12 +6,14 @@ import (
 	"sync"
 )
 
-// slotPool bounds concurrent work, and gives a free slot to the newest waiter. Clients give up after a timeout and
-// retry, so in order of arrival each would get its slot just before its timeout, and none would finish. It is safe for concurrent use.
+// slotPool bounds concurrent work, and gives a free slot to the newest and to the oldest waiter in turn. Clients give up after a timeout
+// and retry, so in order of arrival each would get its slot just before its timeout, and none would finish. In the reverse
+// order, clients that repeat their requests would starve an old waiter. It is safe for concurrent use.
 type slotPool struct {
-	mutex     sync.Mutex
-	freeCount int
-	waiters   []chan struct{} // oldest first
+	mutex        sync.Mutex
+	freeCount    int
+	waiters      []chan struct{} // oldest first
+	isOldestNext bool
 }
 
 // acquireSlot waits for a slot until ctx ends. Unless it fails, the caller must call releaseSlot.
@@ -40,8 +42,11 @@ func (p *slotPool) update(modify func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for modify(); p.freeCount > 0 && len(p.waiters) > 0; p.freeCount-- {
-		last := len(p.waiters) - 1
-		close(p.waiters[last])
-		p.waiters = p.waiters[:last]
+		index := len(p.waiters) - 1
+		if p.isOldestNext {
+			index = 0
+		}
+		close(p.waiters[index])
+		p.waiters, p.isOldestNext = slices.Delete(p.waiters, index, index+1), !p.isOldestNext
 	}
 }

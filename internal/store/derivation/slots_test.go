@@ -49,3 +49,26 @@ func TestClientsThatTimeOutAndRetryAllFinish(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsThatRepeatTheirRequestsStarveNoWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, workDuration = 9, 100 * time.Millisecond
+		pool := &slotPool{freeCount: 1}
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() {
+				for range 100 {
+					ctx, cancel := context.WithTimeout(t.Context(), 2*clientCount*workDuration)
+					err := pool.acquireSlot(ctx)
+					if cancel(); err != nil {
+						t.Errorf("a waiter had no slot after %d other requests", 2*clientCount)
+						return
+					}
+					time.Sleep(workDuration)
+					pool.releaseSlot()
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
