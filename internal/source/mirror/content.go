@@ -45,5 +45,8 @@ func (f *fetch) readContent(content io.Reader, t *transfer) error {
 	if f.object != nil {
 		return f.object.Verify(t.mirror.name, t.request.path, content)
 	}
+	if f.File.Category == archive.CategoryTransactions || f.File.Category == archive.CategoryResults {
+		return f.verifyRecords(content)
+	}
 	return f.verify(content)
 }

@@ -90,6 +90,8 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 			}
 			if err != nil && ctx.Err() != nil {
 				f.discardTransfer(t)
+			} else if errors.Is(err, errPostponed) {
+				f.postponeTransfer(t)
 			} else if f.piece == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
 				f.restartWhole(t)
 			} else if f.finishTransfer(t, err); err == nil {

@@ -48,6 +48,8 @@ type Config struct {
 type Pool struct {
 	client         *http.Client
 	readAheadSlots *semaphore.Weighted
+	// largeRecords bounds the bytes of the large records that are not verified yet.
+	largeRecords *semaphore.Weighted
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -67,6 +69,7 @@ type Pool struct {
 // NewPool returns a pool. It sends no request.
 func NewPool(config Config) (*Pool, error) {
 	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(max(config.ReadAheadBytes/pieceBytes, minReadAheadPieces)), typicalBytes: make(map[archive.Category]float64)}
+	pool.largeRecords = semaphore.NewWeighted(archive.MaxRecordBytes)
 	if err := pool.Configure(config); err != nil {
 		return nil, err
 	}
