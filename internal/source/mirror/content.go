@@ -48,5 +48,8 @@ func (f *fetch) readContent(content io.Reader, t *transfer) error {
 	if f.File.Category == archive.CategoryTransactions || f.File.Category == archive.CategoryResults {
 		return f.verifyRecords(content)
 	}
+	if f.File.Category == archive.CategoryBucket {
+		return f.verifyBucket(content, t)
+	}
 	return f.verify(content)
 }

@@ -43,6 +43,8 @@ type fetch struct {
 	statedBytes *int64
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
 	failedStripe *stripe
+	// postponedCopies holds the copies of a bucket that were abandoned for their size, oldest first.
+	postponedCopies []postponedCopy
 
 	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
