@@ -25,7 +25,7 @@ func (s *Source) ListCopies(ctx context.Context, ledgers []chain.Ledger) []engin
 		if filled[0].Sequence < sep54.FirstLedger {
 			filled = filled[1:]
 		}
-		group.Go(func() { copies[index].Err = s.fillLedgers(ctx, filled, members[name].getBatchSize(), name) })
+		group.Go(func() { copies[index].Err = s.fillLedgers(ctx, filled, members[name].getBatchSize(), name, nil) })
 	}
 	group.Wait()
 	return copies

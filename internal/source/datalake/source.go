@@ -168,7 +168,7 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 			largest = max(largest, m.getBatchSize())
 		}
 	}
-	err := s.fillLedgers(ctx, ledgers, largest, "")
+	err := s.fillLedgers(ctx, ledgers, largest, "", nil)
 	failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err)
 	if hasSources, _ := s.HasSources(); isFailure && !hasSources && failure.IsMissing() && !mirror.IsTransientFailure(err) {
 		missing := &ledgers[max(0, slices.IndexFunc(ledgers, func(ledger chain.Ledger) bool { return ledger.Meta == nil }))]
@@ -178,30 +178,38 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 	return err
 }
 
-// fillLedgers fetches the part of ledgers in each batch of batchSize in parallel.
-// Where a source with smaller batches answers, it fetches the rest of that part in the same way.
-// only is as in request.
-func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32, only string) error {
+// fillLedgers fetches the first batch of ledgers, and then the others in parallel, from the same source unless that fails or is late.
+// A repair finds the stitched meta of a checkpoint only if its source changed a few times. batchSize and only are as in request.
+func (s *Source) fillLedgers(ctx context.Context, ledgers []chain.Ledger, batchSize uint32, only string, preferred *member) error {
+	if len(ledgers) == 0 {
+		return nil
+	}
+	var filledCount int
+	served, err := s.fetch(ctx, request{ledgers: getFirstBatch(ledgers, batchSize), batchSize: batchSize, only: only, preferred: preferred, accept: func(extracted []chain.Ledger) error {
+		filledCount = copy(ledgers, extracted)
+		return nil
+	}})
+	if err != nil {
+		return err
+	}
+	if preferred = served; served.isNetwork {
+		preferred = nil
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for len(ledgers) > 0 {
-		part := ledgers
-		if batchSize > 0 {
-			part = ledgers[:min(len(ledgers), int(sep54.AlignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
-		}
-		ledgers = ledgers[len(part):]
-		group.Go(func() error {
-			var filledCount int
-			served, err := s.fetch(ctx, request{ledgers: part, batchSize: batchSize, only: only, accept: func(extracted []chain.Ledger) error {
-				filledCount = copy(part, extracted)
-				return nil
-			}})
-			if err != nil || filledCount == len(part) {
-				return err
-			}
-			return s.fillLedgers(ctx, part[filledCount:], served.getBatchSize(), only)
-		})
+	for remaining, batchSize := ledgers[filledCount:], served.getBatchSize(); len(remaining) > 0; {
+		part := getFirstBatch(remaining, batchSize)
+		remaining = remaining[len(part):]
+		group.Go(func() error { return s.fillLedgers(ctx, part, batchSize, only, preferred) })
 	}
 	return group.Wait()
+}
+
+// getFirstBatch returns the leading ledgers that share a batch of batchSize, or all if that is 0.
+func getFirstBatch(ledgers []chain.Ledger, batchSize uint32) []chain.Ledger {
+	if batchSize == 0 {
+		return ledgers
+	}
+	return ledgers[:min(len(ledgers), int(sep54.AlignRange(ledgers[0].Sequence, batchSize).Last-ledgers[0].Sequence)+1)]
 }
 
 // FindMeta implements engine.MetaSource.
@@ -236,6 +244,8 @@ type request struct {
 	onlyTrusted, isUnproven bool
 	// only, unless it is empty, is the one member to ask. Its copy is for comparison, so it does not become the ledgers' origin.
 	only string
+	// preferred, unless it is nil, makes every other member a last resort.
+	preferred *member
 	// accept receives the leading ledgers that a batch has. It rejects them with an *engine.InvalidMetaError.
 	accept func(extracted []chain.Ledger) error
 }
@@ -291,7 +301,7 @@ func (s *Source) fetch(ctx context.Context, r request) (served *member, err erro
 		},
 	}
 	for name, m := range members {
-		if m.isNetwork || name == r.avoided || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
+		if m.isNetwork || name == r.avoided || r.preferred != nil && m != r.preferred || r.batchSize > 0 && m.getBatchSize() > r.batchSize {
 			object.AvoidMirrors = append(object.AvoidMirrors, name)
 		}
 	}

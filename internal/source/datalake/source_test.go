@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -246,5 +247,31 @@ func TestNameHidesAKeyInThePath(t *testing.T) {
 		if actual := datalake.GetName("https://user:password@host" + path + "?key=1"); actual != "https://host"+expected {
 			t.Errorf("name of %s: expected the path %s, actual %s", path, expected, actual)
 		}
+	}
+}
+
+// A repair searches the sources' copies for the stitched digest, which it cannot find if they alternate within a checkpoint.
+func TestCheckpointComesFromOneSource(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	requestCounts := map[string]int{}
+	serveLake := func() string {
+		files := http.FileServer(http.Dir(writeLake(t, 1, nil)))
+		return startServer(t, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.URL.Path, ".xdr.") {
+				mutex.Lock()
+				requestCounts[request.Host]++
+				mutex.Unlock()
+			}
+			files.ServeHTTP(response, request)
+		}))
+	}
+	ledgers := slices.Clone(getLedgers()[63:127])
+	requireNoError(t, openSource(t, nil, serveLake(), serveLake()).GetMeta(t.Context(), ledgers))
+	mutex.Lock()
+	defer mutex.Unlock()
+	const maxHedgedCount = 8 // A hedge may cancel a request before it arrives.
+	if slices.Max(slices.Collect(maps.Values(requestCounts))) < len(ledgers)-maxHedgedCount {
+		t.Errorf("expected one source to be asked for all %d ledgers, actual %v", len(ledgers), requestCounts)
 	}
 }
