@@ -93,3 +93,13 @@ func (f *cloneFixture) testOtherSegmentSize(t *testing.T) {
 		t.Errorf("expected no error for the snapshots that a backup lacks, actual %+v", report.Errors)
 	}
 }
+
+// Only the found segments link the trusted hash to a ledger that proves the passphrase.
+func (f *cloneFixture) testFoundSegmentsWithoutLastHeaderFile(t *testing.T) {
+	status, flags := f.getRestorePoint(t, 1050)
+	headers, directory := copyDirectory(t, f.backup), t.TempDir()
+	requireNoError(t, os.Remove(filepath.Join(headers, archive.GetCheckpointPath(archive.CategoryLedger, 1087))))
+	requireNoError(t, os.CopyFS(filepath.Join(directory, "store-0", "segments"), os.DirFS(filepath.Join(f.backup, "segments", "0000"))))
+	report, _ := syncToTarget(t, directory, status, append(flags, "--mirror", headers)...)
+	requireProvenance(t, report, "data directory", "1..1050 content_digest")
+}

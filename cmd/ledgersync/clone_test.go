@@ -60,6 +60,7 @@ func TestClone(t *testing.T) {
 		"from found segments with an earlier digest": f.testFoundSegmentsWithEarlierDigest,
 		"from a throttled backup":                    f.testThrottledBackup,
 		"into a node with another segment size":      f.testOtherSegmentSize,
+		"from found segments without a header file":  f.testFoundSegmentsWithoutLastHeaderFile,
 		"from a backup of another chain":             f.testOtherChain,
 		"while the link is cut":                      f.testCutLink,
 		"when the source ends permanently":           f.testLostSource,

@@ -185,6 +185,7 @@ func (l *leader) updateIdentity() error {
 		if l.finder == nil {
 			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.nodeSettings, l.wakeStep)
 		}
+		l.finder.setStores(l.stores)
 		search := l.finder.update(l.nodeSettings)
 		if l.identity.Passphrase = search.passphrase; !search.isFinal || !l.machine.IsRecovered() { // an absent store may know it
 			return nil

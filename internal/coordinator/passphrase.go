@@ -48,9 +48,10 @@ type passphraseFinder struct {
 	// Only the search uses prover.
 	prover passphraseProver
 
-	mutex    sync.Mutex
-	settings protocol.NodeSettings
-	search   passphraseSearch
+	mutex          sync.Mutex
+	settings       protocol.NodeSettings
+	storeAddresses []string
+	search         passphraseSearch
 }
 
 // startPassphraseFinder searches in background until it succeeds, ctx ends or stop is called. It notifies changed after each attempt.
@@ -90,6 +91,7 @@ func (f *passphraseFinder) getSearch() passphraseSearch {
 func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	f.mutex.Lock()
 	settings, previous := f.settings, f.search
+	f.prover.storeAddresses = f.storeAddresses
 	f.mutex.Unlock()
 	search := passphraseSearch{since: cmp.Or(previous.since, time.Now())}
 	var verifiedCheckpoint chain.Sequence

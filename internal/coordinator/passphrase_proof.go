@@ -55,6 +55,8 @@ func newPassphraseProof(ledger *chain.Ledger) *passphraseProof {
 type passphraseProver struct {
 	survey       *surveyor
 	cloneSources []clonesource.Source
+	// storeAddresses holds those of the connected stores.
+	storeAddresses []string
 	// anchors holds the position of each descent, so that a later attempt continues it.
 	anchors []chain.Anchor
 	// clonedLedger is the highest ledger that a clone source has stated to hold.
@@ -113,6 +115,9 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 			proof := p.readClonedProof(ctx, anchor)
 			if proof == nil && err == nil {
 				proof = p.fetchTransactionProof(ctx, ledgers[:index+1])
+			}
+			if proof == nil {
+				proof = p.readFoundProof(ctx, anchor)
 			}
 			if proof != nil {
 				return proof, nil
@@ -204,17 +209,27 @@ func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.An
 func descendSegments(segments clonesource.Segments, anchor *chain.Anchor) *passphraseProof {
 	for _, held := range slices.Backward(segments) {
 		for held.GetRange().Contains(anchor.Ledger) {
-			stored, readError := held.ReadLedger(anchor.Ledger)
-			ledger, err := archive.NewLedger(stored.Header)
-			if readError != nil || err != nil || ledger.Sequence != anchor.Ledger || ledger.Hash != anchor.Hash {
+			stored, err := held.ReadLedger(anchor.Ledger)
+			if err != nil {
 				return nil
 			}
-			ledger.Transactions, ledger.Results = stored.Transactions, stored.Results
-			if proof := newPassphraseProof(&ledger); proof != nil {
+			if proof, isLowered := descendLedger(&stored, anchor); !isLowered {
 				return proof
 			}
-			*anchor = chain.Anchor{Ledger: ledger.Sequence - 1, Hash: ledger.PreviousHash}
 		}
 	}
 	return nil
+}
+
+// descendLedger returns the proof of stored, an unproven copy of the ledger of anchor. If that is the right ledger and gives none, it lowers anchor.
+func descendLedger(stored *chain.Ledger, anchor *chain.Anchor) (proof *passphraseProof, isLowered bool) {
+	ledger, err := archive.NewLedger(stored.Header)
+	if err != nil || ledger.Sequence != anchor.Ledger || ledger.Hash != anchor.Hash {
+		return nil, false
+	}
+	ledger.Transactions, ledger.Results = stored.Transactions, stored.Results
+	if proof = newPassphraseProof(&ledger); proof == nil {
+		*anchor = chain.Anchor{Ledger: ledger.Sequence - 1, Hash: ledger.PreviousHash}
+	}
+	return proof, proof == nil
 }

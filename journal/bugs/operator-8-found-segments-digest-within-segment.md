@@ -16,6 +16,9 @@ A receipt has running digests only at checkpoints and at its last ledger.
 
 The leader asks the stores for that ledger's running digest, and a store also answers from its found segments. The answer counts only if it yields the configured digest.
 
+The control run then failed. The passphrase had meanwhile come to need an anchored ledger, and only the found segments have the ledgers of an unfinished checkpoint.
+That proof now reads them through the stores (`TestClone/from_found_segments_without_a_header_file`).
+
 ## Test
 
 `TestClone/from_found_segments_with_an_earlier_digest`, `TestFoundSegmentsContinueTheStitchedDigestsToALedgerWithinACheckpoint`.
