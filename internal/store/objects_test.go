@@ -40,7 +40,6 @@ func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, erro
 
 func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 	t.Parallel()
-	const maxUnsentBytes = 1 << 20 // in the buffers of a sender whose source fails
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	c := newCluster(t)
@@ -51,13 +50,15 @@ func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 		uploadObject := func(content io.ReaderAt) error {
 			return c.client.UploadObject(t.Context(), stores[0].Address, id.String(), content, int64(len(object)), nil)
 		}
-		if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
-			t.Fatal("an incomplete upload succeeded")
-		}
-		// The sender's error precedes the store's, which still has to read the socket's buffer.
-		testutil.WaitUntil(t, "the store has ended the broken upload", func() bool {
-			offset, err := c.client.FetchObjectOffset(t.Context(), stores[0].Address, id.String(), int64(len(object)))
-			return err == nil && offset > int64(len(object)/2-maxUnsentBytes)
+		// The store reads what the sender has written only later, or never if the connection is reset.
+		testutil.WaitUntil(t, "the store has the start of a broken upload", func() bool {
+			if offset, _ := c.client.FetchObjectOffset(t.Context(), stores[0].Address, id.String(), int64(len(object))); offset > int64(len(object)/4) {
+				return true
+			}
+			if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
+				t.Fatal("an incomplete upload succeeded")
+			}
+			return false
 		})
 		for _, limitBytes := range []int{len(object) * 3 / 4, 0} {
 			content := &countingSource{ReaderAt: bytes.NewReader(object)}

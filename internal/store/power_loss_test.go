@@ -33,8 +33,7 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 		})
 		return isMet
 	}
-	var commands chan *protocol.StoreCommand
-	if !waitFor(func(view *sessionView) bool { commands = view.commands; return view.isComplete }) {
+	if !waitFor(func(view *sessionView) bool { return view.isComplete }) {
 		return confirmed
 	}
 	for _, ledgers := range steps {
@@ -54,8 +53,14 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 			}
 			return ledgers.Covers(held)
 		}), ledgers)
-		commands <- command
-		if !waitFor(func(view *sessionView) bool { return view.record.Watermark.Ledger == ledgers.Last }) {
+		var sentTo chan *protocol.StoreCommand
+		if !waitFor(func(view *sessionView) bool {
+			if sentTo != view.commands { // A leader repeats its record in each session.
+				sentTo = view.commands
+				sentTo <- command
+			}
+			return view.record.Watermark.Ledger == ledgers.Last
+		}) {
 			return confirmed
 		}
 		confirmed.watermark = ledgers.Last

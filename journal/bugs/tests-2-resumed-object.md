@@ -14,7 +14,7 @@ Inferred: the sender's error precedes the store's. The bytes of the broken reque
 
 ## Fix
 
-The test was wrong to count bytes that the store had not read. It waits until the store reports them, and keeps its limits. Letting a second sender wait for as long as the first advances was rejected: a slow link would then hold back a fast one.
+The test was wrong to count bytes that the store had not read. It repeats the broken upload until the store reports enough of them, and keeps its limits. A first version waited for nearly all bytes of one upload, and timed out once at a load of 165. The test no longer covers a retry that precedes the store's reading. Letting a second sender wait for as long as the first advances was rejected: a slow link would then hold back a fast one.
 
 ## Test
 

@@ -14,7 +14,7 @@ Inferred: a store ends its session after two seconds without a message. The test
 
 ## Fix
 
-The fake leader sends the record in each session until it is acknowledged.
+The fake leader sends the record in each session until it is acknowledged. `TestPowerLossAtEveryWriteKeepsWhatWasAcknowledged`, which timed out once at a load of 165, sends its own records and got the same change.
 
 ## Test
 

@@ -14,7 +14,8 @@ func TestIdleConnectionsAreReplacedAtTheLimit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	limited := &limitedListener{Listener: listener, ctx: t.Context(), slots: make(chan struct{}, limit)}
+	limited := newLimitedListener(t.Context(), listener)
+	limited.slots = make(chan struct{}, limit)
 	server := &http.Server{Handler: http.NotFoundHandler(), ConnState: limited.trackState}
 	defer server.Close()
 	go func() { _ = server.Serve(limited) }()
