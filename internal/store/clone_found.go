@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
@@ -76,10 +78,52 @@ func (s *server) getReplicatedLedger() chain.Sequence {
 	return chain.Sequence(s.replicatedLedger.Load())
 }
 
-// deleteReplacedFound frees the space of the found segments whose ledgers have all their replicas.
-func (s *server) deleteReplacedFound() {
-	if s.hasSetAside.Swap(false) {
+// releaseFoundFiles removes the found files whose ledgers have all their replicas.
+func (s *server) releaseFoundFiles(segments *segmentstore.Store) {
+	if s.hasSetAside.Swap(false) || segments.TakeHasNewFound() {
 		s.reportDiskError(s.openFound(false))
 	}
-	s.reportDiskError(s.found.Load().DeleteThrough(s.ctx, s.getReplicatedLedger()))
+	s.found.Load().ReleaseThrough(s.getReplicatedLedger(), func(file clonesource.DirectoryFile) bool {
+		isReleased := s.releaseFoundFile(segments, file)
+		if !isReleased {
+			wait.Sleep(s.ctx, recheckInterval)
+		}
+		return isReleased
+	})
+}
+
+// releaseFoundFile deletes file once its replacement is verified, or keeps it as foreign if it has other
+// content than was stitched and the node has not produced it. It reports whether file has left the directory.
+func (s *server) releaseFoundFile(segments *segmentstore.Store, file clonesource.DirectoryFile) bool {
+	checks := s.reader.VerifyStitched(s.ctx, file.Ledgers)
+	if !s.hasAllReplicas(file.Ledgers, checks) {
+		return false
+	}
+	dispose := s.options.FS.Remove
+	for _, receipt := range file.Receipts {
+		if segments.WasReceived(receipt.GetSegmentID()) || slices.ContainsFunc(checks, func(check reader.SegmentCheck) bool { return check.Receipt.Equal(receipt) }) {
+			continue
+		}
+		if isStitched, err := s.hasStitchedContent(receipt); err != nil {
+			return false
+		} else if !isStitched {
+			dispose = segments.MoveToForeign
+		}
+	}
+	if err := dispose(file.Path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reportDiskError(err)
+		return false
+	}
+	return true
+}
+
+// hasStitchedContent compares the running digests of receipt with those of the ledgers that clients read.
+func (s *server) hasStitchedContent(receipt *chain.Receipt) (bool, error) {
+	for offset, digest := range receipt.CheckpointDigests {
+		ledger, err := s.reader.ReadLedger(s.ctx, receipt.GetDigestLedger(offset))
+		if err != nil || ledger.RunningDigest != digest {
+			return false, err
+		}
+	}
+	return true, nil
 }

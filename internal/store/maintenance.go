@@ -6,6 +6,7 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 )
 
@@ -20,7 +21,8 @@ const (
 )
 
 func (s *server) startMaintenance() {
-	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.deleteReplacedFound() })
+	s.startPeriodic(flushInterval, s.releaseFoundFiles)
+	s.startPeriodic(recheckInterval, (*segmentstore.Store).ReportNewForeign)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
@@ -74,14 +76,24 @@ func (s *server) flushState() {
 
 // isReplaced reports whether other stores have just verified all replicas of ledgers.
 func (s *server) isReplaced(ledgers chain.Range) bool {
-	holders := map[string]bool{}
-	for _, check := range s.reader.CheckSegments(s.ctx, ledgers).Segments {
-		if check.Receipt != nil && check.Range.Covers(ledgers) {
-			holders[check.Store] = true
+	return s.hasAllReplicas(ledgers, s.reader.CheckSegments(s.ctx, ledgers).Segments)
+}
+
+// hasAllReplicas reports whether the intact copies among checks hold each of ledgers on enough stores.
+func (s *server) hasAllReplicas(ledgers chain.Range, checks []reader.SegmentCheck) bool {
+	replicaCount, holders := int(s.replicaCount.Load()), map[string]bool{}
+	for offset := range ledgers.Count() {
+		clear(holders)
+		for _, check := range checks {
+			if check.Receipt != nil && check.Range.Contains(ledgers.First+chain.Sequence(offset)) {
+				holders[check.Store] = true
+			}
+		}
+		if len(holders) < replicaCount {
+			return false
 		}
 	}
-	replicaCount := int(s.replicaCount.Load())
-	return replicaCount > 0 && len(holders) >= replicaCount
+	return replicaCount > 0
 }
 
 // bucketIdleTimeout evicts a cached bucket. By then segments usually have it.

@@ -7,7 +7,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// SetMarked records whether store, which holds the segment of ledgers, has marked it as stitched.
+// SetMarked records whether store, which holds the segment of ledgers, has marked it as stitched. Equal copies inherit
+// a mark, since the leader cannot stitch a segment again while an earlier one is unavailable.
 func (t *Table) SetMarked(store *Store, ledgers chain.Range, isMarked bool) {
 	segment := t.GetSegment(ledgers)
 	if segment.IsMarked = segment.IsMarked || isMarked; !isMarked && !slices.Contains(segment.unmarked, store) {
@@ -15,16 +16,23 @@ func (t *Table) SetMarked(store *Store, ledgers chain.Range, isMarked bool) {
 	}
 	if segment.IsStitched {
 		t.MarkStitched(segment)
+	} else if segment.IsMarked {
+		segment.queueMarks()
 	}
+}
+
+func (s *Segment) queueMarks() {
+	for _, store := range s.unmarked {
+		store.unsentMarks = append(store.unsentMarks, s.Receipt.GetSegmentID())
+	}
+	s.unmarked = nil
 }
 
 // MarkStitched records that segments have the stitched content, and queues that for the holders that do not know it.
 func (t *Table) MarkStitched(segments ...*Segment) {
 	for _, segment := range segments {
-		for _, store := range segment.unmarked {
-			store.unsentMarks = append(store.unsentMarks, segment.Receipt.GetSegmentID())
-		}
-		segment.IsStitched, segment.unmarked = true, nil
+		segment.queueMarks()
+		segment.IsStitched = true
 		t.unsettled.AddInt(t.size.Index(segment.Range.First))
 	}
 }

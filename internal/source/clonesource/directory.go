@@ -28,14 +28,22 @@ type Directory struct {
 	store *objectstore.Directory
 	// OpenOtherObject, if not nil, supplies the objects that the directory lacks.
 	OpenOtherObject func(ctx context.Context, id segment.ObjectID, offset int64) (io.ReadCloser, int64, error)
-	// deletedThrough is the last ledger of the files that DeleteThrough has deleted.
+	// deletedThrough is the last ledger of the files that ReleaseThrough has released.
 	deletedThrough atomic.Uint32
 
 	receipts []chain.Receipt
 	segments map[chain.Sequence]listedSegment // by first ledger; see selectSegments
 	objects  map[segment.ObjectID]string      // keys
-	// files holds the segments and objects that DeleteThrough has not deleted, by ascending last ledger.
-	files []listedSegment
+	// files holds the segments and objects that ReleaseThrough has not released, by ascending last ledger.
+	files []DirectoryFile
+}
+
+// DirectoryFile is a segment or an object of a Directory.
+type DirectoryFile struct {
+	Path    string
+	Ledgers chain.Range
+	// Receipts describes the segment, or the segments that have the object's checkpoint.
+	Receipts []*chain.Receipt
 }
 
 type listedSegment struct {
@@ -50,7 +58,8 @@ func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
 	err := d.store.List(ctx, "", func(key string, _ int64) {
 		if !strings.HasSuffix(key, ".segment") {
 			if id, err := segment.ParseObjectID(objectID.FindString(filepath.Base(key))); err == nil && strings.HasSuffix(key, ".bucket") {
-				d.objects[id], d.files = key, append(d.files, listedSegment{key, id.Checkpoint})
+				d.objects[id] = key
+				d.files = append(d.files, DirectoryFile{Path: filepath.Join(path, key), Ledgers: chain.Range{First: id.Checkpoint, Last: id.Checkpoint}})
 			}
 			return
 		}
@@ -61,14 +70,35 @@ func OpenDirectory(ctx context.Context, path string) (*Directory, error) {
 		defer body.Close()
 		if reader, err := segment.Open(body.(io.ReaderAt), sizeBytes); err == nil {
 			receipt := reader.Info().Receipt
-			d.files = append(d.files, listedSegment{key, receipt.Range.Last})
+			d.files = append(d.files, DirectoryFile{filepath.Join(path, key), receipt.Range, []*chain.Receipt{&receipt}})
 			receipt.Provenance, keys[receipt.Range] = nil, key
 			d.receipts = append(d.receipts, receipt)
 		}
 	})
-	slices.SortFunc(d.files, func(a, b listedSegment) int { return cmp.Compare(a.last, b.last) })
+	slices.SortFunc(d.files, func(a, b DirectoryFile) int { // An object precedes its segment.
+		return cmp.Or(cmp.Compare(a.Ledgers.Last, b.Ledgers.Last), len(a.Receipts)-len(b.Receipts))
+	})
+	d.assignObjectReceipts()
 	d.selectSegments(keys)
 	return d, err
+}
+
+// assignObjectReceipts sets the Receipts of the objects in files, which have none yet.
+func (d *Directory) assignObjectReceipts() {
+	objects := map[chain.Sequence][]*DirectoryFile{}
+	var receipts []*chain.Receipt
+	for i, file := range d.files {
+		if receipts = append(receipts, file.Receipts...); file.Receipts == nil {
+			objects[file.Ledgers.Last] = append(objects[file.Ledgers.Last], &d.files[i])
+		}
+	}
+	for _, receipt := range receipts {
+		for offset := range receipt.CheckpointDigests {
+			for _, object := range objects[receipt.GetDigestLedger(offset)] {
+				object.Receipts = append(object.Receipts, receipt)
+			}
+		}
+	}
 }
 
 // selectSegments keeps, for each first ledger, the longest of the segments whose adjacent successors reach
@@ -92,15 +122,12 @@ func (d *Directory) ListReceipts() []chain.Receipt {
 	return slices.DeleteFunc(slices.Clone(d.receipts), func(receipt chain.Receipt) bool { return uint32(receipt.Range.Last) <= d.deletedThrough.Load() })
 }
 
-// DeleteThrough deletes the files that hold nothing above ledger. Calls must not overlap.
-func (d *Directory) DeleteThrough(ctx context.Context, ledger chain.Sequence) error {
-	for ; len(d.files) > 0 && d.files[0].last <= ledger; d.files = d.files[1:] {
-		if err := d.store.Delete(ctx, d.files[0].key); err != nil {
-			return err
-		}
-		d.deletedThrough.Store(uint32(d.files[0].last))
+// ReleaseThrough passes the files that hold nothing above ledger to release, which removes
+// each from the directory, until it returns false. Calls must not overlap.
+func (d *Directory) ReleaseThrough(ledger chain.Sequence, release func(DirectoryFile) bool) {
+	for ; len(d.files) > 0 && d.files[0].Ledgers.Last <= ledger && release(d.files[0]); d.files = d.files[1:] {
+		d.deletedThrough.Store(uint32(d.files[0].Ledgers.Last))
 	}
-	return nil
 }
 
 // OpenSegment implements Files.

@@ -41,6 +41,11 @@ func (r *Receipt) Equal(other *Receipt) bool {
 // GetRunningDigest returns the running digest of ledger Range.Last.
 func (r *Receipt) GetRunningDigest() Hash { return r.CheckpointDigests[len(r.CheckpointDigests)-1] }
 
+// GetDigestLedger returns the ledger whose running digest is CheckpointDigests[offset].
+func (r *Receipt) GetDigestLedger(offset int) Sequence {
+	return min(r.Range.First.Checkpoint()+Sequence(offset*CheckpointLedgers), r.Range.Last)
+}
+
 // SegmentID identifies the content of a segment. It detects mistakes, but is too short to withstand a forgery.
 type SegmentID struct {
 	Range  Range

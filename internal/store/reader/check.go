@@ -28,17 +28,25 @@ type CheckResult struct {
 	Problems []protocol.Problem
 }
 
+type checkSegmentsRequest struct {
+	Within chain.Range
+	IsDeep bool
+}
+
 type checkSegmentsReply struct{ Checks []segmentstore.Check }
 
 type checkDerivedReply struct{ Damage string }
 
 var (
-	checkSegmentsOperation = operation[chain.Range, checkSegmentsReply]{"CheckSegments", execution.checkSegments}
+	checkSegmentsOperation = operation[checkSegmentsRequest, checkSegmentsReply]{"CheckSegments", execution.checkSegments}
 	checkDerivedOperation  = operation[protocol.Empty, checkDerivedReply]{"CheckDerivedFiles", execution.checkDerivedFiles}
 )
 
-func (e execution) checkSegments(within *chain.Range) (*checkSegmentsReply, error) {
-	checks, err := e.segments.CheckSegments(e.ctx, *within)
+func (e execution) checkSegments(request *checkSegmentsRequest) (*checkSegmentsReply, error) {
+	if !request.IsDeep {
+		return &checkSegmentsReply{e.segments.VerifyStitched(e.ctx, request.Within)}, nil
+	}
+	checks, err := e.segments.CheckSegments(e.ctx, request.Within)
 	return &checkSegmentsReply{checks}, err
 }
 
@@ -53,8 +61,17 @@ func (e execution) checkDerivedFiles(*protocol.Empty) (*checkDerivedReply, error
 // CheckSegments rereads, on every store, each segment that intersects within
 // and recomputes its checksums and hashes. Segments may overlap and need not be
 // stitched. A damaged replica is quarantined, so the coordinator repairs it.
-func (r *Reader) CheckSegments(ctx context.Context, within chain.Range) (result CheckResult) {
-	result.Problems = checkSegmentsOperation.broadcast(ctx, r, &within, func(store string, reply *checkSegmentsReply) {
+func (r *Reader) CheckSegments(ctx context.Context, within chain.Range) CheckResult {
+	return r.collectChecks(ctx, &checkSegmentsRequest{Within: within, IsDeep: true})
+}
+
+// VerifyStitched returns the copies of stitched segments that intersect within and whose checksums are intact now.
+func (r *Reader) VerifyStitched(ctx context.Context, within chain.Range) []SegmentCheck {
+	return r.collectChecks(ctx, &checkSegmentsRequest{Within: within}).Segments
+}
+
+func (r *Reader) collectChecks(ctx context.Context, request *checkSegmentsRequest) (result CheckResult) {
+	result.Problems = checkSegmentsOperation.broadcast(ctx, r, request, func(store string, reply *checkSegmentsReply) {
 		for _, check := range reply.Checks {
 			result.Segments = append(result.Segments, SegmentCheck{Store: store, Range: check.Range, Receipt: check.Receipt, Damage: check.Damage})
 		}

@@ -230,12 +230,12 @@ func (s *Store) verifyObjectFile(object objectFile) error {
 	return file.Sync()
 }
 
-// removeOrphans deletes the objects that no held or quarantined segment contains, and
+// removeOrphans deletes the objects that no held, quarantined or foreign segment contains, and
 // the parts of abandoned transfers, once they have been unused for orphanTimeout. An object
 // above replicatedLedger stays, since its segment may return or be proven again. It adopts returned objects first.
 func (s *Store) removeOrphans(replicatedLedger chain.Sequence) {
 	names, _ := s.options.FS.List(s.getObjectPath("")) // The next call tries again.
-	t := &s.objects
+	t, foreignLedgers := &s.objects, s.listForeignLedgers()
 	isReplaced, isKept := s.adoptObjects(names), map[segment.ObjectID]bool{}
 	for _, name := range names {
 		file, isValid := parseObjectName(name)
@@ -243,7 +243,7 @@ func (s *Store) removeOrphans(replicatedLedger chain.Sequence) {
 			continue
 		}
 		hasSegment := s.find(file.id.Checkpoint, func(ledgers chain.Range) bool { return ledgers.Contains(file.id.Checkpoint) }) != nil
-		hasSegment = hasSegment || s.isQuarantined(file.id.Checkpoint)
+		hasSegment = hasSegment || s.isQuarantined(file.id.Checkpoint) || foreignLedgers.Contains(uint32(file.id.Checkpoint))
 		t.mutex.Lock()
 		isMember := filepath.Ext(name) == objectSuffix && t.sizes[file.id] == file.sizeBytes
 		switch useTime, isKnown := t.useTimes[file.id]; {

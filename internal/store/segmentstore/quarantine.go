@@ -42,7 +42,7 @@ type quarantinedFile struct {
 
 // isDamage tells wrong or deleted content from a failed read, which may succeed later.
 func isDamage(err error) bool {
-	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errForeignFile)
 }
 
 // isUnreadable reports whether err is a failed read of the file of held or of one of its objects.
@@ -63,8 +63,12 @@ func (e *damageError) Error() string { return e.message }
 func (e *damageError) Unwrap() error { return ErrNotHeld }
 
 // handleReadError returns err, the result of a read of held, unless it shows damage. Then
-// it quarantines held and returns a damageError, or ErrNotHeld if held was removed before.
+// it quarantines held and returns a damageError, or ErrNotHeld if held was removed before or is foreign.
 func (s *Store) handleReadError(held *entry, err error) error {
+	if errors.Is(err, errForeignFile) {
+		s.removeForeignEntry(held)
+		return ErrNotHeld
+	}
 	if isDamage(err) {
 		return s.quarantine(held, err)
 	}
@@ -210,9 +214,6 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 		return err
 	}
 	defer opened.release()
-	if err := s.checkIdentity(opened.reader.Info()); err != nil {
-		return err
-	}
 	if err := s.checkContent(ctx, opened.reader); err != nil {
 		return err
 	}

@@ -182,6 +182,11 @@ func (s *Store) openFile(path string, held *entry) (*handle, error) {
 	if err == nil && opened.reader.Info().Receipt.GetSegmentID() != held.id {
 		err = fmt.Errorf("%w: file holds another segment, of range %s", segment.ErrCorrupt, opened.reader.Info().Receipt.Range)
 	}
+	if err == nil {
+		if err = s.checkIdentity(opened.reader.Info()); err != nil {
+			err = fmt.Errorf("%w: %w", errForeignFile, err)
+		}
+	}
 	if err != nil {
 		opened.release()
 		return nil, err

@@ -33,6 +33,13 @@ func (s *Store) loadReceived(files []*entry) {
 	_ = r.flush() // FlushMarks tries again and reports the error.
 }
 
+// WasReceived reports whether the unstitched segment of id is known to come from the node's own processes.
+func (s *Store) WasReceived(id chain.SegmentID) bool { return s.received.contains(id) }
+
+func (s *Store) hasUnknownOrigin(held *entry) bool {
+	return !s.WasReceived(held.id) && !held.isStitched.Load()
+}
+
 func (r *receivedSet) add(ids ...chain.SegmentID) {
 	r.mutex.Lock()
 	for _, id := range ids {

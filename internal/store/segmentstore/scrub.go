@@ -65,8 +65,30 @@ func (s *Store) VerifySegment(ctx context.Context, ledgers chain.Range) error {
 	if held == nil {
 		return ErrNotHeld
 	}
-	_, err := s.validate(held, rateLimitedSink{ctx, rate.NewLimiter(rate.Inf, 0)})
+	_, err := s.validate(held, newUnlimitedSink(ctx))
 	return err
+}
+
+// VerifyStitched is VerifySegment for each stitched segment that intersects within. It returns the intact ones.
+func (s *Store) VerifyStitched(ctx context.Context, within chain.Range) (checks []Check) {
+	var entries []*entry
+	s.mutex.RLock()
+	for size, index := s.options.Identity.SegmentSize, s.options.Identity.SegmentSize.Index(within.First); index <= size.Index(within.Last); index++ {
+		entries = append(entries, s.entries[index]...)
+	}
+	s.mutex.RUnlock()
+	for _, held := range entries {
+		if ledgers := held.id.Range; held.isStitched.Load() && ledgers.First <= within.Last && within.First <= ledgers.Last {
+			if receipt, err := s.validate(held, newUnlimitedSink(ctx)); err == nil {
+				checks = append(checks, Check{Range: ledgers, Receipt: receipt})
+			}
+		}
+	}
+	return checks
+}
+
+func newUnlimitedSink(ctx context.Context) io.Writer {
+	return rateLimitedSink{ctx, rate.NewLimiter(rate.Inf, 0)}
 }
 
 // ScrubIndex verifies the index files at the pace of sink. A damaged one is reported and rebuilt.

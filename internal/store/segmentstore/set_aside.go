@@ -28,8 +28,12 @@ func (s *Store) SetAside(ledgers chain.Range) {
 	if held := s.findExact(ledgers); held != nil {
 		s.revokeMark(held.id)
 		s.remove(held, func(path string) error { return s.moveFile(path, s.getFoundPath(held.getName())) })
+		s.hasNewFound.Store(true)
 	}
 }
+
+// TakeHasNewFound reports whether FoundDirectoryName may have gained a file since the last call.
+func (s *Store) TakeHasNewFound() bool { return s.hasNewFound.Swap(false) }
 
 // OpenRawObject opens an object from offset, with or without its segment, and returns its whole size.
 func (s *Store) OpenRawObject(id segment.ObjectID, offset int64) (io.ReadCloser, int64, error) {

@@ -81,8 +81,7 @@ func (s *Store) FlushMarks() error {
 
 // describeAddition returns the report of held, whose receipt is given.
 func (s *Store) describeAddition(held *entry, receipt *chain.Receipt) protocol.SegmentChange {
-	isMarked := held.isStitched.Load()
-	return protocol.SegmentChange{Receipt: receipt, IsMarked: isMarked, HasUnknownOrigin: !isMarked && !s.received.contains(held.id)}
+	return protocol.SegmentChange{Receipt: receipt, IsMarked: held.isStitched.Load(), HasUnknownOrigin: s.hasUnknownOrigin(held)}
 }
 
 // loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after
@@ -173,7 +172,7 @@ func (s *Store) compareDigests(receipt *chain.Receipt) (lastEqual chain.Sequence
 		return 0, false
 	}
 	for offset, running := range receipt.CheckpointDigests {
-		ledger := min(receipt.Range.First.Checkpoint()+chain.Sequence(offset*chain.CheckpointLedgers), receipt.Range.Last)
+		ledger := receipt.GetDigestLedger(offset)
 		previous, hasPrevious := s.options.Digests.GetDigest(ledger.CheckpointIndex() - 1)
 		expected, isKnown := s.options.Watermark.ContentDigest, ledger == s.options.Watermark.Ledger
 		if !isKnown && ledger.IsCheckpoint() {

@@ -112,6 +112,9 @@ type Store struct {
 	objects       objectTable
 	orphanTimeout time.Duration // the constant of that name, except in tests
 
+	// hasNewFound and hasNewForeign are true if a file has moved to that directory since TakeHasNewFound or ReportForeign.
+	hasNewFound, hasNewForeign atomic.Bool
+
 	mayHaveOldFormat atomic.Bool
 	unconvertedCount atomic.Int64
 	conversionBytes  atomic.Int64 // of the segments that are being converted
@@ -158,11 +161,11 @@ func Open(options Options) (*Store, error) {
 			s.index.SetStitched(held.id, false)
 		}
 	}
-	s.ReportForeign()
 	s.isOpen.Store(true)
 	for held, cause := range s.openErrors.Range {
 		_ = s.handleReadError(held.(*entry), cause.(error)) // It reports the problem, and the index tries again.
 	}
+	s.ReportForeign()
 	return s, nil
 }
 
@@ -204,6 +207,9 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 		} else if strings.HasSuffix(name, vfs.TemporarySuffix) { // an unfinished upload
 			_ = s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)) // otherwise the next Open tries again
 		}
+	}
+	if files, err = s.removeForeignDuplicates(files); err != nil {
+		return nil, err
 	}
 	s.loadReceived(files)
 	s.loadMarks(files)
@@ -247,7 +253,7 @@ func CheckAdoption(options Options) error {
 	}
 	for _, name := range names {
 		if parsed, isSegment := parseName(name); isSegment {
-			if err := s.readUncached(parsed, func(h *handle) error { return s.checkIdentity(h.reader.Info()) }); err != nil && !isDamage(err) && !s.isUnreadable(parsed, err) {
+			if err := s.readUncached(parsed, func(*handle) error { return nil }); errors.Is(err, errForeignFile) || err != nil && !isDamage(err) && !s.isUnreadable(parsed, err) {
 				return fmt.Errorf("%s: %w", s.getPath(parsed), err)
 			}
 		}
@@ -300,9 +306,11 @@ func (s *Store) Holds(ledgers chain.Range) bool { return s.findExact(ledgers) !=
 
 // Delete removes the segment of exactly ledgers, if there is one. Reads in
 // progress finish from the open file. The removal is not synced: a segment that
-// reappears after a power loss is in the next inventory.
+// reappears after a power loss is in the next inventory. A file of unknown origin may be another chain's, so it is set aside.
 func (s *Store) Delete(ledgers chain.Range) {
-	if held := s.findExact(ledgers); held != nil {
+	if held := s.findExact(ledgers); held != nil && s.hasUnknownOrigin(held) {
+		s.SetAside(ledgers)
+	} else if held != nil {
 		s.received.remove(held.id)
 		s.remove(held, func(path string) error {
 			err := s.options.FS.Remove(path)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -146,19 +145,12 @@ func (s *Store) announceOmitted() {
 func (u *Subscription) readReceipts(entries []*entry) ([]protocol.SegmentChange, error) {
 	s := u.store
 	changes := make([]protocol.SegmentChange, len(entries))
-	var hasForeign atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(inventoryConcurrency)
 	for i, held := range entries {
 		group.Go(func() error {
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
-				info := opened.reader.Info()
-				if s.checkIdentity(info) == nil {
-					changes[i] = s.describeAddition(held, &info.Receipt)
-				} else {
-					s.RemoveForeign(held.id.Range)
-					hasForeign.Store(true)
-				}
+				changes[i] = s.describeAddition(held, &opened.reader.Info().Receipt)
 				return nil
 			}))
 			if s.isUnreadable(held, err) {
@@ -173,9 +165,6 @@ func (u *Subscription) readReceipts(entries []*entry) ([]protocol.SegmentChange,
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
-	}
-	if hasForeign.Load() {
-		s.ReportForeign()
 	}
 	return slices.DeleteFunc(changes, func(change protocol.SegmentChange) bool { return change.Receipt == nil }), nil
 }
