@@ -23,6 +23,8 @@ type Options struct {
 	// GetCheckpointHeaders yields copies of the ledgers of the checkpoint of ledger, which need not be
 	// anchored, until an error. Only the upgrade to protocol 24 needs them. It may be nil.
 	GetCheckpointHeaders func(ctx context.Context, ledger chain.Sequence) iter.Seq2[[]chain.Ledger, error]
+	// RepairSource defaults to Source and Meta.
+	RepairSource RepairSource
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but
@@ -36,6 +38,9 @@ type Engine struct{ options Options }
 
 // New returns an engine.
 func New(options Options) *Engine {
+	if options.RepairSource == nil {
+		options.RepairSource = defaultRepairSource{options.Source, options.Meta}
+	}
 	if options.Warn == nil {
 		options.Warn = func(error) {}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 
@@ -15,6 +16,38 @@ import (
 
 // recentLevelCount is the number of levels within which a batch still is at the end of its checkpoint.
 const recentLevelCount = 4
+
+// RepairSource supplies the end of the checkpoint of the upgrade to protocol 24.
+type RepairSource interface {
+	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
+	// GetCheckpointBucket is engine.Source.GetBucket for a small bucket of the state of checkpoint.
+	GetCheckpointBucket(ctx context.Context, checkpoint chain.Sequence, hash chain.Hash, consume func(io.Reader) error) error
+	// ListLaterMeta is engine.MetaSource.ListCopies for the ledgers after the upgrade.
+	ListLaterMeta(ctx context.Context, ledgers []chain.Ledger) ([]engine.MetaCopy, error)
+}
+
+type defaultRepairSource struct {
+	engine.Source
+	meta engine.MetaSource
+}
+
+func (s defaultRepairSource) GetCheckpointBucket(ctx context.Context, _ chain.Sequence, hash chain.Hash, consume func(io.Reader) error) error {
+	return s.GetBucket(ctx, hash, consume)
+}
+
+func (s defaultRepairSource) ListLaterMeta(ctx context.Context, ledgers []chain.Ledger) ([]engine.MetaCopy, error) {
+	return s.meta.ListCopies(ctx, ledgers), nil
+}
+
+// checkpointBuckets is the bucketlist.BucketSource of one checkpoint.
+type checkpointBuckets struct {
+	source     RepairSource
+	checkpoint chain.Sequence
+}
+
+func (b checkpointBuckets) GetBucket(ctx context.Context, hash chain.Hash, consume func(io.Reader) error) error {
+	return b.source.GetCheckpointBucket(ctx, b.checkpoint, hash, consume)
+}
 
 // proveWithRepairs is Prover.proveLedger. The public network's upgrade to protocol 24 also corrected the
 // entries that protocol 23 had archived with an outdated value, which no meta records.
@@ -77,7 +110,11 @@ func (s *session) findRestoredRepairs(ctx context.Context, header *archive.Heade
 		return slices.ContainsFunc(p.refutedLiveHashes, func(live chain.Hash) bool { return combineHashes(live, hotArchive) == header.StateHash })
 	}
 	var tried [][]restoredEntry
-	for _, current := range s.options.Meta.ListCopies(ctx, later) {
+	copies, err := s.options.RepairSource.ListLaterMeta(ctx, later)
+	if err != nil {
+		return nil, err
+	}
+	for _, current := range copies {
 		restored, err := listRestoredEntries(p.state.hotArchive, p.repairs, current.Ledgers)
 		if err != nil {
 			return nil, err
@@ -97,12 +134,16 @@ func (s *session) findRestoredRepairs(ctx context.Context, header *archive.Heade
 
 // findArchiveRepairs returns the archived entries whose value differs in the small levels of checkpoint.
 func (s *session) findArchiveRepairs(ctx context.Context, checkpoint *chain.Ledger) ([]bucketlist.Change, error) {
-	published, err := fetchStateFile(ctx, s.options.Source, checkpoint)
+	content, err := s.options.RepairSource.GetState(ctx, checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the state of ledger %d: %w", checkpoint.Sequence, err)
+	}
+	published, err := archive.VerifyState(content, checkpoint)
 	if err != nil || published.HotArchive == nil {
 		return nil, err
 	}
 	clear(published.HotArchive[recentLevelCount:])
-	later, err := bucketlist.RestoreHotArchive(ctx, s.prover.directory, checkpoint.Sequence, *published.HotArchive, s.options.Source)
+	later, err := bucketlist.RestoreHotArchive(ctx, s.prover.directory, checkpoint.Sequence, *published.HotArchive, checkpointBuckets{s.options.RepairSource, checkpoint.Sequence})
 	if err != nil {
 		return nil, err
 	}

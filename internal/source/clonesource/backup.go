@@ -151,7 +151,7 @@ func (b *Backup) ReadFile(ctx context.Context, file archive.File) (content []byt
 			return content, nil
 		}
 	}
-	return readStoredFile(ctx, b.readSegment, file)
+	return readStoredFile(ctx, b.readSegment, b, file)
 }
 
 // readSegment is a segmentFinder.

@@ -151,7 +151,7 @@ func (d *Directory) OpenObject(ctx context.Context, id segment.ObjectID, offset 
 
 // ReadFile implements Origin.
 func (d *Directory) ReadFile(ctx context.Context, file archive.File) ([]byte, error) {
-	return readStoredFile(ctx, d.ReadSegment, file)
+	return readStoredFile(ctx, d.ReadSegment, d, file)
 }
 
 // ReadSegment passes the segment that has ledger to read. The error matches fs.ErrNotExist if there is none.

@@ -206,8 +206,11 @@ func readSegmentObject(open objectReader, read func(*segment.Reader) error) erro
 	return read(source)
 }
 
-// readStoredFile implements FileReader for segment files.
-func readStoredFile(ctx context.Context, find segmentFinder, file archive.File) (content []byte, err error) {
+// readStoredFile implements Origin.ReadFile for segment files.
+func readStoredFile(ctx context.Context, find segmentFinder, files Files, file archive.File) (content []byte, err error) {
+	if file.Category == archive.CategoryBucket {
+		return storedBuckets{find, files}.readBucket(ctx, file.Bucket, file.Checkpoint, 0)
+	}
 	err = find(ctx, file.Checkpoint, func(source *segment.Reader) (err error) {
 		content, err = readSmallFile(source, file)
 		return err

@@ -176,5 +176,8 @@ func (n *Node) ReadFile(ctx context.Context, file archive.File) ([]byte, error) 
 		return nil, err
 	}
 	defer body.Close()
+	if file.Category == archive.CategoryBucket {
+		return decodeBucket(body)
+	}
 	return archive.ReadStateFile(body)
 }

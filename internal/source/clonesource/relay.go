@@ -105,7 +105,7 @@ func (r *Relay) ReadFile(ctx context.Context, file archive.File) ([]byte, error)
 		return nil, err
 	}
 	defer body.Close()
-	return archive.ReadStateFile(body)
+	return readFileContent(body, file.Category)
 }
 
 // ServeRelay answers a request of a Relay from the Origin that getOrigin returns for its Location.

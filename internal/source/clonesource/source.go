@@ -41,7 +41,7 @@ type Files interface {
 // Origin is Files with the parts of other segments that their checks need, which are also the input of replay.
 type Origin interface {
 	Files
-	// ReadFile is a FileReader.
+	// ReadFile is a FileReader. It also returns a small bucket of the state of file.Checkpoint, uncompressed.
 	ReadFile(ctx context.Context, file archive.File) ([]byte, error)
 	// ReadMeta is a MetaReader.
 	ReadMeta(ctx context.Context, ledgers chain.Range, visit func(meta []byte) error) error

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"crypto/sha256"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+// The chain upgrades at ledger 420, and restores a repaired entry within that checkpoint.
+func TestReplayFromBackupPassesProtocol24(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	requireNoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", "../../testdata/bugs/answers/fixture.tar.gz", "-C", directory).Run())
+	source, backup := filepath.Join(directory, "restore-1"), filepath.Join(directory, "backup")
+	const trustedHash = "--trusted-hash=511:bc5aed737e5a1ccd5fe4451167cbd98995c4f334a635cbf4e589af252a738aaa"
+	node := startNode(t, "", "--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"), trustedHash)
+	status := node.waitForLedger(t, 511)
+	startCommand(t, "backup", "--node", node.url, "--output", backup).requireExit(t, exitSuccess)
+	syncToTarget(t, t.TempDir(), status, "--clone-from", backup, trustedHash)
+}
+
+// The live list has the derived buckets that the hot archive has only in short segments.
+func TestBackupReadsSmallBuckets(t *testing.T) {
+	t.Parallel()
+	generated, directory := generatortest.Generate(t, 319, 2), t.TempDir()
+	node := startNode(t, "", "--mirror", generated.ArchiveDirectory, "--trusted-hashes", generated.TrustedHashesPath)
+	node.waitForLedger(t, 319)
+	startCommand(t, "backup", "--node", node.url, "--output", directory).requireExit(t, exitSuccess)
+	for _, location := range []string{directory, node.url} {
+		source, err := clonesource.Open(location)
+		requireNoError(t, err)
+		content, err := source.ReadFile(t.Context(), archive.File{Category: archive.CategoryHistory, Checkpoint: 319})
+		requireNoError(t, err)
+		state, err := archive.ParseState(content)
+		requireNoError(t, err)
+		for index, level := range state.Levels[:4] {
+			for _, hash := range []chain.Hash{level.Curr, level.Snap} {
+				content, err := source.ReadFile(t.Context(), archive.File{Category: archive.CategoryBucket, Checkpoint: 319, Bucket: hash})
+				if actual := chain.Hash(sha256.Sum256(content)); err != nil || actual != hash {
+					t.Errorf("%s, level %d: expected the hash %s, actual %s and error %v", location, index, hash, actual, err)
+				}
+			}
+		}
+	}
+}
