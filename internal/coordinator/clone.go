@@ -230,7 +230,7 @@ func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.Mirro
 // addCloneFields completes a lease of the scheduler with what a clone adds to it.
 func (s *workerSet) addCloneFields(lease *protocol.Lease) {
 	if hasMeta(s.identity) {
-		lease.CloneSources = s.prefix.clones.ListInputSources()
+		lease.CloneSources = s.prefix.clones.ListInputSources(lease.Range)
 	}
 	if lease.Kind == protocol.LeaseWalk {
 		return

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 	}
 	if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.ExtendWithEvidence(evidence, collectReceipts(path)...)); failed {
 		if failure.MayBeEarlier {
-			return false, newRefusal("the segments do not give the content digest that was reported: %v", failure)
+			return true, p.rejectUnproven(now, path, failure)
 		}
 		p.rejectPath(now, path, failure)
 		return true, nil
@@ -104,4 +105,26 @@ func (p *prefix) rejectPath(now time.Time, path []*inventory.Segment, failure *s
 		p.rejectSegment(ledgers)
 	}
 	p.updateAvailability(p.size.Index(ledgers.First))
+}
+
+// rejectUnproven handles a failure of path whose cause may be in any unproven aligned range. It rejects the
+// segments there that no leader has marked, such as repairs. If marks single out none, the node cannot continue.
+func (p *prefix) rejectUnproven(now time.Time, path []*inventory.Segment, failure *stitcher.BoundaryError) error {
+	segments := slices.Clone(path)
+	for index := len(p.stitcher.GetProvenReceipts()); index < len(p.stitcher.GetReceipts()); index++ {
+		segments = append(segments, p.table.FindChain(index, inventory.Existing)...)
+	}
+	hasMarks := slices.ContainsFunc(segments, isKnownStitched)
+	if segments = slices.DeleteFunc(segments, isKnownStitched); !hasMarks || len(segments) == 0 {
+		return newRefusal("the segments do not give the content digest that was reported: %v", failure)
+	}
+	p.stitcher.DiscardUnproven()
+	for _, segment := range segments {
+		message := fmt.Sprintf("with segment %s, the %s; it is replayed again. Meta sources can differ in what no hash covers", segment.Range, failure.Detail)
+		p.addProblem(now, protocol.Problem{Party: protocol.PartyReplay, Message: message}, segment.Range)
+		p.clones.RejectRange(segment.Range)
+		p.rejectSegment(segment.Range)
+		p.updateAvailability(p.size.Index(segment.Range.First))
+	}
+	return nil
 }

@@ -198,3 +198,26 @@ func (p *prefix) addSegments(t *testing.T, name string, changes ...protocol.Segm
 	p.applyChanges(time.Now(), store, nil, changes)
 	requireNoError(t, p.stitchSegments(time.Now(), newWorkerSet(newHub(testIdentity), p, 0, 0).scheduler))
 }
+
+func TestWrongRepairIsRejectedWithoutTheStoresDigests(t *testing.T) {
+	var changes []protocol.SegmentChange
+	for _, receipt := range listReceipts(0, 3) {
+		changes = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true})
+	}
+	original, p := newTestPrefix(), newTestPrefix()
+	original.addSegments(t, "a", changes...)
+	requireNoError(t, p.raiseFloor(original.floor))
+	repair := changes[1].Receipt
+	changes[1] = protocol.SegmentChange{Receipt: newForkedReceipt(64, 127, 100)}
+	p.addSegments(t, "a", changes...)
+	for _, change := range changes {
+		if isHeld := p.table.GetSegment(change.Receipt.Range) != nil; isHeld != change.IsMarked {
+			t.Fatalf("segment %s is held: expected %v, actual %v", change.Receipt.Range, change.IsMarked, isHeld)
+		}
+	}
+	p.addSegments(t, "b", protocol.SegmentChange{Receipt: repair})
+	if p.stitcher.GetWatermark() != original.floor || !slices.Equal(p.stitcher.GetDigests(), original.stitcher.GetDigests()) ||
+		p.stitcher.CountTransactions() != original.stitcher.CountTransactions() {
+		t.Fatalf("prefix: expected %+v, actual %+v", original.stitcher, p.stitcher)
+	}
+}

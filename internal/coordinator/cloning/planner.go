@@ -81,10 +81,19 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 	}
 }
 
-// ListInputSources returns protocol.Lease.CloneSources.
-func (p *Planner) ListInputSources() (sources []protocol.CloneSource) {
+// ListInputSources returns protocol.Lease.CloneSources for a lease of ledgers. A rejected segment is among
+// the found ones, so for its range those have no End, which makes them the last resort.
+func (p *Planner) ListInputSources(ledgers chain.Range) (sources []protocol.CloneSource) {
+	var isRejected bool
+	for index := range p.rejected {
+		isRejected = isRejected || p.size.Index(ledgers.First) <= index && index <= p.size.Index(max(ledgers.First, ledgers.Last))
+	}
 	for _, store := range slices.Sorted(maps.Keys(p.found.ends)) {
-		sources = append(sources, protocol.CloneSource{Name: FoundSourceName, Store: store, End: p.found.ends[store]})
+		source := protocol.CloneSource{Name: FoundSourceName, Store: store}
+		if !isRejected {
+			source.End = p.found.ends[store]
+		}
+		sources = append(sources, source)
 	}
 	return slices.Concat(sources, p.sources, p.inputOnly)
 }

@@ -227,3 +227,15 @@ func TestReplayWaitsForADisconnectedHolderOnlyUntilTheTimeout(t *testing.T) {
 		t.Errorf("expected a wait of %s", SourceTimeout)
 	}
 }
+
+func TestReplayDoesNotPreferARejectedFoundSegment(t *testing.T) {
+	const size chain.SegmentSize = 64
+	p := New(size, new(trust.Anchors), chain.Anchor{}, true)
+	p.AddFound("store", []chain.Receipt{{Range: size.Range(0)}, {Range: size.Range(1)}})
+	p.RejectRange(size.Range(1))
+	for index, expected := range []chain.Sequence{127, 0} {
+		if actual := p.ListInputSources(size.Range(index))[0].End; actual != expected {
+			t.Errorf("end of the source for %s: expected %d, actual %d", size.Range(index), expected, actual)
+		}
+	}
+}

@@ -5,6 +5,7 @@ package stitcher
 
 import (
 	"fmt"
+	"slices"
 
 	"ledgersync/internal/stellar/chain"
 )
@@ -51,11 +52,11 @@ func New(size chain.SegmentSize, checkAnchor func(chain.Anchor) error) *Stitcher
 // GetWatermark returns the end of the prefix.
 func (s *Stitcher) GetWatermark() chain.Watermark { return s.watermark }
 
-// GetReceipts returns the receipt of each completed aligned range. The slice
-// only grows, and its length is the index of the range that Extend takes next.
+// GetReceipts returns the receipt of each completed aligned range. Its elements
+// are never modified, and its length is the index of the range that Extend takes next.
 func (s *Stitcher) GetReceipts() []*chain.Receipt { return s.receipts }
 
-// GetDigests returns the content digest at each stitched checkpoint. The slice only grows.
+// GetDigests returns the content digest at each stitched checkpoint. Its elements are never modified.
 func (s *Stitcher) GetDigests() []chain.Hash { return s.digests }
 
 // CountTransactions returns the number of transactions in the prefix.
@@ -74,6 +75,19 @@ func (s *Stitcher) GetFixed() chain.Watermark {
 
 // GetProvenReceipts is GetReceipts without those below the floor that nothing has been compared with yet.
 func (s *Stitcher) GetProvenReceipts() []*chain.Receipt { return s.receipts[:s.provenCount] }
+
+// DiscardUnproven shortens the prefix to GetProvenReceipts.
+func (s *Stitcher) DiscardUnproven() {
+	s.receipts = slices.Clip(s.GetProvenReceipts())
+	s.digests = slices.Clip(s.digests[:s.size.Range(s.provenCount).First.CheckpointIndex()])
+	s.provenance, s.watermark, s.transactionCount, s.tailTransactions = nil, chain.Watermark{}, 0, 0
+	for _, receipt := range s.receipts {
+		s.extendProvenance(receipt)
+		last := receipt.Range.Last
+		s.watermark = chain.Watermark{Ledger: last, Boundary: receipt.End, ContentDigest: s.digests[last.CheckpointIndex()], CloseTime: receipt.CloseTime}
+		s.transactionCount += receipt.TransactionCount
+	}
+}
 
 // Extend is ExtendWithEvidence without evidence.
 func (s *Stitcher) Extend(path ...*chain.Receipt) error {
