@@ -65,9 +65,11 @@ func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options
 		return Summary{}, err
 	}
 	defer e.output.Close()
-	if err := ownership.CheckOutput(ctx, client, status, e.output); err != nil {
+	release, err := e.claimOutput(ctx, status)
+	if err != nil {
 		return Summary{}, err
 	}
+	defer release()
 	isNew, err := e.resolveConfig(ctx, status.Identity.Passphrase, layout)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", store, err)
@@ -108,11 +110,23 @@ func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, lay
 	if err != nil && !isNew {
 		return false, err
 	}
+	// A manifest of another layout would hide the objects of a lake that has none.
+	var object *ownership.LakeObject
+	if isNew {
+		if object, err = ownership.FindLakeObject(ctx, e.output); err != nil {
+			return false, err
+		} else if object != nil {
+			existing.LedgersPerBatch, existing.BatchesPerPartition = object.LedgersPerBatch, object.BatchesPerPartition
+		}
+	}
 	e.config = sep54.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
-	if !isNew && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition) {
+	if (!isNew || object != nil) && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition) {
 		return false, fmt.Errorf("it holds a lake with --ledgers-per-batch %d and --batches-per-partition %d", existing.LedgersPerBatch, existing.BatchesPerPartition)
 	}
-	return isNew, e.config.Validate()
+	if err = e.config.Validate(); err == nil && object != nil && e.config.GetPath(object.First) != object.Key {
+		err = fmt.Errorf("it holds a lake without %s whose object %s has a nonstandard path, expected %s; give a new location", sep54.ConfigPath, object.Key, e.config.GetPath(object.First))
+	}
+	return isNew, err
 }
 
 // digestChain computes the content digest of consecutive ledgers from the start of a checkpoint.

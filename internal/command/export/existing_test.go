@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -20,18 +21,23 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil/s3test"
 )
 
 var lakeConfig = sep54.NewConfig("", 8, 4)
 
-func runLakeExport(t *testing.T, source *segmenttest.Chain, directory string) error {
-	client := source.StartNode(t, source.NewStatus(source.GetRange().Last), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func serveMeta(source *segmenttest.Chain) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		first, _ := strconv.Atoi(request.FormValue("from"))
 		last, _ := strconv.Atoi(request.FormValue("to"))
 		for _, ledger := range source.GetLedgers(chain.Range{First: chain.Sequence(first), Last: chain.Sequence(last)}) {
 			_, _ = writer.Write(archive.AppendRecord(nil, ledger.Meta))
 		}
-	}))
+	}
+}
+
+func runLakeExport(t *testing.T, source *segmenttest.Chain, directory string) error {
+	client := source.StartNode(t, source.NewStatus(source.GetRange().Last), serveMeta(source))
 	layout := export.LakeLayout{LedgersPerBatch: lakeConfig.LedgersPerBatch, BatchesPerPartition: lakeConfig.BatchesPerPartition}
 	_, err := export.RunDataLake(t.Context(), client, export.Options{Directory: directory}, layout)
 	return err
@@ -146,4 +152,54 @@ func TestExportKeepsTheRootStateOfAnOverlappingExport(t *testing.T) {
 	if err == nil || !bytes.Equal(readDirectory(t, directory)[archive.RootStatePath], laterFiles[archive.RootStatePath]) {
 		t.Errorf("expected an error and the later root state, actual error %v", err)
 	}
+}
+
+func TestRepeatedExportsKeepASingleHashOfTheOperator(t *testing.T) {
+	source := newChain(t, 1, 191)
+	var content bytes.Buffer
+	requireNoError(t, archive.WriteTrustedHashes(&content, []chain.Anchor{{Ledger: 63, Hash: source.GetLedger(63).Hash}}))
+	for _, expected := range []string{content.String(), `[[191, "` + source.GetLedger(191).Hash.String() + `"]]`} {
+		directory := writeDirectory(t, map[string][]byte{export.TrustedHashesName: []byte(expected)}, export.TrustedHashesName)
+		for range 2 {
+			_, err := runExport(t, source, serveFiles(source.WriteArchive(t)), directory)
+			requireNoError(t, err)
+		}
+		if actual := string(readDirectory(t, directory)[export.TrustedHashesName]); actual != expected {
+			t.Errorf("expected %q, actual %q", expected, actual)
+		}
+	}
+}
+
+func TestLakeExportKeepsTheLayoutOfALakeWithoutAManifest(t *testing.T) {
+	source, directory := newChain(t, 1, 127), t.TempDir()
+	requireNoError(t, runLakeExport(t, source, directory))
+	expected, client := readDirectory(t, directory), source.StartNode(t, source.NewStatus(127), serveMeta(source))
+	requireNoError(t, os.Remove(filepath.Join(directory, sep54.ConfigPath)))
+	if _, err := export.RunDataLake(t.Context(), client, export.Options{Directory: directory}, export.LakeLayout{LedgersPerBatch: 2}); err == nil {
+		t.Error("expected a refusal of another layout")
+	}
+	_, err := export.RunDataLake(t.Context(), client, export.Options{Directory: directory}, export.LakeLayout{})
+	if actual := readDirectory(t, directory); err != nil || !maps.EqualFunc(actual, expected, bytes.Equal) {
+		t.Errorf("expected the original %d files, actual %d and error %v", len(expected), len(actual), err)
+	}
+}
+
+func TestExportToS3ExcludesAnotherChainBeforeItsFirstFile(t *testing.T) {
+	server := s3test.Start(t)
+	server.SetEnvironment(t)
+	source, fork, location := newChain(t, 1, 63), newChain(t, 2, 63), server.GetURL(s3test.PrivateBucket, "output")
+	files, forkFiles := source.WriteArchive(t), fork.WriteArchive(t)
+	exportFork := sync.OnceFunc(func() {
+		_, archiveError := runExport(t, fork, serveFiles(forkFiles), location)
+		for _, err := range []error{archiveError, runLakeExport(t, fork, location)} {
+			if err == nil || !strings.Contains(err.Error(), "another chain") {
+				t.Errorf("expected a refusal of another chain, actual %v", err)
+			}
+		}
+	})
+	_, err := runExport(t, source, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		exportFork()
+		serveFiles(files)(writer, request)
+	}), location)
+	requireNoError(t, err)
 }

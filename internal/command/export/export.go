@@ -4,6 +4,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/nodeclient"
+	"ledgersync/internal/wire/protocol"
 )
 
 // groupSize is the number of ledgers that one goroutine exports between two
@@ -31,6 +33,9 @@ const groupSize chain.SegmentSize = 4 * chain.CheckpointLedgers
 
 // TrustedHashesName is the file of an export that holds the hash of its last ledger.
 const TrustedHashesName = "trusted-hashes.json"
+
+// exportMarker ends a file TrustedHashesName that an export has written. JSON has no comments, so it is white space.
+const exportMarker = "\t\n"
 
 // Options configures Run.
 type Options struct {
@@ -107,16 +112,26 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if err := checkExistingRoot(root, last); err != nil {
 		return Summary{}, fmt.Errorf("%s holds another archive: %w", options.Directory, err)
 	}
-	if err := ownership.CheckOutput(ctx, client, status, output); err != nil {
+	release, err := e.claimOutput(ctx, status)
+	if err != nil {
 		return Summary{}, err
 	}
-	if e.summary.HasTrustedHashes, err = e.checkTrustedHashes(ctx, status.Watermark, root != nil); err != nil {
+	defer release()
+	if e.summary.HasTrustedHashes, err = e.checkTrustedHashes(ctx, status.Watermark, root); err != nil {
 		return Summary{}, fmt.Errorf("%s in %s: %w", TrustedHashesName, options.Directory, err)
 	}
 	if err = e.exportGroups(ctx, last); err == nil {
 		err = e.publishRoot(ctx, root, last)
 	}
 	return e.summary, err
+}
+
+// claimOutput is ownership.ClaimOutput, except that a directory is locked and needs only the check.
+func (e *exporter) claimOutput(ctx context.Context, status *protocol.Status) (release func(), err error) {
+	if _, isDirectory := e.output.Store.(*objectstore.Directory); isDirectory {
+		return func() {}, ownership.CheckOutput(ctx, e.client, status, e.output)
+	}
+	return ownership.ClaimOutput(ctx, e.client, status, e.output)
 }
 
 func (e *exporter) exportGroups(ctx context.Context, last chain.Sequence) error {
@@ -147,7 +162,7 @@ func checkExistingRoot(content []byte, last chain.Sequence) error {
 
 // checkTrustedHashes compares an existing file TrustedHashesName with the node. It reports whether the export
 // may write that file: if it is absent, or is the single hash of an earlier export. Any other is the operator's source of trust.
-func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Sequence, hasRoot bool) (isWritable bool, err error) {
+func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Sequence, root []byte) (isWritable bool, err error) {
 	body, _, err := e.output.Get(ctx, TrustedHashesName, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
@@ -155,7 +170,8 @@ func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Seque
 		return false, err
 	}
 	defer body.Close()
-	anchors, err := archive.ReadTrustedHashes(body)
+	var content bytes.Buffer
+	anchors, err := archive.ReadTrustedHashes(io.TeeReader(body, &content))
 	if err != nil {
 		return false, fmt.Errorf("%w; if the file is damaged, delete it", err)
 	}
@@ -169,7 +185,17 @@ func (e *exporter) checkTrustedHashes(ctx context.Context, watermark chain.Seque
 	if err == nil && header.Hash != highest.Hash {
 		err = fmt.Errorf("it is of another chain: ledger %d has the hash %s, and the node has %s", highest.Ledger, highest.Hash, header.Hash)
 	}
-	return hasRoot && len(anchors) == 1 && anchors[0].Ledger <= e.summary.Checkpoint, err
+	unmarked, isMarked := bytes.CutSuffix(content.Bytes(), []byte(exportMarker))
+	state, rootError := archive.ParseState(root)
+	// Earlier versions wrote the hash of the root state's ledger without exportMarker.
+	isExported := rootError == nil && bytes.Equal(unmarked, encodeTrustedHash(highest)) && (isMarked || highest.Ledger == state.CurrentLedger)
+	return isExported && highest.Ledger <= e.summary.Checkpoint, err
+}
+
+func encodeTrustedHash(anchor chain.Anchor) []byte {
+	var content bytes.Buffer
+	_ = archive.WriteTrustedHashes(&content, []chain.Anchor{anchor}) // A bytes.Buffer accepts every write.
+	return content.Bytes()
 }
 
 // readState reads at most one byte more than archive.ParseState accepts.
@@ -274,9 +300,7 @@ func (e *exporter) publishRoot(ctx context.Context, previous []byte, last chain.
 	if err := e.output.Replace(ctx, archive.RootStatePath, previous, content); err != nil || !e.summary.HasTrustedHashes {
 		return err
 	}
-	return e.output.Put(ctx, TrustedHashesName, func(file io.Writer) error {
-		return archive.WriteTrustedHashes(file, []chain.Anchor{{Ledger: last, Hash: e.summary.CheckpointHash}})
-	})
+	return objectstore.WriteAll(ctx, e.output, TrustedHashesName, append(encodeTrustedHash(chain.Anchor{Ledger: last, Hash: e.summary.CheckpointHash}), exportMarker...))
 }
 
 func (e *exporter) reportProgress(ledgerCount int) {

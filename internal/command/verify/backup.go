@@ -132,7 +132,9 @@ func (c *backupChecker) addFailure(ledgers chain.Range, err error) {
 
 func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) error {
 	segments, err := clonesource.FetchSegments(ctx, c.source, ledgers, os.TempDir())
-	if err != nil {
+	if errors.Is(err, clonesource.ErrUnlistedSegment) {
+		return fmt.Errorf("%s: %w", clonesource.ManifestKey, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), err)
 	}
 	defer segments.Close()

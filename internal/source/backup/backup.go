@@ -120,12 +120,19 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if err := w.readExisting(ctx); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", w.Output, err)
 	}
-	if err := ownership.CheckOutput(ctx, client, status, w.Output); err != nil {
+	release := func() {}
+	if w.isLocked || w.storedManifest != nil { // Other writers check the manifest.
+		err = ownership.CheckOutput(ctx, client, status, w.Output)
+	} else {
+		release, err = ownership.ClaimOutput(ctx, client, status, w.Output)
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	w.manifest.Identity, w.manifest.Target = status.Identity, end
 	// Target lets the next run check that the files which it finds are of its chain.
-	if err := w.writeManifest(ctx); err != nil {
+	err = w.writeManifest(ctx)
+	if release(); err != nil {
 		return Summary{}, err
 	}
 	if err := w.writeDigests(ctx); err != nil {

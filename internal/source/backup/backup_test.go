@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -129,6 +130,17 @@ func TestBackupLeavesForeignOutputUnmodified(t *testing.T) {
 	}
 }
 
+func TestBackupLeavesAnOverlappingExportOfAnotherChainUnmodified(t *testing.T) {
+	files, store := newChain(t, 2).WriteArchive(t), newMemoryStore(nil)
+	store.beforeWrite = sync.OnceValue(func() error {
+		maps.Copy(store.objects, files)
+		return nil
+	})
+	if _, err := runBackup(t, startNode(t, newChain(t, 1), 63, 127, 130), store); err == nil || !maps.EqualFunc(store.objects, files, bytes.Equal) {
+		t.Errorf("expected a refusal and no change, actual error %v and %d of %d files", err, len(store.objects), len(files))
+	}
+}
+
 func TestBackupRepairsTheFileThatVerifyNames(t *testing.T) {
 	node, original := startNode(t, newChain(t, 1), 63, 127, 130), newMemoryStore(nil)
 	digest := requireBackup(t, node, original).End.ContentDigest.String()
@@ -141,6 +153,8 @@ func TestBackupRepairsTheFileThatVerifyNames(t *testing.T) {
 		{archive.GetCheckpointPath(archive.CategoryHistory, 63), "networkPassphrase", "oetworkPassphrase", false},
 		{clonesource.GetDigestKey(0), string(original.objects[clonesource.GetDigestKey(0)][:4]), "0000", false},
 		{clonesource.ManifestKey, "{", "z", false},
+		{clonesource.ManifestKey, "\"end\": {\n    \"ledger\": 130", `"end": {"ledger": 131`, false},
+		{clonesource.ManifestKey, `"ledger": 130`, `"ledger": 131`, false},
 		{clonesource.ManifestKey, "Test", "Uest", true},
 		{clonesource.ManifestKey, digest, chain.Hash{1}.String(), true},
 	} {

@@ -27,6 +27,9 @@ const (
 	hashBytes = len(chain.Hash{})
 )
 
+// ErrUnlistedSegment reports ledgers for which a backup's manifest has no segment. It matches fs.ErrNotExist.
+var ErrUnlistedSegment = fmt.Errorf("the manifest does not list it: %w", fs.ErrNotExist)
+
 // GetSegmentKey returns the key of a segment in a backup.
 func GetSegmentKey(ledgers chain.Range) string {
 	return fmt.Sprintf("%s/%04d/%010d-%010d.segment", SegmentDirectory, ledgers.First/1_000_000, ledgers.First, ledgers.Last)
@@ -97,7 +100,7 @@ func (b *Backup) openListedSegment(ctx context.Context, manifest *Manifest, ledg
 		stored = manifest.ShortSegments[index]
 	}
 	if stored.First != ledgers.First || stored.Last < ledgers.Last {
-		return nil, 0, fmt.Errorf("segment %s: %w", ledgers, fs.ErrNotExist)
+		return nil, 0, fmt.Errorf("segment %s: %w", ledgers, ErrUnlistedSegment)
 	}
 	return b.Get(ctx, GetSegmentKey(stored), 0)
 }

@@ -68,10 +68,18 @@ func ParseManifest(key string, content []byte) (*Manifest, error) {
 	if manifest.Identity.FormatVersion > protocol.FormatVersion {
 		return nil, fmt.Errorf("%s: %w", key, manifest.validate())
 	}
-	if err = cmp.Or(err, manifest.validate()); err != nil {
+	if err = cmp.Or(err, manifest.validate(), manifest.checkTarget()); err != nil {
 		return nil, newWrongDataError("%s: %w: %w", key, ErrDamagedManifest, err)
 	}
 	return manifest, nil
+}
+
+// checkTarget returns an error if End and Target give one hash to two ledgers.
+func (m *Manifest) checkTarget() error {
+	if m.End.HeaderHash == m.Target.HeaderHash && !m.End.HeaderHash.IsZero() && m.End.Ledger != m.Target.Ledger {
+		return fmt.Errorf("end.ledger %d and target.ledger %d have the same hash", m.End.Ledger, m.Target.Ledger)
+	}
+	return nil
 }
 
 // ReadLaterManifest returns the highest copy of the manifest if it is later than manifest, which may be nil, or else manifest.

@@ -16,8 +16,8 @@ import (
 	"ledgersync/internal/stellar/sep54"
 )
 
-// lakeObjectKey matches the objects of every layout, and captures the first ledger.
-var lakeObjectKey = regexp.MustCompile(`^(?:[0-9A-F]{8}--[\d-]+/)?[0-9A-F]{8}--(\d+)(?:-\d+)?\.xdr\.zstd?$`)
+// lakeObjectKey matches the objects of every layout, and captures the ranges of the partition and the batch.
+var lakeObjectKey = regexp.MustCompile(`^(?:[0-9A-F]{8}--(\d+)(?:-(\d+))?/)?[0-9A-F]{8}--(\d+)(?:-(\d+))?\.xdr\.zstd?$`)
 
 // lakeKeyLimit sorts after every key that matches lakeObjectKey, and before the keys of archives and backups.
 const lakeKeyLimit = "G"
@@ -30,14 +30,52 @@ func (c *checker) checkLakeConfig(ctx context.Context) error {
 	return err
 }
 
-// checkLakeObjects compares the highest intact object up to the watermark. A lake's keys sort by descending ledger, so the listing ends early.
-func (c *checker) checkLakeObjects(ctx context.Context) (err error) {
+// checkLakeObjects compares the highest intact object up to the watermark.
+func (c *checker) checkLakeObjects(ctx context.Context) error {
+	return visitLakeObjects(ctx, c.output, func(object LakeObject) (bool, error) { return c.compareLakeObject(ctx, object.Key, object.First) })
+}
+
+// LakeObject is what the key of a lake's object states.
+type LakeObject struct {
+	Key                                  string
+	First                                chain.Sequence
+	LedgersPerBatch, BatchesPerPartition uint32
+}
+
+func parseLakeObject(key string) (object LakeObject, isObject bool) {
+	match := lakeObjectKey.FindStringSubmatch(key)
+	if match == nil {
+		return object, false
+	}
+	parseRange := func(firstText, lastText string) (chain.Sequence, uint32) {
+		first, _ := strconv.ParseUint(firstText, 10, 32) // An absent number is 0.
+		last, _ := strconv.ParseUint(lastText, 10, 32)
+		return chain.Sequence(first), max(uint32(max(last, first)-first+1), 1)
+	}
+	_, partitionLedgers := parseRange(match[1], match[2])
+	first, batchLedgers := parseRange(match[3], match[4])
+	return LakeObject{key, first, batchLedgers, max(partitionLedgers/batchLedgers, 1)}, true
+}
+
+// FindLakeObject returns the highest object of a lake in store, or nil.
+func FindLakeObject(ctx context.Context, store objectstore.Store) (highest *LakeObject, err error) {
+	err = visitLakeObjects(ctx, store, func(object LakeObject) (bool, error) {
+		highest = &object
+		return true, nil
+	})
+	return highest, err
+}
+
+// visitLakeObjects calls visit by descending ledger, the order of a lake's keys, until it returns true or an error.
+func visitLakeObjects(ctx context.Context, store objectstore.Store, visit func(LakeObject) (isDone bool, err error)) (err error) {
 	listContext, stopListing := context.WithCancel(ctx)
 	defer stopListing()
 	var isDone bool
-	listError := c.output.List(listContext, "", func(key string, _ int64) {
+	listError := store.List(listContext, "", func(key string, _ int64) {
 		if isDone = isDone || key >= lakeKeyLimit; !isDone {
-			isDone, err = c.compareLakeObject(ctx, key)
+			if object, isObject := parseLakeObject(key); isObject {
+				isDone, err = visit(object)
+			}
 		}
 		if isDone = isDone || err != nil; isDone {
 			stopListing()
@@ -49,12 +87,8 @@ func (c *checker) checkLakeObjects(ctx context.Context) (err error) {
 	return listError
 }
 
-func (c *checker) compareLakeObject(ctx context.Context, key string) (isCompared bool, err error) {
-	match := lakeObjectKey.FindStringSubmatch(key)
-	if match == nil {
-		return false, nil
-	}
-	if first, _ := strconv.ParseUint(match[1], 10, 32); c.skipIfAhead(key, chain.Sequence(first)) {
+func (c *checker) compareLakeObject(ctx context.Context, key string, first chain.Sequence) (isCompared bool, err error) {
+	if c.skipIfAhead(key, first) {
 		return false, nil
 	}
 	content, err := objectstore.ReadIfPresent(ctx, c.output, key, sep54.MaxBatchBytes)

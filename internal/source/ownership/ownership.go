@@ -22,6 +22,8 @@ type checker struct {
 	client *nodeclient.Client
 	status *protocol.Status
 	output objectstore.Store
+	// ownClaimKey is ignored, since it says nothing about the other files.
+	ownClaimKey string
 	// hasMatch is true once a file has shown a ledger of the node.
 	hasMatch bool
 	// aheadError describes a file above the watermark, which cannot be compared.
@@ -31,8 +33,12 @@ type checker struct {
 // CheckOutput returns an error if output has a backup, an archive or a data lake, finished or not, that contradicts
 // the node's chain, or has only ledgers above status.Watermark. It ignores damaged files, and writes nothing.
 func CheckOutput(ctx context.Context, client *nodeclient.Client, status *protocol.Status, output objectstore.Store) error {
-	c := &checker{client: client, status: status, output: output}
-	for _, check := range []func(context.Context) error{c.checkBackupManifest, c.checkRootState, c.checkHeaderFiles, c.checkLakeConfig, c.checkLakeObjects} {
+	return checkOutput(ctx, client, status, output, "")
+}
+
+func checkOutput(ctx context.Context, client *nodeclient.Client, status *protocol.Status, output objectstore.Store, ownClaimKey string) error {
+	c := &checker{client: client, status: status, output: output, ownClaimKey: ownClaimKey}
+	for _, check := range []func(context.Context) error{c.checkClaims, c.checkBackupManifest, c.checkRootState, c.checkHeaderFiles, c.checkLakeConfig, c.checkLakeObjects} {
 		if err := check(ctx); err != nil {
 			return fmt.Errorf("%s: %w", output, err)
 		}
