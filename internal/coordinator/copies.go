@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
@@ -24,6 +25,7 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []prot
 			}
 		}
 	}
+	var unmarkedForeign []chain.Range
 	for _, change := range changes {
 		receipt := change.Receipt
 		if receipt == nil {
@@ -31,16 +33,41 @@ func (p *prefix) applyChanges(now time.Time, store *inventory.Store, held []prot
 			continue
 		}
 		switch index := p.size.Index(receipt.Range.First); {
+		case change.IsMarked && p.isForeignShortSegment(receipt, foreign):
+			foreign = append(foreign, receipt.Range)
 		case index >= len(stitched) || !p.size.IsFull(receipt.Range) || stitched[index].Equal(receipt):
 			p.addCopy(now, store, change)
-		case stitched[index].End.HeaderHash != receipt.End.HeaderHash || change.IsMarked:
+		case change.IsMarked:
 			foreign = append(foreign, receipt.Range)
+		case stitched[index].End.HeaderHash != receipt.End.HeaderHash:
+			unmarkedForeign = append(unmarkedForeign, receipt.Range)
 		default:
 			p.table.DeleteCopy(store, receipt.Range)
 			p.resolveConflict(now, store.Name, receipt.Range)
 		}
 	}
-	return foreign
+	return append(foreign, unmarkedForeign...)
+}
+
+// isForeignShortSegment reports whether receipt, which its store has marked, is a short segment that contradicts the
+// stitched receipts. Those have no digest within a checkpoint, so it is also true after one of that store's foreignMarks.
+func (p *prefix) isForeignShortSegment(receipt *chain.Receipt, foreignMarks []chain.Range) bool {
+	ledgers, stitched := receipt.Range, p.stitcher.GetProvenReceipts()
+	if known := p.table.GetSegment(ledgers); p.size.IsFull(ledgers) || known != nil && known.IsStitched && known.Receipt.Equal(receipt) {
+		return false
+	}
+	index := p.size.Index(ledgers.First)
+	aligned := p.size.Range(index)
+	if ledgers.First == aligned.First && index > 0 && index <= len(stitched) && receipt.Start != stitched[index-1].End {
+		return true
+	}
+	for offset, digest := range receipt.CheckpointDigests {
+		if ledger := receipt.GetDigestLedger(offset); index < len(stitched) && ledger.IsCheckpoint() && aligned.Contains(ledger) &&
+			stitched[index].CheckpointDigests[ledger.CheckpointIndex()-aligned.First.CheckpointIndex()] != digest {
+			return true
+		}
+	}
+	return slices.ContainsFunc(foreignMarks, func(foreign chain.Range) bool { return foreign.Last < ledgers.First })
 }
 
 // addCopy records the segment of change. Of two contents for its range, a marked one replaces one that nothing vouches for.

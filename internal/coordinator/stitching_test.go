@@ -221,3 +221,23 @@ func TestWrongRepairIsRejectedWithoutTheStoresDigests(t *testing.T) {
 		t.Fatalf("prefix: expected %+v, actual %+v", original.stitcher, p.stitcher)
 	}
 }
+
+func TestMarkedShortSegmentOfAnotherChainIsForeign(t *testing.T) {
+	otherStart := newReceipt(64, 80)
+	otherStart.Start.HeaderHash[0]++
+	for name, receipts := range map[string][]*chain.Receipt{
+		"after a foreign segment": {newForkedReceipt(1, 63, 15), newForkedReceipt(70, 80, 15)},
+		"with another start":      {otherStart},
+	} {
+		p := newTestPrefix()
+		p.addSegments(t, "a", protocol.SegmentChange{Receipt: newReceipt(1, 63)}, protocol.SegmentChange{Receipt: newReceipt(64, 127)})
+		changes := []protocol.SegmentChange{{Receipt: newReceipt(1, 10), IsMarked: true}}
+		var expected []chain.Range
+		for _, receipt := range receipts {
+			changes, expected = append(changes, protocol.SegmentChange{Receipt: receipt, IsMarked: true}), append(expected, receipt.Range)
+		}
+		if actual := p.applyChanges(time.Now(), p.table.AddStore(protocol.Member{Name: "b"}), nil, changes); !slices.Equal(actual, expected) {
+			t.Errorf("%s: expected the foreign segments %v, actual %v", name, expected, actual)
+		}
+	}
+}

@@ -82,7 +82,7 @@ func TestFoundFileOutlastsADamagedReplacement(t *testing.T) {
 	name := s.writeSegmentFile("found/segments", source, ledgers)
 	s = s.cluster.startStore(s.options)
 	flipBit(t, s.options.FS, s.listFiles("segments")[0], 100)
-	s.reportReplicatedUntil(63, "one copy is removed", func() bool { return !s.hasFile("segments", name) || !s.hasFile("found/segments", name) })
+	s.reportReplicatedUntil(63, "one copy is removed", func() bool { return len(s.listFiles("segments")) == 0 || !s.hasFile("found/segments", name) })
 	if !s.hasFile("found/segments", name) {
 		t.Fatal("the only intact copy is deleted")
 	}
