@@ -78,8 +78,14 @@ type rpcResponse struct {
 func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request) {
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), h.options.RequestTimeout)
 	defer cancel()
-	body, release, err := h.readRPCBody(ctx, writer, httpRequest)
-	defer release()
+	body, grant, err := h.readRPCBody(ctx, writer, httpRequest)
+	if grant != nil && err != nil {
+		grant.Release()
+	} else if grant != nil { // A slow reader must lose this memory too.
+		timed := &replyWriter{ResponseWriter: writer, Grant: grant, hasExactSize: true}
+		defer timed.Release()
+		writer = timed
+	}
 	if err != nil {
 		writeError(writer, err)
 		return

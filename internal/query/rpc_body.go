@@ -7,9 +7,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/creachadair/jrpc2"
+
+	"ledgersync/internal/query/admission"
 )
 
 const (
@@ -52,46 +55,53 @@ func parseRPCBody(content []byte) (body rpcBody) {
 	return body
 }
 
-// readRPCBody reads and parses a body within bodyMemory. The caller must call release, also after an error.
-func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) (body rpcBody, release func(), err error) {
+// readRPCBody reads and parses a body within bodyMemory. The caller must release a grant that is not nil, also after an error.
+func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) (body rpcBody, grant *admission.Grant, err error) {
 	setReadDeadline := func(deadline time.Time) {
 		_ = http.NewResponseController(writer).SetReadDeadline(deadline) // fails only without a connection
 	}
 	setReadDeadline(time.Now().Add(h.options.RequestTimeout))
 	source := http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 	content, err := io.ReadAll(io.LimitReader(source, smallBodyBytes+1))
-	if release = func() {}; err != nil {
-		return body, release, convertBodyError(err)
+	if err != nil {
+		return body, nil, convertBodyError(err)
 	}
 	if len(content) <= smallBodyBytes {
 		setReadDeadline(time.Time{})
-		return parseRPCBody(content), release, nil
+		return parseRPCBody(content), nil, nil
 	}
 
 	maxBytes := int64(maxRequestBodyBytes)
 	if request.ContentLength > 0 {
 		maxBytes = min(maxBytes, request.ContentLength)
 	}
-	grant, err := h.bodyMemory.Acquire(ctx, bodyExpansion*maxBytes, func() { setReadDeadline(time.Now()) })
+	var isParsed atomic.Bool
+	grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*maxBytes, func() {
+		setReadDeadline(time.Now())
+		if isParsed.Load() {
+			setWriteDeadline(writer, time.Now())
+		}
+	})
 	if err != nil {
-		return body, release, newUnavailableError("%v", err)
+		return body, nil, newUnavailableError("%v", err)
 	}
 	// The budget aborts a slow sender as it does a slow reader.
 	grant.TimeWrite(func() { content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), source)) })
 	if grant.IsAborted() {
-		return body, grant.Release, newUnavailableError("the request body arrived slowly while other requests waited for memory")
+		return body, grant, newUnavailableError("the request body arrived slowly while other requests waited for memory")
 	}
 	if err != nil {
-		return body, grant.Release, convertBodyError(err)
+		return body, grant, convertBodyError(err)
 	}
 	setReadDeadline(time.Time{})
 	sizeBytes := int64(len(content))
 	if err := grant.Grow(ctx, parserExpansion*sizeBytes); err != nil {
-		return body, grant.Release, newUnavailableError("%v", err)
+		return body, grant, newUnavailableError("%v", err)
 	}
 	body = parseRPCBody(content)
+	isParsed.Store(true)
 	grant.Resize(bodyExpansion*sizeBytes + parsedRequestBytes*int64(len(body.requests)))
-	return body, grant.Release, nil
+	return body, grant, nil
 }
 
 func convertBodyError(err error) error {

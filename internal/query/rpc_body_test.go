@@ -54,3 +54,41 @@ func TestLargeRPCBodiesAreReadWithinABudgetThatSmallOnesBypass(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// stalledReader is a client whose replies block until their write deadline is set or ctx ends.
+type stalledReader struct {
+	http.ResponseWriter
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (r stalledReader) Write([]byte) (int, error) {
+	<-r.ctx.Done()
+	return 0, r.ctx.Err()
+}
+
+func (r stalledReader) SetWriteDeadline(deadline time.Time) error {
+	if !deadline.IsZero() && !deadline.After(time.Now()) {
+		r.cancel()
+	}
+	return nil
+}
+
+func TestSlowReadersLoseTheMemoryOfTheirBodies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := query.NewHandler(blockedAuditBackend{}, query.Options{})
+		body := strings.Repeat(" ", 500<<10) + `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`
+		for range 45 {
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() {
+				defer func() { _ = recover() }() // http.ErrAbortHandler
+				handler.ServeHTTP(stalledReader{httptest.NewRecorder(), ctx, cancel}, httptest.NewRequest(http.MethodPost, "/rpc", strings.NewReader(body)))
+			}()
+			synctest.Wait()
+		}
+		if reply := serveRequest(t.Context(), handler, http.MethodPost, "/rpc", body); !strings.Contains(reply.Body.String(), `"healthy"`) {
+			t.Errorf("getHealth: expected healthy, actual %s", reply.Body)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -12,7 +12,8 @@ import (
 const (
 	// slowReaderDelay is the time that a reply must have spent waiting for its client to count as slowly read.
 	slowReaderDelay = 500 * time.Millisecond
-	// preemptionDelay is how long a request waits before it aborts a slowly read reply that alone holds over half of the capacity.
+	// preemptionDelay is how long a request waits before it aborts a reply that alone holds over half of the capacity,
+	// and of which one write lasts slowReaderDelay. Faster clients would otherwise abort each other by their retries.
 	preemptionDelay = 2 * time.Second
 )
 
@@ -223,7 +224,7 @@ func (b *Budget) abortSlowReaders() bool {
 		return false
 	}
 	acquireWait, growWait := b.measureWaits()
-	now, slowBytes, mayExemptOne := time.Now(), int64(0), max(acquireWait, growWait) < preemptionDelay
+	now, slowBytes, mayExemptOne, mayPreempt := time.Now(), int64(0), true, max(acquireWait, growWait) >= preemptionDelay
 	for element := b.admitted.Front(); element != nil; element = element.Next() {
 		g := element.Value.(*Grant)
 		if g.isAborted || g.writeStart.IsZero() || g.blockedTime+now.Sub(g.writeStart) < slowReaderDelay {
@@ -232,7 +233,7 @@ func (b *Budget) abortSlowReaders() bool {
 		switch {
 		case slowBytes+g.sizeBytes <= b.capacityBytes/2:
 			slowBytes += g.sizeBytes
-		case mayExemptOne && g.sizeBytes > b.capacityBytes/2:
+		case mayExemptOne && g.sizeBytes > b.capacityBytes/2 && (!mayPreempt || now.Sub(g.writeStart) < slowReaderDelay):
 			mayExemptOne = false
 		default:
 			g.isAborted = true

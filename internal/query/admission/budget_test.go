@@ -140,3 +140,20 @@ func TestOversizedSlowReaderIsAbortedOnceAnotherRequestNeedsItsMemory(t *testing
 		time.Sleep(time.Second)
 	})
 }
+
+func TestOversizedReaderThatKeepsReadingIsNotPreempted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(100)
+		reading := acquireWithTimeout(t, budget, 1000, func() {})
+		go func() {
+			defer reading.Release()
+			for range 80 {
+				reading.TimeWrite(func() { time.Sleep(64 * time.Millisecond) })
+			}
+		}()
+		if acquireWithTimeout(t, budget, 1000, nil) == nil || reading.IsAborted() {
+			t.Error("expected the second request to run after the first has finished")
+		}
+		time.Sleep(time.Second)
+	})
+}
