@@ -23,6 +23,16 @@ func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 	status := node.waitForLedger(t, 511)
 	startCommand(t, "backup", "--node", node.url, "--output", backup).requireExit(t, exitSuccess)
 	syncToTarget(t, t.TempDir(), status, "--clone-from", backup, trustedHash)
+
+	// Another segment size also causes replay. The digest then proves the meta that the headers do not.
+	header, err := node.client.GetHeader(t.Context(), 63)
+	requireNoError(t, err)
+	resized := t.TempDir()
+	startCommand(t, listSyncArguments(resized, []string{
+		"--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"),
+		"--segment-ledgers", "64", "--trusted-hash", formatLedgerHash(63, header.Hash), "--exit-when-synced",
+	})...).requireExit(t, exitSuccess)
+	syncToTarget(t, resized, status, "--clone-from", backup, trustedHash, "--content-digest", formatLedgerHash(511, status.ContentDigest))
 }
 
 // The live list has the derived buckets that the hot archive has only in short segments.

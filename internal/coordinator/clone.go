@@ -153,7 +153,11 @@ func (l *leader) getSourceTimeout() time.Duration {
 
 // hasOnlyBackups reports whether every mirror is a backup, which has no archive files but the headers.
 func (h *hub) hasOnlyBackups() bool {
-	return h.settings != nil && !slices.ContainsFunc(h.settings.Mirrors, func(config protocol.MirrorConfig) bool {
+	return h.settings != nil && areAllBackups(h.settings.Mirrors)
+}
+
+func areAllBackups(mirrors []protocol.MirrorConfig) bool {
+	return !slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool {
 		return !config.IsCloneSource || clonesource.IsNodeURL(config.URL)
 	})
 }

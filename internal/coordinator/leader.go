@@ -181,7 +181,7 @@ func (l *leader) updateIdentity() error {
 	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
 		return &ConfigurationError{l.survey.intervalError}
 	}
-	if l.isSegmentSizeAssumed = l.isSegmentSizeAssumed && !l.machine.IsRecovered(); l.identity.Passphrase == "" {
+	if l.updateSegmentSize(time.Now()); l.identity.Passphrase == "" {
 		if l.finder == nil {
 			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.nodeSettings, l.wakeStep)
 		}

@@ -2,8 +2,15 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"sync"
+	"time"
 
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -15,7 +22,7 @@ import (
 type segmentSizeError struct{ stored chain.SegmentSize }
 
 func (e *segmentSizeError) Error() string {
-	return fmt.Sprintf("the stores have segments of %d ledgers, which the next leadership adopts", e.stored)
+	return fmt.Sprintf("the stores or backups have segments of %d ledgers, which the next leadership adopts", e.stored)
 }
 
 // assumeSegmentSize gives identity a segment size, and reports whether it lacked one.
@@ -34,6 +41,78 @@ func (h *hub) confirmSegmentSize(stored chain.SegmentSize) error {
 	}
 	h.isSegmentSizeAssumed = false
 	return nil
+}
+
+// backupSizeSearch is the wait of a new node for the segment size of its backups.
+type backupSizeSearch struct {
+	result chan chain.SegmentSize
+	// deadline is zero until the passphrase is known, whose search has its own timeout.
+	deadline time.Time
+}
+
+// updateSegmentSize ends the assumption once no store has a size. A node whose only mirrors are backups
+// also waits for theirs, since it can clone no segments of another size, nor replay any without meta.
+func (l *leader) updateSegmentSize(now time.Time) {
+	if !l.isSegmentSizeAssumed || !l.machine.IsRecovered() {
+		return
+	}
+	if cmp.Or(l.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !areAllBackups(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
+		l.isSegmentSizeAssumed = false
+		return
+	}
+	search := &l.backupSizeSearch
+	if search.result == nil {
+		search.result = make(chan chain.SegmentSize, 1)
+		l.background.Go(func() {
+			if size := fetchSegmentSize(l.ctx, l.options.CloneSources); l.ctx.Err() == nil {
+				search.result <- size
+				l.wakeStep.Notify()
+			}
+		})
+	}
+	if l.identity.Passphrase != "" && search.deadline.IsZero() {
+		search.deadline = now.Add(l.nodeSettings.TransientTimeout)
+	}
+	select {
+	case size := <-search.result:
+		_ = l.confirmSegmentSize(cmp.Or(size, l.identity.SegmentSize)) // A mismatch has ended the leadership.
+	default:
+		if !search.deadline.IsZero() && now.After(search.deadline) {
+			l.end(&ConfigurationError{errors.New("no --clone-from has stated its segment size within --transient-timeout; start again once one answers, or set --segment-ledgers")})
+		}
+	}
+}
+
+// fetchSegmentSize returns the segment size of the first of urls that gives a manifest, or 0 once each has definitely failed or ctx has ended.
+func fetchSegmentSize(ctx context.Context, urls []string) chain.SegmentSize {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sizes := make([]chain.SegmentSize, len(urls))
+	var group sync.WaitGroup
+	for index, url := range urls {
+		source, err := clonesource.Open(url)
+		if err != nil { // The clone monitor reports an invalid URL.
+			continue
+		}
+		group.Go(func() {
+			for failureCount := 1; ; failureCount++ {
+				manifest, err := source.GetManifest(ctx)
+				if err == nil {
+					sizes[index] = manifest.Identity.SegmentSize
+					cancel()
+				}
+				if ctx.Err() != nil || errors.Is(err, clonesource.ErrWrongData) {
+					return
+				}
+				if failureCount == 1 {
+					slog.Warn("waiting for the segment size of a clone source", "source", source.String(), "error", err)
+				}
+				wait.Sleep(ctx, wait.ComputeBackoff(tickInterval, time.Second, failureCount))
+			}
+		})
+	}
+	group.Wait()
+	return cmp.Or(sizes...)
 }
 
 // getCatalogIdentity returns the identity to save. One without a passphrase binds no later leadership.

@@ -36,6 +36,7 @@ type hub struct {
 	identity protocol.Identity
 	// isSegmentSizeAssumed is true while a store may have another size than identity.
 	isSegmentSizeAssumed bool
+	backupSizeSearch     backupSizeSearch
 	// settings and storeList are replaced when they change, never modified. They are nil without a passphrase.
 	settings  *protocol.Settings
 	storeList []protocol.StoreInfo

@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A restore whose `--content-digest` was below the upgrade halted there, and blamed a missing state file.
+A restore whose `--content-digest` was below the upgrade halted there, and blamed a missing state file. A clone of a node rejected its meta there if the checkpoint restores a repaired entry.
 
 ## Cause
 

@@ -1,6 +1,7 @@
 package clonesource
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,12 +127,13 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			progress.update(ctx, node) // before the manifest, which then has every ledger of a sync that has ended
 		}
 		manifest, err := source.GetManifest(ctx)
+		var sizeError error
 		if err == nil {
 			resized := m.options.Identity
-			if resized.SegmentSize = manifest.Identity.SegmentSize; manifest.CheckIdentity(resized) == nil {
-				inputEnd = manifest.End.Ledger
+			resized.SegmentSize = manifest.Identity.SegmentSize
+			if err = manifest.CheckIdentity(resized); err == nil {
+				inputEnd, sizeError = manifest.End.Ledger, manifest.CheckIdentity(m.options.Identity)
 			}
-			err = manifest.CheckIdentity(m.options.Identity)
 		}
 		var digests []chain.Hash
 		if err != nil {
@@ -140,6 +142,9 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			if digests, err = m.fetchDigests(ctx, source, manifest); errors.Is(err, ErrWrongData) {
 				digestError = err
 			}
+		}
+		if sizeError != nil { // Replay still needs the digests.
+			manifest, err = nil, cmp.Or(err, sizeError)
 		}
 		if manifest != nil && m.options.GetAnchor != nil && !source.isDiscovered && manifest.End.Ledger.LastCheckpoint() > anchor.Ledger {
 			callContext, cancel := context.WithTimeout(ctx, pollInterval)
