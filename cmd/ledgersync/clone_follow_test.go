@@ -57,10 +57,11 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 
 	// Without a mirror, only the network can anchor the source's ledgers before its sync ends.
 	shortNetwork := startNetwork(128)
+	withFinalDigest := startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, "--mirror", mirror, "--content-digest", formatLedgerHash(last, expected.ContentDigest))
 	expectedWatermarks := map[*runningNode]chain.Sequence{
-		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, "--mirror", mirror, "--content-digest", formatLedgerHash(last, expected.ContentDigest)): 0,
-		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, contentDigest):                                                                          0,
-		startNode(t, "", "--clone-from", proxyURL, "--network", startNetwork(last), contentDigest):                                                                    pausedLedger,
+		withFinalDigest: 0,
+		startNode(t, "", "--clone-from", proxyURL, "--network", shortNetwork, contentDigest):       0,
+		startNode(t, "", "--clone-from", proxyURL, "--network", startNetwork(last), contentDigest): pausedLedger,
 	}
 	for clone, watermark := range expectedWatermarks {
 		status := clone.waitForStatus(t, "the wait for the source", func(status *protocol.Status) bool {
@@ -80,8 +81,11 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 
 	close(resumed)
 	for clone := range expectedWatermarks {
-		status := clone.waitForLedger(t, last)
-		if status.ContentDigest != expected.ContentDigest || status.Provenance[0].Range.Last < pausedLedger || status.Provenance[0].ClonedFrom != proxyURL || status.Clone != nil {
+		status, minClonedLedger := clone.waitForLedger(t, last), chain.Sequence(pausedLedger)
+		if clone == withFinalDigest {
+			minClonedLedger = 1023
+		}
+		if status.ContentDigest != expected.ContentDigest || status.Provenance[0].Range.Last < minClonedLedger || status.Provenance[0].ClonedFrom != proxyURL || status.Clone != nil {
 			t.Errorf("expected a clone up to the content digest, and finally digest %s, actual %s with %+v and %+v", expected.ContentDigest, status.ContentDigest, status.Provenance, status.Clone)
 		}
 	}
