@@ -54,12 +54,13 @@ func newMirrorRemoveCommand() *cobra.Command {
 }
 
 func newStoreDrainCommand() *cobra.Command {
-	var cancels bool
+	var cancels, discardsLastCopies bool
 	command := newAdminCommand(&cobra.Command{
 		Use:   "drain NAME",
 		Short: "Move a store's segments to the other stores and remove it from the cluster",
 		Long: `A store that is not connected is removed at once: draining it states that it is permanently gone.
-A drain is refused if the remaining connected stores could not advance the watermark.`,
+A drain is refused if the remaining connected stores could not advance the watermark, or if a store
+that is not connected may hold the last copies of reported ledgers.`,
 		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
 	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
 		switch {
@@ -68,9 +69,10 @@ A drain is refused if the remaining connected stores could not advance the water
 		case cancels:
 			return protocol.AdminRequest{CancelDrain: name}, nil
 		}
-		return protocol.AdminRequest{DrainStore: name}, nil
+		return protocol.AdminRequest{DrainStore: name, DiscardsLastCopies: discardsLastCopies}, nil
 	})
 	command.Flags().BoolVar(&cancels, "cancel", false, "cancel the drain, or let a drained store join again")
+	command.Flags().BoolVar(&discardsLastCopies, "discard-last-copies", false, "remove a store that is not connected even if no other has its ledgers, which are then replayed")
 	return command
 }
 
@@ -108,10 +110,15 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
 		defer cancel()
-		if _, err := transport.CallLeader[protocol.AdminRequest, protocol.Empty](ctx, leader, protocol.AdministerProcedure, &request); err != nil {
+		reply, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, leader, protocol.AdministerProcedure, &request)
+		switch {
+		case err != nil:
 			return err
-		}
-		if request.CancelDrain != "" {
+		case reply.Pending != "":
+			confirmation = "The leader has accepted this, but the stores cannot persist it yet, so repeat it if a coordinator restarts. The leader is " + reply.Pending + "."
+		case reply.IsRemoved:
+			confirmation = "The store is removed from the node."
+		case request.CancelDrain != "":
 			confirmation = "The store is not drained."
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), confirmation)

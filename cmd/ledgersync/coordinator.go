@@ -40,7 +40,9 @@ If two of three coordinator disks are lost, restart the remaining coordinator
 once with --reform, and then start the other two as usual.`,
 		Example: "  ledgersync coordinator --config ledgersync.toml --data /var/lib/ledgersync/coordinator",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runCoordinator(command.Context(), &options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runCoordinator(command.Context(), &options, command.Flag(config.FileFlag).Value.String())
+		},
 	}
 	flags := command.Flags()
 	options.addFlags(flags, "`directory` of the catalog", "127.0.0.1:7710")
@@ -55,7 +57,7 @@ once with --reform, and then start the other two as usual.`,
 	return makeConfigurable(command)
 }
 
-func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
+func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath string) error {
 	credentials, err := options.resolve()
 	if err != nil {
 		return err
@@ -70,6 +72,10 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	// A source that has gone must not keep an existing node from starting. Status reports it while it is needed.
 	if err := preflight.AdoptCloneSources(ctx, node, sources); err != nil {
 		slog.Warn("no clone source is usable", "error", err)
+	}
+	var membersPath string
+	if configPath != "" && len(node.StoreNames) == 0 {
+		membersPath = configPath + ".members"
 	}
 	peers, err := options.resolvePeers()
 	if err != nil {
@@ -97,7 +103,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
 			},
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),
-			Replicas: replicaCount, Stores: node.Stores, Workers: node.Workers,
+			Replicas: replicaCount, Stores: node.Stores, StoreNames: node.StoreNames, MembersPath: membersPath, Workers: node.Workers,
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,

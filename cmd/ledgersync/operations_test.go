@@ -182,22 +182,27 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	source := generatortest.Generate(t, 2047, 1)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--stores", "4")
 	cluster.startStore("kept")
+	removeStore := func(name string, process *commandProcess) {
+		cluster.administer("store", "drain", name)
+		cluster.waitForStatus("the end of the drain", func(status *protocol.Status) bool {
+			_, isMember := findStore(status, name)
+			return !isMember
+		})
+		process.terminate(t)
+	}
+	initial := cluster.startStore("initial") // A new node waits for all four.
 	drained, replaced, worker := cluster.startStore("drained"), cluster.startStore("replaced"), cluster.startWorker("worker")
 	before := cluster.requireSynced(source)
 	worker.terminate(t) // so that segments can only be copied
 	stopReads := startContinuousReads(t, cluster, before.Watermark)
 
+	removeStore("initial", initial)
 	added := cluster.startStore("added")
 	cluster.waitForStatus("the added store has its share", func(status *protocol.Status) bool {
 		store, _ := findStore(status, "added")
 		return store.Segments >= 2*32/4
 	})
-	cluster.administer("store", "drain", "drained")
-	cluster.waitForStatus("the end of the drain", func(status *protocol.Status) bool {
-		_, isMember := findStore(status, "drained")
-		return !isMember
-	})
-	drained.terminate(t)
+	removeStore("drained", drained)
 
 	requireNoError(t, replaced.Process.Kill())
 	cluster.waitForStatus("the loss of a store", func(status *protocol.Status) bool {

@@ -116,7 +116,7 @@ func TestStatusNamesTheStoresThatANewNodeWaitsFor(t *testing.T) {
 		if statusCode != http.StatusServiceUnavailable {
 			t.Fatalf("expected 503, actual %d %s", statusCode, body)
 		}
-		return strings.Contains(body, "1 of 2 have connected") && strings.Contains(body, "Progress: 0.0%")
+		return strings.Contains(body, "1 of 2 have connected") && strings.Contains(body, "ledgersync store drain NAME")
 	})
 	cluster.startStore("store-b")
 	cluster.startWorker("worker")

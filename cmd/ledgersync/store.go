@@ -37,7 +37,7 @@ func newStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store --config FILE --data DIR",
 		Short: "Run a store, which holds segments and answers queries",
-		Long: `Any store answers any query. A store with a new name joins the cluster by itself,
+		Long: `Any store answers any query. A store that store_names lists, or that stores counts, joins the cluster by itself,
 and one with a known name and an empty disk is refilled from the others.`,
 		Example: "  ledgersync store --config ledgersync.toml --data /var/lib/ledgersync/store --listen :8000",
 		Args:    cobra.NoArgs,

@@ -7,13 +7,14 @@ import (
 	"reflect"
 	"time"
 
+	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
 )
 
 // administer applies request, and returns once the catalog and a majority of the stores have the change.
-// A drain needs no such majority, since it is how an operator restores one.
-func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest) (*protocol.Empty, error) {
+// A drain is how an operator restores that majority, so its reply states if the stores lack the change.
+func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
 	isMembershipChange := request.DrainStore != "" || request.CancelDrain != ""
 	err := l.term.Confirm(ctx)
 	if err == nil && !isMembershipChange {
@@ -25,27 +26,37 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 	if err != nil {
 		return nil, err
 	}
-	for l.wakeStep.Notify(); !l.isChangeDurable(); {
-		if !wait.Sleep(ctx, tickInterval/5) || l.ctx.Err() != nil {
-			return nil, errNotLeader
+	for l.wakeStep.Notify(); wait.Sleep(ctx, tickInterval/5) && l.ctx.Err() == nil; {
+		if reply := l.buildAdminReply(request.DrainStore, isMembershipChange); reply != nil {
+			return reply, nil
 		}
 	}
-	return &protocol.Empty{}, nil
+	return nil, errNotLeader
 }
 
 func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch name := request.DrainStore; {
-	case name != "" && l.stores.sessions[name] == nil && time.Since(l.startTime) < peerSilenceTimeout:
+	name := request.DrainStore
+	isDrained := l.machine.GetRole(name) == recovery.Drained
+	switch {
+	case name != "" && l.stores.sessions[name] == nil && (!isDrained || !l.machine.IsRecovered()) && time.Since(l.startTime) < peerSilenceTimeout:
 		// The caller tries again. A running store must not be taken for a gone one.
 		return fmt.Errorf("store %s may not have found this leader yet", name)
 	case name != "":
-		err = l.machine.Drain(name, l.nodeSettings.Replicas, l.stores.checkWritable(l.nodeSettings.Replicas, name))
+		mayBeMember := l.stores.members[name] != nil || !l.machine.IsRecovered() && !isDrained
+		if mayBeMember && l.stores.getSession(name) == nil && !request.DiscardsLastCopies {
+			err = l.stores.checkLastCopies(name)
+		}
+		if err == nil {
+			err = l.machine.Drain(name, l.nodeSettings.Replicas, l.stores.checkWritable(l.nodeSettings.Replicas, name))
+		}
 	case request.CancelDrain != "":
 		err = l.machine.CancelDrain(request.CancelDrain)
 	case request.ChangeSettings != nil && l.options.ReplacesSettings:
 		err = fmt.Errorf("%s takes these settings from its flags; restart it, or the sync command, with the new ones", l.options.Name)
+	case !l.machine.HasConnectedMajority():
+		err = fmt.Errorf("the change cannot be persisted while the leader is %s", l.stores.describeAbsence())
 	default:
 		record := l.machine.GetState().Record
 		var settings protocol.NodeSettings
@@ -65,10 +76,23 @@ func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 	return nil
 }
 
-func (l *leader) isChangeDurable() bool {
+// buildAdminReply returns nil while the change is being persisted.
+func (l *leader) buildAdminReply(drainedName string, isMembershipChange bool) *protocol.AdminReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	expected, saved := l.machine.GetState(), l.writer.saved.State
 	expected.Record.Watermark = saved.Record.Watermark
-	return reflect.DeepEqual(expected, saved) && (l.machine.IsCommitted() || !l.machine.IsRecovered() || !l.machine.HasConnectedMajority())
+	reply := &protocol.AdminReply{IsRemoved: drainedName != "" && l.stores.members[drainedName] == nil}
+	switch {
+	case !l.machine.IsRecovered() && !l.machine.GetAbsence().IsEmpty():
+		reply.Pending = l.stores.describeAbsence()
+	case !l.machine.IsRecovered() || !reflect.DeepEqual(expected, saved):
+		return nil
+	case l.machine.IsCommitted():
+	case isMembershipChange && !l.machine.HasConnectedMajority():
+		reply.Pending = l.stores.describeAbsence()
+	default:
+		return nil
+	}
+	return reply
 }

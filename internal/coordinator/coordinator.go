@@ -50,6 +50,10 @@ type Options struct {
 	Replicas                       int
 	// Stores is the number of stores that a leader waits for after a cold start, and admits.
 	Stores int
+	// StoreNames, unless it is empty, names those stores, so that no other can count in place of one.
+	StoreNames []string
+	// MembersPath, unless it is empty, is a file outside the catalog in which a leader keeps the members' names.
+	MembersPath string
 	// Workers is the number of workers expected at the start, or 0 if unknown.
 	Workers int
 
@@ -92,6 +96,8 @@ type server struct {
 	// hasAppliedFlags is true once a leadership of this process has saved its settings.
 	hasAppliedFlags bool
 
+	polling pollingStores
+
 	leaderMutex sync.Mutex
 	leader      *leader
 	elected     chan struct{} // closed when leader is set
@@ -112,6 +118,7 @@ func Run(parent context.Context, options Options) error {
 	defer stop(nil)
 	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
 	s.metrics = newMetrics(s)
+	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
@@ -162,8 +169,12 @@ func (s *server) getLeader() (*leader, <-chan struct{}) {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(ctx context.Context) error {
-		_, elected := s.getLeader()
+	transport.HandleAwaitLeadership(mux, func(ctx context.Context, storeName string) error {
+		l, elected := s.getLeader()
+		if l == nil && storeName != "" {
+			s.polling.addRequests(storeName, 1)
+			defer time.AfterFunc(pollGap, func() { s.polling.addRequests(storeName, -1) })
+		}
 		select {
 		case <-elected:
 			return nil
@@ -173,6 +184,7 @@ func (s *server) newHandler() http.Handler {
 	})
 	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })
 	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.stores.runSession })
+	handleSession(s, mux, protocol.ConfirmSessionProcedure, func(l *leader) confirmSessionFunc { return l.fence.runSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
@@ -187,6 +199,7 @@ type (
 	sessionFunc[Report, Command any] func(context.Context, transport.Stream[Command, Report]) error
 	workerSessionFunc                = sessionFunc[protocol.WorkerReport, protocol.WorkerCommand]
 	storeSessionFunc                 = sessionFunc[protocol.StoreReport, protocol.StoreCommand]
+	confirmSessionFunc               = sessionFunc[protocol.ConfirmReport, protocol.ConfirmCommand]
 )
 
 func handleSession[Report, Command any](s *server, mux *http.ServeMux, procedure string, getRunner func(*leader) sessionFunc[Report, Command]) {

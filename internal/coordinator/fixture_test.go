@@ -108,10 +108,11 @@ type testNode struct {
 	*testing.T
 	options Options
 	// listener keeps the port across restarts.
-	listener *net.TCPListener
-	client   *transport.LeaderClient
-	stop     func() error
-	done     <-chan struct{}
+	listener  *net.TCPListener
+	client    *transport.LeaderClient
+	addresses []string
+	stop      func() error
+	done      <-chan struct{}
 }
 
 // newTestNode starts a node with two replicas, or one on a single store, and that many connected stores.
@@ -121,7 +122,7 @@ func newTestNode(t *testing.T, storeCount int) (*testNode, []*fakeStore) {
 	requireNoError(t, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(t, err)
-	n := &testNode{T: t, listener: listener, client: transport.NewLeaderClient(credentials, []string{listener.Addr().String()})}
+	n := &testNode{T: t, listener: listener, addresses: []string{listener.Addr().String()}, client: transport.NewLeaderClient(credentials, []string{listener.Addr().String()})}
 	t.Cleanup(func() { n.client.Close(); _ = listener.Close() })
 	n.options = Options{
 		Name: "coordinator", Credentials: credentials, Engine: testIdentity.Engine, Passphrase: testIdentity.Passphrase,
@@ -283,14 +284,43 @@ func (n *testNode) startStore(name string) *fakeStore {
 }
 
 func (s *fakeStore) start() {
+	credentials, addresses := s.node.options.Credentials, s.node.addresses
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
-		return transport.RunSessions(ctx, s.node.client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
+		client := transport.NewLeaderClient(credentials, addresses)
+		client.StoreName = s.hello.Name
+		defer client.Close()
+		var confirmations sync.WaitGroup
+		defer confirmations.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if len(addresses) > 1 {
+			confirmations.Go(func() { _ = transport.RunSessions(ctx, client, protocol.ConfirmSessionProcedure, s.newConfirmSession) })
+		}
+		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
 				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
 			})
 			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
 		})
 	})
+}
+
+func (s *fakeStore) newConfirmSession() transport.SessionHandler[protocol.ConfirmReport, protocol.ConfirmCommand] {
+	var sequence uint64
+	return transport.SessionHandler[protocol.ConfirmReport, protocol.ConfirmCommand]{
+		SendReports: func(ctx context.Context, send func(*protocol.ConfirmReport) error) (err error) {
+			for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				report := &protocol.ConfirmReport{Name: s.hello.Name}
+				s.update(func() { report.Sequence, report.Persisted = sequence, s.record.GetLeadership() })
+				err = send(report)
+			}
+			return err
+		},
+		ApplyCommand: func(_ context.Context, command *protocol.ConfirmCommand) error {
+			s.update(func() { sequence = command.Sequence })
+			return nil
+		},
+	}
 }
 
 func (s *fakeStore) update(change func()) {

@@ -34,6 +34,7 @@ type leader struct {
 	machine *recovery.Machine
 	prefix  *prefix
 	stores  *storeSet
+	fence   *fence
 	workers *workerSet
 	writer  *catalogWriter
 	network *networkMonitor // nil without a trusted network
@@ -51,11 +52,12 @@ type leader struct {
 	// isWorking is true once the leader has given the stores time to connect.
 	isWorking bool
 
-	clone     cloneState
-	condition condition
-	progress  progressMeter
-	counters  counterState
-	timeline  timeline
+	membersFile membersFile
+	clone       cloneState
+	condition   condition
+	progress    progressMeter
+	counters    counterState
+	timeline    timeline
 }
 
 func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, error) {
@@ -66,7 +68,9 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	isSizeAssumed := s.assumeSegmentSize(&stored.Identity)
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.isSegmentSizeAssumed = isSizeAssumed
-	l.machine = recovery.New(stored.State, s.options.Stores, term.IsColdStart())
+	l.membersFile = membersFile{s.options.MembersPath, readMembersFile(s.options.MembersPath)}
+	l.machine = recovery.New(stored.State, recovery.Config{StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: l.membersFile.names}, term.IsColdStart())
+	l.fence = newFence(l.hub)
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
 	l.prefix.digestCheck.expected = s.options.ContentDigest
@@ -98,6 +102,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 func (l *leader) run() error {
 	defer l.background.Wait()
 	l.background.Go(func() { l.end(l.saveCatalog()) })
+	l.background.Go(l.runHandovers)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	surveyDone := l.survey.done
@@ -123,6 +128,9 @@ func (l *leader) run() error {
 
 // step advances every part and queues the resulting messages. An error ends the leadership.
 func (l *leader) step(now time.Time) error {
+	if isRecovered, err := l.recoverState(now); !isRecovered || err != nil {
+		return err
+	}
 	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updateWatermark(now)); err != nil {
 		return err
 	}
@@ -151,7 +159,7 @@ func (l *leader) updateNodeSettings() (err error) {
 	if isUpgrade {
 		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(record.Watermark.Ledger))
 	}
-	if l.machine.IsRecovered() && (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
+	if (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
 		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
@@ -187,7 +195,7 @@ func (l *leader) updateIdentity() error {
 		}
 		l.finder.setStores(l.stores)
 		search := l.finder.update(l.nodeSettings)
-		if l.identity.Passphrase = search.passphrase; !search.isFinal || !l.machine.IsRecovered() { // an absent store may know it
+		if l.identity.Passphrase = search.passphrase; !search.isFinal {
 			return nil
 		}
 		return &ConfigurationError{search.err}
@@ -210,10 +218,8 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
-	if l.machine.IsRecovered() {
-		if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
-			return err
-		}
+	if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
+		return err
 	}
 	l.stores.requestLedgerReads(now)
 	l.stores.requestRowChecks(now)
@@ -221,23 +227,8 @@ func (l *leader) updateWatermark(now time.Time) error {
 		return err
 	}
 	l.machine.Advance(l.prefix.floor)
-	if !l.machine.IsRecovered() && l.hasReachedTip(now) {
-		l.machine.ReachTip()
-	}
-	wasRecovered := l.machine.IsRecovered()
-	if l.machine.Step(); l.machine.IsRecovered() != wasRecovered {
-		return l.updateNodeSettings() // so that the first record of the epoch has them
-	}
+	l.machine.Step()
 	return nil
-}
-
-// hasReachedTip reports whether no earlier leadership can have stitched more than this one has. An endpoint
-// may lag behind the watermark, so only the ledger of one that reports itself healthy counts as the tip.
-func (l *leader) hasReachedTip(now time.Time) bool {
-	if l.network != nil && (l.tip.healthyLedger == 0 || l.tip.describeDoubt(now) != "") {
-		return false
-	}
-	return l.prefix.floor.Ledger >= max(1, l.getTarget(), l.findLastSyncable(l.tip.healthyLedger))
 }
 
 func (l *leader) updateReported() {
@@ -261,7 +252,7 @@ func (l *leader) updateReported() {
 // scheduleWorkers runs the scheduler once it knows the chain and the running leases.
 func (l *leader) scheduleWorkers(now time.Time) error {
 	if !l.workers.isScheduling {
-		isNewNode := l.machine.IsRecovered() && l.machine.GetState().Record.Epoch == 1
+		isNewNode := l.machine.GetState().Record.Epoch == 1
 		if !isNewNode && l.workers.isAdopting(now, l.term.IsColdStart()) || !isClosed(l.survey.done) || l.network != nil && !l.tip.wasPolled {
 			return nil
 		}

@@ -38,8 +38,6 @@ type tipView struct {
 	errorTime time.Time
 	// unhealthy is set while the endpoint says that it is behind the network itself.
 	unhealthy error
-	// healthyLedger is the highest ledger that an endpoint had when it reported itself healthy, or 0.
-	healthyLedger chain.Sequence
 	// isRateLimited is true while the endpoints make polls wait.
 	isRateLimited bool
 }
@@ -140,8 +138,7 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 		view.checkpoint = checkpoint
 	}
 	if checksHealth {
-		ledger, err := m.client.CheckHealth(ctx)
-		view.healthyLedger = max(view.healthyLedger, ledger)
+		_, err := m.client.CheckHealth(ctx)
 		if _, isUnhealthy := errors.AsType[*tip.UnhealthyError](err); isUnhealthy || err == nil {
 			view.unhealthy = err
 		}

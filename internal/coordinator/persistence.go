@@ -144,8 +144,8 @@ func (l *leader) saveCatalog() error {
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil
 		}
 		receipts, counters := l.prefix.stitcher.GetProvenReceipts()[w.savedReceiptCount:], l.takeUnsavedCounters(time.Now())
-		// A leader that has heard no store saves nothing, so its configuration can still be corrected.
-		isDue := (isRecovered || l.isWorking || len(current.Gone)+len(w.saved.Gone) > 0) &&
+		// An unrecovered leader saves nothing, so its configuration can still be corrected.
+		isDue := isRecovered &&
 			(counters != nil || len(receipts) > 0 || len(anchors) > 0 || !reflect.DeepEqual(current, w.saved))
 		if !isDue {
 			w.unsavedAnchors = append(anchors, w.unsavedAnchors...)
@@ -157,9 +157,8 @@ func (l *leader) saveCatalog() error {
 		if err := w.writeEntries(l.ctx, current, counters, receipts, anchors); err != nil {
 			return fmt.Errorf("save the catalog: %w", err)
 		}
-		if isRecovered {
-			l.term.MarkRecovered()
-		}
+		l.term.MarkRecovered()
+		l.membersFile.saveNames(current.Record.Members)
 		l.mutex.Lock()
 		w.saved = current
 		w.savedReceiptCount += len(receipts)

@@ -100,8 +100,14 @@ func TestEmptyMajorityWaitsForTheIntactStoreOrItsDrain(t *testing.T) {
 				n.requireWatermark(127)
 				return
 			}
+			requireErrorText(t, n.drainStore("store-c"), "last copies of every ledger")
+			requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: "store-c", DiscardsLastCopies: true}))
+			n.requireWatermark(0)
+			n.restart("") // This catalog could be a copy from before a replacement joined.
+			n.requireUnavailable(0, "2 of 3 have connected")
 			requireNoError(t, n.drainStore("store-c"))
 			n.requireWatermark(0)
+			n.options.Stores = 2
 			n.restart("")
 			n.requireWatermark(0)
 		})
@@ -190,22 +196,6 @@ func TestRefusedStoreIsNotANewNodeAfterTheLossOfTheCatalog(t *testing.T) {
 				t.Fatalf("expected only the store with 2 segments, actual %+v", status.Stores)
 			}
 		})
-	}
-}
-
-func TestStoreWithTheDataReplacesAnEmptyOneThatConnectedFirst(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	upload(listReceipts(0, 1), stores[0])
-	n.waitForWatermark(127)
-	stopStores(stores[0])
-	n.wipeCatalog()
-	empty := n.startStore("store-b")
-	n.waitForMembers(empty, "store-b")
-
-	stores[0].start()
-	n.waitForMembers(empty, "store-a")
-	if status := n.requireWatermark(127); len(status.Stores) != 1 || status.Stores[0].Segments != 2 {
-		t.Fatalf("expected only the store with 2 segments, actual %+v", status.Stores)
 	}
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,31 +15,36 @@ import (
 // reportableWait is how long a request waits for a leader that cannot report yet, before it gets the cause.
 const reportableWait = 1500 * time.Millisecond
 
+// errWatermarkAdopted makes the caller try again.
+var errWatermarkAdopted = errors.New("the leader has just adopted the watermark of another leader")
+
 // awaitLinearizable returns nil once the leader's state may be reported: no later leadership had
 // begun at some moment after the call started. A refusal names what the leader is waiting for.
 func (l *leader) awaitLinearizable(ctx context.Context) error {
+	waitContext, cancel := context.WithTimeout(l.ctx, reportableWait)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
 	l.mutex.Lock()
 	reportable := l.reportable
 	l.mutex.Unlock()
-	if !isClosed(reportable) {
-		select {
-		case <-reportable:
-		case <-l.ctx.Done():
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(reportableWait):
-		}
+	select {
+	case <-reportable:
+	case <-waitContext.Done():
 	}
 	if err := l.term.Confirm(ctx); err != nil {
 		return err
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isConfirmed := len(l.options.Catalog.Peers) <= 1 || l.fence.awaitAnswers(waitContext, l.machine.IsConfirmed)
 	if l.ctx.Err() != nil {
 		return errNotLeader
 	}
-	if !isClosed(reportable) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
+	if !isConfirmed || !isClosed(reportable) {
 		return newRefusal("%s", l.describeWait())
+	}
+	if l.reported.Ledger < l.machine.GetFloor() {
+		return errWatermarkAdopted
 	}
 	return nil
 }
@@ -46,14 +52,15 @@ func (l *leader) awaitLinearizable(ctx context.Context) error {
 // describeWait returns why the watermark is not reported, and after protocol.ProgressSeparator the progress.
 func (l *leader) describeWait() string {
 	cause := l.stores.describeWait()
+	if !l.machine.IsRecovered() {
+		return cause
+	}
 	if err := l.finder.getSearch().err; err != nil {
 		cause += ". Also, " + err.Error()
-	} else if l.finder != nil && l.machine.IsRecovered() {
+	} else if l.finder != nil {
 		cause = "looking for the network passphrase"
 	} else if halt := l.condition.getHalt(0); halt != nil {
 		cause += ". Also, the sync is halted: " + halt.Message
-	} else if !l.machine.IsRecovered() && l.tip.wasPolled && l.tip.healthyLedger == 0 {
-		cause += ". Also, the tip is unknown: no network endpoint has reported itself healthy in getHealth"
 	}
 	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed", cause, protocol.ProgressSeparator, 100*l.progress.Fraction, l.getTarget())
 }
@@ -69,6 +76,9 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 		if reply.NotCurrent = l.tip.describeDoubt(time.Now()); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
 			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
+	}
+	if ranges := l.prefix.listUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
+		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])
 	}
 	return reply, nil
 }

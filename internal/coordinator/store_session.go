@@ -47,8 +47,9 @@ type storeSession struct {
 
 	digests    digestSender
 	sentRecord *protocol.Record
-	// isDuplicate is true if the store's record was that of a duplicate when the session began.
-	isDuplicate bool
+	// disk and initialLedgers describe the store's directory when the session began.
+	disk           recovery.Disk
+	initialLedgers []chain.Range
 }
 
 func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -61,7 +62,10 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	}
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
-		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, isDuplicate: report.Record.IsDuplicate,
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, disk: recovery.Disk{Record: *report.Record}, initialLedgers: report.Hello.Ledgers,
+	}
+	if identity := report.Hello.Identity; identity != nil {
+		current.disk.Passphrase = identity.Passphrase
 	}
 	defer current.end(nil)
 	s.mutex.Lock()
@@ -86,9 +90,10 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 	}
 	if previous := s.sessions[name]; previous != nil {
 		// A duplicate that connected first yields to the member, unless it has stored more by now.
-		isOriginal := previous.isDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate &&
+		isOriginal := previous.disk.Record.IsDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate &&
 			(previous.member == nil || report.StoredBytes >= previous.member.StoredBytes)
-		if previous.address != current.address && !isOriginal {
+		takesPrecedence := !s.machine.IsForeign(current.disk) && (isOriginal || s.machine.IsForeign(previous.disk))
+		if previous.address != current.address && !takesPrecedence {
 			err := &nameInUseError{previous.address, current.address}
 			// A store that has moved is refused too, until its earlier session times out.
 			if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
@@ -99,17 +104,26 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 		previous.end(errReplaced)
 		previous.disconnect(now, errReplaced)
 	}
-	if identity := report.Hello.Identity; identity != nil {
-		if err := s.confirmSegmentSize(identity.SegmentSize); err != nil {
+	if s.identities[name] = report.Hello.Identity; s.machine.IsRecovered() && !s.machine.IsForeign(current.disk) {
+		if err := s.adoptIdentity(name); err != nil {
 			return err
 		}
-		s.identity.Passphrase = cmp.Or(s.identity.Passphrase, identity.Passphrase)
 	}
 	s.sessions[name] = current
-	s.machine.Connect(current.address, *report.Record)
+	s.machine.Connect(current.address, current.disk)
 	s.updateRoles(now)
 	current.applyReport(now, report)
 	return nil
+}
+
+// adoptIdentity completes the node's identity from that of a store of this node.
+func (s *storeSet) adoptIdentity(name string) error {
+	identity := s.identities[name]
+	if identity == nil {
+		return nil
+	}
+	s.identity.Passphrase = cmp.Or(s.identity.Passphrase, identity.Passphrase)
+	return s.confirmSegmentSize(identity.SegmentSize)
 }
 
 // setMember attaches the session to store, which may be nil.
@@ -194,6 +208,7 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 		p.table.ClearStore(store)
 		p.table.SetCondition(store, inventory.Connected)
 		s.stores.inventoryCount++
+		s.member.hasInventory = true
 	}
 	if store.Condition == inventory.Connected {
 		if foreign := p.applyChanges(now, store, s.held, s.changes); len(foreign) > 0 {
@@ -216,6 +231,12 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	set, command := s.stores, s.pending
 	s.pending = protocol.StoreCommand{}
+	if s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Foreign {
+		if set.machine.HasConflict() {
+			return &protocol.StoreCommand{IsOtherNode: true, Waiting: set.describeWait()}
+		}
+		return &protocol.StoreCommand{IsOtherNode: true, Waiting: set.describeForeign(s.address.Name)}
+	}
 	command.Drained = s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Drained
 	if s.member == nil && !command.Drained {
 		command.Waiting, command.Settings = set.describeWaiting(s.address.Name), s.takeSettings(set.hub)

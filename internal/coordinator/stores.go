@@ -15,7 +15,7 @@ import (
 
 const (
 	// A leader starts to work once a majority of the stores is connected and the others have had this
-	// long to follow. Neither decides a watermark. Without any record, the first uploads decide the placement.
+	// long to follow. Neither decides a watermark. A connected store has unknownStoreGrace for its inventory.
 	storeGrace        = 300 * time.Millisecond
 	unknownStoreGrace = 5 * time.Second
 
@@ -34,9 +34,11 @@ type storeSet struct {
 
 	// members holds the active and the draining stores, connected or not.
 	members map[string]*member
-	// sessions also holds those of the waiting and the drained stores.
+	// sessions also holds those of the waiting, the drained and the foreign stores.
 	sessions map[string]*storeSession
-	reported chain.Sequence
+	// identities holds that of each store's last hello, which may be nil.
+	identities map[string]*protocol.Identity
+	reported   chain.Sequence
 	// inventoryCount is the number of inventories that have arrived.
 	inventoryCount int
 	// hasCheckedInventories is true once all stores have been connected at the same time.
@@ -48,6 +50,8 @@ type member struct {
 	absentSince   time.Time
 	build         string
 	isDiskBlocked bool
+	// hasInventory is true once the table has had the store's segments.
+	hasInventory bool
 	// hasWriteFailure is that of the store's last report.
 	hasWriteFailure bool
 	// copyFailure is the last failed copy to the store, or nil.
@@ -55,7 +59,15 @@ type member struct {
 }
 
 func newStoreSet(h *hub, machine *recovery.Machine, p *prefix) *storeSet {
-	return &storeSet{hub: h, machine: machine, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}}
+	return &storeSet{hub: h, machine: machine, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}, identities: map[string]*protocol.Identity{}}
+}
+
+// getSession returns the session of the member name, or nil.
+func (s *storeSet) getSession(name string) *storeSession {
+	if session := s.sessions[name]; session != nil && session.member != nil {
+		return session
+	}
+	return nil
 }
 
 func (s *storeSet) wakeSessions() {
@@ -91,15 +103,20 @@ func (s *storeSet) updateRoles(now time.Time) {
 			}
 		}
 	}
+	foreign := s.machine.ListForeign()
 	for name, session := range s.sessions {
-		session.setMember(s.members[name])
+		if slices.Contains(foreign, session.address) {
+			session.setMember(nil)
+		} else {
+			session.setMember(s.members[name])
+		}
 	}
 }
 
 // updateMembers marks a store that stays away as lost, and removes a drained one.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
 	for name, store := range s.members {
-		if session := s.sessions[name]; session != nil && store.HasMarks(s.reported) {
+		if session := s.getSession(name); session != nil && store.HasMarks(s.reported) {
 			session.wake.Notify()
 		}
 		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > absenceDelay {
@@ -107,7 +124,7 @@ func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration)
 		}
 		if store.Condition != inventory.Connected && store.Condition != inventory.Lost {
 			since := store.absentSince
-			if session := s.sessions[name]; session != nil && session.startTime.After(since) {
+			if session := s.getSession(name); session != nil && session.startTime.After(since) {
 				since = session.startTime // Its inventory may take as long again.
 			}
 			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
@@ -134,10 +151,9 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 
 // isSettled reports whether a new leader knows enough of the stores to work.
 func (s *storeSet) isSettled(now time.Time) bool {
-	age, state := now.Sub(s.startTime), s.machine.GetState()
-	isComplete := s.machine.IsRecovered()
+	age, isComplete := now.Sub(s.startTime), true
 	for name, store := range s.members {
-		if s.sessions[name] == nil {
+		if s.getSession(name) == nil {
 			isComplete = false
 		} else if s.hasIdentity() && store.Condition != inventory.Connected && (age < unknownStoreGrace || !s.prefix.unavailable.IsEmpty()) {
 			return false // its inventory is on the way
@@ -146,11 +162,7 @@ func (s *storeSet) isSettled(now time.Time) bool {
 	if age < unknownStoreGrace && s.prefix.ledgerReads.hasUnanswered() {
 		return false
 	}
-	grace := storeGrace
-	if state.Record.Epoch == 0 {
-		grace = unknownStoreGrace
-	}
-	return s.machine.HasConnectedMajority() && (isComplete || age > grace)
+	return s.machine.HasConnectedMajority() && (isComplete || age > storeGrace)
 }
 
 // executeRepairs sends the copies and deletions that the table plans. Until isReportable, the replicas may be more than
@@ -212,11 +224,11 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
 		list = append(list, protocol.StoreStatus{
-			Name: name, Address: store.Address, Version: store.build, Connected: s.sessions[name] != nil, Draining: store.Draining,
+			Name: name, Address: store.Address, Version: store.build, Connected: s.getSession(name) != nil, Draining: store.Draining,
 			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
-		if s.sessions[name] == nil {
+		if s.getSession(name) == nil {
 			absentCount++
 		}
 	}
@@ -232,7 +244,7 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 	connectedCount, lastLossTime := 0, s.startTime
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
-		if session := s.sessions[name]; session != nil {
+		if session := s.getSession(name); session != nil {
 			connectedCount++
 			problems = append(problems, session.problems...)
 			if failure := store.copyFailure; failure != nil && s.prefix.table.AwaitsCopy(store.Store, *failure.Range) {
@@ -251,6 +263,9 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 	for _, store := range s.machine.ListWaiting() {
 		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeWaiting(store.Name)})
 	}
+	for _, store := range s.machine.ListForeign() {
+		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeForeign(store.Name)})
+	}
 	if required := max(replicaCount, len(s.machine.GetState().Record.Members)/2+1); connectedCount < required {
 		problems = append(problems, protocol.Problem{
 			Party: protocol.PartyCluster, Time: lastLossTime,
@@ -263,30 +278,11 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 }
 
 func (s *storeSet) describeWaiting(name string) string {
-	return fmt.Sprintf("store %s cannot join: the node has %d stores, and --stores is %d; raise it on every coordinator, or drain a store", name, len(s.members), s.machine.GetState().StoreCount)
-}
-
-// describeWait returns why a leader that cannot report its watermark waits for the stores.
-func (s *storeSet) describeWait() string {
-	absence := s.machine.GetAbsence()
-	if s.machine.IsRecovered() || absence.IsEmpty() {
-		var absent []string
-		for _, store := range s.listStatus() {
-			if !store.Connected {
-				absent = append(absent, store.Name)
-			}
-		}
-		if s.machine.HasConnectedMajority() {
-			return "waiting for the stores to list their segments and to persist the watermark"
-		}
-		return fmt.Sprintf("waiting for a majority of the %d stores: %v are not connected; start them, or drain those that are gone", len(s.members), absent)
+	config := s.machine.GetConfig()
+	if len(config.StoreNames) > 0 {
+		return fmt.Sprintf("store %s cannot join: the node has %d stores, and --store-names is %v; list it there on every coordinator, and drain a member that is not listed", name, len(s.members), config.StoreNames)
 	}
-	missing := ""
-	if len(absence.Names) > 0 {
-		missing = fmt.Sprintf(", not %v", absence.Names)
-	}
-	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so none is reported until they connect, "+
-		"the node reaches the tip, or 'ledgersync store drain' declares them gone", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing)
+	return fmt.Sprintf("store %s cannot join: the node has %d stores, and --stores is %d; raise it on every coordinator, or drain a store", name, len(s.members), config.StoreCount)
 }
 
 // checkWritable returns an error unless replicaCount stores other than excludedName accept new segments.
@@ -296,7 +292,7 @@ func (s *storeSet) checkWritable(replicaCount int, excludedName string) error {
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		switch store := s.members[name]; {
 		case name == excludedName:
-		case s.sessions[name] == nil || store.Draining || store.DiskFull || store.hasWriteFailure:
+		case s.getSession(name) == nil || store.Draining || store.DiskFull || store.hasWriteFailure:
 			others = append(others, name)
 		default:
 			writableCount++

@@ -36,12 +36,13 @@ func newHealthHandler(statusCode int, body string) *http.HandlerFunc {
 	}))
 }
 
-func TestColdStartTakesTheTipOnlyFromAHealthyEndpoint(t *testing.T) {
+func TestNoEndpointEndsAColdStart(t *testing.T) {
 	for name, serveHealth := range map[string]*http.HandlerFunc{
 		"no getHealth":           newHealthHandler(http.StatusOK, `{"error":{"code":-32601,"message":"method not found"}}`),
 		"HTTP error":             newHealthHandler(http.StatusServiceUnavailable, "lagging"),
 		"no status":              newHealthHandler(http.StatusOK, `{"result":{}}`),
 		"unhealthy":              newHealthHandler(http.StatusOK, `{"error":{"code":-32603,"message":"latency is too high"}}`),
+		"healthy and lagging":    newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":63}}`),
 		"healthy at a later one": newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,6 +67,8 @@ func TestColdStartTakesTheTipOnlyFromAHealthyEndpoint(t *testing.T) {
 			endpoint.latest.Store(127)
 			endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`))
 			upload(listReceipts(1, 1), stores[:2]...)
+			n.requireUnavailable(0, "2 of 3 have connected")
+			stores[2].start()
 			n.requireWatermark(127)
 		})
 	}

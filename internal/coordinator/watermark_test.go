@@ -101,14 +101,14 @@ func TestOldCatalogLearnsTheStoresThatJoinedInItsEpoch(t *testing.T) {
 }
 
 func TestLateStoreWithAHigherEpochStartsANewLeadership(t *testing.T) {
-	n, _ := newTestNode(t, 1)
+	n, stores := newTestNode(t, 1)
 	late := n.newStore("store-b")
-	late.record.Epoch = 7
+	late.record.NodeID, late.record.Epoch = stores[0].getRecord().NodeID, 7
 	late.start()
 	n.waitForStatus("the epoch is above the late store's", func(status *protocol.Status) bool { return status.Epoch > 7 })
 }
 
-func TestColdStartWithAStoreDownContinuesAfterShortSegmentsAndReportsAtTheTip(t *testing.T) {
+func TestColdStartWithAStoreDownContinuesAfterShortSegmentsAndADrain(t *testing.T) {
 	n, stores := newTestNode(t, 3)
 	upload([]*chain.Receipt{newReceipt(1, 10)}, stores[0], stores[2])
 	n.waitForWatermark(10)
@@ -117,6 +117,11 @@ func TestColdStartWithAStoreDownContinuesAfterShortSegmentsAndReportsAtTheTip(t 
 	n.restart("")
 	n.requireUnavailable(0, "not [store-c]")
 	upload(append([]*chain.Receipt{newReceipt(11, 63)}, listReceipts(1, testSegmentCount-1)...), stores[0], stores[1])
+	worker := n.startWorker("worker", nil)
+	if n.requireUnavailable(lateDuration, "not [store-c]"); len(worker.listLeases()) > 0 {
+		t.Fatalf("expected no lease during the cold start, actual %+v", worker.listLeases())
+	}
+	requireNoError(t, n.drainStore("store-c"))
 	n.waitForWatermark(511)
 }
 

@@ -121,7 +121,7 @@ func newCluster(t testing.TB) *testCluster {
 		return nil
 	}
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, checkQuorum)
+	transport.HandleAwaitLeadership(mux, func(ctx context.Context, _ string) error { return checkQuorum(ctx) })
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, c.runSession)
 	transport.HandleCall(mux, protocol.GetWatermarkProcedure, func(ctx context.Context, _ *protocol.Empty) (*protocol.WatermarkReply, error) {
 		c.watermarkCallCount.Add(1)

@@ -58,6 +58,10 @@ func (s *server) newHandler() http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		s.requestGate.RLock()
 		defer s.requestGate.RUnlock()
+		if err := s.reader.CheckNode(); err != nil {
+			storeclient.WriteError(response, err)
+			return
+		}
 		if s.ctx.Err() != nil {
 			storeclient.WriteError(response, fmt.Errorf("store %s is stopping", s.options.Name))
 			return

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -46,6 +47,8 @@ func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, pro
 }
 
 func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
+	s.reader.SetForeign(command.IsOtherNode)
+	s.receivedCommand.Notify()
 	if command.Epoch != 0 {
 		if err := s.record.CheckEpoch(command.Epoch); err != nil {
 			return err
@@ -145,6 +148,7 @@ func (s *session) publish(record *protocol.Record) error {
 	case err != nil:
 		s.reportDiskError(err)
 	default:
+		s.reader.SetNodeID(s.unpublished.NodeID)
 		s.unpublished = nil
 		s.isRecordDue.Store(true)
 		s.requestReport()
@@ -164,7 +168,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 		Address: s.options.Address,
 	}
 	if segments := s.segments.Load(); segments != nil {
-		hello.Identity = new(segments.GetIdentity())
+		hello.Identity, hello.Ledgers = new(segments.GetIdentity()), listLedgerRuns(segments.ListSegments())
 	}
 	s.isRecordDue.Store(true)
 	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
@@ -231,6 +235,19 @@ func (s *session) sendDigests(first int, send func(*protocol.StoreReport) error)
 		}
 	}
 	return nil
+}
+
+// listLedgerRuns returns the maximal runs of ledgers that files cover.
+func listLedgerRuns(files []segmentstore.SegmentFile) (runs []chain.Range) {
+	slices.SortFunc(files, func(a, b segmentstore.SegmentFile) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	for _, file := range files {
+		if last := len(runs) - 1; last >= 0 && file.Range.First <= runs[last].Last+1 {
+			runs[last].Last = max(runs[last].Last, file.Range.Last)
+		} else {
+			runs = append(runs, file.Range)
+		}
+	}
+	return runs
 }
 
 // readInventory runs beside the heartbeats, since the receipts of a large store take long to read.

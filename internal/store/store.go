@@ -44,6 +44,9 @@ const (
 
 const bucketCacheDirectoryName = "bucket-cache"
 
+// admissionTimeout is how long a starting store delays its clients, so that a running leader can refuse its directory first.
+const admissionTimeout = time.Second
+
 // preloadDivisor limits the index data that a start reads into the page cache to an eighth of the memory.
 const preloadDivisor = 8
 
@@ -130,6 +133,8 @@ type server struct {
 	hasIdentity chan struct{}
 	// wakeSession makes the session send a report at once.
 	wakeSession wait.Signal
+	// receivedCommand is notified once a leader has said whether the directory is of its node.
+	receivedCommand wait.Signal
 	// background is the goroutines that commands start.
 	background sync.WaitGroup
 	// requestGate is read-locked by each request, so that none outlives Run.
@@ -165,6 +170,7 @@ func run(ctx context.Context, options Options) error {
 	defer lock.Close()
 	leader := transport.NewLeaderClient(options.Credentials, options.Coordinators)
 	defer leader.Close()
+	leader.StoreName = options.Name
 
 	watchdog := vfs.NewWatchdog(options.FS)
 	options.FS = watchdog
@@ -177,8 +183,18 @@ func run(ctx context.Context, options Options) error {
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })
+	group.Go(func() error {
+		return transport.RunSessions(ctx, leader, protocol.ConfirmSessionProcedure, s.newConfirmSession)
+	})
 	if options.ServeQueries != nil {
-		group.Go(func() error { return options.ServeQueries(ctx, s.reader, s.cloneHandler) })
+		group.Go(func() error {
+			select {
+			case <-s.receivedCommand:
+			case <-ctx.Done():
+			case <-time.After(admissionTimeout):
+			}
+			return options.ServeQueries(ctx, s.reader, s.cloneHandler)
+		})
 	}
 	s.startMaintenance()
 	<-ctx.Done()
@@ -188,7 +204,7 @@ func run(ctx context.Context, options Options) error {
 func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
+		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), receivedCommand: wait.NewSignal(), copies: newCopyQueue(),
 		cores: coreslot.NewPool(machine.GetCoreCount()), credits: creditPool{capacityBytes: creditBytesPerCore * int64(machine.GetCoreCount())},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
@@ -219,6 +235,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	})
 	// These let the store serve stitched data before it reaches a leader.
 	state := s.record.GetState()
+	s.reader.SetNodeID(state.Record.NodeID)
 	s.reader.RaiseReportedLedger(state.Reported)
 	var members []protocol.StoreInfo
 	for _, member := range state.Record.Members {

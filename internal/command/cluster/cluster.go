@@ -162,6 +162,12 @@ func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
 	return observations
 }
 
+// DrainStore does what the command "store drain" does.
+func (c *Cluster) DrainStore(ctx context.Context, name string) error {
+	_, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, c.leader, protocol.AdministerProcedure, &protocol.AdminRequest{DrainStore: name})
+	return err
+}
+
 // WriteAuditReport writes the node's audit report, as audit.WriteReport does.
 func (c *Cluster) WriteAuditReport(ctx context.Context, output io.Writer) error {
 	return audit.WriteReport(ctx, c.leader, output)
@@ -255,7 +261,10 @@ func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised str
 // addCoordinators returns the coordinators' listen and advertised addresses.
 func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []string, err error) {
 	node := c.spec.Node
-	node.TrustedHashesFile, node.TrustedHashes = "", nil
+	node.TrustedHashesFile, node.TrustedHashes, node.StoreNames = "", nil, nil
+	for index := range node.Stores {
+		node.StoreNames = append(node.StoreNames, getProcessName(RoleStore, index))
+	}
 	if len(c.spec.Anchors) > 0 {
 		node.TrustedHashesFile = c.directory.getPath(trustedHashesFileName)
 	}

@@ -51,6 +51,8 @@ type Options struct {
 	// Reform makes this member the only voter, with whatever its directory
 	// holds, unless another member leads. The others join when they return.
 	Reform bool
+	// ListClients, if not nil, returns the processes that wait for this member to lead. The leader sees them in PeerStatus.
+	ListClients func() []string
 
 	// deadlockTimeout replaces the constant of that name, unless it is 0.
 	deadlockTimeout time.Duration

@@ -36,6 +36,7 @@ type status struct {
 	IsWarm       bool // its next term would not be a cold start
 	VoterCount   int
 	MemberIDs    []uint64
+	Clients      []string // of a voter
 }
 
 // differsFrom ignores AppliedIndex, which is compared only while no member is settled, or over seconds.
@@ -50,12 +51,14 @@ var getBuild = sync.OnceValue(func() string { return buildinfo.GetInfo().String(
 type PeerStatus struct {
 	Name, Build string
 	HasAnswered bool
+	// Clients is the result of Options.ListClients, if the member could lead.
+	Clients []string
 }
 
 // ListPeers returns the other members.
 func (t *Term) ListPeers() (peers []PeerStatus) {
 	for _, peer := range t.member.peers.getView() {
-		peers = append(peers, PeerStatus{Name: peer.Name, Build: peer.Build, HasAnswered: peer.reachability == answered})
+		peers = append(peers, PeerStatus{Name: peer.Name, Build: peer.Build, HasAnswered: peer.reachability == answered, Clients: peer.Clients})
 	}
 	return peers
 }
@@ -69,6 +72,9 @@ func (m *member) getStatus() status {
 		Name: m.options.Name, Build: getBuild(), AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
 		IsVoter: s.isVoter(), IsRaftLeader: s.isRaftLeader(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
 		IsWarm: m.sawLeadership.Load(),
+	}
+	if result.IsVoter && m.options.ListClients != nil {
+		result.Clients = m.options.ListClients()
 	}
 	for _, other := range s.etcd.Cluster().Members() {
 		result.MemberIDs = append(result.MemberIDs, uint64(other.ID))

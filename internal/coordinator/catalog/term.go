@@ -146,6 +146,19 @@ func (t *Term) Confirm(ctx context.Context) error {
 	return nil
 }
 
+// Transfer makes the voter name the leader, which ends the term.
+func (t *Term) Transfer(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
+	defer cancel()
+	etcd := t.server.etcd
+	for _, other := range etcd.Cluster().Members() {
+		if other.Name == name {
+			return etcd.MoveLeader(ctx, uint64(etcd.MemberID()), uint64(other.ID))
+		}
+	}
+	return fmt.Errorf("transfer the leadership: %s is not a member of the catalog", name)
+}
+
 // Load returns the entries whose keys start with prefix, in key order.
 func (t *Term) Load(ctx context.Context, prefix string) ([]Entry, error) {
 	start := entryPrefix + prefix

@@ -8,6 +8,7 @@ package recovery
 
 import (
 	"cmp"
+	"crypto/rand"
 	"maps"
 	"slices"
 
@@ -18,30 +19,48 @@ import (
 // State is what the catalog holds. Its slices are replaced, never modified.
 type State struct {
 	Record protocol.Record
-	// Gone names the stores that were drained before the leader had recovered.
-	Gone []string
-	// RemovedCount is how many of StoreCount configured stores were drained and not replaced.
-	StoreCount, RemovedCount int
+}
+
+// Config is what a leader knows of the stores without a catalog.
+type Config struct {
+	// StoreCount is the most stores that may be members.
+	StoreCount int
+	// StoreNames, unless it is empty, holds the StoreCount stores that may join.
+	StoreNames []string
+	// KnownMembers holds stores that were members at some time.
+	KnownMembers []string
+}
+
+func (c *Config) admits(name string) bool {
+	return len(c.StoreNames) == 0 || slices.Contains(c.StoreNames, name)
 }
 
 // Machine is the watermark and the membership of one leadership.
 type Machine struct {
-	state State
+	config Config
+	// stored is the state that the leader has loaded.
+	state, stored State
 	// saved is the record that the catalog holds.
 	saved protocol.Record
 	// isRecovered is true once no store can hold a reported watermark above that of state.
 	// state.Record.Epoch is this leadership's from then on.
 	isRecovered bool
-	isAtTip     bool
 
-	// records holds the last record of each store that was heard, connected or not.
+	// disks holds the last disk of each store that connected before the recovery, whatever its node.
+	disks       map[string]Disk
+	passphrase  string
+	hasConflict bool
+	// gone holds the stores that were drained before the recovery. It is not saved: a restored catalog would repeat an outdated statement.
+	gone []string
+
+	// records holds the last record of each store of this node that was heard, connected or not.
 	records map[string]protocol.Record
 	// named holds the members of the catalog and of each record that was heard.
 	named map[string]bool
 	// unnamedGone holds the stores that were declared gone although no record named them, since the last new store was heard.
 	unnamedGone []string
-	// connected is in order of arrival.
-	connected []protocol.Member
+	// sessions holds the connected stores in order of arrival, and connected those of them that are not foreign.
+	sessions, connected []protocol.Member
 
 	// floor is the highest ledger that an earlier leadership may have reported.
 	floor    chain.Sequence
@@ -50,51 +69,76 @@ type Machine struct {
 	quorumEpoch uint64
 }
 
-// New returns the machine of a leader that has loaded stored from the catalog, and whose
-// configuration counts storeCount stores. After a cold start, stored may be old or empty.
-func New(stored State, storeCount int, isColdStart bool) *Machine {
-	m := &Machine{state: stored, records: map[string]protocol.Record{}, named: map[string]bool{}}
-	if stored.StoreCount != storeCount {
-		m.state.StoreCount, m.state.RemovedCount = storeCount, 0
-	}
-	m.merge(stored.Record)
-	if !isColdStart {
+// New returns the machine of a leader that has loaded stored from the catalog. After a cold start, stored may be old or empty.
+func New(stored State, config Config, isColdStart bool) *Machine {
+	m := &Machine{config: config, stored: stored, disks: map[string]Disk{}}
+	if m.rebuildState(); !isColdStart {
 		m.finishRecovery()
 	}
 	return m
 }
 
-// Connect hears a store, whose disk holds record.
-func (m *Machine) Connect(store protocol.Member, record protocol.Record) {
-	m.Disconnect(store.Name)
-	m.connected = append(m.connected, store)
-	m.Acknowledge(store.Name, record)
+// Connect hears a store, unless its disk is of another node.
+func (m *Machine) Connect(store protocol.Member, disk Disk) {
+	m.sessions, m.connected = append(withoutMember(m.sessions, store.Name), store), withoutMember(m.connected, store.Name)
+	if !m.isRecovered {
+		if _, wasHeard := m.records[store.Name]; !wasHeard {
+			m.unnamedGone = nil // this store may replace one of them, and the two count once
+		}
+		m.disks[store.Name] = disk
+		m.rebuildState()
+	} else if !m.IsForeign(disk) {
+		m.connected = append(m.connected, store)
+		m.Acknowledge(store.Name, disk.Record)
+	}
 }
 
 // Disconnect ends the session of a store. It still counts as heard.
-func (m *Machine) Disconnect(name string) { m.connected = withoutMember(m.connected, name) }
+func (m *Machine) Disconnect(name string) {
+	if m.sessions, m.connected = withoutMember(m.sessions, name), withoutMember(m.connected, name); !m.isRecovered {
+		m.rebuildState()
+	}
+}
 
 // Acknowledge records that record is durable on a connected store.
 func (m *Machine) Acknowledge(name string, record protocol.Record) {
-	_, wasHeard := m.records[name]
+	if !m.isRecovered || !hasMember(m.connected, name) {
+		return // It was sent no record, so this is that of Connect.
+	}
 	m.records[name] = record
-	if !wasHeard {
-		m.unnamedGone = nil // this store may replace one of them, and the two count once
-	}
-	if m.isOfSupersededNode(name, record) {
-		m.restoreMembers(record)
-	}
-	epoch := m.state.Record.Epoch
-	isForeign := record.Epoch > epoch || record.Epoch == epoch && !wasHeard
+	isSuperseded := m.isSupersededBy(record.GetLeadership())
 	// A new epoch also keeps the saved record, which lacks what was merged, from replacing the store's.
-	if hasChanged := m.merge(record); m.isRecovered && (hasChanged || isForeign) {
+	if hasChanged := m.merge(record); hasChanged || isSuperseded {
 		m.state.Record.Epoch++
 	}
+}
+
+// isSupersededBy reports whether a store that has persisted other refuses this leader's present epoch.
+func (m *Machine) isSupersededBy(other protocol.Leadership) bool {
+	return !other.Admits(m.state.Record.GetLeadership())
+}
+
+// IsConfirmed reports whether the leaderships that the stores have persisted, by store name,
+// exclude that another leader had reported a higher watermark before they were read.
+func (m *Machine) IsConfirmed(persisted map[string]protocol.Leadership) bool {
+	var confirming []string
+	for name, leadership := range persisted {
+		if leadership.NodeID == m.state.Record.NodeID && !m.isSupersededBy(leadership) {
+			confirming = append(confirming, name)
+		}
+	}
+	_, isReportable := m.GetReported()
+	return isReportable && m.isQuorum(confirming)
 }
 
 // merge adopts each part of record that is newer than that of the state, and reports whether there was one.
 func (m *Machine) merge(record protocol.Record) (hasChanged bool) {
 	own := &m.state.Record
+	if own.NodeID == "" {
+		own.NodeID, own.PredatesNodeID = record.NodeID, record.PredatesNodeID
+	} else if record.NodeID == "" {
+		return false // It is older than any record with the ID, or of another node.
+	}
 	for _, member := range slices.Concat(record.Members, record.PreviousMembers) {
 		m.named[member.Name] = true
 	}
@@ -107,7 +151,7 @@ func (m *Machine) merge(record protocol.Record) (hasChanged bool) {
 			own.Draining, own.Drained = record.Draining, record.Drained
 		}
 		own.Members, own.PreviousMembers, own.MembershipVersion = record.Members, record.PreviousMembers, record.MembershipVersion
-		m.state.RemovedCount, hasChanged = 0, true
+		hasChanged = true
 	}
 	if record.Settings.Revision > own.Settings.Revision {
 		own.Settings, hasChanged = record.Settings, true
@@ -129,19 +173,9 @@ func (m *Machine) Advance(stitched chain.Watermark) {
 	}
 }
 
-// ReachTip records that the watermark has reached a ledger that was the newest one at some
-// moment of this leadership. No earlier leadership can have reported more.
-func (m *Machine) ReachTip() {
-	m.isAtTip, m.floor = true, max(m.floor, m.state.Record.Watermark.Ledger)
-}
-
 // SetSettings replaces the settings. It requires IsRecovered.
 func (m *Machine) SetSettings(settings protocol.NodeSettings) {
-	previous := m.state.Record.Settings.Revision
-	settings.Revision = previous + 1
-	if previous == 0 && m.GetAbsence().IsEmpty() {
-		settings.Revision++ // these precede the first settings of a leader that has not heard every store
-	}
+	settings.Revision = m.state.Record.Settings.Revision + 1
 	m.state.Record.Settings = settings
 }
 
@@ -151,7 +185,7 @@ func (m *Machine) MarkSaved(state State) { m.saved = state.Record }
 // Step makes the transitions that the events since the last call allow.
 func (m *Machine) Step() {
 	if !m.isRecovered {
-		if !m.GetAbsence().IsEmpty() && (!m.isAtTip || !m.HasConnectedMajority()) {
+		if m.hasConflict || !m.GetAbsence().IsEmpty() {
 			return
 		}
 		m.finishRecovery()
@@ -161,12 +195,15 @@ func (m *Machine) Step() {
 }
 
 func (m *Machine) finishRecovery() {
-	m.isRecovered = true
-	m.state.Record.Epoch++
-	for _, name := range m.state.Gone {
+	own := &m.state.Record
+	if own.NodeID == "" {
+		own.NodeID, own.PredatesNodeID = rand.Text(), own.Epoch > 0
+	}
+	own.Epoch, own.LeaderID = own.Epoch+1, rand.Text()
+	for _, name := range m.gone {
 		m.removeGoneStore(name)
 	}
-	m.state.Gone = nil
+	m.isRecovered, m.gone, m.disks = true, nil, nil
 }
 
 // updateReported raises the reported watermark to the highest that a quorum has persisted.
@@ -210,6 +247,12 @@ func getMajority(count int) int { return count/2 + 1 }
 // GetState returns what the catalog should hold.
 func (m *Machine) GetState() State { return m.state }
 
+// GetConfig returns the argument of New.
+func (m *Machine) GetConfig() Config { return m.config }
+
+// GetFloor returns the highest ledger that another leadership may have reported.
+func (m *Machine) GetFloor() chain.Sequence { return m.floor }
+
 // IsRecovered reports whether the state is known to be the newest.
 func (m *Machine) IsRecovered() bool { return m.isRecovered }
 
@@ -224,6 +267,9 @@ func (m *Machine) GetPublishedRecord() *protocol.Record {
 // GetRecordFor returns the record to send to a connected store, or nil. A store that is not a member
 // receives it too, since an empty one could pass for a new node after the loss of the catalog.
 func (m *Machine) GetRecordFor(name string) *protocol.Record {
+	if !hasMember(m.connected, name) {
+		return nil
+	}
 	if slices.Contains(m.saved.Drained, name) && !m.isDrained(name) {
 		return nil // with this record, a new store would count as the drained one whose name it reuses
 	}
@@ -262,11 +308,15 @@ func (m *Machine) GetAbsence() (absence Absence) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.named)) {
-		if !m.wasHeard(name) && !m.isDrained(name) {
+		// A record that lists a configured store as drained may be older than the store's return.
+		mayHaveRejoined := slices.Contains(m.config.StoreNames, name) && !slices.Contains(m.gone, name)
+		if !m.wasHeard(name) && (mayHaveRejoined || !m.isDrained(name)) {
 			absence.Names = append(absence.Names, name)
 		}
 	}
-	absence.UnnamedCount = max(0, m.countExpectedStores()-absence.HeardCount-len(absence.Names))
+	if len(m.config.StoreNames) == 0 {
+		absence.UnnamedCount = max(0, m.countExpectedStores()-absence.HeardCount-len(absence.Names))
+	}
 	return absence
 }
 
@@ -277,8 +327,8 @@ func (m *Machine) wasHeard(name string) bool {
 }
 
 func (m *Machine) countExpectedStores() int {
-	removedCount := m.state.RemovedCount
-	for _, name := range m.state.Gone {
+	removedCount := 0
+	for _, name := range m.gone {
 		if m.named[name] || slices.Contains(m.unnamedGone, name) {
 			removedCount++
 		}
@@ -288,5 +338,5 @@ func (m *Machine) countExpectedStores() int {
 			removedCount-- // this store may replace a drained one, and the two count once
 		}
 	}
-	return max(1, m.state.StoreCount-max(0, removedCount))
+	return max(1, m.config.StoreCount-max(0, removedCount))
 }

@@ -13,7 +13,7 @@ type Role int
 
 // Roles.
 const (
-	// Waiting is a store that cannot join, because the node has as many as its configuration counts.
+	// Waiting is a store that cannot join, because the node has as many as its configuration counts, or that names others.
 	Waiting Role = iota
 	// Active is a member, or a connected store that is about to become one.
 	Active
@@ -21,12 +21,16 @@ const (
 	Draining
 	// Drained is a store that has left.
 	Drained
+	// Foreign is a connected store whose disk is of another node. A member of that name counts as disconnected.
+	Foreign
 )
 
 // GetRole returns the role of a store that is a member or is connected.
 func (m *Machine) GetRole(name string) Role {
 	record := &m.state.Record
 	switch {
+	case hasMember(m.sessions, name) && !hasMember(m.connected, name):
+		return Foreign
 	case m.isDrained(name):
 		return Drained
 	case slices.Contains(record.Draining, name):
@@ -40,7 +44,7 @@ func (m *Machine) GetRole(name string) Role {
 // isDrained is false for an empty store that reuses the name of a drained one.
 func (m *Machine) isDrained(name string) bool {
 	record, wasHeard := m.records[name]
-	return slices.Contains(m.state.Gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0)
+	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0)
 }
 
 // ListStores returns the active and the draining stores, by ascending name.
@@ -63,7 +67,7 @@ func (m *Machine) ListWaiting() []protocol.Member {
 
 // listMembers returns a copy of the members without the gone ones.
 func (m *Machine) listMembers() []protocol.Member {
-	return slices.DeleteFunc(slices.Clone(m.state.Record.Members), func(member protocol.Member) bool { return slices.Contains(m.state.Gone, member.Name) })
+	return slices.DeleteFunc(slices.Clone(m.state.Record.Members), func(member protocol.Member) bool { return slices.Contains(m.gone, member.Name) })
 }
 
 // listCandidates divides the connected stores that are not members. No more may join than the configuration
@@ -74,8 +78,14 @@ func (m *Machine) listCandidates() (joining, waiting []protocol.Member) {
 		return hasMember(record.Members, store.Name) || hasMember(record.PreviousMembers, store.Name) || m.isDrained(store.Name)
 	})
 	memberCount := max(len(m.listMembers()), len(record.PreviousMembers))
-	joinCount := min(len(candidates), max(0, m.state.StoreCount-memberCount))
-	return candidates[:joinCount:joinCount], candidates[joinCount:]
+	for _, store := range candidates {
+		if m.config.admits(store.Name) && memberCount+len(joining) < m.config.StoreCount {
+			joining = append(joining, store)
+		} else {
+			waiting = append(waiting, store)
+		}
+	}
+	return joining, waiting
 }
 
 // updateAddresses returns a copy of members with the addresses of the connected stores.
@@ -110,6 +120,26 @@ func (m *Machine) HasConnectedMajority() bool {
 	return len(m.ListStores()) >= getMajority(m.countExpectedStores())
 }
 
+// NeedsStores reports whether the leader cannot work with only the stores reachable, and could with others as well.
+func (m *Machine) NeedsStores(reachable, others []string) bool {
+	if !m.isRecovered {
+		absence := m.GetAbsence()
+		return !absence.IsEmpty() && len(others) >= len(absence.Names)+absence.UnnamedCount &&
+			!slices.ContainsFunc(absence.Names, func(name string) bool { return !slices.Contains(others, name) })
+	}
+	return !m.isQuorum(reachable) && m.isQuorum(slices.Concat(reachable, others))
+}
+
+// isQuorum reports whether names has a majority of the members, and of the previous ones during a change.
+func (m *Machine) isQuorum(names []string) bool {
+	hasMajority := func(members []protocol.Member) bool {
+		included := slices.DeleteFunc(listNames(members), func(name string) bool { return !slices.Contains(names, name) })
+		return len(included) >= getMajority(len(members))
+	}
+	record := &m.state.Record
+	return hasMajority(record.Members) && (len(record.PreviousMembers) == 0 || hasMajority(record.PreviousMembers))
+}
+
 // updateMembers completes the change of membership in progress, or starts one for the stores that may join.
 func (m *Machine) updateMembers() {
 	record := &m.state.Record
@@ -137,22 +167,6 @@ func (m *Machine) updateMembers() {
 		return
 	}
 	m.startChange(slices.Concat(record.Members, joining))
-	m.state.RemovedCount = max(0, min(m.state.RemovedCount, m.state.StoreCount-len(record.Members)))
-}
-
-// isOfSupersededNode reports whether the store name is a member of a node that had got further than
-// this one, which was taken for new because empty stores connected first after the loss of the catalog.
-func (m *Machine) isOfSupersededNode(name string, record protocol.Record) bool {
-	own := &m.state.Record
-	return m.isRecovered && record.Watermark.Ledger > own.Watermark.Ledger && hasMember(record.Members, name) && !m.isDrained(name) &&
-		!slices.ContainsFunc(record.Members, func(member protocol.Member) bool { return hasMember(own.Members, member.Name) })
-}
-
-// restoreMembers starts to replace the members by those of record.
-func (m *Machine) restoreMembers(record protocol.Record) {
-	own := &m.state.Record
-	own.MembershipVersion = max(own.MembershipVersion, record.MembershipVersion)
-	m.startChange(slices.Clone(record.Members))
 }
 
 func (m *Machine) startChange(members []protocol.Member) {
@@ -164,7 +178,6 @@ func (m *Machine) startChange(members []protocol.Member) {
 func (m *Machine) markDrained(name string) {
 	record := &m.state.Record
 	record.Draining, record.Drained = withoutName(record.Draining, name), append(withoutName(record.Drained, name), name)
-	m.state.RemovedCount = max(0, min(m.state.RemovedCount+1, m.state.StoreCount-len(record.Members)))
 }
 
 // removeGoneStore removes a store without a majority of the old members.
@@ -181,15 +194,22 @@ func (m *Machine) removeGoneStore(name string) {
 // Drain starts to move the segments of a connected member. It removes a disconnected one at once:
 // that is the operator's statement that the store is gone. It refuses a drain after which the
 // remaining stores could not hold replicaCount copies or persist a watermark. writeError, if not nil, is why their disks could not.
+// Without a working majority the replicas cannot be lowered, so one remaining store then suffices.
 func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 	record, stores := &m.state.Record, m.ListStores()
 	remaining := slices.DeleteFunc(withoutMember(stores, name), func(member protocol.Member) bool { return slices.Contains(record.Draining, member.Name) })
 	absence := m.GetAbsence()
-	_, wasHeard := m.records[name]
-	isUnnamed := absence.UnnamedCount > 0 && !wasHeard && !slices.Contains(m.unnamedGone, name) && (!m.named[name] || !slices.Contains(m.state.Gone, name))
+	// A repeated drain states that the store has not been replaced.
+	isUnnamed := absence.UnnamedCount > 0 && (!m.wasHeard(name) || m.isDrained(name)) && !slices.Contains(m.unnamedGone, name) && (!m.named[name] || !slices.Contains(m.gone, name))
 	isAwaited := !m.isRecovered && (slices.Contains(absence.Names, name) || isUnnamed)
-	isConnected := hasMember(m.connected, name)
-	switch remainingCount := len(remaining) + len(m.ListWaiting()); {
+	isConnected := hasMember(m.connected, name) && !isAwaited
+	if !isConnected && (!m.isRecovered || !m.HasConnectedMajority()) {
+		replicaCount = 1
+	}
+	spares := slices.DeleteFunc(m.ListWaiting(), func(store protocol.Member) bool { return !m.config.admits(store.Name) })
+	switch remainingCount := len(remaining) + len(spares); {
+	case m.hasConflict:
+		return fmt.Errorf("the stores %v are of different nodes; stop those of the other node first", listNames(m.sessions))
 	case m.isDrained(name) && !isAwaited, isConnected && slices.Contains(record.Draining, name):
 		return nil
 	case !hasMember(record.Members, name) && !hasMember(record.PreviousMembers, name) && !isAwaited:
@@ -197,7 +217,7 @@ func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 	case !isConnected && remainingCount < replicaCount, isConnected && len(remaining) < replicaCount:
 		return fmt.Errorf("draining store %s would leave %d stores for %d replicas; add a store first", name, len(remaining), replicaCount)
 	case !isConnected && !m.isRecovered:
-		m.state.Gone, m.unnamedGone = append(withoutName(m.state.Gone, name), name), append(m.unnamedGone, name)
+		m.gone, m.unnamedGone = append(withoutName(m.gone, name), name), append(m.unnamedGone, name)
 	case !isConnected:
 		m.removeGoneStore(name)
 	case !m.isRecovered:
@@ -219,8 +239,8 @@ func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 func (m *Machine) CancelDrain(name string) error {
 	record := &m.state.Record
 	switch {
-	case slices.Contains(m.state.Gone, name):
-		m.state.Gone = withoutName(m.state.Gone, name)
+	case slices.Contains(m.gone, name):
+		m.gone = withoutName(m.gone, name)
 	case !m.isRecovered:
 		return fmt.Errorf("the drain of store %s can be cancelled only once the node reports its status", name)
 	case slices.Contains(record.Draining, name), slices.Contains(record.Drained, name):

@@ -14,7 +14,7 @@ import (
 
 var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model")
 
-const modelStepCount = 400
+const modelStepCount = 480
 
 type modelStore struct {
 	name string
@@ -28,15 +28,22 @@ type modelStore struct {
 	isRetired bool
 }
 
+// modelMode selects the configuration and the faults.
+type modelMode struct {
+	// hasNames configures the stores' names. Any store may then connect at any time.
+	hasNames bool
+	// With losesStoreDisks, disks are wiped and rolled back. With returnsRetired, a retired store returns with its disk.
+	losesStoreDisks, returnsRetired bool
+	// spareCount is how many more stores may run than the configuration counts.
+	spareCount int
+}
+
 // world is the catalog, the stores, the network and an operator around one Machine at a time.
 type world struct {
 	random *rand.Rand
-	// With losesStoreDisks, a retired store never returns. Without it, one returns with its disk.
-	losesStoreDisks bool
-	// spareCount is how many more stores may run than the configuration counts.
-	spareCount int
+	modelMode
 	// newMachine is New, or a planted defect.
-	newMachine func(State, int, bool) *Machine
+	newMachine func(State, Config, bool) *Machine
 
 	storeCount     int
 	stores         []*modelStore
@@ -55,8 +62,8 @@ type world struct {
 	log             []string
 }
 
-func newWorld(seed int, losesStoreDisks bool, newMachine func(State, int, bool) *Machine) *world {
-	w := &world{random: rand.New(rand.NewPCG(uint64(seed), 0)), losesStoreDisks: losesStoreDisks, newMachine: newMachine, catalogHistory: []State{{}}, tip: 1}
+func newWorld(seed int, mode modelMode, newMachine func(State, Config, bool) *Machine) *world {
+	w := &world{random: rand.New(rand.NewPCG(uint64(seed), 0)), modelMode: mode, newMachine: newMachine, catalogHistory: []State{{}}, tip: 1}
 	for w.storeCount = 1 + w.random.IntN(4); len(w.stores) < w.storeCount; {
 		w.addStore()
 	}
@@ -79,14 +86,29 @@ func (w *world) listLiveStores() []*modelStore {
 func (w *world) restartLeader(isColdStart bool) {
 	w.isWarm = w.isWarm && !isColdStart
 	w.logf("leader starts, warm %t, %d stores, catalog %+v", w.isWarm, w.storeCount, describeRecord(w.catalog.Record))
-	w.machine, w.unsaved = w.newMachine(w.catalog, w.storeCount, !w.isWarm), nil
+	config := Config{StoreCount: w.storeCount}
+	if w.hasNames {
+		config.StoreNames = w.listConfiguredNames()
+	}
+	w.machine, w.unsaved = w.newMachine(w.catalog, config, !w.isWarm), nil
 	for _, store := range w.stores {
 		store.isConnected, store.unacknowledged = false, nil // a record of the former leader may still be written
 	}
 }
 
+// listConfiguredNames returns the oldest live stores. It adds stores if there are too few.
+func (w *world) listConfiguredNames() (names []string) {
+	for len(w.listLiveStores()) < w.storeCount {
+		w.addStore()
+	}
+	for _, store := range w.listLiveStores()[:w.storeCount] {
+		names = append(names, store.name)
+	}
+	return names
+}
+
 func describeRecord(record protocol.Record) string {
-	return fmt.Sprintf("epoch %d, ledger %d, version %d, members %v, previous %v, drained %v", record.Epoch, record.Watermark.Ledger,
+	return fmt.Sprintf("node %.4s, epoch %d, ledger %d, version %d, members %v, previous %v, drained %v", record.NodeID, record.Epoch, record.Watermark.Ledger,
 		record.MembershipVersion, listNames(record.Members), listNames(record.PreviousMembers), record.Drained)
 }
 
@@ -101,14 +123,10 @@ func (w *world) isOutdatedSpare(store *modelStore) bool {
 }
 
 func (w *world) connect(store *modelStore) {
-	isUnheardMember := func(other *modelStore) bool { return !w.isSpare(other) && !w.machine.wasHeard(other.name) }
-	if !w.machine.IsRecovered() && w.isOutdatedSpare(store) && slices.ContainsFunc(w.listLiveStores(), isUnheardMember) {
-		return // a stated limit: the leader would count it in place of a member
-	}
-	if !store.isConnected && (!store.isRetired || !w.losesStoreDisks) {
+	if !store.isConnected && (!store.isRetired || w.returnsRetired) {
 		w.logf("%s connects with %s", store.name, describeRecord(store.disk))
 		store.isConnected, store.unwritten = true, nil
-		w.machine.Connect(protocol.Member{Name: store.name}, store.disk)
+		w.machine.Connect(protocol.Member{Name: store.name}, Disk{Record: store.disk})
 	}
 }
 
@@ -127,7 +145,7 @@ func (w *world) deliver(store *modelStore) {
 		w.machine.Acknowledge(store.name, *store.unacknowledged)
 		store.unacknowledged = nil
 	case store.unwritten != nil:
-		if record := *store.unwritten; record.Epoch >= store.disk.Epoch { // as statefile.RecordFile does
+		if record := *store.unwritten; store.disk.GetLeadership().Admits(record.GetLeadership()) { // as statefile.RecordFile does
 			record.Watermark.Ledger = max(record.Watermark.Ledger, store.disk.Watermark.Ledger)
 			store.history, store.disk = append(store.history, record), record
 			if store.isConnected {
@@ -143,7 +161,9 @@ func (w *world) deliver(store *modelStore) {
 // save advances the write of the catalog by one step.
 func (w *world) save() {
 	if w.unsaved == nil {
-		w.unsaved = new(w.machine.GetState())
+		if w.machine.IsRecovered() {
+			w.unsaved = new(w.machine.GetState())
+		}
 		return
 	}
 	w.catalog, w.catalogHistory = *w.unsaved, append(w.catalogHistory, *w.unsaved)
@@ -152,23 +172,21 @@ func (w *world) save() {
 }
 
 func (w *world) stitch(last chain.Sequence) {
-	w.machine.Advance(chain.Watermark{Ledger: last})
-	if last == w.tip {
-		w.logf("the leader reaches the tip %d", w.tip)
-		w.machine.ReachTip()
+	if w.machine.IsRecovered() {
+		w.machine.Advance(chain.Watermark{Ledger: last})
 	}
 }
 
 func (w *world) drain(store *modelStore) {
-	// Where drained stores return, one member stays to hear of every drain.
+	// Where drained stores return to a node without names, one member stays to hear of every drain.
 	witness := w.stores[0]
-	if !w.losesStoreDisks && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
+	if w.returnsRetired && !w.hasNames && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
 		return
 	}
 	if store.isRetired && !w.machine.named[store.name] {
 		return // the leader waits for another store, so the statement would be false
 	}
-	if err := w.machine.Drain(store.name, 1, nil); err != nil || store.isConnected {
+	if err := w.machine.Drain(store.name, 1, nil); err != nil || hasMember(w.machine.connected, store.name) {
 		return
 	}
 	w.logf("%s is declared gone", store.name)
@@ -185,11 +203,7 @@ func (w *world) injectFault(store *modelStore) {
 	case 0:
 		w.restartLeader(w.random.IntN(2) == 0)
 	case 1:
-		// A stated limit: a catalog from between a drain and its replacement counts too few stores.
-		old := w.catalogHistory[w.random.IntN(len(w.catalogHistory))*w.random.IntN(2)]
-		if removedCount := old.RemovedCount + len(old.Gone); removedCount == 0 || len(w.listLiveStores())+removedCount <= w.storeCount {
-			w.catalog = old
-		}
+		w.catalog = w.catalogHistory[w.random.IntN(len(w.catalogHistory))*w.random.IntN(2)]
 		w.restartLeader(true)
 	case 2, 3:
 		if w.disconnect(store); w.losesStoreDisks {
@@ -280,6 +294,10 @@ func (w *world) heal() error {
 	w.tip++
 	for range 50 {
 		for _, store := range w.stores {
+			if store.isConnected && !store.isRetired && w.machine.GetRole(store.name) == Foreign { // of a node whose every disk was lost
+				w.disconnect(store)
+				store.disk = protocol.Record{}
+			}
 			if store.isRetired {
 				w.disconnect(store)
 				if w.machine.named[store.name] {
@@ -287,11 +305,16 @@ func (w *world) heal() error {
 				}
 			} else {
 				w.connect(store)
-				w.deliver(store)
+				if w.deliver(store); w.machine.GetRole(store.name) == Drained {
+					_ = w.machine.Drain(store.name, 1, nil) // repeated, since the configuration still counts it
+				}
 			}
 		}
 		if len(w.listLiveStores()) < w.storeCount {
 			w.addStore()
+		}
+		if w.hasNames && !slices.Equal(w.machine.config.StoreNames, w.listConfiguredNames()) {
+			w.restartLeader(false)
 		}
 		w.stitch(w.tip)
 		w.save()
@@ -320,10 +343,12 @@ func (w *world) run() error {
 }
 
 func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
-	for name, mode := range map[string]struct {
-		losesStoreDisks bool
-		spareCount      int
-	}{"lost disks": {true, 0}, "drained stores return": {false, 0}, "lost disks and spares": {true, 2}} {
+	for name, mode := range map[string]modelMode{
+		"count and lost disks":            {losesStoreDisks: true},
+		"count and drained stores return": {returnsRetired: true},
+		"names and drained stores return": {hasNames: true, returnsRetired: true, spareCount: 2},
+		"names and every fault":           {hasNames: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
@@ -332,8 +357,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 				seeds = append(seeds, seed)
 			}
 			for _, seed := range seeds {
-				w := newWorld(seed, mode.losesStoreDisks, New)
-				w.spareCount = mode.spareCount
+				w := newWorld(seed, mode, New)
 				if err := w.run(); err != nil {
 					t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(w.log, "\n"))
 				}
@@ -347,19 +371,20 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 }
 
 func TestModelFindsPlantedDefects(t *testing.T) {
-	for name, newMachine := range map[string]func(State, int, bool) *Machine{
-		"an old catalog is trusted": func(state State, storeCount int, _ bool) *Machine {
-			return New(state, storeCount, state.Record.Epoch == 0)
+	for name, newMachine := range map[string]func(State, Config, bool) *Machine{
+		"an old catalog is trusted": func(state State, config Config, _ bool) *Machine {
+			return New(state, config, state.Record.Epoch == 0)
 		},
-		"one store is not awaited": func(state State, storeCount int, isColdStart bool) *Machine {
-			m := New(state, storeCount, isColdStart)
-			m.state.RemovedCount++
+		"one store is not awaited": func(state State, config Config, isColdStart bool) *Machine {
+			m := New(state, config, isColdStart)
+			m.Connect(protocol.Member{Name: "s0"}, Disk{})
+			m.Disconnect("s0")
 			return m
 		},
 	} {
 		isFound := false
 		for seed := 0; seed < 2000 && !isFound; seed++ {
-			err := newWorld(seed, true, newMachine).run()
+			err := newWorld(seed, modelMode{losesStoreDisks: true}, newMachine).run()
 			isFound = err != nil && strings.Contains(err.Error(), "is reported after")
 		}
 		if !isFound {

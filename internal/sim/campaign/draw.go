@@ -191,9 +191,6 @@ func (d *drawer) drawPermanentFault() {
 	for _, role := range []string{scenario.RoleWorker, scenario.RoleCoordinator, scenario.RoleStore} {
 		if faults := d.listFaults(role); d.drawChance(0.4) && len(faults) == 1 && faults[0].Role == role && d.Cluster.CountProcesses(role) >= 3 {
 			faults[0].Count, faults[0].DurationMilliseconds = 1, nil
-			if role == scenario.RoleStore && d.withholdsStatusWithoutAStore() {
-				faults[0].DurationMilliseconds = new(20_000)
-			}
 		}
 	}
 }
@@ -210,15 +207,4 @@ func (d *drawer) drawFileFault() {
 	if d.drawChance(0.2) && fault.Role == scenario.RoleWorker && d.Cluster.Engine == engine.NameReplay || fault.Role == scenario.RoleStore && d.drawChance(0.6) {
 		d.ProcessFaults = append(d.ProcessFaults, fault)
 	}
-}
-
-// withholdsStatusWithoutAStore reports whether the node may have a cold start, and cannot reach the tip.
-func (d *drawer) withholdsStatusWithoutAStore() bool {
-	faults := d.listFaults(scenario.RoleCoordinator)
-	if d.Cluster.Coordinators == 3 && len(faults) == 1 && faults[0].Role == scenario.RoleCoordinator && faults[0].Count == 1 {
-		return false // the other two have seen the leader
-	}
-	return d.Expected.Outcome == scenario.OutcomeHalted && slices.ContainsFunc(faults, func(fault *scenario.ProcessFault) bool {
-		return fault.Action != scenario.ActionPause && fault.Action != scenario.ActionPartition
-	})
 }

@@ -70,6 +70,8 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			return "", nil, ctx.Err()
 		case <-faultTicks:
 			r.injector.endExpiredFaults()
+		case cause := <-r.cluster.Waits():
+			r.injector.drainLostStores(ctx, cause)
 		case <-memoryTicks:
 			r.sampleMemory()
 			if idleSince := time.Now().Add(-r.StallTimeout); w.activeAt.Before(idleSince) && r.injector.isQuietSince(idleSince) {

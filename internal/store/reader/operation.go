@@ -108,6 +108,7 @@ type operation[Request, Reply any] struct {
 type peerRequest[Request any] struct {
 	_                struct{} `cbor:",toarray"`
 	IdentityHash     uint64
+	NodeID           string
 	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
 	Request          *Request
 }
@@ -145,8 +146,8 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 		if err != nil {
 			return nil, err
 		}
-		if request.IdentityHash != local.identityHash {
-			return nil, fmt.Errorf("store %s holds data of another chain, engine or format", r.options.Name)
+		if nodeID := r.getNodeID(); request.IdentityHash != local.identityHash || nodeID != "" && request.NodeID != "" && request.NodeID != nodeID {
+			return nil, fmt.Errorf("store %s holds data of another node, chain, engine or format", r.options.Name)
 		}
 		if request.Request == nil {
 			return nil, errors.New("the request is empty")
@@ -170,7 +171,7 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 
 // callPeer makes one attempt. The outcome has an error or both a reply and a coverage.
 func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
-	envelope := peerRequest[Request]{IdentityHash: local.identityHash, Request: request}
+	envelope := peerRequest[Request]{IdentityHash: local.identityHash, NodeID: r.getNodeID(), Request: request}
 	covered := target.coverage.Load()
 	if covered != nil {
 		envelope.CoverageVersions = covered.getVersions()

@@ -68,6 +68,8 @@ type Reader struct {
 	peers     atomic.Pointer[[]*peer]
 	reported  atomic.Uint32
 	isMember  atomic.Bool
+	isForeign atomic.Bool
+	nodeID    atomic.Value // string
 	watermark *batchedCall[protocol.WatermarkReply]
 	status    *batchedCall[protocol.Status]
 	timeline  *batchedCall[protocol.Timeline]
@@ -113,6 +115,9 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 }
 
 func (r *Reader) getLocal() (*localStore, error) {
+	if err := r.CheckNode(); err != nil {
+		return nil, err
+	}
 	if local := r.local.Load(); local != nil {
 		return local, nil
 	}
@@ -135,6 +140,9 @@ func (r *Reader) GetReportedLedger() chain.Sequence { return chain.Sequence(r.re
 
 // RaiseReportedLedger records that a leader has reported ledger as stitched.
 func (r *Reader) RaiseReportedLedger(ledger chain.Sequence) {
+	if r.isForeign.Load() {
+		return
+	}
 	for {
 		known := r.reported.Load()
 		if known >= uint32(ledger) || r.reported.CompareAndSwap(known, uint32(ledger)) {
@@ -173,6 +181,9 @@ func (r *Reader) GetStatus(ctx context.Context) (*protocol.Status, error) {
 // CheckSynced returns nil if sequence is at or below the watermark. It asks the
 // leader only if sequence is above GetReportedLedger.
 func (r *Reader) CheckSynced(ctx context.Context, sequence chain.Sequence) error {
+	if err := r.CheckNode(); err != nil {
+		return err
+	}
 	if sequence <= r.GetReportedLedger() {
 		return nil
 	}

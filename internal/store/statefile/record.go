@@ -158,7 +158,7 @@ func (f *RecordFile) CheckEpoch(epoch uint64) error {
 
 // Update durably stores record, if it is not nil, and raises State.Reported to
 // reported. It keeps the present watermark if that of record is lower, and
-// refuses a lower epoch with ErrStaleEpoch.
+// refuses a superseded leadership, or that of another node, with ErrStaleEpoch.
 func (f *RecordFile) Update(record *protocol.Record, reported chain.Sequence) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
@@ -166,8 +166,8 @@ func (f *RecordFile) Update(record *protocol.Record, reported chain.Sequence) er
 	next := previous
 	next.Reported = max(previous.Reported, reported)
 	if record != nil {
-		if err := f.CheckEpoch(record.Epoch); err != nil {
-			return err
+		if persisted := previous.Record.GetLeadership(); !persisted.Admits(record.GetLeadership()) {
+			return fmt.Errorf("%w of leadership %+v: this store has accepted %+v", ErrStaleEpoch, record.GetLeadership(), persisted)
 		}
 		next.Record = *record
 		if record.Watermark.Ledger < previous.Record.Watermark.Ledger {

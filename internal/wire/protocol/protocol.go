@@ -32,7 +32,7 @@ const (
 	StoreSessionProcedure  = "/ledgersync.Coordinator/RunStoreSession"  // stream: StoreReport, StoreCommand
 	GetWatermarkProcedure  = "/ledgersync.Coordinator/GetWatermark"     // Empty to WatermarkReply, linearizable
 	GetStatusProcedure     = "/ledgersync.Coordinator/GetStatus"        // Empty to Status, linearizable
-	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to Empty
+	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to AdminReply
 )
 
 // Empty is a request or reply without fields.
@@ -124,13 +124,23 @@ type WatermarkReply struct {
 // ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.
 const ProgressSeparator = ". Progress: "
 
-// AdminRequest changes a running cluster. Exactly one field is set.
+// AdminRequest changes a running cluster. Exactly one of its first five fields is set.
 type AdminRequest struct {
 	SetMirror      *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
 	RemoveMirror   string        // URL
 	DrainStore     string        // name; the store leaves the membership once its segments are copied
 	CancelDrain    string        // name of a draining or drained store
 	ChangeSettings *SettingsChange
+	// DiscardsLastCopies permits the DrainStore of a disconnected store that may hold the last copies of reported ledgers.
+	DiscardsLastCopies bool
+}
+
+// AdminReply is the outcome of an AdminRequest.
+type AdminReply struct {
+	// IsRemoved is true if the store of DrainStore has left, and false while its segments are copied.
+	IsRemoved bool
+	// Pending, unless it is empty, is why the stores have not persisted a change of the membership.
+	Pending string
 }
 
 // Party is who is responsible for an error.

@@ -8,6 +8,12 @@ import (
 
 // Record is the state that each store persists as the backstop of the catalog.
 type Record struct {
+	// NodeID is random, and chosen by the node's first leader. Records of earlier releases have none.
+	NodeID string `json:",omitempty"`
+	// PredatesNodeID is true if the node has had records without an ID.
+	PredatesNodeID bool `json:",omitempty"`
+	// LeaderID is random, and distinguishes leaders of separate catalogs that choose the same Epoch.
+	LeaderID string `json:",omitempty"`
 	// Epoch grows with each leadership. A store obeys no lower epoch than it has persisted.
 	Epoch uint64
 	// Watermark never decreases on a store, whatever the epoch.
@@ -29,6 +35,8 @@ type Record struct {
 type StoreHello struct {
 	Hello
 	Address string // host:port at which other processes reach its internal endpoint
+	// Ledgers holds the runs of ledgers that its segment files cover, unverified.
+	Ledgers []chain.Range
 }
 
 // StoreReport is a message from a store to the coordinator. It is sent at
@@ -150,6 +158,8 @@ type StoreCommand struct {
 	Drained bool
 	// Waiting, if not empty, is why the store cannot join. It then receives only Settings, Digests and Publish.
 	Waiting string
+	// IsOtherNode is true if the store's directory is of another node. It then receives only Waiting, and serves no data.
+	IsOtherNode bool
 }
 
 // InventoryRequest asks a store for all its segments.

@@ -22,16 +22,21 @@ const (
 	successorDelay = 600 * time.Millisecond
 )
 
+type awaitRequest struct{ StoreName string }
+
 // HandleAwaitLeadership registers the procedure by which clients find the
-// leader. await returns nil as soon as this coordinator leads.
-func HandleAwaitLeadership(mux *http.ServeMux, await func(context.Context) error) {
-	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-		return &struct{}{}, await(ctx)
+// leader. await returns nil as soon as this coordinator leads. storeName is empty unless a store asks.
+func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context, storeName string) error) {
+	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, request *awaitRequest) (*struct{}, error) {
+		return &struct{}{}, await(ctx, request.StoreName)
 	})
 }
 
 // LeaderClient reaches whichever coordinator leads. It is safe for concurrent use.
 type LeaderClient struct {
+	// StoreName is set by a store, before the first use.
+	StoreName string
+
 	client     *http.Client // for sessions and long polls
 	callClient *http.Client // HTTP/1.1, where a timeout closes a dead connection
 	addresses  []string
@@ -72,7 +77,7 @@ func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string) (
 		go func() {
 			for delay := retryInterval / 4; pollContext.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
 				attemptContext, cancelAttempt := context.WithTimeout(pollContext, awaitTimeout)
-				_, err := Call[struct{}, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &struct{}{})
+				_, err := Call[awaitRequest, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &awaitRequest{c.StoreName})
 				if err == nil {
 					found <- &c.addresses[index]
 					cancelAttempt()

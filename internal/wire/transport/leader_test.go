@@ -18,7 +18,7 @@ func startSilentLeaders(t *testing.T, count int) *LeaderClient {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	HandleAwaitLeadership(mux, func(context.Context) error { return nil })
+	HandleAwaitLeadership(mux, func(context.Context, string) error { return nil })
 	HandleSession(mux, silentProcedure, func(ctx context.Context, _ Stream[struct{}, struct{}]) error {
 		<-ctx.Done()
 		return nil

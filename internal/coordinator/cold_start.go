@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// recoverState reports whether the cold start has ended. Until then the leader knows neither its node nor
+// what was reported, so it only tells the stores each other's addresses.
+func (l *leader) recoverState(now time.Time) (isRecovered bool, err error) {
+	if l.machine.IsRecovered() {
+		return true, nil
+	}
+	l.machine.Step()
+	l.stores.updateRoles(now)
+	if l.machine.IsRecovered() {
+		for _, name := range l.machine.ListHeard() {
+			err = cmp.Or(err, l.stores.adoptIdentity(name))
+		}
+		l.startTime = now // The grace periods for inventories and leases begin with the first settings.
+		return true, err
+	}
+	var list []protocol.StoreInfo
+	for _, store := range l.machine.ListStores() {
+		list = append(list, protocol.StoreInfo{Member: store, Connected: l.stores.getSession(store.Name) != nil})
+	}
+	if l.distribute(nil, list) {
+		l.stores.wakeSessions()
+	}
+	return false, nil
+}
+
+// describeForeign returns why the connected store name has the role Foreign.
+func (s *storeSet) describeForeign(name string) string {
+	session := s.sessions[name]
+	return fmt.Sprintf("store %s at %s has the directory of another node, %s, and is not used; start it on its own or an empty directory. "+
+		"If that node is the right one, stop the other stores, and restart the coordinators on empty directories", name, session.address.Address, session.describeNode())
+}
+
+func (s *storeSession) describeNode() string {
+	return fmt.Sprintf("with ID %q and watermark %d", s.disk.Record.NodeID, s.disk.Record.Watermark.Ledger)
+}
+
+// describeWait returns why a leader that cannot report its watermark waits for the stores.
+func (s *storeSet) describeWait() string {
+	var parts []string
+	if s.machine.HasConflict() {
+		for _, store := range s.machine.ListForeign() {
+			session := s.sessions[store.Name]
+			parts = append(parts, fmt.Sprintf("%s of %q %s", store.Name, session.disk.Passphrase, session.describeNode()))
+		}
+		return "waiting for stores of one node: " + strings.Join(parts, ", ") + " have connected. Stop those of the other node"
+	}
+	parts = append(parts, s.describeAbsence())
+	for _, store := range s.machine.ListForeign() {
+		parts = append(parts, s.describeForeign(store.Name))
+	}
+	for _, store := range s.machine.ListWaiting() {
+		parts = append(parts, s.describeWaiting(store.Name))
+	}
+	return strings.Join(parts, ". Also, ")
+}
+
+func (s *storeSet) describeAbsence() string {
+	absence := s.machine.GetAbsence()
+	if s.machine.IsRecovered() || absence.IsEmpty() {
+		if s.machine.HasConnectedMajority() {
+			return "waiting for the stores to list their segments, and to persist and confirm the watermark"
+		}
+		var absent []string
+		for _, store := range s.listStatus() {
+			if !store.Connected {
+				absent = append(absent, store.Name)
+			}
+		}
+		return fmt.Sprintf("waiting for a majority of the %d stores: %v are not connected; start them, or run 'ledgersync store drain NAME' for each that is gone", len(s.members), absent)
+	}
+	var missing, unnamed string
+	if len(absence.Names) > 0 {
+		missing = fmt.Sprintf(", not %v", absence.Names)
+	}
+	if drained := s.machine.GetState().Record.Drained; absence.UnnamedCount > 0 && len(drained) > 0 {
+		unnamed = fmt.Sprintf(". If one of the drained stores %v was not replaced, drain it again or lower --stores", drained)
+	} else if absence.UnnamedCount > 0 {
+		unnamed = ", or lower --stores if it counts too many"
+	}
+	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so the node neither reports nor syncs. "+
+		"Start them, or run 'ledgersync store drain NAME' for each that is gone%s", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing, unnamed)
+}

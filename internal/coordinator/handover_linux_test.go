@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+// newReplicatedNode returns a node at watermark 63 with three coordinators, which are named by their addresses, and three stores.
+func newReplicatedNode(t *testing.T) (n *testNode, stores []*fakeStore, addresses []string) {
+	n, stores = newTestNode(t, 3)
+	stopStores(stores...)
+	requireNoError(t, n.stop())
+	var listeners []net.Listener
+	var peers []catalog.Peer
+	for range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		address := listener.Addr().String()
+		listeners, addresses = append(listeners, listener), append(addresses, address)
+		// No other test binds this host, and the listener keeps the port from being chosen again.
+		peers = append(peers, catalog.Peer{Name: address, Address: strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)})
+	}
+	for index, peer := range peers {
+		options := n.options
+		options.Name, options.Listener = peer.Name, listeners[index]
+		options.Catalog = catalog.Options{Name: peer.Name, Directory: t.TempDir(), ListenAddress: peer.Address, Peers: peers, Credentials: options.Credentials}
+		startTask(t, func(ctx context.Context) error { return Run(ctx, options) })
+	}
+	n.setAddresses(addresses)
+	upload(listReceipts(0, 0), stores...)
+	startStores(stores...)
+	n.waitForWatermark(63)
+	return n, stores, addresses
+}
+
+// setAddresses selects the coordinators that the test and the stores reach. No store may run.
+func (n *testNode) setAddresses(addresses []string) {
+	n.client.Close()
+	n.addresses, n.client = addresses, transport.NewLeaderClient(n.options.Credentials, addresses)
+}
+
+func TestLeaderThatTheStoresCannotReachHandsOver(t *testing.T) {
+	n, stores, addresses := newReplicatedNode(t)
+	leader := n.waitForWatermark(63).Leader
+	stopStores(stores...)
+	n.setAddresses(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == leader }))
+	upload(listReceipts(1, 1), stores...)
+	startStores(stores...)
+	n.waitForWatermark(127)
+}
+
+// The stores persist what the leader of a re-formed catalog would send, and their sessions with the first leader stay open.
+func TestLeaderWithACatalogQuorumIsFencedByTheStores(t *testing.T) {
+	for _, epochIncrement := range []uint64{0, 100} {
+		t.Run(fmt.Sprint("epoch + ", epochIncrement), func(t *testing.T) {
+			n, stores, _ := newReplicatedNode(t)
+			for _, store := range stores[:2] {
+				store.update(func() { store.isRecordStuck = true })
+			}
+			epoch := n.waitForWatermark(63).Epoch
+			for _, store := range stores[:2] {
+				store.update(func() { store.record.Epoch, store.record.LeaderID = epoch+epochIncrement, "other" })
+			}
+			// Only a later election, with a higher epoch, may end the refusal.
+			if status, err := n.getStatus(testTimeout); err == nil && status.Epoch <= epoch+epochIncrement || err != nil && !strings.Contains(err.Error(), "waiting for") {
+				t.Fatalf("expected a refusal, actual status %+v and error %v", status, err)
+			}
+			stopStores(stores...)
+			stores[0].isRecordStuck, stores[0].unpublished = false, nil
+			startStores(stores...)
+			n.waitForStatus("a leader has a higher epoch", func(status *protocol.Status) bool { return status.Epoch > epoch+epochIncrement })
+		})
+	}
+}

@@ -1,0 +1,27 @@
+# The watermark fell after a cold start
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+Status gave 2047 after 2219 when the network setting was lost, 2049 after 2073 with a lagging endpoint, and 0 when a new store connected first. Returning drained stores and a restored catalog lowered it too.
+
+## Cause
+
+Recovery accepted substitutes for a store's record: the tip, a saved count of drained stores, and any empty store.
+
+## Fix
+
+The first two are deleted. An unrecovered leader saves, stitches, leases and deletes nothing. `store_names` restricts who counts.
+
+With only a count, a first start and a lost catalog with new stores give the leader identical inputs, so any rule reports in both or in neither. A random ID is lost with the catalog, and a bootstrap flag would break every documented first start. The leader therefore adds an input: it keeps the members' names beside the configuration file. The case stays open where that file is unwritable or lost too.
+
+## Test
+
+`TestNoEndpointEndsAColdStart`, `TestNewStoreDoesNotCountInPlaceOfAMember` (whose case with only a count is an expected failure), and the recovery model, which with names lets any store connect at any time and restores any catalog.
+
+## Cost
+
+A cold start with a dead store neither reports nor syncs until a drain, which must be repeated at each cold start until the configuration is updated.
