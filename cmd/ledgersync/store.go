@@ -89,7 +89,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
-			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations,
+			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
 				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))

@@ -12,8 +12,8 @@ import (
 	"ledgersync/internal/store/reader"
 )
 
-// costOfArchiveFile is that of a file that is compressed on request: 32 MiB in a buffer that doubles.
-var costOfArchiveFile = memoryCost{sizeBytes: 64 << 20}
+// costOfArchiveFile is that of a file that is compressed on request.
+var costOfArchiveFile = memoryCost{sizeBytes: reader.DerivedFileBytes}
 
 func (h *Handler) serveArchive(ctx context.Context, writer *replyWriter, request *http.Request) error {
 	err := h.serveArchiveFile(ctx, writer, request)

@@ -50,6 +50,8 @@ const admissionTimeout = time.Second
 // preloadDivisor limits the index data that a start reads into the page cache to an eighth of the memory.
 const preloadDivisor = 8
 
+const defaultRequestMemoryBytes = 128 << 20
+
 // Options configures a store. A zero limit means its default.
 type Options struct {
 	Name      string // unique among the stores
@@ -73,6 +75,7 @@ type Options struct {
 	FS vfs.FS
 
 	CacheBytes          int64 // of decompressed ledgers in memory
+	RequestMemoryBytes  int64 // of the reads of other stores, and separately of deep checks
 	BucketCacheBytes    int64 // of the buckets that workers query or load, on disk
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
@@ -149,6 +152,7 @@ func Run(ctx context.Context, options Options) error {
 	options.Address = cmp.Or(options.Address, options.Listener.Addr().String())
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
+	options.RequestMemoryBytes = cmp.Or(options.RequestMemoryBytes, defaultRequestMemoryBytes)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, DefaultScrubInterval)
 	if options.FS == nil {
 		options.FS = vfs.OS{}
@@ -230,7 +234,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), Cores: s.cores, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
-		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests,
+		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests, PeerMemoryBytes: options.RequestMemoryBytes,
 		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory,
 	})
 	// These let the store serve stitched data before it reaches a leader.

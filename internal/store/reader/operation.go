@@ -152,6 +152,13 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 		if request.Request == nil {
 			return nil, errors.New("the request is empty")
 		}
+		if sizeBytes := r.estimatePeerBytes(request.Request); sizeBytes > 0 {
+			grant, err := r.peerMemory.Acquire(ctx, sizeBytes, nil)
+			if err != nil {
+				return nil, err
+			}
+			defer grant.Release()
+		}
 		result := o.callLocal(ctx, r, local, request.Request)
 		if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
 			return nil, result.err

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"ledgersync/internal/query/admission"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/derivation"
@@ -51,6 +52,8 @@ type Options struct {
 	Directory string
 	// CacheBytes bounds the cache of decompressed ledgers.
 	CacheBytes int64
+	// PeerMemoryBytes bounds the reads that other stores request.
+	PeerMemoryBytes int64
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
 	CheckCache func(ctx context.Context, sink io.Writer) error
 }
@@ -63,6 +66,7 @@ type Reader struct {
 	cancel     context.CancelFunc
 	cache      *ledgerCache
 	deriver    *derivation.Deriver
+	peerMemory *admission.Budget
 
 	local     atomic.Pointer[localStore] // nil until the store has an identity
 	peers     atomic.Pointer[[]*peer]
@@ -80,7 +84,7 @@ func New(options Options) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reader{
 		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel,
-		cache:     newLedgerCache(options.CacheBytes),
+		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
 		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},
 		timeline:  &batchedCall[protocol.Timeline]{ctx: ctx, leader: options.Leader, procedure: protocol.GetTimelineProcedure},
