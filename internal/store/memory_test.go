@@ -42,3 +42,13 @@ func TestFilesAreDerivedForPeersWithinTheMemoryBudget(t *testing.T) {
 	_, err := stores[0].reader.OpenArchiveFile(t.Context(), file, reader.AccessRandom)
 	requireNoError(t, err)
 }
+
+func TestSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
+	t.Parallel()
+	_, stores := startReplicatedCluster(t, newChain(t, 1))
+	requireBoundedReads(t, stores[0], func() {
+		if result := stores[0].reader.CheckSegments(t.Context(), segmentSize.Range(0)); len(result.Segments) == 0 {
+			t.Errorf("expected a checked segment, actual %+v", result)
+		}
+	})
+}

@@ -260,7 +260,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Options {
 	return segmentstore.Options{
 		FS: s.options.FS, Directory: s.options.Directory, Identity: identity, History: &nodeHistory{server: s}, ReportProblem: s.reportProblem,
-		Watermark: s.record.GetState().Record.Watermark, Digests: s.digests,
+		Watermark: s.record.GetState().Record.Watermark, Digests: s.digests, CheckMemoryBytes: s.options.RequestMemoryBytes,
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	scrubBurstBytes = 1 << 20
 	// fileCostBytes charges the rate limit for opening a file.
 	fileCostBytes = 32 << 10
+	// checkBytes is the memory of the deep check of a segment with 1,000 transactions a ledger.
+	checkBytes = 64 << 20
 )
 
 // rateLimitedSink discards data at a limited rate.
@@ -143,9 +145,10 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 	group.SetLimit(machine.GetCoreCount())
 	for i, held := range entries {
 		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
+			if err := s.checkSlots.Acquire(ctx, 1); err != nil {
 				return err
 			}
+			defer s.checkSlots.Release(1)
 			var receipt *chain.Receipt
 			err := s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
 				receipt = &opened.reader.Info().Receipt

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -55,6 +57,8 @@ type Options struct {
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
 	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
+	// CheckMemoryBytes bounds the checks of all calls of CheckSegments. One check always runs.
+	CheckMemoryBytes int64
 	// History, if not nil, lets a deep check cover the rows that depend on earlier segments. It may fail with ErrNoHistory.
 	History segment.History
 	// ReportProblem receives each fault of the local disk. It must not block.
@@ -95,6 +99,7 @@ type Store struct {
 	segmentDirectory string
 	index            *index.Index
 	directorySync    *groupSync
+	checkSlots       *semaphore.Weighted
 	// A segment cannot be removed from an index that is still opening, so until isOpen its error is kept.
 	isOpen     atomic.Bool
 	openErrors sync.Map
@@ -138,6 +143,7 @@ func Open(options Options) (*Store, error) {
 		handles:          newHandleCache(cmp.Or(options.MaxOpenFiles, min(defaultMaxOpenFiles, max(machine.GetDescriptorLimit()/4, 1)))),
 		entries:          map[int][]*entry{},
 		orphanTimeout:    orphanTimeout,
+		checkSlots:       semaphore.NewWeighted(max(options.CheckMemoryBytes/checkBytes, 1)),
 	}
 	s.mayHaveOldFormat.Store(true)
 	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
