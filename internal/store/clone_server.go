@@ -83,6 +83,7 @@ func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 
 // addCloneRoutes adds the routes that other stores call to the internal port.
 func (s *server) addCloneRoutes(mux *http.ServeMux) {
+	s.reader.RegisterMarkHandler(mux, s.record)
 	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
 	mux.HandleFunc("POST "+clonesource.RelayPath, s.serveCloneRelay)
 	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {

@@ -25,6 +25,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ReportNewForeign)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
 		if count := segments.ConvertSegments(s.ctx); count > 0 {

@@ -138,3 +138,21 @@ func TestInventoryTellsCopiedFilesFromUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerProvesSegmentsThatNoLeaderHasMarked(t *testing.T) {
+	t.Parallel()
+	source, c := newChain(t, 3), newCluster(t)
+	c.withholdsMarks.Store(true)
+	stores := c.startStores(2)
+	stores[0].uploadRanges(source, segmentSize.Range(0))
+	stores[0].uploadRanges(newOtherChain(t, 3), segmentSize.Range(1))
+	stores[1].uploadRanges(source, segmentSize.Range(2))
+	stores[1].stitch(source, segmentSize.Range(2))
+	testutil.WaitUntilWithin(t, testTimeout, "ledger 30 is readable", func() bool {
+		_, err := stores[1].reader.ReadLedger(t.Context(), 30)
+		return err == nil
+	})
+	requireLedger(t, stores[1], source, 30)
+	_, err := stores[1].reader.ReadLedger(t.Context(), 70)
+	requireError(t, err, reader.ErrUnavailable)
+}

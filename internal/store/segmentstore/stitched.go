@@ -121,7 +121,7 @@ func (s *Store) checkDigests(marked []*entry) {
 		if file.id.Range.First.CheckpointIndex() > s.options.Digests.GetCount() {
 			continue
 		}
-		lastEqual, isDifferent := s.compareDigests(s.peekReceipt(file))
+		lastEqual, isDifferent := s.compareDigests(s.peekReceipt(file), s.options.Watermark)
 		if isDifferent {
 			s.options.Digests.Clear()
 			s.reportProblem(nil, fmt.Errorf("the checkpoint digests in %s contradict the stitched segment %s and are fetched again", s.options.Directory, file.id.Range))
@@ -132,7 +132,7 @@ func (s *Store) checkDigests(marked []*entry) {
 	}
 }
 
-// proveSegments marks those of files, which descend by last ledger, whose last running digest is known to be the stitched one.
+// proveSegments marks those of files, which descend by last ledger, that proveReceipts accepts.
 func (s *Store) proveSegments(files []*entry) {
 	receipts := make([]*chain.Receipt, len(files))
 	var group errgroup.Group
@@ -144,15 +144,24 @@ func (s *Store) proveSegments(files []*entry) {
 		})
 	}
 	_ = group.Wait() // no task fails
-	runningDigests := map[chain.Sequence]chain.Hash{}
-	for i, receipt := range receipts {
-		lastEqual, isDifferent := s.compareDigests(receipt)
-		if receipt != nil && !isDifferent && (lastEqual == receipt.Range.Last || runningDigests[receipt.Range.Last] == receipt.GetRunningDigest()) {
-			runningDigests[receipt.Range.First-1] = receipt.PreviousDigest
+	for i, isProven := range s.proveReceipts(receipts, s.options.Watermark) {
+		if isProven {
 			files[i].isStitched.Store(true)
 			s.marks.Add(files[i].id)
 		}
 	}
+}
+
+// proveReceipts reports for each of receipts, which descend and may be nil, whether its last running digest is known to be the stitched one.
+func (s *Store) proveReceipts(receipts []*chain.Receipt, watermark chain.Watermark) []bool {
+	isProven, runningDigests := make([]bool, len(receipts)), map[chain.Sequence]chain.Hash{}
+	for i, receipt := range receipts {
+		lastEqual, isDifferent := s.compareDigests(receipt, watermark)
+		if receipt != nil && !isDifferent && (lastEqual == receipt.Range.Last || runningDigests[receipt.Range.Last] == receipt.GetRunningDigest()) {
+			runningDigests[receipt.Range.First-1], isProven[i] = receipt.PreviousDigest, true
+		}
+	}
+	return isProven
 }
 
 // peekReceipt returns nil if file cannot be read. The inventory or the scrub then handles the error.
@@ -167,14 +176,14 @@ func (s *Store) peekReceipt(file *entry) *chain.Receipt {
 
 // compareDigests compares receipt, which may be nil, with the content digests that the store has for
 // its checkpoints and its watermark. lastEqual is the last ledger at which they agree, or 0.
-func (s *Store) compareDigests(receipt *chain.Receipt) (lastEqual chain.Sequence, isDifferent bool) {
+func (s *Store) compareDigests(receipt *chain.Receipt, watermark chain.Watermark) (lastEqual chain.Sequence, isDifferent bool) {
 	if receipt == nil {
 		return 0, false
 	}
 	for offset, running := range receipt.CheckpointDigests {
 		ledger := receipt.GetDigestLedger(offset)
 		previous, hasPrevious := s.options.Digests.GetDigest(ledger.CheckpointIndex() - 1)
-		expected, isKnown := s.options.Watermark.ContentDigest, ledger == s.options.Watermark.Ledger
+		expected, isKnown := watermark.ContentDigest, ledger == watermark.Ledger
 		if !isKnown && ledger.IsCheckpoint() {
 			expected, isKnown = s.options.Digests.GetDigest(ledger.CheckpointIndex())
 		}
