@@ -299,6 +299,9 @@ func (s *fakeStore) start() {
 		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
 				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
+				for ledgers := range s.receipts {
+					s.pending.Hello.Ledgers = append(s.pending.Hello.Ledgers, ledgers)
+				}
 			})
 			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
 		})

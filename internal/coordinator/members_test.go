@@ -33,6 +33,9 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 	}
 	testutil.WaitUntil(t, "the catalog has the new membership", func() bool { return len(stores[1].getRecord().Members) == 2 })
 	n.restart("")
+	n.requireUnavailable(0, "drain it again or lower --stores")
+	n.options.Stores = 2
+	n.restart("")
 	if status := n.requireWatermark(255); len(status.Stores) != 2 {
 		t.Fatalf("expected 2 stores after the restart, actual %+v", status.Stores)
 	}
