@@ -87,6 +87,8 @@ func (s *storeSet) describeAbsence() string {
 		unnamed = fmt.Sprintf(". If one of the drained stores %v was not replaced, drain it again or lower --stores", drained)
 	} else if absence.UnnamedCount > 0 {
 		unnamed = ", or lower --stores if it counts too many"
+	} else if len(s.machine.GetConfig().KnownMembers) > 0 && s.machine.GetState().Record.Epoch == 0 {
+		unnamed = ". If they belonged to a deleted node, delete the file with the suffix .members beside each coordinator's configuration file, and restart it"
 	}
 	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so the node neither reports nor syncs. "+
 		"Start them, or run 'ledgersync store drain NAME' for each that is gone%s", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing, unnamed)

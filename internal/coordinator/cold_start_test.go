@@ -147,3 +147,16 @@ func TestSettingIsRefusedWithoutAMajorityOfTheStores(t *testing.T) {
 	n.waitForProblem(protocol.PartyCluster, "store store-a at")
 	requireErrorText(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir()}}), "cannot be persisted")
 }
+
+// The absent majority may have reported a higher watermark than the remaining store knows.
+func TestDrainOfAnUnheardMajorityNeedsTheOperatorsConsent(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	upload(listReceipts(0, 1), stores[0], stores[1])
+	n.waitForWatermark(127)
+	_, _ = stores[1].stop(), stores[2].stop()
+	n.restart("")
+	n.requireUnavailable(0, "not [store-b store-c]")
+	if err := n.drainStore("store-c"); err == nil || !strings.Contains(err.Error(), "--discard-last-copies") {
+		t.Fatalf("expected a refusal, actual %v", err)
+	}
+}

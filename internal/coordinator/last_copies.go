@@ -27,6 +27,9 @@ func (s *storeSet) checkLastCopies(name string) error {
 			missing.AndNot(newLedgerSet(session.initialLedgers))
 		}
 	}
+	if missing.IsEmpty() && s.machine.MayLackWatermark() {
+		return fmt.Errorf("store %s is not connected and a majority of the stores is absent or empty, so it may hold the last copies of ledgers that no other store knows; %s", name, remedy)
+	}
 	if missing.IsEmpty() {
 		return nil
 	}

@@ -128,7 +128,7 @@ func (m *Machine) IsConfirmed(persisted map[string]protocol.Leadership) bool {
 		}
 	}
 	_, isReportable := m.GetReported()
-	return isReportable && m.isQuorum(confirming)
+	return isReportable && m.intersectsEveryQuorum(confirming)
 }
 
 // merge adopts each part of record that is newer than that of the state, and reports whether there was one.

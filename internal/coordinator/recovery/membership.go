@@ -131,13 +131,25 @@ func (m *Machine) NeedsStores(reachable, others []string) bool {
 }
 
 // isQuorum reports whether names has a majority of the members, and of the previous ones during a change.
-func (m *Machine) isQuorum(names []string) bool {
-	hasMajority := func(members []protocol.Member) bool {
+func (m *Machine) isQuorum(names []string) bool { return m.hasMembers(names, getMajority) }
+
+// intersectsEveryQuorum reports whether every quorum has one of names, as one of two members does.
+func (m *Machine) intersectsEveryQuorum(names []string) bool {
+	return m.hasMembers(names, func(memberCount int) int { return memberCount - getMajority(memberCount) + 1 })
+}
+
+func (m *Machine) hasMembers(names []string, getRequiredCount func(memberCount int) int) bool {
+	hasEnough := func(members []protocol.Member) bool {
 		included := slices.DeleteFunc(listNames(members), func(name string) bool { return !slices.Contains(names, name) })
-		return len(included) >= getMajority(len(members))
+		return len(included) >= max(1, getRequiredCount(len(members)))
 	}
 	record := &m.state.Record
-	return hasMajority(record.Members) && (len(record.PreviousMembers) == 0 || hasMajority(record.PreviousMembers))
+	return hasEnough(record.Members) && (len(record.PreviousMembers) == 0 || hasEnough(record.PreviousMembers))
+}
+
+// MayLackWatermark reports whether a quorum of the members is unheard or empty, so that a higher watermark may have been reported.
+func (m *Machine) MayLackWatermark() bool {
+	return !m.isRecovered && !m.intersectsEveryQuorum(slices.DeleteFunc(m.ListHeard(), func(name string) bool { return m.records[name].Epoch == 0 }))
 }
 
 // updateMembers completes the change of membership in progress, or starts one for the stores that may join.
