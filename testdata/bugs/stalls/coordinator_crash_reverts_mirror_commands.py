@@ -62,8 +62,8 @@ def main(is_triggered: bool) -> bool:
         require_value(cluster.wait_for_status(lambda status: status["epoch"] > epoch, 30), "sync restarts the coordinator")
     urls = [mirror["url"].rstrip("/") for mirror in cluster.wait_until_synced()["mirrors"]]
     log_message("status lists the removed mirror:", removed.url in urls)
-    min(data_directory.glob("**/segments/*.seg")).unlink()
-    cluster.run_command("verify", "--url", cluster.get_url("s0-query"))
+    min(data_directory.glob("**/segments/*.segment")).unlink()
+    cluster.run_command("verify", "--node", cluster.get_url("s0-query"))
     is_repaired = wait_until(lambda: cluster.query_store("s0", "/v1/ledgers/5")[0] == 200, 25)
     log_message(f"repaired: {bool(is_repaired)}; requests with the revoked key: {keyed.refusal_count}; to the removed mirror: {removed.refusal_count}")
     log_message(summarize_status(cluster.get_status()))

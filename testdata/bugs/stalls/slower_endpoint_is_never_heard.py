@@ -58,11 +58,15 @@ def main(is_triggered: bool) -> bool:
         time.sleep(0.7 if is_triggered else 0.2)
         return send_request(port, "/rpc", call)[1]
 
-    lagging_url = start_endpoint(lambda call: answer_up_to(port, call, first_tip if "--frozen" in sys.argv else max(first_tip, cluster.get_tip() - LAG_LEDGERS)))
+    lag_ledgers, frozen_ledger = 0 if "--frozen" in sys.argv else LAG_LEDGERS, 0
+    lagging_url = start_endpoint(lambda call: answer_up_to(port, call, frozen_ledger or max(first_tip, cluster.get_tip() - lag_ledgers)))
     cluster.extra_flags["c"] = ["--network", lagging_url, "--network", start_endpoint(answer_late)]
-    require_value(wait_until(lambda: cluster.get_tip() > first_tip + LAG_LEDGERS, 60), "the network advances")
+    require_value(wait_until(lambda: cluster.get_tip() > first_tip + lag_ledgers, 60), "the network advances")
     cluster.start_nodes()
     cluster.wait_until_synced()
+    if "--frozen" in sys.argv:
+        frozen_ledger = advance_watermark(cluster, 8)
+        time.sleep(35)  # The leader doubts a tip that has not changed for 30 s.
     is_current = cluster.wait_for_status(lambda status: status["state"] == "synced" and cluster.get_tip() - status["watermark"] <= 12, 30)
     status = cluster.get_status()
     log_message(f"tip {cluster.get_tip()}, lag_ledgers {status['lag_ledgers']}, /readyz {cluster.query_store('s0', '/readyz')[0]}:", summarize_status(status))
