@@ -1,9 +1,8 @@
 """A catalog that 3652da2 left with another network's endpoint recovers after the upgrade, with at most `settings set network=URL`."""
 import sys
-sys.path.insert(0, "/work/shared/bugs/operator")
 from common import *
 
-OLD = "/work/run/ledgersync-3652da2"
+OLD = os.environ["LEDGERSYNC_PROTOCOL_3_BINARY"]
 
 
 def run_case(name, network, get_count):
