@@ -32,9 +32,10 @@ func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, co
 	if status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, leader, protocol.GetStatusProcedure, &protocol.Empty{}); err == nil {
 		name, _ := mirror.NormalizeURL(config.URL) // it has been parsed
 		if slices.ContainsFunc(status.Mirrors, func(known protocol.MirrorStatus) bool {
-			return known.URL == name && (mirror.IsName(config.URL) || known.Kind == protocol.KindMetaSource)
+			return known.URL == name && (mirror.IsCapChange(config) || known.Kind == protocol.KindMetaSource)
 		}) {
-			return nil // The node keeps its stored URL.
+			command.PrintErrf("%s keeps its stored credentials, if it has any.\n", name)
+			return nil
 		}
 		node.Passphrase, node.Halt = status.Identity.Passphrase, status.Halt
 		if first := status.Identity.SegmentSize.Range(0); first.Last > 0 && status.Watermark >= first.Last {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,8 @@ func newSettingsSetCommand() *cobra.Command {
 		Short: "Change replicas, network, transient_timeout, publish_grace or store_timeout",
 		Long: `A node keeps the settings that it was created with, whatever a coordinator's configuration says later.
 Repeat network for several endpoints; network=none stops following. An endpoint that does not answer
-or follows another chain is refused. 'ledgersync status' shows the settings.`,
+or follows another chain is refused, and so is network=none during an unfinished sync.
+'ledgersync status' shows the settings.`,
 		Example: "  ledgersync settings set --config ledgersync.toml replicas=3 store_timeout=10m",
 		Args:    cobra.MinimumNArgs(1),
 	}, "The settings are changed.", func(arguments string) (protocol.AdminRequest, error) {
@@ -44,13 +46,14 @@ or follows another chain is refused. 'ledgersync status' shows the settings.`,
 		}
 		return protocol.AdminRequest{ChangeSettings: change}, nil
 	})
-	command.Flags().Bool("no-check", false, "set the network without probing it from this machine")
+	command.Flags().Bool("no-check", false, "set the network without probing it from this machine, or remove it during an unfinished sync")
 	return command
 }
 
-// checkAddedNetworks probes each of urls.
+// checkAddedNetworks probes each of urls, or checks the argument network=none.
 func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, urls []string) error {
-	if len(urls) == 0 || command.Flag("no-check").Value.String() == "true" {
+	removesNetwork := slices.Contains(command.Flags().Args(), "network=none")
+	if len(urls) == 0 && !removesNetwork || command.Flag("no-check").Value.String() == "true" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
@@ -59,6 +62,9 @@ func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, 
 	if err != nil {
 		return err
 	}
+	if removesNetwork {
+		return checkNetworkRemoval(status)
+	}
 	node := preflight.RunningNode{Passphrase: status.Identity.Passphrase, Anchor: chain.Anchor{Ledger: status.Watermark, Hash: status.HeaderHash}}
 	for _, url := range urls {
 		if err := preflight.CheckAddedNetwork(command.Context(), url, node); err != nil {
@@ -66,6 +72,15 @@ func checkAddedNetworks(command *cobra.Command, leader *transport.LeaderClient, 
 		}
 	}
 	return nil
+}
+
+// checkNetworkRemoval returns an error if the sync is unfinished, since the removal revokes the anchors above the watermark and so lowers the target.
+func checkNetworkRemoval(status *protocol.Status) error {
+	if status.State == protocol.StateSynced || status.Watermark >= max(status.Target, 1) {
+		return nil
+	}
+	return fmt.Errorf("the sync is unfinished (watermark %d, target %d), and network=none would end it at the watermark or the highest trusted hash; "+
+		"nothing was changed (--no-check removes the network anyway)", status.Watermark, status.Target)
 }
 
 func parseSetting(change *protocol.SettingsChange, argument string) (err error) {

@@ -72,3 +72,14 @@ func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
 	previous := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
 	requireNoError(t, checkMetaSourceRemains(engine.NameMeta, true, &previous, &protocol.NodeSettings{}))
 }
+
+func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
+	expected := []protocol.MirrorConfig{{URL: "https://a.example/archive"}}
+	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
+		settings, err := changeSettings(protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: url}}}, &protocol.AdminRequest{SetMirror: &expected[0]}, 1)
+		requireNoError(t, err)
+		if actual := listMirrors(&settings); !slices.Equal(expected, actual) {
+			t.Errorf("expected %+v, actual %+v", expected, actual)
+		}
+	}
+}

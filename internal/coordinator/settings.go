@@ -167,8 +167,10 @@ func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig) er
 		return err
 	}
 	used := listMirrors(settings)
-	if index := findMirror(used, name); index >= 0 && mirror.IsName(config.URL) { // Only the caps change.
-		config.URL, config.IsCloneSource = used[index].URL, used[index].IsCloneSource
+	if index := findMirror(used, name); index >= 0 && mirror.IsName(config.URL) {
+		if config.IsCloneSource = used[index].IsCloneSource; mirror.IsCapChange(config) {
+			config.URL = used[index].URL
+		}
 	}
 	settings.SetMirrors = append(withoutMirror(settings.SetMirrors, name), config)
 	settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)

@@ -21,6 +21,8 @@ const (
 	staleTimeout = 10 * time.Second
 	// slowAnswerTimeout is how long a call to all endpoints waits for the others after one has answered.
 	slowAnswerTimeout = 500 * time.Millisecond
+	// lateAnswerTimeout is how long the calls to those others then continue in the background.
+	lateAnswerTimeout = 10 * time.Second
 	// passphraseRetryInterval separates the requests for the passphrase to an endpoint that refuses them.
 	passphraseRetryInterval = time.Minute
 	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
@@ -32,6 +34,9 @@ const (
 type Client struct {
 	endpoints  []*endpoint
 	hedgeDelay time.Duration
+	// background bounds the calls that outlast their caller. Close cancels it.
+	background       context.Context
+	cancelBackground context.CancelFunc
 	// passphrase is that of the network. An endpoint that reports another is not used.
 	passphrase atomic.Pointer[string]
 	// announcedLedger is the last argument of AnnounceLedger.
@@ -59,6 +64,7 @@ func NewClient(rawURLs ...string) (*Client, error) {
 	for _, e := range c.endpoints {
 		e.siblings = c.endpoints
 	}
+	c.background, c.cancelBackground = context.WithCancel(context.Background())
 	return c, nil
 }
 
@@ -72,8 +78,9 @@ func (c *Client) RequirePassphrase(passphrase string) {
 // AnnounceLedger states that some endpoint has ledger, so that one which lags behind it is not the only one asked.
 func (c *Client) AnnounceLedger(ledger chain.Sequence) { c.announcedLedger.Store(uint32(ledger)) }
 
-// Close closes the idle connections.
+// Close cancels the calls in the background, and closes the idle connections.
 func (c *Client) Close() {
+	c.cancelBackground()
 	for _, e := range c.endpoints {
 		e.httpClient.CloseIdleConnections()
 	}
@@ -130,16 +137,25 @@ func (e *MixedNetworksError) Error() string {
 	return fmt.Sprintf("network %s is another chain: it has the passphrase %.100q, expected %.100q", e.Endpoint, e.Passphrase, e.ExpectedPassphrase)
 }
 
-// GetLatestAnchor returns the newest ledger of any endpoint.
+// GetLatestAnchor returns the newest ledger of any endpoint. The answer of a slow endpoint counts in the next call.
 func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 	anchors, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (chain.Anchor, error) {
 		if err := c.checkNetwork(ctx, e); err != nil {
 			return chain.Anchor{}, err
 		}
-		return e.getLatestAnchor(ctx)
+		anchor, err := e.getLatestAnchor(ctx)
+		if err == nil {
+			e.unreadAnchor.Store(&anchor)
+		}
+		return anchor, err
 	})
 	if err != nil {
 		return chain.Anchor{}, err
+	}
+	for _, e := range c.endpoints {
+		if anchor := e.unreadAnchor.Swap(nil); anchor != nil {
+			anchors = append(anchors, *anchor)
+		}
 	}
 	return slices.MaxFunc(anchors, func(a, b chain.Anchor) int { return int(a.Ledger) - int(b.Ledger) }), nil
 }
@@ -170,9 +186,16 @@ func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
 		return nil
 	}
 	passphrase, err := e.getPassphrase(ctx)
-	if isAlone && isRefusal(err) {
-		e.passphraseRefusalTime.Store(new(time.Now()))
-		return nil
+	if isAlone && err != nil && ctx.Err() == nil && !errors.Is(err, errRateLimited) {
+		if isRefusal(err) || e.failsOnlyGetNetwork.Load() {
+			e.passphraseRefusalTime.Store(new(time.Now()))
+			return nil
+		}
+		if _, err := e.getLatestAnchor(ctx); err != nil {
+			return err
+		}
+		e.failsOnlyGetNetwork.Store(true)
+		return c.checkNetwork(ctx, e) // An outage of every method may just have ended.
 	}
 	if err != nil {
 		return err
@@ -274,24 +297,40 @@ func callPreferred[Result any](ctx context.Context, c *Client, call func(context
 
 // callAll calls every endpoint at once, and returns at least one result or an error.
 func callAll[Result any](ctx context.Context, c *Client, call func(context.Context, *endpoint) (Result, error)) ([]Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	callContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	detachFromCaller := context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })
+	defer func() {
+		detachFromCaller()
+		detachFromClient := context.AfterFunc(c.background, func() { cancel(nil) })
+		time.AfterFunc(lateAnswerTimeout, func() { detachFromClient(); cancel(nil) })
+	}()
 	results, failures := make([]Result, len(c.endpoints)), make([]error, len(c.endpoints))
-	var group sync.WaitGroup
+	endedIndexes := make(chan int, len(c.endpoints))
 	for index, e := range c.endpoints {
-		group.Go(func() {
-			results[index], failures[index] = call(ctx, e)
+		go func() {
+			results[index], failures[index] = call(callContext, e)
 			if e.recordOutcome(failures[index]); failures[index] == nil {
 				c.recordAnswer(index)
-				time.AfterFunc(slowAnswerTimeout, cancel)
 			}
-		})
+			endedIndexes <- index
+		}()
 	}
-	group.Wait()
+	hasAnswered := make([]bool, len(c.endpoints))
+	var timeout <-chan time.Time
+	for pendingCount := len(c.endpoints); pendingCount > 0; pendingCount-- {
+		select {
+		case index := <-endedIndexes:
+			if hasAnswered[index] = failures[index] == nil; hasAnswered[index] && timeout == nil {
+				timeout = time.After(slowAnswerTimeout)
+			}
+		case <-timeout:
+			pendingCount = 0
+		}
+	}
 	var answers []Result
-	for index, result := range results {
-		if failures[index] == nil {
-			answers = append(answers, result)
+	for index := range results {
+		if hasAnswered[index] {
+			answers = append(answers, results[index])
 		}
 	}
 	if len(answers) == 0 {

@@ -58,6 +58,10 @@ type endpoint struct {
 	pageSizer        pageSizer
 	// passphraseRefusalTime is when the endpoint last refused getNetwork, or nil.
 	passphraseRefusalTime atomic.Pointer[time.Time]
+	// failsOnlyGetNetwork is true once another method has answered directly after a failure of getNetwork.
+	failsOnlyGetNetwork atomic.Bool
+	// unreadAnchor is a newest ledger that GetLatestAnchor has not considered yet, or nil.
+	unreadAnchor atomic.Pointer[chain.Anchor]
 	// retryTime is the time before which the endpoint has asked for no request.
 	retryTime atomic.Pointer[time.Time]
 }

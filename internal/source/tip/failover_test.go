@@ -132,7 +132,8 @@ func TestPassphraseOfASingleEndpointIsCheckedIfItIsOffered(t *testing.T) {
 		{http.StatusOK, `{"result":{"passphrase":"other"}}`, false},
 		{http.StatusOK, `{"error":{"code":-32601,"message":"method not found"}}`, true},
 		{http.StatusForbidden, "", true},
-		{http.StatusBadGateway, "", false},
+		{http.StatusBadGateway, "", true},
+		{http.StatusOK, `{"error":{"code":-32603,"message":"internal error"}}`, true},
 	} {
 		client := newClientOf(t, overrideMethod(live, rpc.GetNetworkMethodName, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(test.status)
@@ -158,4 +159,48 @@ func TestTricklingReplyIsRacedByTheNextEndpoint(t *testing.T) {
 	_, err := client.GetLedgers(ctx, 90, 1)
 	requireNoError(t, err)
 	requireEqual(t, "preferred endpoint", 1, client.preferredIndex)
+}
+
+func TestOutageDoesNotSkipThePassphraseCheck(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	for failureCount := range int32(5) {
+		var requestCount atomic.Int32
+		client := newClientOf(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) <= failureCount {
+				writer.WriteHeader(http.StatusBadGateway)
+			} else {
+				live.ServeHTTP(writer, request)
+			}
+		}))
+		client.RequirePassphrase("another network")
+		for range 5 {
+			if anchor, err := client.GetLatestAnchor(t.Context()); err == nil {
+				t.Fatalf("after %d failed requests: expected an error, actual %v", failureCount, anchor)
+			}
+		}
+	}
+}
+
+func TestLateAnswerCountsInTheNextPoll(t *testing.T) {
+	current, release := openNetwork(t, 100, 100), make(chan struct{})
+	client := newClientOf(t, overrideMethod(current, rpc.GetLatestLedgerMethodName, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"result":{"id":%q,"sequence":60}}`, strings.Repeat("1", 64))
+	}), overrideMethod(current, rpc.GetLatestLedgerMethodName, func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-release:
+			current.ServeHTTP(writer, request)
+		case <-request.Context().Done():
+		}
+	}))
+	for range 20 {
+		anchor, err := client.GetLatestAnchor(t.Context())
+		if requireNoError(t, err); anchor.Ledger == 100 {
+			return
+		}
+		select {
+		case release <- struct{}{}: // Only the request of a poll that has returned can receive it.
+		default:
+		}
+	}
+	t.Fatal("expected ledger 100 of the slow endpoint, actual 60")
 }
