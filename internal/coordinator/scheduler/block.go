@@ -206,10 +206,8 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 func (s *Scheduler) ListBlocks() []Block {
 	var blocks []Block
 	lowest := s.findLowestBlock()
-	isConfirming := s.isUnconfirmed(newReplayTask(lowest))
 	for index, block := range s.blocks {
-		isUnconfirmed := isConfirming && (index == lowest || block.Cause == protocol.OutcomeNoGoodCopy && len(s.retries.failureTimes[newReplayTask(index)]) == 1)
-		if !block.isPassed && !s.isObsolete(index) && !isUnconfirmed {
+		if !block.isPassed && !s.isObsolete(index) && (index != lowest || !s.isUnconfirmed(newReplayTask(index))) {
 			blocks = append(blocks, *block)
 		}
 	}

@@ -93,8 +93,7 @@ func (s *Scheduler) startUrgentRetry(now time.Time, failed task, since time.Time
 	})
 	if l := start(w); l != nil {
 		times := s.retries.failureTimes[failed]
-		isSecondAttempt := now.Sub(since) < confirmationDelay || allowsBusy && len(times) == 1 && len(running) == 0
-		l.isRetry, l.isUrgent, l.isConfirming = true, true, times[w.name].IsZero() && isSecondAttempt
+		l.isRetry, l.isUrgent, l.isConfirming = true, true, times[w.name].IsZero() && now.Sub(since) < confirmationDelay
 		if index := slices.IndexFunc(s.workers, func(other *worker) bool { return times[other.name].Equal(since) }); l.isConfirming && index >= 0 {
 			l.failedWorker = s.workers[index]
 		}
@@ -106,7 +105,7 @@ func (s *Scheduler) startUrgentRetry(now time.Time, failed task, since time.Time
 func (s *Scheduler) retryLowestBlock(now time.Time) {
 	index := s.findLowestBlock()
 	block := s.blocks[index]
-	if block == nil || now.Before(block.retryTime) && !s.canConfirmBlock(now, index) {
+	if block == nil || now.Before(block.retryTime) {
 		return
 	}
 	// The retry of a file starts with a request for it. That of the engine loads a snapshot, and the workers above it are idle.
@@ -118,13 +117,6 @@ func (s *Scheduler) retryLowestBlock(now time.Time) {
 		}
 		return nil
 	})
-}
-
-// canConfirmBlock reports whether only one worker has failed to fetch the file of the block with the given index, and another is available.
-func (s *Scheduler) canConfirmBlock(now time.Time, index int) bool {
-	times := s.retries.failureTimes[newReplayTask(index)]
-	return s.blocks[index].Cause == protocol.OutcomeNoGoodCopy && len(times) == 1 &&
-		slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isAvailable(now) && times[w.name].IsZero() })
 }
 
 // retryLowestWalk starts the retry of the first header file without a good copy, if it is due.

@@ -122,18 +122,3 @@ func TestSearchForASnapshotOutlastsTransientTimeouts(t *testing.T) {
 	h.loseSegments(8, 8)
 	requireSynced(t, h, 8*testTransientTimeout)
 }
-
-func TestFailuresOfOneWorkerInSeveralRangesAreNoBlock(t *testing.T) {
-	const target = 8191
-	files := map[chain.Sequence]bool{}
-	for checkpoint := chain.Sequence(63); checkpoint <= target; checkpoint += chain.CheckpointLedgers {
-		files[checkpoint] = true
-	}
-	for _, name := range []string{"worker-00", "worker-03"} {
-		h := newHarness(target, 4)
-		h.workers[name].badInput = files
-		if h.runUntil(time.Minute, func() bool { return h.isSynced() || h.hasBlock() }); !h.isSynced() {
-			t.Errorf("%s fails: expected no block, actual %+v", name, h.ListBlocks())
-		}
-	}
-}
