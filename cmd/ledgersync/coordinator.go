@@ -27,6 +27,7 @@ type coordinatorOptions struct {
 	internalListen, peerListen            string
 	peerAddresses                         []string
 	reform, readThrough, replacesSettings bool
+	runID                                 string
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -54,6 +55,7 @@ once with --reform, and then start the other two as usual.`,
 	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinator disks")
 	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each large bucket once and answer lookups in it; if false, workers load whole snapshots, which suits workers that all share one --bucket-directory")
 	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
+	flags.StringVar(&options.runID, "run-id", "", "with --replace-settings, undo the mirror commands only at the first start with this `ID` (default: random)")
 	return makeConfigurable(command)
 }
 
@@ -107,7 +109,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
-			ReadThrough: options.readThrough, RemoteLevel: node.RemoteLevel, ReplacesSettings: options.replacesSettings,
+			ReadThrough: options.readThrough, RemoteLevel: node.RemoteLevel, ReplacesSettings: options.replacesSettings, RunID: options.runID,
 		})
 		if _, isMisconfigured := errors.AsType[*coordinator.ConfigurationError](err); isMisconfigured {
 			return newUsageError("%w", err)

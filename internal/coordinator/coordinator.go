@@ -7,6 +7,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -77,6 +78,8 @@ type Options struct {
 	StoreTimeout time.Duration
 	// ReplacesSettings makes the sources and each value other than zero replace the node's settings.
 	ReplacesSettings bool
+	// RunID is equal for the coordinators of one run of sync, and across their restarts. The default is random.
+	RunID string
 }
 
 // ConfigurationError reports that the node cannot start without a change of its configuration.
@@ -93,8 +96,6 @@ type server struct {
 	resetsAnchors bool
 	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
 	storedSegmentSize chain.SegmentSize
-	// hasAppliedFlags is true once a leadership of this process has saved its settings.
-	hasAppliedFlags bool
 
 	polling pollingStores
 
@@ -116,6 +117,7 @@ func Run(parent context.Context, options Options) error {
 
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
+	options.RunID = cmp.Or(options.RunID, rand.Text())
 	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
 	s.metrics = newMetrics(s)
 	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames

@@ -40,10 +40,10 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 	return merged
 }
 
-// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed or changed before this process started, since its flags list the sources.
+// restoreFlaggedSources undoes, with ReplacesSettings, what commands removed or changed before this run started, since its flags list the sources.
 func (l *leader) restoreFlaggedSources(settings protocol.NodeSettings) protocol.NodeSettings {
-	if l.hasAppliedFlags = l.hasAppliedFlags || l.isReportable; l.options.ReplacesSettings && !l.hasAppliedFlags {
-		settings.RemovedMirrors = nil
+	if l.options.ReplacesSettings && settings.RunID != l.options.RunID {
+		settings.RunID, settings.RemovedMirrors = l.options.RunID, nil
 		for _, config := range l.options.Mirrors {
 			settings.SetMirrors = withoutMirror(settings.SetMirrors, config.URL)
 		}

@@ -54,3 +54,15 @@ func TestPredictedHaltEndsWhenTheWatermarkPassesIt(t *testing.T) {
 		t.Fatalf("expected true and false, actual %t and %t", before, after)
 	}
 }
+
+func TestRestartWithinARunKeepsTheMirrorCommands(t *testing.T) {
+	n, _ := newTestNode(t, 1)
+	n.options.ReplacesSettings, n.options.RunID = true, "run"
+	n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
+	n.restart("")
+	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))
+	n.restart("")
+	if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
+		t.Fatalf("expected 1 source, actual %+v", mirrors)
+	}
+}

@@ -5,6 +5,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -260,7 +261,7 @@ func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised str
 
 // addCoordinators returns the coordinators' listen and advertised addresses.
 func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []string, err error) {
-	node := c.spec.Node
+	node, runID := c.spec.Node, rand.Text()
 	node.TrustedHashesFile, node.TrustedHashes, node.StoreNames = "", nil, nil
 	for index := range node.Stores {
 		node.StoreNames = append(node.StoreNames, getProcessName(RoleStore, index))
@@ -273,7 +274,7 @@ func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []
 	count := len(peerAddresses)
 	direct, advertised, advertisedPeers := make([]string, count), make([]string, count), make([]string, count)
 	for index, peerAddress := range peerAddresses {
-		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, readThrough, "--replace-settings")
+		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, readThrough, "--replace-settings", "--run-id", runID)
 		if err != nil {
 			return nil, nil, err
 		}

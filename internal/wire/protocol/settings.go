@@ -18,6 +18,8 @@ type NodeSettings struct {
 	MetaSources []MirrorConfig `json:",omitempty"`
 	// RemovedMirrors and RemovedNetworkURLs keep a configuration from adding these sources again.
 	RemovedMirrors, RemovedNetworkURLs []string
+	// RunID identifies the last run of sync whose flags have replaced those changes.
+	RunID string `json:",omitempty"`
 }
 
 // SettingsChange sets the NodeSettings for which it has a value other than zero.
