@@ -20,6 +20,8 @@ Reads of files, ledgers and balances for peers wait for a budget of the size of 
 
 `TestFilesAreDerivedForPeersWithinTheMemoryBudget`.
 
+The fix is partial: the script measured 531 MiB in one run and 788 MiB in another, against its limit of 640 and 1,606 before.
+
 ## Cost
 
 A store derives about one file for peers at a time for each 64 MiB of the budget. Speed not measured.
