@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/query/admission"
+	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
+	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/platform/machine"
-	"ledgersync/internal/query/admission"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 )

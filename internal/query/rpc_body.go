@@ -12,7 +12,7 @@ import (
 
 	"github.com/creachadair/jrpc2"
 
-	"ledgersync/internal/query/admission"
+	"ledgersync/internal/platform/admission"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"ledgersync/internal/query/admission"
+	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/derivation"

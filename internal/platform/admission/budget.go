@@ -1,4 +1,4 @@
-// Package admission shares one memory budget among the requests of the query port.
+// Package admission shares one memory budget among requests.
 package admission
 
 import (
