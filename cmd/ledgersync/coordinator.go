@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/coordinator"
@@ -105,7 +106,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
 			},
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),
-			Replicas: replicaCount, Stores: node.Stores, StoreNames: node.StoreNames, MembersPath: membersPath, Workers: node.Workers,
+			Replicas: replicaCount, Stores: node.Stores, StoreNames: node.StoreNames, MembersPath: membersPath, IsSupervised: cluster.IsSupervised(), Workers: node.Workers,
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,

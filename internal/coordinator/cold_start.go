@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 // recoverState reports whether the cold start has ended. Until then the leader knows neither its node nor
@@ -32,6 +34,15 @@ func (l *leader) recoverState(now time.Time) (isRecovered bool, err error) {
 		l.stores.wakeSessions()
 	}
 	return false, nil
+}
+
+// runStoreSession confirms the term first, so that no record of the session is older than
+// one that an earlier process of the store has acknowledged. See recovery.Disk.IsCurrent.
+func (l *leader) runStoreSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
+	if err := l.term.Confirm(ctx); err != nil {
+		return err
+	}
+	return l.stores.runSession(ctx, stream)
 }
 
 // describeForeign returns why the connected store name has the role Foreign.

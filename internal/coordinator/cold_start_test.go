@@ -160,3 +160,18 @@ func TestDrainOfAnUnheardMajorityNeedsTheOperatorsConsent(t *testing.T) {
 		t.Fatalf("expected a refusal, actual %v", err)
 	}
 }
+
+// Two stores move to a coordinator that replaces the test node's, which keeps running with the third.
+func TestReplacedSingleCoordinatorIsFencedByTheStores(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	n.options.IsSupervised = false
+	n.restart("")
+	upload(listReceipts(0, 0), stores...)
+	n.waitForWatermark(63)
+	stopStores(stores[0])
+	n.requireWatermark(63)
+	stopStores(stores[1])
+	n.requireUnavailable(0, "[store-a store-b] are not connected")
+	stores[1].start()
+	n.waitForWatermark(63)
+}

@@ -53,8 +53,10 @@ type Options struct {
 	Stores int
 	// StoreNames, unless it is empty, names those stores, so that no other can count in place of one.
 	StoreNames []string
-	// MembersPath, unless it is empty, is a file outside the catalog in which a leader keeps the members' names.
+	// MembersPath, unless it is empty, is a file outside the catalog in which each coordinator keeps the members' names.
 	MembersPath string
+	// IsSupervised is true under sync, whose stores cannot be given another coordinator while this one runs.
+	IsSupervised bool
 	// Workers is the number of workers expected at the start, or 0 if unknown.
 	Workers int
 
@@ -97,7 +99,8 @@ type server struct {
 	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
 	storedSegmentSize chain.SegmentSize
 
-	polling pollingStores
+	polling     pollingStores
+	membersFile membersFile
 
 	leaderMutex sync.Mutex
 	leader      *leader
@@ -121,6 +124,7 @@ func Run(parent context.Context, options Options) error {
 	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
 	s.metrics = newMetrics(s)
 	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames
+	s.membersFile.path, options.Catalog.Watch = options.MembersPath, catalog.Watch{Key: metadataKey, Apply: s.membersFile.applyMetadata}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
@@ -185,7 +189,7 @@ func (s *server) newHandler() http.Handler {
 		}
 	})
 	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })
-	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.stores.runSession })
+	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.runStoreSession })
 	handleSession(s, mux, protocol.ConfirmSessionProcedure, func(l *leader) confirmSessionFunc { return l.fence.runSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)

@@ -9,8 +9,8 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// fence asks the stores which leadership they have persisted. A re-formed catalog and
-// the old one can both have a leader, so the catalog alone cannot confirm a read.
+// fence asks the stores which leadership they have persisted. A re-formed or replaced catalog
+// and the old one can both have a leader, so the catalog alone cannot confirm a read.
 type fence struct {
 	*hub
 	sequence uint64

@@ -113,6 +113,8 @@ type testNode struct {
 	addresses []string
 	stop      func() error
 	done      <-chan struct{}
+	// replicas holds the coordinators of newReplicatedNode.
+	replicas []*testNode
 }
 
 // newTestNode starts a node with two replicas, or one on a single store, and that many connected stores.
@@ -126,7 +128,7 @@ func newTestNode(t *testing.T, storeCount int) (*testNode, []*fakeStore) {
 	t.Cleanup(func() { n.client.Close(); _ = listener.Close() })
 	n.options = Options{
 		Name: "coordinator", Credentials: credentials, Engine: testIdentity.Engine, Passphrase: testIdentity.Passphrase,
-		SegmentSize: testSegmentSize, Stores: storeCount, Mirrors: []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}},
+		IsSupervised: true, SegmentSize: testSegmentSize, Stores: storeCount, Mirrors: []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}},
 		Catalog: catalog.Options{Name: "coordinator", Directory: filepath.Join(t.TempDir(), "catalog"), Credentials: credentials},
 	}
 	for _, receipt := range listReceipts(0, testSegmentCount-1) {
@@ -293,9 +295,7 @@ func (s *fakeStore) start() {
 		defer confirmations.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if len(addresses) > 1 {
-			confirmations.Go(func() { _ = transport.RunSessions(ctx, client, protocol.ConfirmSessionProcedure, s.newConfirmSession) })
-		}
+		confirmations.Go(func() { _ = transport.RunSessions(ctx, client, protocol.ConfirmSessionProcedure, s.newConfirmSession) })
 		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
 				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}

@@ -1,14 +1,15 @@
 package coordinator
 
 import (
-	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -18,11 +19,12 @@ func newReplicatedNode(t *testing.T) (n *testNode, stores []*fakeStore, addresse
 	n, stores = newTestNode(t, 3)
 	stopStores(stores...)
 	requireNoError(t, n.stop())
-	var listeners []net.Listener
+	var listeners []*net.TCPListener
 	var peers []catalog.Peer
 	for range 3 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		requireNoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
 		address := listener.Addr().String()
 		listeners, addresses = append(listeners, listener), append(addresses, address)
 		// No other test binds this host, and the listener keeps the port from being chosen again.
@@ -30,9 +32,10 @@ func newReplicatedNode(t *testing.T) (n *testNode, stores []*fakeStore, addresse
 	}
 	for index, peer := range peers {
 		options := n.options
-		options.Name, options.Listener = peer.Name, listeners[index]
+		options.Name, options.MembersPath = peer.Name, filepath.Join(t.TempDir(), "members")
 		options.Catalog = catalog.Options{Name: peer.Name, Directory: t.TempDir(), ListenAddress: peer.Address, Peers: peers, Credentials: options.Credentials}
-		startTask(t, func(ctx context.Context) error { return Run(ctx, options) })
+		n.replicas = append(n.replicas, &testNode{T: t, options: options, listener: listeners[index]})
+		n.replicas[index].start()
 	}
 	n.setAddresses(addresses)
 	upload(listReceipts(0, 0), stores...)
@@ -79,4 +82,17 @@ func TestLeaderWithACatalogQuorumIsFencedByTheStores(t *testing.T) {
 			n.waitForStatus("a leader has a higher epoch", func(status *protocol.Status) bool { return status.Epoch > epoch+epochIncrement })
 		})
 	}
+}
+
+func TestEveryCoordinatorWritesItsMembersFile(t *testing.T) {
+	n, _, _ := newReplicatedNode(t)
+	waitForNames := func(expected ...string) {
+		for _, replica := range n.replicas {
+			file := membersFile{path: replica.options.MembersPath}
+			testutil.WaitUntil(t, fmt.Sprint(file.path, " has ", expected), func() bool { return slices.Equal(file.readNames(), expected) })
+		}
+	}
+	waitForNames("store-a", "store-b", "store-c")
+	requireNoError(t, n.drainStore("store-c"))
+	waitForNames("store-a", "store-b")
 }

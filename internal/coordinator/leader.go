@@ -52,12 +52,11 @@ type leader struct {
 	// isWorking is true once the leader has given the stores time to connect.
 	isWorking bool
 
-	membersFile membersFile
-	clone       cloneState
-	condition   condition
-	progress    progressMeter
-	counters    counterState
-	timeline    timeline
+	clone     cloneState
+	condition condition
+	progress  progressMeter
+	counters  counterState
+	timeline  timeline
 }
 
 func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, error) {
@@ -68,8 +67,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	isSizeAssumed := s.assumeSegmentSize(&stored.Identity)
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.isSegmentSizeAssumed = isSizeAssumed
-	l.membersFile = membersFile{s.options.MembersPath, readMembersFile(s.options.MembersPath)}
-	l.machine = recovery.New(stored.State, recovery.Config{StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: l.membersFile.names}, term.IsColdStart())
+	l.machine = recovery.New(stored.State, recovery.Config{StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: s.membersFile.readNames()}, term.IsColdStart())
 	l.fence = newFence(l.hub)
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))

@@ -62,7 +62,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	}
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
-		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, disk: recovery.Disk{Record: *report.Record}, initialLedgers: report.Hello.Ledgers,
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord}, initialLedgers: report.Hello.Ledgers,
 	}
 	if identity := report.Hello.Identity; identity != nil {
 		current.disk.Passphrase = identity.Passphrase

@@ -170,6 +170,7 @@ func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreRepo
 	if segments := s.segments.Load(); segments != nil {
 		hello.Identity, hello.Ledgers = new(segments.GetIdentity()), listLedgerRuns(segments.ListSegments())
 	}
+	hello.HasAcceptedRecord = s.record.HasAcceptedRecord()
 	s.isRecordDue.Store(true)
 	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
 

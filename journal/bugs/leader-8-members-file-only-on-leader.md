@@ -1,4 +1,4 @@
-# Open: Without `store_names`, the same holds for a coordinator that never led, since it has no members file
+# A coordinator that never led had no members file
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Without `store_names`, the same holds for a coordinator that never led, since it has no members file.
+With only a count of stores, after the loss of every catalog, a former follower took a new store for the node and reported 0 after 2047.
 
 ## Cause
 
-Only a leader writes that file.
+Only the leader's save of the catalog wrote the file.
 
 ## Fix
 
-Open. No fix has been tried.
+Each follower watches the catalog's metadata (`catalog.Watch`) and writes its own file. It applies only linearizable reads under a recovered leader, since its local copy may be a restored one. The names are compared with the file instead of a cached copy, so a failed write or a deleted file is repaired at the next change of the metadata. Coordinators that share one configuration use separate temporary names.
 
 ## Test
 
-`leader/members_file_only_on_leader.py` runs as an expected failure.
+`TestEveryCoordinatorWritesItsMembersFile` fails without the fix. `members_file_only_on_leader.py` passes.
 
 ## Cost
 
-None.
+A follower makes up to ten linearizable reads a second while the metadata changes; not measured. The file of a stopped coordinator misses the changes that are made meanwhile.

@@ -23,10 +23,13 @@ const (
 	queryDescriptor = 4
 )
 
+// IsSupervised reports whether a supervisor has started this process.
+func IsSupervised() bool { return os.Getenv(supervisedVariable) != "" }
+
 // ExitWithSupervisor makes this process exit as soon as the supervisor that
 // started it has ended, even by SIGKILL. It has no effect on any other process.
 func ExitWithSupervisor() {
-	if os.Getenv(supervisedVariable) == "" {
+	if !IsSupervised() {
 		return
 	}
 	go func() {

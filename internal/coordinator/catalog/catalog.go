@@ -53,6 +53,7 @@ type Options struct {
 	Reform bool
 	// ListClients, if not nil, returns the processes that wait for this member to lead. The leader sees them in PeerStatus.
 	ListClients func() []string
+	Watch       Watch
 
 	// deadlockTimeout replaces the constant of that name, unless it is 0.
 	deadlockTimeout time.Duration
@@ -71,6 +72,8 @@ type member struct {
 	storedIndex atomic.Uint64
 	// sawLeadership is the negation of Term.IsColdStart.
 	sawLeadership atomic.Bool
+	// hasWitness is Term.HasWitness. Only runTerm uses it.
+	hasWitness bool
 	// settled is nil outside a settled period.
 	settled atomic.Pointer[settledPeriod]
 	// joinMutex serializes membership changes.
@@ -190,6 +193,7 @@ func (m *member) runServer(ctx context.Context, s *server) error {
 	group.Go(func() { cancel(m.runTerms(ctx, s)) })
 	group.Go(func() { cancel(m.superviseServer(ctx, s)) })
 	group.Go(func() { s.confirmQuorumPeriodically(ctx) })
+	group.Go(func() { m.runWatch(ctx, s) })
 	group.Go(func() {
 		if s.promoteWhenCaughtUp(ctx); s.isVoter() {
 			m.directory.setLearner(false)

@@ -48,6 +48,7 @@ type Term struct {
 	server      *server
 	revision    int64
 	isColdStart bool
+	hasWitness  bool
 	ctx         context.Context
 	end         context.CancelCauseFunc
 }
@@ -81,11 +82,12 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 }
 
 func (m *member) runTerm(ctx context.Context, s *server) error {
+	m.hasWitness = m.hasWitness || m.sawLeadership.Load() || m.peers.getView().countPeers(func(peer observation) bool { return peer.IsWarm }) > 0
 	// A voter that has resumed its directory may have been rolled back, and have elected a member that lacks entries.
 	if m.peers.getView().countPeers(func(peer observation) bool { return peer.IsVoter && !peer.IsWarm }) > 0 {
 		m.sawLeadership.Store(false)
 	}
-	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load()}
+	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load(), hasWitness: m.hasWitness}
 	term.ctx, term.end = context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -114,6 +116,10 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 // of this catalog: a term of its own that called MarkRecovered, or a leader that had seen one.
 // After a cold start the content may be older than what was once saved.
 func (t *Term) IsColdStart() bool { return t.isColdStart }
+
+// HasWitness is true if this process, or a peer that it has asked, has seen a recovered leadership.
+// A cold start with a witness follows the restart of only some members.
+func (t *Term) HasWitness() bool { return t.hasWitness }
 
 // MarkRecovered records that the catalog holds the newest state, so that later terms are not cold starts.
 func (t *Term) MarkRecovered() { t.member.sawLeadership.Store(true) }
@@ -175,13 +181,14 @@ func (t *Term) Load(ctx context.Context, prefix string) ([]Entry, error) {
 	}
 	entries := make([]Entry, len(reply.Kvs))
 	for index, stored := range reply.Kvs {
-		key, size := strings.TrimPrefix(string(stored.Key), entryPrefix), len(stored.Value)-checksumBytes
-		if size < 0 || binary.BigEndian.Uint64(stored.Value[size:]) != computeChecksum(key, stored.Value[:size]) {
+		key := strings.TrimPrefix(string(stored.Key), entryPrefix)
+		value, isIntact := stripChecksum(key, stored.Value)
+		if !isIntact {
 			err := fmt.Errorf("%w: wrong checksum of entry %q", errDamaged, key)
 			t.end(err)
 			return nil, err
 		}
-		entries[index] = Entry{Key: key, Value: stored.Value[:size:size]}
+		entries[index] = Entry{Key: key, Value: value}
 	}
 	if err := t.Confirm(ctx); err != nil {
 		return nil, err
@@ -250,6 +257,14 @@ func makeOperations(entries []Entry) ([]*etcdserverpb.RequestOp, error) {
 		}
 	}
 	return operations, nil
+}
+
+func stripChecksum(key string, stored []byte) (value []byte, isIntact bool) {
+	size := len(stored) - checksumBytes
+	if size < 0 || binary.BigEndian.Uint64(stored[size:]) != computeChecksum(key, stored[:size]) {
+		return nil, false
+	}
+	return stored[:size:size], true
 }
 
 func computeChecksum(key string, value []byte) uint64 {

@@ -12,6 +12,8 @@ type Disk struct {
 	Record protocol.Record
 	// Passphrase is empty if the directory has no identity.
 	Passphrase string
+	// IsCurrent is true if the running process of the store has accepted a record, so that Record is not a restored one.
+	IsCurrent bool
 }
 
 // isCompatible reports whether d and other can belong to one node.
@@ -32,7 +34,7 @@ func (d Disk) isCompatible(other Disk) bool {
 
 // IsForeign reports whether disk contradicts the node, as far as the leader knows it.
 func (m *Machine) IsForeign(disk Disk) bool {
-	return !disk.isCompatible(Disk{m.state.Record, m.passphrase})
+	return !disk.isCompatible(Disk{Record: m.state.Record, Passphrase: m.passphrase})
 }
 
 // ListHeard returns the stores of this node that have connected, in ascending order.

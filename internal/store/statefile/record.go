@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -116,6 +117,8 @@ type RecordFile struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	state      State
+
+	hasAcceptedRecord atomic.Bool
 }
 
 // OpenRecordFile reads the state of directory and makes it durable. If the file
@@ -148,6 +151,9 @@ func (f *RecordFile) GetState() State {
 	return f.state
 }
 
+// HasAcceptedRecord reports whether an Update with a record has succeeded since the file was opened.
+func (f *RecordFile) HasAcceptedRecord() bool { return f.hasAcceptedRecord.Load() }
+
 // CheckEpoch returns ErrStaleEpoch if epoch is below the durable one.
 func (f *RecordFile) CheckEpoch(epoch uint64) error {
 	if durable := f.GetState().Record.Epoch; epoch < durable {
@@ -174,16 +180,18 @@ func (f *RecordFile) Update(record *protocol.Record, reported chain.Sequence) er
 			next.Record.Watermark = previous.Record.Watermark
 		}
 	}
-	if reflect.DeepEqual(next, previous) {
-		return nil
+	if !reflect.DeepEqual(next, previous) {
+		next.Generation++
+		if err := f.write(next); err != nil {
+			return fmt.Errorf("write record %s: %w", f.getPath(), err)
+		}
+		f.mutex.Lock()
+		f.state = next
+		f.mutex.Unlock()
 	}
-	next.Generation++
-	if err := f.write(next); err != nil {
-		return fmt.Errorf("write record %s: %w", f.getPath(), err)
+	if record != nil {
+		f.hasAcceptedRecord.Store(true)
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.state = next
 	return nil
 }
 

@@ -37,6 +37,8 @@ type StoreHello struct {
 	Address string // host:port at which other processes reach its internal endpoint
 	// Ledgers holds the runs of ledgers that its segment files cover, unverified.
 	Ledgers []chain.Range
+	// HasAcceptedRecord is true if this process has persisted a record from a leader.
+	HasAcceptedRecord bool
 }
 
 // StoreReport is a message from a store to the coordinator. It is sent at
