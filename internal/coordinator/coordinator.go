@@ -91,6 +91,7 @@ type ConfigurationError struct{ error }
 type server struct {
 	options Options
 	survey  *surveyor
+	relays  *networkRelays
 	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
@@ -122,7 +123,9 @@ func Run(parent context.Context, options Options) error {
 	defer stop(nil)
 	options.RunID = cmp.Or(options.RunID, rand.Text())
 	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
-	s.metrics = newMetrics(s)
+	s.metrics, s.relays = newMetrics(s), newNetworkRelays(options.Catalog)
+	defer s.relays.closeConnections()
+	options.Catalog.RegisterHandlers = s.relays.registerHandler
 	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames
 	s.membersFile.path, options.Catalog.Watch = options.MembersPath, catalog.Watch{Key: metadataKey, Apply: s.membersFile.applyMetadata}
 	group, groupContext := errgroup.WithContext(ctx)

@@ -166,7 +166,7 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.network, l.tip = nil, tipView{}
 	}
 	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
-		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
+		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
 	}
 	return err
 }
@@ -189,7 +189,7 @@ func (l *leader) updateIdentity() error {
 	}
 	if l.updateSegmentSize(time.Now()); l.identity.Passphrase == "" {
 		if l.finder == nil {
-			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.nodeSettings, l.wakeStep)
+			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.relays, l.nodeSettings, l.wakeStep)
 		}
 		l.finder.setStores(l.stores)
 		search := l.finder.update(l.nodeSettings)
@@ -259,6 +259,8 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 	var heldThrough chain.Sequence
 	if l.prefix.table.HasUnknownStore() {
 		heldThrough = l.prefix.floor.Ledger
+	} else {
+		l.prefix.anchorFloor()
 	}
 	if err := l.updateClone(now, heldThrough); err != nil {
 		return err

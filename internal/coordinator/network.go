@@ -79,8 +79,8 @@ type networkMonitor struct {
 
 // startNetworkMonitor polls urls in background until ctx ends or stop is called, and notifies changed after each poll.
 // passphrase is empty while it is not known.
-func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, urls []string, passphrase string, changed wait.Signal) (*networkMonitor, error) {
-	client, err := tip.NewClient(urls...)
+func startNetworkMonitor(ctx context.Context, background *sync.WaitGroup, relays *networkRelays, urls []string, passphrase string, changed wait.Signal) (*networkMonitor, error) {
+	client, err := relays.newClient(urls)
 	if err != nil {
 		return nil, &ConfigurationError{err}
 	}

@@ -137,3 +137,11 @@ func (l *leader) anchorTip(now time.Time) bool {
 	l.tip = view
 	return true
 }
+
+// anchorFloor lets a repair verify the lost ledgers against the header hash of the watermark. Followed
+// ledgers are stitched without an anchor, and the source of trust that supplied them may be gone.
+func (p *prefix) anchorFloor() {
+	if !p.unavailable.IsEmpty() {
+		_ = p.anchors.Add(chain.Anchor{Ledger: p.floor.Ledger, Hash: p.floor.Boundary.HeaderHash}) // It fails only if the ledger has an anchor.
+	}
+}

@@ -126,3 +126,14 @@ func TestRemovingTheNetworkCancelsTheFollowers(t *testing.T) {
 	testutil.WaitUntil(t, "the follower is cancelled", func() bool { return !isFollowing() })
 	n.waitForTarget(511)
 }
+
+func TestLostLedgersAboveTheLastAnchorAreReplayed(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	followed := newReceipt(512, 518)
+	upload(append(listReceipts(0, testSegmentCount-1), followed), stores...)
+	n.waitForWatermark(518)
+	stopStores(stores...)
+	delete(stores[0].receipts, followed.Range)
+	startStores(stores...)
+	n.startWorker("worker", nil).waitForLease(t, followed.Range)
+}

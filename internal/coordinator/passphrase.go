@@ -44,6 +44,7 @@ type passphraseSearch struct {
 // passphraseFinder finds the passphrase of a new node. It is safe for concurrent use.
 type passphraseFinder struct {
 	survey *surveyor
+	relays *networkRelays
 	stop   context.CancelFunc
 	// Only the search uses prover.
 	prover passphraseProver
@@ -55,8 +56,8 @@ type passphraseFinder struct {
 }
 
 // startPassphraseFinder searches in background until it succeeds, ctx ends or stop is called. It notifies changed after each attempt.
-func startPassphraseFinder(ctx context.Context, background *sync.WaitGroup, survey *surveyor, settings protocol.NodeSettings, changed wait.Signal) *passphraseFinder {
-	f := &passphraseFinder{survey: survey, settings: settings, prover: newPassphraseProver(survey)}
+func startPassphraseFinder(ctx context.Context, background *sync.WaitGroup, survey *surveyor, relays *networkRelays, settings protocol.NodeSettings, changed wait.Signal) *passphraseFinder {
+	f := &passphraseFinder{survey: survey, relays: relays, settings: settings, prover: newPassphraseProver(survey)}
 	ctx, f.stop = context.WithCancel(ctx)
 	background.Go(func() {
 		for delay := 100 * time.Millisecond; !f.runAttempt(ctx); delay = min(2*delay, passphraseTimeout) {
@@ -150,7 +151,7 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 
 // askNetwork returns the network's passphrase. If an endpoint that answers has none, its newest checkpoint becomes the anchor.
 func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passphrase string, isDown bool, err error) {
-	client, err := tip.NewClient(urls...)
+	client, err := f.relays.newClient(urls)
 	if err != nil {
 		return "", true, err
 	}

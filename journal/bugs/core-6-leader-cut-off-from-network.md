@@ -1,4 +1,4 @@
-# Open: A leader that cannot reach the network endpoint is not replaced
+# A leader that could not reach the network endpoint kept the node from being ready
 
 ## Found by
 
@@ -6,20 +6,22 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A leader that cannot reach the network endpoint is not replaced.
+`/readyz` and `getHealth` failed for the whole partition, although the other coordinators reached the endpoint. With `--engine none` the watermark stopped.
 
 ## Cause
 
-Only the leader polls the tip, and a handover considers only the stores.
+Only the leader polled the tip.
 
 ## Fix
 
-Open. No fix has been tried.
+A request that fails, gets the status of a proxy or an address filter, or has no response for 2 s is sent through the next coordinator, over the peer port. The route that answered stays preferred. The leader keeps one client, so `Retry-After` and the check of the passphrase hold across routes. A new node's search for its passphrase uses the same routes.
+
+A transfer of the leadership was rejected: it alternates without end if one coordinator reaches only the stores and another only the endpoint.
 
 ## Test
 
-`core/leader_cut_off_from_network.py` runs as an expected failure.
+`TestLeaderReachesTheNetworkThroughAnotherCoordinator`, `TestRelayReplacesAFailingRoute`, and `core/leader_cut_off_from_network.py`.
 
 ## Cost
 
-None.
+Not measured. An endpoint that fails in one of these ways for everyone gets each request of the leader three times.

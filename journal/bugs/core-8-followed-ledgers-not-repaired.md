@@ -1,4 +1,4 @@
-# Open: Without the endpoint, lost ledgers above the last anchored checkpoint are neither repaired nor reported as a halt
+# Without the endpoint, lost ledgers above the last anchored checkpoint were not repaired
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Without the endpoint, lost ledgers above the last anchored checkpoint are neither repaired nor reported as a halt.
+The state stayed `repairing`, with no lease and no halt, although a mirror had the checkpoint.
 
 ## Cause
 
-No anchor covers them, so no lease is granted and none fails.
+Followers verify their ledgers against the endpoint, so those are stitched without an anchor. The scheduler leases only anchored ledgers.
 
 ## Fix
 
-Open. No fix has been tried.
+While a stitched range has no copy and every store has reported or timed out, the header hash of the watermark is an anchor. The ordinary walk, replay and halt then apply. Anchoring every watermark was rejected: the set would grow with each followed ledger.
 
 ## Test
 
-`core/followed_ledgers_never_repaired.py` runs as an expected failure.
+`TestLostLedgersAboveTheLastAnchorAreReplayed`, and `core/followed_ledgers_never_repaired.py`.
 
 ## Cost
 
-None.
+Not measured. The repair waits until a mirror has published the checkpoint of the watermark.

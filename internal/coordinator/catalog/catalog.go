@@ -54,6 +54,8 @@ type Options struct {
 	// ListClients, if not nil, returns the processes that wait for this member to lead. The leader sees them in PeerStatus.
 	ListClients func() []string
 	Watch       Watch
+	// RegisterHandlers, if not nil, adds the caller's procedures to the peer endpoint.
+	RegisterHandlers func(*http.ServeMux)
 
 	// deadlockTimeout replaces the constant of that name, unless it is 0.
 	deadlockTimeout time.Duration
@@ -214,6 +216,9 @@ func (m *member) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	transport.HandleCall(mux, getStatusProcedure, m.serveStatus)
 	transport.HandleCall(mux, joinProcedure, m.admitPeer)
+	if m.options.RegisterHandlers != nil {
+		m.options.RegisterHandlers(mux)
+	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch s := m.server.Load(); {
 		case s == nil:
