@@ -26,6 +26,7 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/runner"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
 )
 
 // startProxy serves the node at nodeURL, and lets modify change the replies to paths that start with prefix.
@@ -107,12 +108,16 @@ func TestSimCheckCatchesPlantedDefects(t *testing.T) {
 		"wrong byte in a bucket":     {"/archive/bucket/", flipMiddleBit, checker.ViolationWrongBytes},
 		"wrong state hash":           {"/v1/status", replaceField("state_hash", func(any) any { return strings.Repeat("1", 64) }), checker.ViolationWrongStateHash},
 		"repeated records in a file": {"/archive/" + archive.GetCheckpointPath(archive.CategoryLedger, 127), func(body []byte) []byte { return bytes.Repeat(body, 2) }, checker.ViolationWrongBytes},
-		"backward watermark": {"/v1/status", replaceField("watermark", func(value any) any {
-			if statusCount.Add(1) == 2 {
-				return 255
+		"backward watermark": {"/v1/status", func(body []byte) []byte {
+			count := statusCount.Add(1)
+			if count <= 2 { // The check must not end before it has recorded the second status.
+				body = replaceField("state", func(any) any { return protocol.StateSyncing })(body)
 			}
-			return value
-		}), checker.ViolationBackwardWatermark},
+			if count == 2 {
+				body = replaceField("watermark", func(any) any { return 255 })(body)
+			}
+			return body
+		}, checker.ViolationBackwardWatermark},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	warmWorkerWait = 1500 * time.Millisecond
 	coldWorkerWait = 400 * time.Millisecond
 )
+
+var errWorkerLeft = errors.New("the worker has left")
 
 // workerSet is the workers' sessions and the scheduler of their leases.
 type workerSet struct {
@@ -110,6 +113,9 @@ func (w *workerSession) applyReport(now time.Time, report *protocol.WorkerReport
 	}
 	if report.Hello != nil || len(report.Results) > 0 {
 		s.wakeStep.Notify()
+	}
+	if report.Leaving {
+		w.end(errWorkerLeft) // The worker waits for this acknowledgement.
 	}
 }
 

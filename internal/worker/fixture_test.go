@@ -235,6 +235,8 @@ func (f *fixture) countRequests(prefix string) int {
 }
 
 func (f *fixture) serveSession(ctx context.Context, stream transport.Stream[protocol.WorkerCommand, protocol.WorkerReport]) error {
+	ctx, endSession := context.WithCancel(ctx)
+	defer endSession()
 	go func() {
 		for {
 			report, err := stream.Receive()
@@ -244,6 +246,9 @@ func (f *fixture) serveSession(ctx context.Context, stream transport.Stream[prot
 			f.mutex.Lock()
 			f.reports = append(f.reports, report)
 			f.mutex.Unlock()
+			if report.Leaving {
+				endSession()
+			}
 		}
 	}()
 	for command := (&protocol.WorkerCommand{Settings: &f.settings, Stores: f.infos}); command != nil; {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -47,9 +46,9 @@ func (w *worker) sendReports(ctx context.Context, send func(*protocol.WorkerRepo
 		w.results = slices.Delete(w.results, 0, len(report.Results))
 		w.mutex.Unlock()
 		if report.Leaving {
-			// Closing at once could discard the report before it is written.
-			wait.Sleep(ctx, leaveTimeout/5)
-			return context.Canceled
+			// The coordinator ends the session once it has the report, and the transport does if the coordinator is silent.
+			<-ctx.Done()
+			return context.Cause(ctx)
 		}
 		select {
 		case <-ticker.C:

@@ -22,9 +22,6 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// leaveTimeout bounds the wait for the coordinator to receive the last report.
-const leaveTimeout = 500 * time.Millisecond
-
 var errCancelled = errors.New("the lease was cancelled")
 
 // worker is the state of the process. It outlives the sessions with coordinators.
@@ -122,10 +119,9 @@ func (w *worker) run(ctx context.Context) error {
 	defer endSessions()
 	var isConnected atomic.Bool
 	context.AfterFunc(w.leaseContext, func() {
-		if isConnected.Load() {
-			wait.Sleep(sessionContext, leaveTimeout)
+		if !isConnected.Load() {
+			endSessions()
 		}
-		endSessions()
 	})
 	client := transport.NewLeaderClient(w.options.Credentials, w.options.Coordinators)
 	defer client.Close()

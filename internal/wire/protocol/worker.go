@@ -106,7 +106,7 @@ type WorkerReport struct {
 	// ChunkSlots is the number of chunks that fill the cores of the worker. 0 counts as 1.
 	ChunkSlots int
 	Clone      CloneReport
-	// Leaving is true after SIGTERM: the worker takes no more leases.
+	// Leaving is true after SIGTERM: the worker takes no more leases, and the coordinator ends the session.
 	Leaving bool
 	// ExitsWhenIdle is true if the worker acts on WorkerCommand.NoWorkLeft.
 	ExitsWhenIdle bool
