@@ -25,7 +25,8 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --node URL --output PATH|s3://BUCKET/PREFIX",
 		Short: "Write or extend a backup that sync --clone-from restores",
 		Long: `Backup copies what the node stores, meta included, up to its watermark. Running it
-again adds only what is absent. An interrupted backup is valid up to an earlier ledger.
+again rereads the backup, and writes what is absent or damaged. An interrupted backup
+is valid up to an earlier ledger.
 After it has written the backup, it exits 3 if the node is halted, and 1 if the node
 has not reached its target yet.
 
@@ -39,6 +40,7 @@ the data passes through this command.`,
 	node.register(command)
 	command.Flags().StringVar(&location, "output", "", "`location` of the backup: a directory or s3://BUCKET/PREFIX")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of segments in flight (default: 8 for each store)")
+	command.Flags().BoolVar(&options.SkipsCheck, "no-check", false, "keep the files of earlier runs without rereading them for damage")
 	return command
 }
 

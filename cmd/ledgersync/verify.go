@@ -134,6 +134,9 @@ func formatVerifyReport(report *verify.Report) string {
 	if report.MissingRange != nil {
 		fmt.Fprintf(&text, "The backup is incomplete: it lacks ledgers %s. Run backup again to finish it.\n", report.MissingRange)
 	}
+	if report.UnprovenMergesFrom > 0 {
+		fmt.Fprintf(&text, "From checkpoint %d, some pending merges have no proof within the backup. A restore does not accept them unproven.\n", report.UnprovenMergesFrom)
+	}
 	if report.Range.Last == 0 {
 		return text.String()
 	}

@@ -17,10 +17,8 @@ import (
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
-	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -33,15 +31,14 @@ type backupChecker struct {
 	// endHash and endDigest are the stored hash and running digest of the manifest's last ledger.
 	endHash, endDigest chain.Hash
 
-	shadows segment.ShadowCache
+	checks *backup.Checker
 
 	mutex sync.Mutex
-	// uncheckedError is why the rows of uncheckedRange could not be compared with earlier files, or nil.
-	uncheckedRange chain.Range
-	uncheckedError error
-	report         *Report
-	copies         []verifyapi.Copy
-	doneCount      uint64
+	// dependentErrors holds the failures that the damage of another range can cause. They count only if there is none.
+	dependentErrors map[chain.Range]error
+	report          *Report
+	copies          []verifyapi.Copy
+	doneCount       uint64
 }
 
 // RunBackup verifies a backup in place and modifies nothing. It returns an error
@@ -89,6 +86,7 @@ func checkBackup(ctx context.Context, source *clonesource.Backup, manifest *clon
 	}
 	report := &Report{Range: ledgers, Watermark: manifest.End.Ledger, DamagedRanges: []Damage{}, Problems: []protocol.Problem{}}
 	c := &backupChecker{source: source, manifest: manifest, anchors: anchors, hashes: make([]chain.Hash, len(anchors)), report: report}
+	c.checks, c.dependentErrors = backup.NewChecker(source, manifest.Identity, manifest.End.Ledger, nil), map[chain.Range]error{}
 	var group errgroup.Group
 	group.SetLimit(min(2*runtime.GOMAXPROCS(0), 64))
 	size := manifest.Identity.SegmentSize
@@ -115,7 +113,9 @@ func checkBackup(ctx context.Context, source *clonesource.Backup, manifest *clon
 		}
 	}
 	if report.IsIntact() {
-		c.addFailure(c.uncheckedRange, c.uncheckedError)
+		for part, err := range c.dependentErrors {
+			c.addFailure(part, err)
+		}
 	}
 	slices.SortStableFunc(report.DamagedRanges, func(a, b Damage) int { return cmp.Compare(a.Range.First, b.Range.First) })
 	return report, nil
@@ -141,14 +141,7 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 	if err := c.checkIdentity(segments[0]); err != nil {
 		return err
 	}
-	err = segments.CheckContent(ctx, c.manifest.Identity, &clonesource.History{Readers: []clonesource.FileReader{c.source.ReadFile}, Shadows: &c.shadows})
-	if errors.Is(err, clonesource.ErrNoHistory) && errors.Is(err, fs.ErrNotExist) { // The earlier segment is the damaged one.
-		c.mutex.Lock()
-		c.uncheckedRange, c.uncheckedError = ledgers, err
-		c.mutex.Unlock()
-		err = segments.CheckContent(ctx, c.manifest.Identity, nil)
-	}
-	if err != nil {
+	if err := c.checkContent(ctx, segments, ledgers); err != nil {
 		return fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), err)
 	}
 	start, _ := slices.BinarySearchFunc(c.anchors, ledgers.First, func(anchor chain.Anchor, ledger chain.Sequence) int { return cmp.Compare(anchor.Ledger, ledger) })
@@ -161,11 +154,33 @@ func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) err
 		}
 	}
 	for _, held := range segments {
-		err = cmp.Or(err, c.checkCompanionFiles(ctx, held))
+		err = cmp.Or(err, c.checks.CheckCompanionFiles(ctx, held))
 		receipt := held.Info().Receipt
 		c.mutex.Lock()
 		c.copies = append(c.copies, verifyapi.Copy{Range: receipt.Range, Receipt: &receipt})
 		c.mutex.Unlock()
+	}
+	return err
+}
+
+// checkContent checks the segments of ledgers. It records the failures that depend on other ranges in c.dependentErrors.
+func (c *backupChecker) checkContent(ctx context.Context, segments clonesource.Segments, ledgers chain.Range) error {
+	var firstUnproven chain.Sequence
+	var dependentError error
+	content := c.checks.NewContentChecker(segments)
+	err := content.CheckContent(ctx)
+	if err == nil {
+		firstUnproven, dependentError = content.CheckPendingMerges(ctx)
+	} else if errors.Is(err, clonesource.ErrNoHistory) && errors.Is(err, fs.ErrNotExist) { // The earlier segment is the damaged one.
+		dependentError, err = err, segments.CheckContent(ctx, c.manifest.Identity, nil)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if dependentError != nil {
+		c.dependentErrors[ledgers] = fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), dependentError)
+	}
+	if firstUnproven > 0 {
+		c.report.UnprovenMergesFrom = min(cmp.Or(c.report.UnprovenMergesFrom, firstUnproven), firstUnproven)
 	}
 	return err
 }
@@ -191,43 +206,6 @@ func (c *backupChecker) checkIdentity(held *clonesource.Segment) error {
 	}
 	return fmt.Errorf("%w: %s states the passphrase %.200q and the engine %.20q, but the segment is of another network or engine",
 		clonesource.ErrWrongData, clonesource.ManifestKey, identity.Passphrase, identity.Engine)
-}
-
-// checkCompanionFiles checks the bucket objects and the archive files of held.
-func (c *backupChecker) checkCompanionFiles(ctx context.Context, held *clonesource.Segment) error {
-	objects, err := held.ListObjects()
-	if err != nil {
-		return err
-	}
-	for _, id := range objects {
-		body, _, err := c.source.OpenObject(ctx, id, 0)
-		if err == nil {
-			err = errors.Join(segment.CheckObject(id, body), body.Close())
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", clonesource.GetObjectKey(id), err)
-		}
-	}
-	for _, file := range backup.ListArchiveFiles(held.GetRange()) {
-		if file.Category == archive.CategoryHistory {
-			if err := backup.CheckStateFile(ctx, c.source, held.Reader); err != nil {
-				return err
-			}
-			continue
-		}
-		checkpoint, err := held.ReadLedger(file.Checkpoint)
-		if err != nil {
-			return err
-		}
-		stored, err := objectstore.ReadAll(ctx, c.source, file.Path(), archive.MaxStateBytes)
-		if err != nil {
-			return err
-		}
-		if _, err := segment.DecodeHeaders(stored, file.Checkpoint, &chain.Anchor{Ledger: file.Checkpoint, Hash: checkpoint.Hash}); err != nil {
-			return fmt.Errorf("%w: %s: %w", clonesource.ErrWrongData, file.Path(), err)
-		}
-	}
-	return nil
 }
 
 // checkDigests compares the digest files with receipts, and with the manifest if the range reaches its end.

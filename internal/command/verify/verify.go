@@ -58,6 +58,8 @@ type Report struct {
 	DamagedRanges []Damage       `json:"damaged_ranges"`
 	// MissingRange is what the latest run of a backup has not finished, if anything.
 	MissingRange *chain.Range `json:"missing_range,omitempty"`
+	// UnprovenMergesFrom is the first checkpoint of a backup with a pending merge that its ledgers cannot prove, or 0.
+	UnprovenMergesFrom chain.Sequence `json:"unproven_merges_from,omitempty"`
 	// Problems lists unreachable stores and damaged derived files.
 	Problems []protocol.Problem `json:"problems"`
 }

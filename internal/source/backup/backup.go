@@ -1,5 +1,5 @@
 // Package backup writes a node's segments and bucket objects to a directory or
-// to S3, in the layout that clonesource.Backup reads. Files are only added, each
+// to S3, in the layout that clonesource.Backup reads. Files are added or repaired, each
 // atomically, and the manifest names only ledgers whose files are durable.
 package backup
 
@@ -42,6 +42,9 @@ type Options struct {
 	Output objectstore.Store
 	// Concurrency is the number of segments in flight. The default suits the number of stores.
 	Concurrency int
+	// SkipsCheck keeps the files of earlier runs without rereading them, so that a run costs only its new ledgers. It is off because
+	// damage then stays unnoticed. Set it if other runs do the check; see journal/bugs/backup-keeps-damaged-segment.md.
+	SkipsCheck bool
 	// Progress, if not nil, receives the totals after each aligned range. Calls do not overlap.
 	Progress func(Summary)
 	// Warn, if not nil, is called once if the stores refuse to upload, so that the data passes through this process,
@@ -79,6 +82,8 @@ type writer struct {
 	digests       []chain.Hash // the node's running digest of each checkpoint up to summary.End
 	isLocked      bool         // no other run can write to Output
 	isRelayed     atomic.Bool
+	checks        *Checker
+	provenance    []chain.Provenance // of the node
 
 	mutex     sync.Mutex
 	summary   Summary
@@ -86,10 +91,12 @@ type writer struct {
 	fullSizes []int64       // of the full segment of each finished range, or 0
 	short     []chain.Range // short segments of the finished ranges
 	objects   []string      // IDs of the objects of the finished ranges
+	// sourceErrors holds, by aligned range, the failure of a check of what the node has supplied.
+	sourceErrors []error
 }
 
 // Run extends the backup in options.Output to the node's watermark. After an
-// interruption the backup is valid up to an earlier ledger, and running it again keeps every finished segment.
+// interruption the backup is valid up to an earlier ledger, and running it again keeps every intact segment.
 // Of two runs that overlap, the one that finds the manifest changed fails with objectstore.ErrConflict.
 func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summary, error) {
 	status, err := client.GetStatus(ctx)
@@ -114,6 +121,8 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	w.summary = Summary{Engine: status.Identity.Engine, End: end, IncompleteReason: getIncompleteReason(status), IsNodeHalted: status.Halt != nil}
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
 	w.manifest.Identity, w.fullSizes, w.isLocked = status.Identity, make([]int64, len(w.isDone)), isDirectory
+	w.checks, w.provenance = NewChecker(clonesource.NewBackup(w.Output), status.Identity, end.Ledger, w.node), status.Provenance
+	w.sourceErrors = make([]error, len(w.isDone))
 	if err := w.fetchDigests(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -144,7 +153,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if err := w.deleteUnused(ctx); err != nil && w.Warn != nil {
 		w.Warn(fmt.Sprintf("the backup is complete, but unused files remain: %v", err))
 	}
-	return w.summary, nil
+	return w.summary, cmp.Or(w.sourceErrors...)
 }
 
 func getIncompleteReason(status *protocol.Status) string {

@@ -128,33 +128,38 @@ func (w *writer) checkFilesWithoutManifest(ctx context.Context) error {
 // errOtherContent marks an intact segment that contradicts the node. It is not replaced, since the node may be the wrong one.
 var errOtherContent = errors.New("it is the backup of other content")
 
-// openMatchingSegment opens a segment that was present at the start, and compares the running digests of its receipt with the node's.
+// openMatchingSegment opens a segment that was present at the start, and applies compareSegment.
 func (w *writer) openMatchingSegment(ctx context.Context, ledgers chain.Range) (*segment.Reader, error) {
 	key := clonesource.GetSegmentKey(ledgers)
 	reader, err := segment.Open(objectstore.NewReaderAt(ctx, w.Output, key), w.sizes[key])
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}
-	receipt := &reader.Info().Receipt
+	return reader, w.compareSegment(ctx, reader, ledgers)
+}
+
+// compareSegment compares the running digests in the receipt of the segment file of ledgers with the node's.
+func (w *writer) compareSegment(ctx context.Context, reader *segment.Reader, ledgers chain.Range) error {
+	key, receipt := clonesource.GetSegmentKey(ledgers), &reader.Info().Receipt
 	if receipt.Range != ledgers || len(receipt.CheckpointDigests) != len(clonesource.ListDigestLedgers(ledgers)) {
-		return nil, fmt.Errorf("%w: %s holds ledgers %s", segment.ErrCorrupt, key, receipt.Range)
+		return fmt.Errorf("%w: %s holds ledgers %s", segment.ErrCorrupt, key, receipt.Range)
 	}
 	for index, ledger := range clonesource.ListDigestLedgers(chain.Range{First: ledgers.First, Last: min(ledgers.Last, w.summary.End.Ledger)}) {
 		actual := receipt.CheckpointDigests[index]
 		if !ledger.IsCheckpoint() && ledger < ledgers.Last {
 			summary, err := reader.ReadSummary(ledger)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			actual = summary.RunningDigest
 		}
 		if isEqual, err := w.matchRunningDigest(ctx, ledger, actual); err != nil {
-			return nil, err
+			return err
 		} else if !isEqual {
-			return nil, fmt.Errorf("%w: %s differs from the node at ledger %d", errOtherContent, key, ledger)
+			return fmt.Errorf("%w: %s differs from the node at ledger %d", errOtherContent, key, ledger)
 		}
 	}
-	return reader, nil
+	return nil
 }
 
 // matchRunningDigest reports whether digest is the node's running digest of ledger.

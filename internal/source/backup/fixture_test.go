@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -111,7 +112,10 @@ func startNode(t *testing.T, source *segmenttest.Chain, ends ...chain.Sequence) 
 		segments[ledgers], first = file, last+1
 	}
 	status := source.NewStatus(first - 1)
-	status.Identity.Passphrase = segmenttest.Passphrase
+	state, err := archive.ParseState(source.Snapshots[63].State)
+	requireNoError(t, err)
+	status.Identity.Passphrase = state.NetworkPassphrase
+	getArchive := sync.OnceValue(func() map[string][]byte { return source.WriteArchive(t) })
 	client := source.StartNode(t, status, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		from, _ := strconv.Atoi(request.FormValue("from"))
 		to, _ := strconv.Atoi(request.FormValue("to"))
@@ -137,8 +141,13 @@ func startNode(t *testing.T, source *segmenttest.Chain, ends ...chain.Sequence) 
 				}
 			}
 			writer.WriteHeader(http.StatusNotFound)
-		default:
+		case "/v1/meta":
+			meta := source.GetLedger(requested.First).Meta
+			_, _ = writer.Write(append(archive.AppendRecordMark(nil, len(meta)), meta...))
+		case clonesource.BackupPath:
 			writer.WriteHeader(http.StatusForbidden)
+		default:
+			_, _ = writer.Write(getArchive()[strings.TrimPrefix(request.URL.Path, "/archive/")])
 		}
 	}))
 	client.RetryTimeout = 0

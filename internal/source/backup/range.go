@@ -23,68 +23,132 @@ import (
 // continuationAttempts is how often a segment that continues a short one is requested before the range starts again.
 const continuationAttempts = 3
 
-// rangeContent is what a backup holds of one aligned range.
-type rangeContent struct {
-	short                   []chain.Range
-	objects                 []string
-	writtenCount, keptCount int
-	writtenBytes            int64
-	fullSizeBytes           int64 // 0 if the range is in short segments
-}
-
 // writeRange writes an aligned range. A retry starts at its first ledger,
 // because the node replaces short segments with one that starts earlier.
 func (w *writer) writeRange(ctx context.Context, index int) error {
 	aligned := w.size.Range(index)
 	last := min(aligned.Last, w.summary.End.Ledger)
-	var content rangeContent
+	var segments []Upload
+	var isKept bool
 	if err := w.retry(ctx, func() (err error) {
-		content, err = w.writeSegments(ctx, aligned, last)
+		segments, isKept, err = w.keepOrWriteSegments(ctx, aligned, last)
 		return err
 	}); err != nil {
-		return err
+		return fmt.Errorf("back up ledgers %s: %w", chain.Range{First: aligned.First, Last: last}, err)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isDone[index], w.short, w.objects = true, append(w.short, content.short...), append(w.objects, content.objects...)
-	w.fullSizes[index] = content.fullSizeBytes
-	w.summary.LedgersDone += uint64(last - aligned.First + 1)
-	w.summary.SegmentsKept += content.keptCount
-	w.summary.SegmentsWritten += content.writtenCount
-	if w.summary.BytesWritten += content.writtenBytes; w.Progress != nil {
+	for _, stored := range segments {
+		if w.objects = append(w.objects, stored.Objects...); stored.Range == aligned {
+			w.fullSizes[index] = stored.segmentBytes
+		} else {
+			w.short = append(w.short, stored.Range)
+		}
+		if w.summary.BytesWritten += stored.BytesWritten; isKept {
+			w.summary.SegmentsKept++
+		} else {
+			w.summary.SegmentsWritten++
+		}
+	}
+	w.isDone[index] = true
+	if w.summary.LedgersDone += uint64(last - aligned.First + 1); w.Progress != nil {
 		w.Progress(w.summary)
 	}
 	return nil
 }
 
-// writeSegments keeps or writes adjacent segments from the start of aligned that include last.
-func (w *writer) writeSegments(ctx context.Context, aligned chain.Range, last chain.Sequence) (content rangeContent, err error) {
+// collectSegments returns adjacent segments from the start of aligned that include last. getSegment returns one that starts remaining.
+func collectSegments(aligned chain.Range, last chain.Sequence, getSegment func(remaining chain.Range) (Upload, error)) (segments []Upload, _ error) {
 	for remaining := (chain.Range{First: aligned.First, Last: last}); remaining.Count() > 0; {
-		stored, err := w.findKept(ctx, remaining, aligned)
-		if err == nil {
-			content.keptCount++
-		} else if IsDamage(err) {
-			stored, err = w.writeSegment(ctx, remaining)
-			for attempt := 1; err != nil && remaining.First > aligned.First && attempt < continuationAttempts; attempt++ {
-				stored, err = w.writeSegment(ctx, remaining)
-			}
-			content.writtenCount++
-		}
+		stored, err := getSegment(remaining)
 		if err != nil {
-			return content, fmt.Errorf("back up ledgers %s: %w", remaining, err)
+			return nil, err
 		}
-		content.objects, content.writtenBytes = append(content.objects, stored.Objects...), content.writtenBytes+stored.BytesWritten
-		if remaining.First = stored.Range.Last + 1; stored.Range != aligned {
-			content.short = append(content.short, stored.Range)
-		} else {
-			content.fullSizeBytes = stored.segmentBytes
+		segments, remaining.First = append(segments, stored), stored.Range.Last+1
+	}
+	return segments, nil
+}
+
+// keepOrWriteSegments keeps the segments of aligned up to last if all their files are present and intact, and otherwise writes them.
+func (w *writer) keepOrWriteSegments(ctx context.Context, aligned chain.Range, last chain.Sequence) (segments []Upload, isKept bool, err error) {
+	segments, err = collectSegments(aligned, last, func(remaining chain.Range) (Upload, error) { return w.findKept(ctx, remaining, aligned) })
+	wasPresent := err == nil
+	if wasPresent && !w.SkipsCheck {
+		err = w.checkSegments(ctx, segments)
+	}
+	if !IsDamage(err) {
+		return segments, true, err
+	}
+	if segments, err = w.writeSegments(ctx, aligned, last); err != nil || !wasPresent && !w.hasUnprovenMerges(aligned) {
+		return segments, false, err
+	}
+	// The node's copy may have the same defect. That must not keep the later ranges out of the backup.
+	if err = w.checkSegments(ctx, segments); IsDamage(err) {
+		w.sourceErrors[w.size.Index(last)] = fmt.Errorf("the backup is written, but its new copy of the node's ledgers %s fails verification; replace the node with a clone of it: %w", aligned, err)
+		return segments, false, nil
+	}
+	return segments, false, err
+}
+
+// hasUnprovenMerges reports whether an earlier release has cloned any of ledgers to the node without proving their pending merges.
+func (w *writer) hasUnprovenMerges(ledgers chain.Range) bool {
+	return slices.ContainsFunc(w.provenance, func(run chain.Provenance) bool {
+		return run.PendingMergesProvenBy == chain.ProofTrustedFromSource && run.Range.First <= ledgers.Last && ledgers.First <= run.Range.Last
+	})
+}
+
+// selectedFiles is a backup whose segments are selected by a list instead of the manifest.
+type selectedFiles struct {
+	*clonesource.Backup
+	segments []Upload
+}
+
+func (f selectedFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	index := slices.IndexFunc(f.segments, func(stored Upload) bool { return stored.Range.First == ledgers.First })
+	if index < 0 {
+		return nil, 0, fs.ErrNotExist
+	}
+	return f.Get(ctx, clonesource.GetSegmentKey(f.segments[index].Range), 0)
+}
+
+// checkSegments rereads the segments of an aligned range and the files beside them, as verify does, and compares them with the node.
+func (w *writer) checkSegments(ctx context.Context, stored []Upload) error {
+	ledgers := chain.Range{First: stored[0].Range.First, Last: stored[len(stored)-1].Range.Last}
+	segments, err := clonesource.FetchSegments(ctx, selectedFiles{clonesource.NewBackup(w.Output), stored}, ledgers, os.TempDir())
+	if err != nil {
+		return err
+	}
+	defer segments.Close()
+	content := w.checks.NewContentChecker(segments)
+	if err := content.CheckContent(ctx); err != nil {
+		return err
+	}
+	for index, held := range segments {
+		if err := w.compareSegment(ctx, held.Reader, stored[index].Range); err != nil {
+			return err
+		}
+		if err := w.checks.CheckCompanionFiles(ctx, held); err != nil {
+			return err
 		}
 	}
+	_, err = content.CheckPendingMerges(ctx)
+	return err
+}
+
+// writeSegments writes adjacent segments from the start of aligned that include last.
+func (w *writer) writeSegments(ctx context.Context, aligned chain.Range, last chain.Sequence) ([]Upload, error) {
+	segments, err := collectSegments(aligned, last, func(remaining chain.Range) (Upload, error) {
+		stored, err := w.writeSegment(ctx, remaining)
+		for attempt := 1; err != nil && remaining.First > aligned.First && attempt < continuationAttempts; attempt++ {
+			stored, err = w.writeSegment(ctx, remaining)
+		}
+		return stored, err
+	})
 	// A reader prefers the full segment of a complete range.
-	if key := clonesource.GetSegmentKey(aligned); len(content.short) > 0 && last == aligned.Last && w.sizes[key] > 0 {
-		return content, fmt.Errorf("%s needs repair, but the node has only short segments of its ledgers; run backup again later", key)
+	if key := clonesource.GetSegmentKey(aligned); err == nil && segments[0].Range != aligned && last == aligned.Last && w.sizes[key] > 0 {
+		return nil, fmt.Errorf("%s needs repair, but the node has only short segments of its ledgers; run backup again later", key)
 	}
-	return content, nil
+	return segments, err
 }
 
 // findKept returns a complete segment of the backup that starts remaining, or fs.ErrNotExist.

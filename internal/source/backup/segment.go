@@ -57,9 +57,8 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 	}
 	for _, id := range objects {
 		upload.Objects = append(upload.Objects, id.String())
-		key := clonesource.GetObjectKey(id)
-		if _, err = objectstore.GetNonzeroSize(ctx, output, key); errors.Is(err, fs.ErrNotExist) {
-			err = put(key, func(file io.Writer) error { return copyObject(ctx, files, id, file) })
+		if err = checkObject(ctx, output, id); IsDamage(err) {
+			err = put(clonesource.GetObjectKey(id), func(file io.Writer) error { return copyObject(ctx, files, id, file) })
 		}
 		if err != nil {
 			return upload, err

@@ -52,7 +52,7 @@ type History struct {
 	Anchors []chain.Anchor
 	// ReadOwnFile, if not nil, reads from the node's own segments, which need no anchor.
 	ReadOwnFile FileReader
-	// MetaReaders and Commits are needed only by Prove.
+	// MetaReaders and Commits are needed only by Prove and CheckPendingMerges.
 	MetaReaders []MetaReader
 	Commits     *CommitCache
 }

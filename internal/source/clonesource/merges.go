@@ -1,6 +1,7 @@
 package clonesource
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 // ErrUncommittedMerge reports a state file with a pending merge that no anchored ledger of the sources has committed. Only replay can prove it.
 var ErrUncommittedMerge = errors.New("a pending merge is not committed")
 
+// errShallowMismatch reports merges below bucketlist.FirstProvableLevel that the next ledger's header and meta contradict.
+var errShallowMismatch = errors.New("false pending merge")
+
 // CommitCache holds the latest proven merge of each level, which many segments share. The zero value is empty. It is safe for concurrent use.
 type CommitCache [archive.LevelCount]atomic.Pointer[chain.Anchor]
 
@@ -28,6 +32,8 @@ type stateProver struct {
 	request  *protocol.CloneRequest
 	// hasMerges is false for an engine whose state files name no pending merge.
 	hasMerges bool
+	// skipsUncommitted makes proveMerges check the other merges of a state file before it returns ErrUncommittedMerge.
+	skipsUncommitted bool
 }
 
 // GetState implements segment.History. Each pending merge of the previous state file excuses the
@@ -72,6 +78,7 @@ func (p *stateProver) proveStates(ctx context.Context) error {
 // proveMerges requires that state names the true output of each merge with shadows, and no other merge.
 func (p *stateProver) proveMerges(ctx context.Context, state *archive.State) (err error) {
 	hasShadows, hasShallowMerge := p.hasMerges, false
+	var uncommittedError error
 	for level := archive.LevelCount - 1; level >= 0; level-- {
 		ledger := bucketlist.GetPendingInputLedger(level, state.CurrentLedger)
 		if ledger > 0 && hasShadows { // A smaller level has newer inputs, and protocols only rise.
@@ -84,7 +91,9 @@ func (p *stateProver) proveMerges(ctx context.Context, state *archive.State) (er
 		if ledger > 0 && hasShadows {
 			if expected.State = archive.NextOutput; level < bucketlist.FirstProvableLevel {
 				expected.Output, hasShallowMerge = actual.Output, true
-			} else if expected.Output, err = p.findCommittedOutput(ctx, state.CurrentLedger, level); err != nil {
+			} else if expected.Output, err = p.findCommittedOutput(ctx, state.CurrentLedger, level); errors.Is(err, ErrUncommittedMerge) && p.skipsUncommitted {
+				expected.Output, uncommittedError = actual.Output, err
+			} else if err != nil {
 				return err
 			}
 		}
@@ -96,9 +105,9 @@ func (p *stateProver) proveMerges(ctx context.Context, state *archive.State) (er
 		}
 	}
 	if hasShallowMerge {
-		return p.proveShallowMerges(ctx, state)
+		return cmp.Or(p.proveShallowMerges(ctx, state), uncommittedError)
 	}
-	return nil
+	return uncommittedError
 }
 
 // findCommittedOutput returns the output of the merge that is pending into level after checkpoint, from the state file that follows its commit.
@@ -139,7 +148,7 @@ func (p *stateProver) proveShallowMerges(ctx context.Context, state *archive.Sta
 	checkMeta := func(meta []byte) error {
 		fresh, err := segment.ComputeFreshBucketHash(&chain.Ledger{Sequence: next.Sequence, Header: next.Header, Meta: meta})
 		if levels := bucketlist.CommitPendingMerges(state, fresh); err != nil || levels.ComputeHash() != next.StateHash {
-			return newWrongDataError("false pending merge: with the meta of ledger %d it does not give the header", next.Sequence)
+			return newWrongDataError("%w: with the meta of ledger %d it does not give the header", errShallowMismatch, next.Sequence)
 		}
 		return nil
 	}

@@ -33,7 +33,7 @@ func (s Segments) Prove(ctx context.Context, identity protocol.Identity, request
 		return err
 	}
 	history.Anchors = append([]chain.Anchor{}, request.HistoryAnchors...) // never nil
-	prover := &stateProver{rangeHistory{&history, s}, identity, request, engine.ComputesState(identity.Engine)}
+	prover := &stateProver{rangeHistory: rangeHistory{&history, s}, identity: identity, request: request, hasMerges: engine.ComputesState(identity.Engine)}
 	err := s.checkChain(ctx, identity, segment.CheckOptions{History: prover, BuildsIndex: true})
 	if errors.Is(err, ErrUnanchored) || errors.Is(err, ErrUncommittedMerge) {
 		return cmp.Or(s.CheckContent(ctx, identity, nil), err)

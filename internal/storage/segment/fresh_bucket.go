@@ -6,6 +6,9 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
+// CanComputeFreshBucket reports whether ComputeFreshBucketHash supports a ledger of protocol.
+func CanComputeFreshBucket(protocol uint32) bool { return protocol <= maxDerivableProtocol }
+
 // ComputeFreshBucketHash returns the hash of the bucket of the changes in the meta of ledger, up to protocol 19.
 func ComputeFreshBucketHash(ledger *chain.Ledger) (chain.Hash, error) {
 	netter := newChangeNetter()

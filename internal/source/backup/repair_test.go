@@ -1,0 +1,106 @@
+package backup_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/command/verify"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/backup"
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/wire/nodeclient"
+)
+
+// requireRepair replaces the file key in a copy of original with damaged. verify must find that, and the next run must restore the file.
+func requireRepair(t *testing.T, node *nodeclient.Client, original memoryStore, key string, damaged []byte) {
+	t.Helper()
+	store := newMemoryStore(original.objects)
+	store.objects[key] = damaged
+	if report, err := verify.RunBackup(t.Context(), clonesource.NewBackup(store), verify.Options{}); err != nil || len(report.DamagedRanges) == 0 || !strings.Contains(report.DamagedRanges[0].Reason, key) {
+		t.Errorf("%s: expected it as the first damage, actual %+v and error %v", key, report, err)
+	}
+	if summary, err := runBackup(t, node, store); err != nil || summary.SegmentsKept == 0 || !bytes.Equal(store.objects[key], original.objects[key]) {
+		t.Errorf("%s: expected the original file beside kept segments, actual %+v and error %v", key, summary, err)
+	}
+}
+
+func flipBit(content []byte, offset int) []byte {
+	content = bytes.Clone(content)
+	content[offset] ^= 1
+	return content
+}
+
+func TestBackupRepairsEveryDamagedFile(t *testing.T) {
+	node, original := startNode(t, newChain(t, 1), 63, 127, 130, 140), newMemoryStore(nil)
+	requireBackup(t, node, original)
+	for key, content := range deletePrefixes(original.copyObjects(), clonesource.ManifestKey, "versions", "digests") {
+		for _, damaged := range [][]byte{
+			flipBit(content, 0), flipBit(content, len(content)/2), flipBit(content, len(content)-1),
+			content[:len(content)/2], slices.Concat(content, make([]byte, 100)),
+		} {
+			requireRepair(t, node, original, key, damaged)
+		}
+	}
+}
+
+func TestBackupRepairsADamagedObject(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 70, BucketBytes: 33 << 20})
+	node, original := startNode(t, source, 63, 70), newMemoryStore(nil)
+	_, err := runBackup(t, node, original)
+	requireNoError(t, err)
+	for key, content := range original.objects {
+		if strings.HasPrefix(key, clonesource.ObjectDirectory) {
+			requireRepair(t, node, original, key, flipBit(content, 1000))
+			return
+		}
+	}
+	t.Fatal("the backup has no object")
+}
+
+func TestSkipsCheckRereadsNoListedSegment(t *testing.T) {
+	node, store := startNode(t, newChain(t, 1), 63, 127), newMemoryStore(nil)
+	requireBackup(t, node, store)
+	_, err := backup.Run(t.Context(), node, backup.Options{Concurrency: 1, SkipsCheck: true, Output: observedStore{store, func(key string) {
+		if key == clonesource.GetSegmentKey(chain.Range{First: 64, Last: 127}) {
+			t.Errorf("the run has read %s", key)
+		}
+	}}})
+	requireNoError(t, err)
+}
+
+func TestForgedPendingMergeIsFoundAndRepaired(t *testing.T) {
+	const last = 383
+	parameters := generatortest.NewPublicParameters(2111, 1)
+	source := segmenttest.ReplayChain(t, generatortest.GenerateFrom(t, parameters), last)
+	ends := []chain.Sequence{63, 127, 191, 255, 319, last}
+	node, original, trueSnapshots := startNode(t, source, ends...), newMemoryStore(nil), maps.Clone(source.Snapshots)
+	requireBackup(t, node, original)
+	// Ledger 384 commits the merge into level 4 that ledger 256 has started.
+	if report, err := verify.RunBackup(t.Context(), clonesource.NewBackup(original), verify.Options{}); err != nil || report.UnprovenMergesFrom != 319 {
+		t.Errorf("expected unproven merges from checkpoint 319, actual %+v and error %v", report, err)
+	}
+	for _, forged := range []struct {
+		checkpoint chain.Sequence
+		level      int
+	}{{191, 1}, {191, 3}, {319, 2}, {191, 4}} {
+		source.Snapshots = maps.Clone(trueSnapshots)
+		source.EditState(t, forged.checkpoint, func(state *archive.State) { state.Levels[forged.level].Next.Output = state.Levels[0].Curr })
+		ledgers := forged.checkpoint.CheckpointRange()
+		requireRepair(t, node, original, clonesource.GetSegmentKey(ledgers), source.WriteSegment(t, ledgers))
+	}
+
+	// A node that has the forged file itself cannot repair it, but its later ledgers are written.
+	store := newMemoryStore(nil)
+	_, err := runBackup(t, startNode(t, source, ends[:5]...), store)
+	requireNoError(t, err)
+	if summary, err := runBackup(t, startNode(t, source, ends...), store); !strings.Contains(fmt.Sprint(err), "false pending merge") || summary.LedgersDone != last {
+		t.Errorf("expected %d ledgers and a false pending merge, actual %+v and error %v", last, summary, err)
+	}
+}
