@@ -60,7 +60,9 @@ func newStoreDrainCommand() *cobra.Command {
 		Short: "Move a store's segments to the other stores and remove it from the cluster",
 		Long: `A store that is not connected is removed at once: draining it states that it is permanently gone.
 A drain is refused if the remaining connected stores could not advance the watermark, or if a store
-that is not connected may hold the last copies of reported ledgers.`,
+that is not connected may hold the last copies of reported ledgers.
+
+The exit code is 4 if the drain is accepted but cannot be persisted until other stores are started or drained.`,
 		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
 	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
 		switch {
@@ -115,7 +117,7 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		case err != nil:
 			return err
 		case reply.Pending != "":
-			confirmation = "The leader has accepted this, but the stores cannot persist it yet, so repeat it if a coordinator restarts. The leader is " + reply.Pending + "."
+			return &exitError{code: exitNotDurable, err: fmt.Errorf("the change is accepted but not durable, and a restart of a coordinator may undo it. The leader is %s", reply.Pending)}
 		case reply.IsRemoved:
 			confirmation = "The store is removed from the node."
 		case request.CancelDrain != "":

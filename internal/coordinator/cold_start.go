@@ -17,6 +17,9 @@ func (l *leader) recoverState(now time.Time) (isRecovered bool, err error) {
 	if l.machine.IsRecovered() {
 		return true, nil
 	}
+	if len(l.machine.GetConfig().KnownMembers) > 0 && l.membersFile.isAbsent() {
+		l.machine.ForgetKnownMembers()
+	}
 	l.machine.Step()
 	l.stores.updateRoles(now)
 	if l.machine.IsRecovered() {
@@ -43,6 +46,18 @@ func (l *leader) runStoreSession(ctx context.Context, stream transport.Stream[pr
 		return err
 	}
 	return l.stores.runSession(ctx, stream)
+}
+
+// describeColdStart returns why an unrecovered leader waits, and what its catalog states of the sync.
+func (l *leader) describeColdStart() string {
+	cause, record := l.stores.describeWait(), l.machine.GetState().Record
+	if names := l.machine.GetConfig().KnownMembers; len(names) > 0 && record.Epoch == 0 && !l.machine.HasConflict() {
+		cause += fmt.Sprintf(". The file %s on %s lists the members %v. If they belonged to a deleted node, delete that file to start a new one", l.membersFile.path, l.options.Name, names)
+	}
+	if halt := l.condition.lastHalt; halt.Message != "" && record.Watermark.Ledger <= halt.Boundary {
+		cause += ". Also, the sync was halted before this cold start: " + halt.Message
+	}
+	return cause
 }
 
 // describeForeign returns why the connected store name has the role Foreign.
@@ -98,8 +113,6 @@ func (s *storeSet) describeAbsence() string {
 		unnamed = fmt.Sprintf(". If one of the drained stores %v was not replaced, drain it again or lower --stores", drained)
 	} else if absence.UnnamedCount > 0 {
 		unnamed = ", or lower --stores if it counts too many"
-	} else if len(s.machine.GetConfig().KnownMembers) > 0 && s.machine.GetState().Record.Epoch == 0 {
-		unnamed = ". If they belonged to a deleted node, delete the file with the suffix .members beside each coordinator's configuration file, and restart it"
 	}
 	return fmt.Sprintf("waiting for stores: %d of %d have connected%s. An absent one may hold a higher watermark, so the node neither reports nor syncs. "+
 		"Start them, or run 'ledgersync store drain NAME' for each that is gone%s", absence.HeardCount, absence.HeardCount+len(absence.Names)+absence.UnnamedCount, missing, unnamed)

@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -174,4 +176,34 @@ func TestReplacedSingleCoordinatorIsFencedByTheStores(t *testing.T) {
 	n.requireUnavailable(0, "[store-a store-b] are not connected")
 	stores[1].start()
 	n.waitForWatermark(63)
+}
+
+func TestDeletionOfTheMembersFileStartsANewNode(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	n.options.MembersPath = filepath.Join(t.TempDir(), "members")
+	n.restart("")
+	n.waitForWatermark(0)
+	stopStores(stores...)
+	n.wipeCatalog()
+	n.startStore("store-b")
+	n.requireUnavailable(0, n.options.MembersPath+" on coordinator lists the members [store-a]")
+	requireNoError(t, os.Remove(n.options.MembersPath))
+	n.waitForWatermark(0)
+}
+
+func TestColdStartNamesTheHaltWhileItWaits(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	upload(listReceipts(0, testSegmentCount-2), stores...)
+	n.waitForWatermark(447)
+	worker := n.startWorker("worker", nil)
+	worker.waitForLease(t, testSegmentSize.Range(testSegmentCount-1))
+	worker.mutex.Lock()
+	worker.results = []protocol.LeaseResult{{LeaseProgress: worker.leases[0], Outcome: protocol.OutcomeUnsupported, Message: "protocol 99", Ledger: 448}}
+	worker.mutex.Unlock()
+	halt := n.waitForStatus("the sync halts", func(status *protocol.Status) bool { return status.State == protocol.StateHalted }).Halt
+	// The command returns after a save of the catalog.
+	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+	stopStores(stores[2])
+	n.restart("")
+	n.requireUnavailable(0, "halted before this cold start: "+halt.Message)
 }

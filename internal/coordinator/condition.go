@@ -47,7 +47,14 @@ type condition struct {
 	caughtUpTime   time.Time
 	checkpoints    checkpointTarget
 	// hasWork is true while more can be done than to follow the tip and to retry blocked ranges.
-	hasWork bool
+	hasWork  bool
+	lastHalt savedHalt
+}
+
+// savedHalt is the catalog's copy of the lowest halt, or zero. A leader that waits for stores runs no lease that could find it.
+type savedHalt struct {
+	Message  string
+	Boundary chain.Sequence
 }
 
 // updateCondition derives the state, and measures the progress at intervals.
@@ -106,6 +113,12 @@ func (c *condition) update(now time.Time, input *conditionInput) {
 	}
 	if state != c.state {
 		slog.Info("state changed", "state", state, "watermark", input.reported, "target", input.target)
+	}
+	// A new leader has no block until a lease fails again, so it keeps the saved halt until the watermark passes it.
+	if halt := c.getHalt(input.reported); halt != nil {
+		c.lastHalt = savedHalt{halt.Message, halt.Boundary}
+	} else if c.state == protocol.StateHalted || state == protocol.StateSynced || input.reported > c.lastHalt.Boundary {
+		c.lastHalt = savedHalt{}
 	}
 	c.state = state
 }

@@ -38,3 +38,15 @@ func TestUnpublishedCheckpointIsNoErrorUntilThePublishGraceEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedHaltLastsUntilTheWatermarkPassesIt(t *testing.T) {
+	expected := savedHalt{Message: "no good copy", Boundary: 63}
+	c, input := condition{lastHalt: expected}, conditionInput{reported: 63, target: 255, isScheduling: true}
+	if c.update(time.Now(), &input); c.lastHalt != expected {
+		t.Fatalf("lastHalt at its boundary: expected %+v, actual %+v", expected, c.lastHalt)
+	}
+	input.reported++
+	if c.update(time.Now(), &input); c.lastHalt != (savedHalt{}) {
+		t.Fatalf("lastHalt above its boundary: expected none, actual %+v", c.lastHalt)
+	}
+}

@@ -264,12 +264,13 @@ type fakeStore struct {
 	digests  []chain.Hash
 	foreign  []chain.Range
 	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
-	isRecordStuck bool
-	isDrained     bool
-	ignoresCopies bool
-	copyFailure   string // if not empty, every copy fails with it
-	unpublished   *protocol.Record
-	pending       protocol.StoreReport
+	isRecordStuck     bool
+	hasAcceptedRecord bool // since the last start
+	isDrained         bool
+	ignoresCopies     bool
+	copyFailure       string // if not empty, every copy fails with it
+	unpublished       *protocol.Record
+	pending           protocol.StoreReport
 
 	isDiskFull, hasWriteFailure, isInventoryStuck bool
 }
@@ -286,6 +287,7 @@ func (n *testNode) startStore(name string) *fakeStore {
 }
 
 func (s *fakeStore) start() {
+	s.update(func() { s.hasAcceptedRecord = false })
 	credentials, addresses := s.node.options.Credentials, s.node.addresses
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
 		client := transport.NewLeaderClient(credentials, addresses)
@@ -298,7 +300,7 @@ func (s *fakeStore) start() {
 		confirmations.Go(func() { _ = transport.RunSessions(ctx, client, protocol.ConfirmSessionProcedure, s.newConfirmSession) })
 		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
-				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
+				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address, HasAcceptedRecord: s.hasAcceptedRecord}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
 				for ledgers := range s.receipts {
 					s.pending.Hello.Ledgers = append(s.pending.Hello.Ledgers, ledgers)
 				}
@@ -368,6 +370,7 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 			s.unpublished.Watermark = s.record.Watermark
 		}
 		s.record, s.pending.Record, s.unpublished = *s.unpublished, s.unpublished, nil
+		s.hasAcceptedRecord = true
 	}
 	for _, request := range command.Copy {
 		if s.copyFailure != "" {
@@ -444,6 +447,7 @@ type fakeWorker struct {
 	mutex   sync.Mutex
 	leases  []protocol.LeaseProgress
 	mirrors []protocol.MirrorStats
+	results []protocol.LeaseResult // for the next report
 }
 
 func (n *testNode) startWorker(name string, identity *protocol.Identity) *fakeWorker {
@@ -458,7 +462,8 @@ func (n *testNode) startWorker(name string, identity *protocol.Identity) *fakeWo
 					leases[index].Activity = activity
 				}
 				w.mutex.Lock()
-				report := &protocol.WorkerReport{Hello: hello, Leases: leases, Mirrors: w.mirrors}
+				report := &protocol.WorkerReport{Hello: hello, Leases: leases, Mirrors: w.mirrors, Results: w.results}
+				w.results = nil
 				w.mutex.Unlock()
 				err, hello = send(report), nil
 			}

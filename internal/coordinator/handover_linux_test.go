@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/testutil"
@@ -95,4 +96,33 @@ func TestEveryCoordinatorWritesItsMembersFile(t *testing.T) {
 	waitForNames("store-a", "store-b", "store-c")
 	requireNoError(t, n.drainStore("store-c"))
 	waitForNames("store-a", "store-b")
+}
+
+func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
+	for name, restartsLeader := range map[string]bool{"follower": false, "leader": true} {
+		t.Run(name, func(t *testing.T) {
+			n, stores, addresses := newReplicatedNode(t)
+			for _, replica := range n.replicas {
+				testutil.WaitUntil(t, "the coordinator has seen the leader and votes", func() bool {
+					file := membersFile{path: replica.options.MembersPath}
+					hasMembers := len(file.readNames()) > 0
+					learnerMarks, _ := filepath.Glob(filepath.Join(replica.options.Catalog.Directory, "*", "learner"))
+					return hasMembers && len(learnerMarks) == 0
+				})
+			}
+			testutil.WaitUntil(t, "two stores have a record", func() bool { return stores[0].getRecord().Epoch > 0 && stores[1].getRecord().Epoch > 0 })
+			index := slices.Index(addresses, n.waitForWatermark(63).Leader)
+			requireNoError(t, n.replicas[(index+2)%3].stop())
+			stopStores(stores[2])
+			if !restartsLeader {
+				index = (index + 1) % 3
+			}
+			requireNoError(t, n.replicas[index].stop())
+			_, err := n.getStatus(3 * time.Second) // The remaining coordinator has no quorum, and ends its term meanwhile.
+			requireErrorText(t, err, "")
+			n.replicas[index].start()
+			upload(listReceipts(1, 1), stores[:2]...)
+			n.waitForWatermark(127)
+		})
+	}
 }

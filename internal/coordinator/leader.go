@@ -67,7 +67,10 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	isSizeAssumed := s.assumeSegmentSize(&stored.Identity)
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.isSegmentSizeAssumed = isSizeAssumed
-	l.machine = recovery.New(stored.State, recovery.Config{StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: s.membersFile.readNames()}, term.IsColdStart())
+	l.machine = recovery.New(stored.State, recovery.Config{
+		StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: s.membersFile.readNames(), HasWitness: term.HasWitness(),
+	}, term.IsColdStart())
+	l.condition.lastHalt = stored.LastHalt
 	l.fence = newFence(l.hub)
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))

@@ -77,6 +77,11 @@ func (f *membersFile) writeNames(names []string) error {
 	return vfs.OS{}.SyncDirectory(filepath.Dir(f.path))
 }
 
+func (f *membersFile) isAbsent() bool {
+	_, err := os.Stat(f.path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // applyMetadata saves the members of the catalog's entry metadataKey.
 func (f *membersFile) applyMetadata(value []byte) {
 	var stored storedMetadata

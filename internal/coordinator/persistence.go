@@ -33,6 +33,7 @@ const (
 type metadata struct {
 	Identity protocol.Identity
 	recovery.State
+	LastHalt savedHalt
 }
 
 // storedMetadata is metadata with the fields that format 1 had outside the record.
@@ -138,7 +139,7 @@ func (l *leader) saveCatalog() error {
 		case <-w.wake:
 		}
 		l.mutex.Lock()
-		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState()}, l.machine.IsRecovered()
+		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState(), l.condition.lastHalt}, l.machine.IsRecovered()
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

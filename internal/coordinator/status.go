@@ -51,10 +51,10 @@ func (l *leader) awaitLinearizable(ctx context.Context) error {
 
 // describeWait returns why the watermark is not reported, and after protocol.ProgressSeparator the progress.
 func (l *leader) describeWait() string {
-	cause := l.stores.describeWait()
 	if !l.machine.IsRecovered() {
-		return cause
+		return l.describeColdStart()
 	}
+	cause := l.stores.describeWait()
 	if err := l.finder.getSearch().err; err != nil {
 		cause += ". Also, " + err.Error()
 	} else if l.finder != nil {

@@ -1,4 +1,4 @@
-# Open: After a cold start with a store absent, status does not show a halt
+# A cold start hid a halt
 
 ## Found by
 
@@ -6,20 +6,22 @@ A model acting as an independent tester.
 
 ## Symptom
 
-After a cold start with a store absent, status does not show a halt.
+After a cold start with one store of three lost, a halted node answered 503 without a word about the halt.
 
 ## Cause
 
-Status is withheld whole until every store is heard or drained.
+A halt was known only from failed leases, and a leader that waits for stores grants none.
 
 ## Fix
 
-Open. No fix has been tried.
+The catalog keeps the message and the boundary of the lowest halt, and the 503 names it beside the absent store, unless a store's watermark is beyond it. After the store returns or is drained, status shows the halt as before.
+
+The reply stays 503. Status with a watermark is impossible here: a rollback of the catalog and of both stores gives the same inputs, while the absent store holds a higher watermark. A lost catalog has no halt to name.
 
 ## Test
 
-`record/k22_halted_cold_start.py` runs as an expected failure.
+`TestColdStartNamesTheHaltWhileItWaits` fails without the fix; `TestSavedHaltLastsUntilTheWatermarkPassesIt` covers its expiry. `k22_halted_cold_start.py` required a 200, and is adapted: it accepts a 503 that names the missing file, and then requires the state `halted` after the drain.
 
 ## Cost
 
-None.
+One save of the catalog for each change of the message; not measured.

@@ -1,4 +1,4 @@
-# Open: With one coordinator and one store down, restarting the following coordinator stops the node until that store returns or is drained
+# A coordinator's restart made a running node wait for every store
 
 ## Found by
 
@@ -6,20 +6,29 @@ A model acting as an independent tester.
 
 ## Symptom
 
-With one coordinator and one store down, restarting the following coordinator stops the node until that store returns or is drained.
+With one coordinator and one store of three down, a restart of the follower made status 503 and stopped the sync until that store returned or was drained.
 
 ## Cause
 
-A vote of a restarted coordinator makes the next leadership cold, which now waits for every store.
+A restarted voter may have been rolled back, and may elect a coordinator that lacks entries. The next leadership is therefore cold, and [a cold one waits for every store](record-1-watermark-falls-after-cold-start.md), since the stores that it has heard may have been rolled back too.
 
 ## Fix
 
-Open. No fix has been tried.
+A running process cannot have been rolled back. A store's hello states whether its process has accepted a record, and a leader confirms its term before each store session, so such a record is no older than any that the store has acknowledged. The cold start ends once a quorum of such stores is heard, no heard record is newer than the catalog, and a running coordinator has seen a recovered leader (`Machine.isCatalogCurrent`).
+
+Rejected:
+
+- A majority that confirms this process's last leadership, as suggested. The restarted coordinator can win the election, and a rolled-back store would confirm too.
+- The same rule without a running coordinator, which would also spare a single coordinator the wait. Paused stores that were drained meanwhile would confirm a restored catalog.
+
+The wait stays if a second store restarts too, since a rollback of it and of the coordinator gives the same inputs.
 
 ## Test
 
-`leader/follower_restart_causes_cold_start.py` runs as an expected failure.
+`TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore` and `TestRunningStoresEndAColdStartThatHasAWitness` fail without the fix. The recovery model has such starts, with any old catalog. `follower_restart_causes_cold_start.py` passes.
 
 ## Cost
 
-None.
+One linearizable read at the start of a store session; not measured.
+
+The limit on drained stores that keep running is wider. If a coordinator and a majority of the stores are cut off together, all those stores are drained as gone, and another coordinator is then rolled back and elects the first, the old watermark is reported. That leader has exactly the inputs of this bug, so any fix has this case.

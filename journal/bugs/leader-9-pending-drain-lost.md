@@ -1,4 +1,4 @@
-# Open: A drain during a cold start exits 0 while others are still needed, and a restart of the coordinator undoes it
+# A drain that was not durable exited 0
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A drain during a cold start exits 0 while others are still needed, and a restart of the coordinator undoes it.
+With two of five stores gone at a cold start, both drains exited 0. The coordinator had restarted between them, and the node still waited for the first store.
 
 ## Cause
 
-Such a drain is not saved, because a restored catalog would repeat an outdated statement. The command's output says so.
+A drain before the recovery is held in memory, because a restored catalog would repeat an outdated statement. The command printed that and succeeded. So did a drain that only the catalog held, for lack of a majority of the stores.
 
 ## Fix
 
-Open. No fix has been tried.
+Both exit 4, and name the stores that are still awaited. A separate code lets a script continue with the next drain, which exits 0 once the stores have persisted all of them. Saving the first drain was rejected, since it reopens the [fall after a restored catalog](record-1-watermark-falls-after-cold-start.md).
 
 ## Test
 
-`leader/acknowledged_drain_is_lost.py` runs as an expected failure.
+`TestDrainSucceedsOnlyOnceItIsDurable` fails without the fix. `acknowledged_drain_is_lost.py` passes. `k4_drained_stores_return.py` is adapted to accept exit code 4 for its drains.
 
 ## Cost
 
-None.
+A script that drains several dead stores must accept exit code 4.

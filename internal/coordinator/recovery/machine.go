@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"maps"
+	"reflect"
 	"slices"
 
 	"ledgersync/internal/stellar/chain"
@@ -29,6 +30,8 @@ type Config struct {
 	StoreNames []string
 	// KnownMembers holds stores that were members at some time.
 	KnownMembers []string
+	// HasWitness is true if a running coordinator has seen a recovered leader.
+	HasWitness bool
 }
 
 func (c *Config) admits(name string) bool {
@@ -185,13 +188,30 @@ func (m *Machine) MarkSaved(state State) { m.saved = state.Record }
 // Step makes the transitions that the events since the last call allow.
 func (m *Machine) Step() {
 	if !m.isRecovered {
-		if m.hasConflict || !m.GetAbsence().IsEmpty() {
+		if m.hasConflict || !m.GetAbsence().IsEmpty() && !m.isCatalogCurrent() {
 			return
 		}
 		m.finishRecovery()
 	}
 	m.updateReported()
 	m.updateMembers()
+}
+
+// isCatalogCurrent reports whether a quorum of stores that cannot have been rolled back knows nothing newer than the
+// catalog. One of them has acknowledged each reported watermark and each change of the members, except a drain of that
+// whole quorum. The witness excludes that such drained stores confirm a catalog that was restored on every coordinator.
+func (m *Machine) isCatalogCurrent() bool {
+	if !m.config.HasWitness {
+		return false
+	}
+	current := slices.DeleteFunc(m.ListHeard(), func(name string) bool { return !m.disks[name].IsCurrent || !m.wasHeard(name) })
+	return m.isQuorum(current) && reflect.DeepEqual(m.state, m.stored)
+}
+
+// ForgetKnownMembers empties Config.KnownMembers. It requires that the machine is not recovered.
+func (m *Machine) ForgetKnownMembers() {
+	m.config.KnownMembers = nil
+	m.rebuildState()
 }
 
 func (m *Machine) finishRecovery() {

@@ -36,3 +36,27 @@ func TestStoresThatIntersectEveryMajorityConfirmALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningStoresEndAColdStartThatHasAWitness(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*Config, *Disk)
+		expected bool
+	}{
+		"only a coordinator restarted": {func(*Config, *Disk) {}, true},
+		"every coordinator restarted":  {func(config *Config, _ *Disk) { config.HasWitness = false }, false},
+		"a store restarted":            {func(_ *Config, disk *Disk) { disk.IsCurrent = false }, false},
+		"a store is a duplicate":       {func(_ *Config, disk *Disk) { disk.Record.IsDuplicate = true }, false},
+		"the catalog is old":           {func(_ *Config, disk *Disk) { disk.Record.Watermark.Ledger++ }, false},
+	} {
+		record := newTestRecord("a", "b", "c")
+		config, disk := Config{StoreCount: 3, HasWitness: true}, Disk{Record: record, IsCurrent: true}
+		changed := disk
+		test.change(&config, &changed)
+		m := New(State{record}, config, true)
+		m.Connect(record.Members[0], disk)
+		m.Connect(record.Members[1], changed)
+		if m.Step(); m.IsRecovered() != test.expected {
+			t.Errorf("%s: IsRecovered: expected %t, actual %t", name, test.expected, m.IsRecovered())
+		}
+	}
+}
