@@ -117,7 +117,7 @@ func (m *Machine) HasConnectedMajority() bool {
 	if members := m.listMembers(); len(members) > 0 {
 		return m.isMajorityConnected(members)
 	}
-	return len(m.ListStores()) >= getMajority(m.countExpectedStores())
+	return len(m.ListStores()) >= getMajority(max(1, m.countExpectedStores()-len(m.state.Record.Drained)))
 }
 
 // NeedsStores reports whether the leader cannot work with only the stores reachable, and could with others as well.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 
 	"ledgersync/internal/wire/protocol"
@@ -58,5 +59,16 @@ func TestRunningStoresEndAColdStartThatHasAWitness(t *testing.T) {
 		if m.Step(); m.IsRecovered() != test.expected {
 			t.Errorf("%s: IsRecovered: expected %t, actual %t", name, test.expected, m.IsRecovered())
 		}
+	}
+}
+
+func TestNewNodeFormsAfterTheDrainOfMostOfItsStores(t *testing.T) {
+	m := New(State{}, Config{StoreCount: 3, StoreNames: []string{"a", "b", "c"}}, true)
+	m.Connect(protocol.Member{Name: "a"}, Disk{})
+	if err := errors.Join(m.Drain("b", 1, nil), m.Drain("c", 1, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if m.Step(); len(m.GetState().Record.Members) != 1 {
+		t.Fatalf("expected the member a, actual %s", describeRecord(m.GetState().Record))
 	}
 }
