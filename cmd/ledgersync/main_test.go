@@ -23,7 +23,7 @@ const childVariable = "RUN_AS_LEDGERSYNC"
 const subprocessVariable = "RUN_AS_TEST_SUBPROCESS"
 
 // testTimeout only bounds a test that has already failed.
-const testTimeout = 3 * time.Minute
+const testTimeout = 3 * testutil.WaitTimeout
 
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {

@@ -6,7 +6,7 @@ import (
 )
 
 // WaitTimeout bounds [WaitUntil]. It only keeps a failing test from hanging.
-const WaitTimeout = time.Minute
+const WaitTimeout = TimeoutFactor * time.Minute
 
 // WaitUntil polls condition until it holds, and fails the test after [WaitTimeout].
 func WaitUntil(t testing.TB, description string, condition func() bool) {
