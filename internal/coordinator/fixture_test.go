@@ -301,6 +301,7 @@ func (s *fakeStore) start() {
 		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
 				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address, HasAcceptedRecord: s.hasAcceptedRecord}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
+				s.pending.Hello.Digests = protocol.NewDigestSample(s.digests)
 				for ledgers := range s.receipts {
 					s.pending.Hello.Ledgers = append(s.pending.Hello.Ledgers, ledgers)
 				}

@@ -62,7 +62,8 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	}
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
-		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord}, initialLedgers: report.Hello.Ledgers,
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, initialLedgers: report.Hello.Ledgers,
+		disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord, Digests: report.Hello.Digests},
 	}
 	if identity := report.Hello.Identity; identity != nil {
 		current.disk.Passphrase = identity.Passphrase
@@ -75,7 +76,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	if _, isNameInUse := errors.AsType[*nameInUseError](err); isNameInUse && report.Record.Epoch == 0 && record != nil {
 		// Without a record, this store could pass for a new node after the loss of the catalog.
 		record.IsDuplicate = true
-		_ = stream.Send(&protocol.StoreCommand{Settings: settings, Publish: record}) // sent again at its next attempt
+		_ = stream.Send(&protocol.StoreCommand{NodeID: record.NodeID, Settings: settings, Publish: record}) // sent again at its next attempt
 	}
 	if err != nil {
 		return err
@@ -88,6 +89,7 @@ func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) 
 	if err := s.checkHello(&report.Hello.Hello); err != nil {
 		return err
 	}
+	current.disk.ContradictsPrefix = current.disk.Digests.ContradictsDigests(s.prefix.stitcher.GetProvenDigests(s.machine.GetState().Record.Watermark.Ledger))
 	if previous := s.sessions[name]; previous != nil {
 		// A duplicate that connected first yields to the member, unless it has stored more by now.
 		isOriginal := previous.disk.Record.IsDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate &&
@@ -243,6 +245,9 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	} else {
 		command.Settings, command.Stores = s.takeUpdates(set.hub)
 		command.Reported = set.reported
+	}
+	if command.Settings != nil {
+		command.NodeID = set.machine.GetState().Record.NodeID
 	}
 	if s.member != nil && s.sentSettings != nil && !s.isInventoryRequested {
 		s.isInventoryRequested, s.recordedStart = true, max(len(set.prefix.stitcher.GetDigests())-1, 0)

@@ -93,6 +93,7 @@ type testCluster struct {
 	watermark            atomic.Uint32
 
 	mutex        sync.Mutex
+	nodeID       string
 	settings     protocol.Settings
 	receiptsFrom chain.Sequence
 	sessions     map[string]*sessionView
@@ -151,7 +152,7 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 	}
 	c.mutex.Lock()
 	c.sessions[view.hello.Name] = view
-	command := &protocol.StoreCommand{Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
+	command := &protocol.StoreCommand{NodeID: c.nodeID, Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
 	c.mutex.Unlock()
 	ended := make(chan struct{})
 	go func() {

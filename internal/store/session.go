@@ -37,6 +37,8 @@ type session struct {
 	// Used only by sendReports.
 	sentMirrors   []protocol.MirrorStats
 	sentMirrorsAt time.Time
+	// initialSegmentBytes is reported until the segments are open, since the leader derives the store's timeout from it.
+	initialSegmentBytes uint64
 }
 
 func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
@@ -47,25 +49,22 @@ func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, pro
 }
 
 func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
-	s.reader.SetForeign(command.IsOtherNode)
-	s.receivedCommand.Notify()
 	if command.Epoch != 0 {
 		if err := s.record.CheckEpoch(command.Epoch); err != nil {
 			return err
 		}
 	}
+	if err := s.applyAdmission(command); err != nil {
+		return err
+	}
 	if command.Settings != nil {
 		s.replicaCount.Store(int32(command.Settings.Replicas))
-		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
-			return err
-		}
 		if err := s.mirrors.configure(command.Settings); err != nil {
 			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
 		}
 	}
 	if command.Stores != nil {
 		s.reader.SetStores(command.Stores)
-
 	}
 	segments := s.segments.Load()
 	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete)+len(command.SetAside)+len(command.Foreign)+len(command.Stitched)+len(command.ReadLedgers)+len(command.Verify) > 0) {
@@ -163,14 +162,8 @@ type inventoryStep struct {
 }
 
 func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) error {
-	hello := &protocol.StoreHello{
-		Hello:   protocol.NewHello(s.options.Name),
-		Address: s.options.Address,
-	}
-	if segments := s.segments.Load(); segments != nil {
-		hello.Identity, hello.Ledgers = new(segments.GetIdentity()), listLedgerRuns(segments.ListSegments())
-	}
-	hello.HasAcceptedRecord = s.record.HasAcceptedRecord()
+	hello, segmentBytes := s.describeDirectory()
+	s.initialSegmentBytes = segmentBytes
 	s.isRecordDue.Store(true)
 	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
 
@@ -285,6 +278,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	segments := s.segments.Load()
 	if segments == nil {
 		report.FreeBytes, _ = s.options.FS.GetFreeBytes(s.options.Directory) // zero if unknown
+		report.StoredBytes = s.initialSegmentBytes
 		return
 	}
 	space := segments.GetSpace()

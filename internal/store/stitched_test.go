@@ -25,7 +25,7 @@ func (s *testStore) stitch(source *segmenttest.Chain, ranges ...chain.Range) {
 	t, last := s.cluster.t, ranges[len(ranges)-1].Last
 	command := &protocol.StoreCommand{
 		Digests: computeDigests(source)[:(last + 1).CheckpointIndex()], Reported: last,
-		Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: last, ContentDigest: source.ComputeContentDigest(last)}},
+		Publish: &protocol.Record{NodeID: s.cluster.nodeID, Epoch: 1, Watermark: chain.Watermark{Ledger: last, ContentDigest: source.ComputeContentDigest(last)}},
 	}
 	for _, ledgers := range ranges {
 		command.Stitched = append(command.Stitched, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())

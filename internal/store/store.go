@@ -131,7 +131,9 @@ type server struct {
 	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
 	replicatedLedger atomic.Uint32
 
-	// segments is nil until the store has an identity; hasIdentity is then closed.
+	admission *statefile.AdmissionFile          // used only by applyCommand
+	identity  atomic.Pointer[protocol.Identity] // nil while the directory has none
+	// segments is nil until this or an earlier run has been admitted to the node; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]
 	hasIdentity chan struct{}
 	// wakeSession makes the session send a report at once.
@@ -239,7 +241,6 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	})
 	// These let the store serve stitched data before it reaches a leader.
 	state := s.record.GetState()
-	s.reader.SetNodeID(state.Record.NodeID)
 	s.reader.RaiseReportedLedger(state.Reported)
 	var members []protocol.StoreInfo
 	for _, member := range state.Record.Members {
@@ -247,64 +248,16 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	}
 	s.reader.SetStores(members)
 
-	if s.metrics, err = registerMetrics(s); err == nil && identity != nil {
-		err = s.openSegments(*identity)
+	s.identity.Store(identity)
+	s.admission = statefile.OpenAdmissionFile(options.FS, options.Directory, options.Credentials.KeyPEM, options.Coordinators)
+	if s.metrics, err = registerMetrics(s); err == nil {
+		err = s.openAdmittedDirectory()
 	}
 	if err != nil {
 		s.close()
 		return nil, err
 	}
 	return s, nil
-}
-
-func (s *server) getSegmentOptions(identity protocol.Identity) segmentstore.Options {
-	return segmentstore.Options{
-		FS: s.options.FS, Directory: s.options.Directory, Identity: identity, History: &nodeHistory{server: s}, ReportProblem: s.reportProblem,
-		Watermark: s.record.GetState().Record.Watermark, Digests: s.digests, CheckMemoryBytes: s.options.RequestMemoryBytes,
-	}
-}
-
-func (s *server) openSegments(identity protocol.Identity) error {
-	if err := statefile.UpgradeIdentity(s.options.FS, s.options.Directory); err != nil {
-		return err
-	}
-	segments, err := segmentstore.Open(s.getSegmentOptions(identity))
-	if err != nil {
-		return err
-	}
-	s.hasSetAside.Store(true) // Open may have.
-	s.reader.SetSegments(segments)
-	s.segments.Store(segments)
-	close(s.hasIdentity)
-	s.background.Go(func() { segments.PreloadIndex(s.ctx, machine.GetMemoryBytes()/preloadDivisor) })
-	segmentCount, storedBytes := segments.GetUsage()
-	s.logger.Info("store opened", "directory", s.options.Directory, "segments", segmentCount, "bytes", storedBytes)
-	return nil
-}
-
-// acceptIdentity persists the identity of the cluster, or checks it against that of the directory.
-func (s *server) acceptIdentity(identity protocol.Identity) error {
-	refuse := func(cause error) error {
-		return &transport.RefusedError{Reason: fmt.Sprintf("the directory does not belong to this cluster: %v", cause)}
-	}
-	if segments := s.segments.Load(); segments != nil {
-		if err := identity.CheckMatch(segments.GetIdentity()); err != nil {
-			return refuse(err)
-		}
-		return nil
-	}
-	if identity.FormatVersion != protocol.FormatVersion {
-		return refuse(fmt.Errorf("this build writes format version %d, expected %d", protocol.FormatVersion, identity.FormatVersion))
-	}
-	if err := segmentstore.CheckAdoption(s.getSegmentOptions(identity)); err != nil {
-		return refuse(err)
-	}
-	err := statefile.WriteIdentity(s.options.FS, s.options.Directory, identity)
-	if err == nil {
-		err = s.openSegments(identity)
-	}
-	s.reportDiskError(err)
-	return err
 }
 
 // close requires that no session runs.

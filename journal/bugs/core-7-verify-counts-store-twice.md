@@ -1,4 +1,4 @@
-# Open: `verify` counts a store twice if it runs at a dead store's address
+# `verify` counted a store twice at a dead store's address
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`verify` counts a store twice if it runs at a dead store's address.
+With one of two stores lost, and the other restarted at its address, `verify` reported 16 intact copies of 8 files.
 
 ## Cause
 
-A request to a peer is addressed, and does not state which store is expected.
+A request to a peer had only an address, and the reply was credited to the member with that address. The deletion of quarantined and found files used the same count.
 
 ## Fix
 
-Open. No fix has been tried.
+The request names the expected store, and any other refuses it.
 
 ## Test
 
-`core/verify_counts_one_store_twice.py` runs as an expected failure.
+`TestStoreAtTheAddressOfAnotherIsCheckedOnce`, and `core/verify_counts_one_store_twice.py`.
 
 ## Cost
 
-None.
+A store name in each request between stores.

@@ -1,4 +1,4 @@
-# Open: another chain's directory without a node ID is merged
+# Another chain's directory without a node ID was merged
 
 ## Found by
 
@@ -6,20 +6,24 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A store on a directory that commit 3652da2 wrote for a longer fork, at the first start after the upgrade, leaves a false watermark.
+At the first start after the upgrade, a directory that commit 3652da2 wrote for a longer fork left a false watermark. Later, that of a shorter fork joined, and its files moved to `foreign/`. By reading, a member whose record an earlier release had rewritten without the ID was refused as another node.
 
 ## Cause
 
-Two records without an ID count as one node.
+Two records without an ID counted as one node, and a record with an ID always counted as the newer one.
 
 ## Fix
 
-Open. No fix has been tried. Their digests could be compared at a common ledger.
+A store's hello samples its checkpoint digests: the last 1,024, and up to 1,024 at multiples of a power of two. If either of two records lacks an ID, their digests must agree with each other and with the leader's.
+
+Digests cannot tell two nodes of one chain apart, nor a fork above the lower watermark. A record that would change the leader's state must therefore also have a member in common with the others, by name and address. `sync` changes all addresses in each run, so an older record is exempt, and so is a catalog whose addresses no store confirms. The only store of a node is thus compared by content alone.
+
+Records are merged by descending epoch, so those of a rollback count.
 
 ## Test
 
-`storage/foreign_directory_without_id.py --at-upgrade`, which needs a build of that commit and does not run in CI.
+`TestRecordsWithoutANodeID`, `TestShorterForkWithoutANodeIDIsRefused`, and `storage/foreign_directory_without_id.py`, also with `--at-upgrade`.
 
 ## Cost
 
-None.
+At most 2,048 entries of 8 bytes and their indexes in each hello. If the catalog is lost at the upgrade, a restored disk without any present address needs the operator.

@@ -1,4 +1,4 @@
-# Open: a refused store has already upgraded its directory
+# A refused store had already upgraded its directory
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A store that a cluster of format 1 refuses cannot return to the old binary.
+A store that a cluster of format 1 refused could not return to the old binary.
 
 ## Cause
 
-The directory is upgraded before a leader has accepted the store.
+The directory was upgraded before a leader had accepted the store.
 
 ## Fix
 
-Open. No fix has been tried.
+A store upgrades and opens a directory only after its [admission](leader-7-foreign-directory-without-leader.md).
 
 ## Test
 
-`tools/refused_store_is_upgraded.py`, which needs a build of commit b07d963 and does not run in CI.
+`TestDirectoryIsUpgradedOnlyAfterItsAdmission`, and `tools/refused_store_is_upgraded.py`, which needs a build of commit b07d963.
 
 ## Cost
 
-None.
+That of the admission.

@@ -1,41 +1,12 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"ledgersync/internal/wire/protocol"
 )
-
-// Disk is what a store's directory states about its node.
-type Disk struct {
-	Record protocol.Record
-	// Passphrase is empty if the directory has no identity.
-	Passphrase string
-	// IsCurrent is true if the running process of the store has accepted a record, so that Record is not a restored one.
-	IsCurrent bool
-}
-
-// isCompatible reports whether d and other can belong to one node.
-func (d Disk) isCompatible(other Disk) bool {
-	a, b := d.Record, other.Record
-	if a.NodeID == "" {
-		a, b = b, a
-	}
-	switch {
-	case d.Passphrase != "" && other.Passphrase != "" && d.Passphrase != other.Passphrase:
-		return false
-	case a.NodeID == b.NodeID || b.Epoch == 0:
-		return true
-	}
-	// The leader that assigned the ID had heard every store, so no record without one is ahead.
-	return b.NodeID == "" && a.PredatesNodeID && (b.Watermark.Ledger < a.Watermark.Ledger || b.Watermark.Boundary == a.Watermark.Boundary && b.Watermark.Ledger == a.Watermark.Ledger)
-}
-
-// IsForeign reports whether disk contradicts the node, as far as the leader knows it.
-func (m *Machine) IsForeign(disk Disk) bool {
-	return !disk.isCompatible(Disk{Record: m.state.Record, Passphrase: m.passphrase})
-}
 
 // ListHeard returns the stores of this node that have connected, in ascending order.
 func (m *Machine) ListHeard() []string { return slices.Sorted(maps.Keys(m.records)) }
@@ -66,13 +37,13 @@ func (m *Machine) rebuildState() {
 		voters = slices.DeleteFunc(voters, func(name string) bool { return !hasMember(m.sessions, name) })
 	}
 	if m.hasConflict = !m.areCompatible(voters); !m.hasConflict {
-		// Records with an ID are first, since those without one are then not merged.
-		for _, hasID := range []bool{true, false} {
-			for _, name := range voters {
-				if (m.disks[name].Record.NodeID != "") == hasID {
-					m.acceptDisk(name)
-				}
-			}
+		// A record without an ID is merged only before one with an ID. It is the newer one after a rollback to an earlier release.
+		slices.SortStableFunc(voters, func(a, b string) int {
+			first, second := m.disks[a].Record, m.disks[b].Record
+			return cmp.Or(cmp.Compare(second.Epoch, first.Epoch), cmp.Compare(first.NodeID, second.NodeID))
+		})
+		for _, name := range voters {
+			m.acceptDisk(name)
 		}
 		for _, name := range names {
 			if disk := m.disks[name]; !m.IsForeign(disk) && (m.state.Record.Epoch > 0 || disk.Record.Epoch == 0 && disk.Passphrase == "") {
@@ -92,14 +63,4 @@ func (m *Machine) acceptDisk(name string) {
 		m.passphrase = disk.Passphrase
 	}
 	m.merge(disk.Record)
-}
-
-func (m *Machine) areCompatible(names []string) bool {
-	for index, name := range names {
-		disk := m.disks[name]
-		if slices.ContainsFunc(names[:index], func(other string) bool { return !disk.isCompatible(m.disks[other]) }) {
-			return false
-		}
-	}
-	return true
 }

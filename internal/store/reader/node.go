@@ -5,7 +5,7 @@ import "fmt"
 // SetNodeID records the node of this store's directory. Stores of different nodes refuse each other's requests.
 func (r *Reader) SetNodeID(nodeID string) { r.nodeID.Store(nodeID) }
 
-// getNodeID returns "" until the store has a record with an ID.
+// getNodeID returns "" until the store's segments are open.
 func (r *Reader) getNodeID() string {
 	nodeID, _ := r.nodeID.Load().(string)
 	return nodeID

@@ -109,6 +109,7 @@ type peerRequest[Request any] struct {
 	_                struct{} `cbor:",toarray"`
 	IdentityHash     uint64
 	NodeID           string
+	StoreName        string                  // of the store that the caller expects at this address
 	CoverageVersions [index.PartCount]uint64 // of the parts that the caller has cached
 	Request          *Request
 }
@@ -146,8 +147,11 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 		if err != nil {
 			return nil, err
 		}
-		if nodeID := r.getNodeID(); request.IdentityHash != local.identityHash || nodeID != "" && request.NodeID != "" && request.NodeID != nodeID {
+		if request.IdentityHash != local.identityHash || request.NodeID != r.getNodeID() {
 			return nil, fmt.Errorf("store %s holds data of another node, chain, engine or format", r.options.Name)
+		}
+		if request.StoreName != r.options.Name {
+			return nil, fmt.Errorf("its address now belongs to store %s", r.options.Name)
 		}
 		if request.Request == nil {
 			return nil, errors.New("the request is empty")
@@ -178,7 +182,7 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 
 // callPeer makes one attempt. The outcome has an error or both a reply and a coverage.
 func (o operation[Request, Reply]) callPeer(ctx context.Context, r *Reader, local *localStore, target *peer, request *Request) outcome[Reply] {
-	envelope := peerRequest[Request]{IdentityHash: local.identityHash, NodeID: r.getNodeID(), Request: request}
+	envelope := peerRequest[Request]{IdentityHash: local.identityHash, NodeID: r.getNodeID(), StoreName: target.Name, Request: request}
 	covered := target.coverage.Load()
 	if covered != nil {
 		envelope.CoverageVersions = covered.getVersions()

@@ -125,7 +125,7 @@ func (r *Reader) getLocal() (*localStore, error) {
 	if local := r.local.Load(); local != nil {
 		return local, nil
 	}
-	return nil, fmt.Errorf("%w: store %s has not joined the cluster yet", ErrUnavailable, r.options.Name)
+	return nil, fmt.Errorf("%w: store %s has not joined the cluster yet: no leader has admitted its directory", ErrUnavailable, r.options.Name)
 }
 
 // GetIdentity returns the identity of the node. It is unavailable until a new

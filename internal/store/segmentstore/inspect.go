@@ -13,6 +13,17 @@ import (
 // FileSuffix ends the name of a segment file, which is never modified.
 const FileSuffix = segmentSuffix
 
+// ListSegmentFiles is Store.ListSegments, in any order, for a store's directory that is not open. It modifies nothing.
+func ListSegmentFiles(fileSystem vfs.FS, directory string) (files []SegmentFile) {
+	names, _ := fileSystem.List(filepath.Join(directory, segmentDirectoryName)) // an unreadable directory holds nothing
+	for _, name := range names {
+		if held, isSegment := parseName(name); isSegment {
+			files = append(files, held.describeFile())
+		}
+	}
+	return files
+}
+
 // FindStoredAnchor returns the highest of anchors (ascending) whose ledger an
 // intact segment in a store's directory holds, and that ledger's stored hash.
 // It takes no lock and modifies nothing.

@@ -87,9 +87,13 @@ type SegmentFile struct {
 // ListSegments returns the segments in ascending order of their first ledger.
 func (s *Store) ListSegments() (files []SegmentFile) {
 	for _, held := range s.listEntries() {
-		files = append(files, SegmentFile{Range: held.id.Range, Digest: held.id.Digest, SizeBytes: held.sizeBytes})
+		files = append(files, held.describeFile())
 	}
 	return files
+}
+
+func (e *entry) describeFile() SegmentFile {
+	return SegmentFile{Range: e.id.Range, Digest: e.id.Digest, SizeBytes: e.sizeBytes}
 }
 
 // WriteSegment writes the file of the segment of exactly ledgers to output,

@@ -1,6 +1,8 @@
 package segmentstore
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -19,14 +21,19 @@ type receivedSet struct {
 	ids   map[chain.SegmentID]bool
 }
 
-// loadReceived reads the log. Without one the directory is an earlier release's, and all its files count as received.
+// loadReceived reads the log. An earlier release keeps none, so all its files count as received.
 func (s *Store) loadReceived(files []*entry) {
 	r := &s.received
 	var err error
-	if r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, receivedFileName); err != nil {
+	r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, receivedFileName, s.options.NodeID, s.options.PreviousNodeID)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reportProblem(nil, err)
+	} else if err != nil && !s.options.HasRecordedNodeID {
 		for _, file := range files {
 			r.ids[file.id] = true
 		}
+	}
+	if err != nil {
 		r.log.Invalidate()
 	}
 	maps.DeleteFunc(r.ids, func(id chain.SegmentID, _ bool) bool { return id.Range.Last <= s.options.Watermark.Ledger })

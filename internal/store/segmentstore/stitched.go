@@ -87,7 +87,7 @@ func (s *Store) describeAddition(held *entry, receipt *chain.Receipt) protocol.S
 // loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after
 // an upgrade or a power loss, are compared with the store's digests, so that they are served without a leader.
 func (s *Store) loadMarks(files []*entry) {
-	log, ids, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, stitchedFileName)
+	log, ids, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, stitchedFileName, s.options.NodeID, s.options.PreviousNodeID)
 	if s.marks = log; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.reportProblem(nil, err)
 		log.Invalidate()

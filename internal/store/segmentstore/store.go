@@ -51,6 +51,11 @@ type Options struct {
 	FS        vfs.FS
 	Directory string // the store's directory
 	Identity  protocol.Identity
+	// NodeID selects the valid entries of the logs of stitched and of received IDs. So does PreviousNodeID,
+	// which differs if the node has received a new ID, as after the loss of the catalog and of every record.
+	NodeID, PreviousNodeID string
+	// HasRecordedNodeID is false if the directory may be of a release that has no such logs.
+	HasRecordedNodeID bool
 	// Watermark is that of the store's record. With Digests, which may be nil, it tells Open which segments are stitched.
 	Watermark chain.Watermark
 	Digests   *statefile.DigestLog

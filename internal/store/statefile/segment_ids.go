@@ -16,15 +16,16 @@ import (
 const (
 	// minStaleEntries is how many obsolete entries a log may always have before it is compacted.
 	minStaleEntries = 4096
-	// An entry is the first ledger, the last ledger and the digest of a chain.SegmentID, then their CRC-32C.
+	// An entry is the first ledger, the last ledger and the digest of a chain.SegmentID, then the CRC-32C of the node ID and these.
 	segmentIDBytes = 16
 	idEntryBytes   = segmentIDBytes + 4
 )
 
 // SegmentIDLog persists a set of segment IDs. Additions are appended without a sync. It is safe for concurrent use.
 type SegmentIDLog struct {
-	fileSystem vfs.FS
-	path       string
+	fileSystem   vfs.FS
+	path         string
+	checksumSeed uint32
 
 	mutex      sync.Mutex
 	entryCount int
@@ -32,18 +33,24 @@ type SegmentIDLog struct {
 	isInvalid  bool
 }
 
-// OpenSegmentIDLog returns the log with name and its intact entries. It modifies nothing.
+// OpenSegmentIDLog returns the log with name and its intact entries, if they were written with nodeID or previousNodeID.
+// It modifies nothing.
 // After an error, which may be fs.ErrNotExist, the log is usable and empty.
-func OpenSegmentIDLog(fileSystem vfs.FS, directory, name string) (*SegmentIDLog, map[chain.SegmentID]bool, error) {
+func OpenSegmentIDLog(fileSystem vfs.FS, directory, name, nodeID, previousNodeID string) (*SegmentIDLog, map[chain.SegmentID]bool, error) {
 	l, ids := &SegmentIDLog{fileSystem: fileSystem, path: filepath.Join(directory, name)}, map[chain.SegmentID]bool{}
+	l.checksumSeed = crc32.Checksum([]byte(nodeID), castagnoli)
 	content, err := vfs.ReadFile(fileSystem, l.path)
 	if err != nil {
 		return l, ids, fmt.Errorf("read segment IDs: %w", err)
 	}
 	l.entryCount = len(content) / idEntryBytes
-	order := binary.LittleEndian
+	order, previousSeed := binary.LittleEndian, crc32.Checksum([]byte(previousNodeID), castagnoli)
 	for entry := range slices.Chunk(content[:l.entryCount*idEntryBytes], idEntryBytes) {
-		if crc32.Checksum(entry[:segmentIDBytes], castagnoli) == order.Uint32(entry[segmentIDBytes:]) {
+		hasSeed := func(seed uint32) bool {
+			return crc32.Update(seed, castagnoli, entry[:segmentIDBytes]) == order.Uint32(entry[segmentIDBytes:])
+		}
+		if isCurrent := hasSeed(l.checksumSeed); isCurrent || hasSeed(previousSeed) {
+			l.isInvalid = l.isInvalid || !isCurrent
 			ledgers := chain.Range{First: chain.Sequence(order.Uint32(entry)), Last: chain.Sequence(order.Uint32(entry[4:]))}
 			ids[chain.SegmentID{Range: ledgers, Digest: order.Uint64(entry[8:])}] = true
 		}
@@ -51,11 +58,11 @@ func OpenSegmentIDLog(fileSystem vfs.FS, directory, name string) (*SegmentIDLog,
 	return l, ids, nil
 }
 
-func encodeSegmentIDs(ids []chain.SegmentID) []byte {
+func (l *SegmentIDLog) encodeSegmentIDs(ids []chain.SegmentID) []byte {
 	content, order := make([]byte, 0, len(ids)*idEntryBytes), binary.LittleEndian
 	for _, id := range ids {
 		content = order.AppendUint64(order.AppendUint32(order.AppendUint32(content, uint32(id.Range.First)), uint32(id.Range.Last)), id.Digest)
-		content = order.AppendUint32(content, crc32.Checksum(content[len(content)-segmentIDBytes:], castagnoli))
+		content = order.AppendUint32(content, crc32.Update(l.checksumSeed, castagnoli, content[len(content)-segmentIDBytes:]))
 	}
 	return content
 }
@@ -81,7 +88,7 @@ func (l *SegmentIDLog) Flush(maxCount int, listIDs func() []chain.SegmentID) err
 	if len(l.unsaved) > 0 && !l.isInvalid {
 		file, err := l.fileSystem.OpenReadWrite(l.path)
 		if err == nil {
-			_, err = file.WriteAt(encodeSegmentIDs(l.unsaved), int64(l.entryCount*idEntryBytes))
+			_, err = file.WriteAt(l.encodeSegmentIDs(l.unsaved), int64(l.entryCount*idEntryBytes))
 			err = errors.Join(err, file.Close())
 		}
 		if err != nil {
@@ -94,7 +101,7 @@ func (l *SegmentIDLog) Flush(maxCount int, listIDs func() []chain.SegmentID) err
 		return nil
 	}
 	ids := listIDs()
-	if err := vfs.WriteFile(l.fileSystem, l.path, encodeSegmentIDs(ids)); err != nil {
+	if err := vfs.WriteFile(l.fileSystem, l.path, l.encodeSegmentIDs(ids)); err != nil {
 		return err
 	}
 	l.entryCount, l.isInvalid = len(ids), false

@@ -39,6 +39,8 @@ type StoreHello struct {
 	Ledgers []chain.Range
 	// HasAcceptedRecord is true if this process has persisted a record from a leader.
 	HasAcceptedRecord bool
+	// Digests samples the checkpoint digests up to the watermark of its record.
+	Digests DigestSample
 }
 
 // StoreReport is a message from a store to the coordinator. It is sent at
@@ -116,8 +118,10 @@ type StoreCommand struct {
 	// Epoch is zero until the leader has chosen it. The store ends the session
 	// if Epoch is not zero and is below its own.
 	Epoch uint64
-	// Settings and Stores are sent before Inventory and when they change. A
-	// store without an identity persists that of Settings.
+	// NodeID accompanies Settings.
+	NodeID string `json:",omitempty"`
+	// Settings and Stores are sent before Inventory and when they change. Settings admits the
+	// store's directory to the node, and a store without an identity persists that of Settings.
 	Settings *Settings
 	Stores   []StoreInfo
 	// Inventory is sent once in a session.

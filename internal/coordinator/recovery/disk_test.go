@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// newDisk returns a disk of a node whose stores s0 and s1 run on host. content distinguishes the chains after checkpoint 0.
+func newDisk(nodeID string, epoch uint64, checkpointCount int, host string, content byte) Disk {
+	digests := make([]chain.Hash, checkpointCount)
+	for index := 1; index < checkpointCount; index++ {
+		digests[index][0] = content
+	}
+	return Disk{Digests: protocol.NewDigestSample(digests), Record: protocol.Record{
+		NodeID: nodeID, Epoch: epoch, Watermark: chain.Watermark{Ledger: chain.Sequence(checkpointCount*chain.CheckpointLedgers - 1)},
+		Members: []protocol.Member{{Name: "s0", Address: host + ":1"}, {Name: "s1", Address: host + ":2"}},
+	}}
+}
+
+func TestRecordsWithoutANodeID(t *testing.T) {
+	own, upgraded, upgradedOther := newDisk("", 3, 5000, "own", 1), newDisk("id", 4, 5000, "own", 1), newDisk("other", 9, 9000, "other", 1)
+	upgradedOther.Record.PredatesNodeID = true
+	for name, test := range map[string]struct {
+		catalog, s0, s1 Disk
+		expectedForeign []string
+	}{
+		"longer fork":                            {own, newDisk("", 3, 90_000, "own", 2), own, []string{"s0", "s1"}},
+		"shorter fork without a catalog":         {Disk{}, newDisk("", 3, 100, "own", 2), own, []string{"s0", "s1"}},
+		"other node of the chain":                {own, newDisk("", 3, 9000, "other", 1), own, []string{"s0"}},
+		"other node of the chain with an ID":     {own, upgradedOther, own, []string{"s0"}},
+		"other node without a catalog":           {Disk{}, newDisk("", 3, 9000, "other", 1), own, []string{"s0", "s1"}},
+		"old disk with former addresses":         {own, newDisk("", 1, 100, "former", 1), own, nil},
+		"old catalog with former addresses":      {newDisk("", 1, 100, "former", 1), own, own, nil},
+		"store that was absent in a rollback":    {own, newDisk("id", 2, 100, "own", 1), own, nil},
+		"rollback without a catalog":             {Disk{}, newDisk("id", 2, 100, "own", 1), own, nil},
+		"store that an earlier release has read": {upgraded, newDisk("", 4, 5000, "own", 1), upgraded, nil},
+	} {
+		for _, order := range [][]string{{"s0", "s1"}, {"s1", "s0"}} {
+			t.Run(fmt.Sprint(name, order), func(t *testing.T) {
+				m := New(State{Record: test.catalog.Record}, Config{StoreCount: 2}, true)
+				for _, store := range order {
+					m.Connect(protocol.Member{Name: store}, map[string]Disk{"s0": test.s0, "s1": test.s1}[store])
+					m.Step()
+				}
+				if actual := listNames(sortMembers(m.ListForeign())); !slices.Equal(actual, test.expectedForeign) {
+					t.Fatalf("foreign stores: expected %v, actual %v", test.expectedForeign, actual)
+				}
+				if m.IsRecovered() != (test.expectedForeign == nil) || m.IsRecovered() && m.GetFloor() != own.Record.Watermark.Ledger {
+					t.Fatalf("IsRecovered is %v, with floor %d", m.IsRecovered(), m.GetFloor())
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package statefile
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ledgersync/internal/storage/vfs"
+)
+
+const admissionFileName = "admission"
+
+// AdmissionFile persists that a leader of the configured cluster has admitted a directory. All
+// other files move with the directory and agree with each other on any node. It is not safe for concurrent use.
+type AdmissionFile struct {
+	fileSystem       vfs.FS
+	path             string
+	clusterKey       []byte
+	coordinatorHosts []string
+	content          []byte
+}
+
+// OpenAdmissionFile reads the file of directory. clusterKey derives from the cluster secret. It modifies nothing.
+func OpenAdmissionFile(fileSystem vfs.FS, directory string, clusterKey []byte, coordinatorAddresses []string) *AdmissionFile {
+	var hosts []string
+	for _, address := range coordinatorAddresses {
+		host, _, _ := net.SplitHostPort(address) // A local cluster has other ports in each run.
+		hosts = append(hosts, host)
+	}
+	slices.Sort(hosts)
+	f := &AdmissionFile{fileSystem: fileSystem, path: filepath.Join(directory, admissionFileName), clusterKey: clusterKey, coordinatorHosts: slices.Compact(hosts)}
+	f.content, _ = vfs.ReadFile(fileSystem, f.path) // An unreadable file admits nothing.
+	return f
+}
+
+func (f *AdmissionFile) computeContent(nodeID string) []byte {
+	code := hmac.New(sha256.New, f.clusterKey)
+	_, _ = fmt.Fprintf(code, "%q %q", nodeID, f.coordinatorHosts) // never fails
+	return fmt.Appendf(nil, "%s %x\n", nodeID, code.Sum(nil))
+}
+
+// GetNodeID returns the node to which the cluster has admitted the directory, or "".
+func (f *AdmissionFile) GetNodeID() string {
+	if nodeID, _, _ := strings.Cut(string(f.content), " "); f.IsAdmitted(nodeID) {
+		return nodeID
+	}
+	return ""
+}
+
+// IsAdmitted reports whether the cluster has admitted the directory to the node nodeID.
+func (f *AdmissionFile) IsAdmitted(nodeID string) bool {
+	return bytes.Equal(f.content, f.computeContent(nodeID))
+}
+
+// RecordAdmission durably makes IsAdmitted true for nodeID.
+func (f *AdmissionFile) RecordAdmission(nodeID string) error {
+	if f.IsAdmitted(nodeID) {
+		return nil
+	}
+	if err := vfs.WriteFile(f.fileSystem, f.path, f.computeContent(nodeID)); err != nil {
+		return fmt.Errorf("record the admission of the directory: %w", err)
+	}
+	f.content = f.computeContent(nodeID)
+	return nil
+}
+
+// RevokeAdmission durably makes IsAdmitted false for nodeID. It keeps the admission of another cluster.
+func (f *AdmissionFile) RevokeAdmission(nodeID string) error {
+	if !f.IsAdmitted(nodeID) {
+		return nil
+	}
+	if err := f.fileSystem.Remove(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("revoke the admission of the directory: %w", err)
+	}
+	f.content = nil
+	return f.fileSystem.SyncDirectory(filepath.Dir(f.path))
+}
