@@ -14,11 +14,11 @@ Stores read from each other without the leader's admission, and only the store t
 
 ## Fix
 
-Requests between stores carry the [node ID](storage-2-foreign-record-merged.md), and a store of another node refuses them. A directory of an earlier release has no ID and is not covered.
+Requests between stores carry the [node ID](storage-2-foreign-record-merged.md), and a store of another node refuses them. A directory of an earlier release has no ID, and still gave 1,076 wrong ledgers. It is now [not opened](leader-7-foreign-directory-without-leader.md) before a leader admits it.
 
 ## Test
 
-The tester's script. No Go test was added for this trigger.
+`disks/foreign_ledgers_stay_in_caches.py`, also with `--released`, and `TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`.
 
 ## Cost
 

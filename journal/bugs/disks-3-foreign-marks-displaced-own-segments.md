@@ -14,7 +14,7 @@ The leader counted the first store's segments as proven before it knew the highe
 
 ## Fix
 
-The leader stitches only after it has heard every store, and waits while they are of [different nodes](storage-2-foreign-record-merged.md). Directories of an earlier release have no node ID, and were not tried.
+The leader stitches only after it has heard every store, and waits while they are of [different nodes](storage-2-foreign-record-merged.md). Directories of an earlier release have no node ID, and are [compared otherwise](leader-6-foreign-directory-without-id.md). With them (`--released`) the script passed before that change too.
 
 ## Test
 

@@ -2,16 +2,20 @@
 """B2: a store on a directory of another chain answers its peers until the leader has compared its inventory.
 
 Trigger: s0 restarts on that directory while clients read ledgers at s1. Control: it restarts on its own directory.
-The coordinator and s2 restart 6 s after s0.
+The coordinator and s2 restart 6 s after s0. With --released, LEDGERSYNC_PROTOCOL_3_BINARY writes the other directory.
 """
 import collections
 import threading
+import common
 from common import *
 
 
 def check() -> bool:
     chain = generate_chain(SMALL_CHAIN)
+    if "--released" in sys.argv:
+        common.BINARY = require(os.environ.get("LEDGERSYNC_PROTOCOL_3_BINARY"), "LEDGERSYNC_PROTOCOL_3_BINARY is not set")
     other = sync_fork_node(chain, SMALL_CHAIN, 3071)
+    common.BINARY = BINARY
     node = Cluster(chain)
     node.start()
     node.wait_until_synced()

@@ -3,12 +3,16 @@
 
 Trigger: the catalog is lost, and s0 starts first, on a directory of a shorter fork. Then s0 gets an empty directory, the catalog
 is deleted again, and all processes restart. Control: s0 keeps its own directory. No mirror runs.
+With --released, LEDGERSYNC_PROTOCOL_3_BINARY writes the directories of both nodes.
 """
+import common
 from common import *
 
 
 def check() -> bool:
     chain = generate_chain(SMALL_CHAIN)
+    if "--released" in sys.argv:
+        common.BINARY = require(os.environ.get("LEDGERSYNC_PROTOCOL_3_BINARY"), "LEDGERSYNC_PROTOCOL_3_BINARY is not set")
     other = sync_fork_node(chain, SMALL_CHAIN, 1023)
     source = next(name for name in other.stores if 1 in other.list_segments(name))
     node = Cluster(chain, store_count=2, trust_flags=["--trusted-hash", f"4095:{read_header(chain / 'archive', 4095)[:32].hex()}"])
@@ -16,6 +20,7 @@ def check() -> bool:
     node.wait_until_synced()
     node.stop()
     node.stop("mirror")
+    common.BINARY = BINARY
     shutil.rmtree(node.directory / "c0")
     shutil.move(node.directory / "s0", node.directory / "own")
     shutil.copytree(other.directory / source if HAS_TRIGGER else node.directory / "own", node.directory / "s0")
