@@ -72,6 +72,9 @@ func TestKubernetesContainersHaveValidArgumentsProbesAndRequests(t *testing.T) {
 			for _, container := range object.Spec.Template.Spec.Containers {
 				containerCount++
 				requireValidArguments(t, path, container.Args)
+				if arguments := strings.Join(container.Args, " "); strings.Contains(arguments, " --listen=") && !strings.Contains(arguments, " --token-file=") {
+					t.Errorf("%s: expected --token-file beside --listen, actual %s", path, arguments)
+				}
 				if requests := container.Resources.Requests; container.LivenessProbe == nil || requests["cpu"] == "" || requests["memory"] == "" {
 					t.Errorf("%s: expected a liveness probe and requests of cpu and memory, actual %+v", path, container)
 				}

@@ -64,6 +64,7 @@ spec:
             - --name=$(POD_NAME)
             - --advertise=$(POD_NAME).store:7702
             - --listen=:8000
+            - --token-file=/etc/ledgersync/token
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
