@@ -28,7 +28,8 @@ func newSettingsSetCommand() *cobra.Command {
 	command := newAdminCommand(&cobra.Command{
 		Use:   "set KEY=VALUE...",
 		Short: "Change replicas, network, transient_timeout, publish_grace or store_timeout",
-		Long: `A node keeps the settings that it was created with, whatever a coordinator's configuration says later.
+		Long: `A node keeps the settings that it was created with; later, a coordinator's configuration only adds sources.
+A node that sync runs refuses this command: restart sync with other flags.
 Repeat network for several endpoints; network=none stops following. An endpoint that does not answer
 or follows another chain is refused, and so is network=none during an unfinished sync.
 'ledgersync status' shows the settings.`,
