@@ -347,9 +347,13 @@ func (m *Machine) wasHeard(name string) bool {
 }
 
 func (m *Machine) countExpectedStores() int {
-	removedCount := 0
+	// A drain of a store that the record already lists as drained states that no store has replaced it.
+	removedCount, unreplacedCount := 0, 0
 	for _, name := range m.gone {
-		if m.named[name] || slices.Contains(m.unnamedGone, name) {
+		switch isRecent := slices.Contains(m.unnamedGone, name); {
+		case isRecent && slices.Contains(m.state.Record.Drained, name):
+			unreplacedCount++
+		case isRecent || m.named[name]:
 			removedCount++
 		}
 	}
@@ -358,5 +362,5 @@ func (m *Machine) countExpectedStores() int {
 			removedCount-- // this store may replace a drained one, and the two count once
 		}
 	}
-	return max(1, m.config.StoreCount-max(0, removedCount))
+	return max(1, m.config.StoreCount-unreplacedCount-max(0, removedCount))
 }

@@ -212,7 +212,8 @@ func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 	remaining := slices.DeleteFunc(withoutMember(stores, name), func(member protocol.Member) bool { return slices.Contains(record.Draining, member.Name) })
 	absence := m.GetAbsence()
 	// A repeated drain states that the store has not been replaced.
-	isUnnamed := absence.UnnamedCount > 0 && (!m.wasHeard(name) || m.isDrained(name)) && !slices.Contains(m.unnamedGone, name) && (!m.named[name] || !slices.Contains(m.gone, name))
+	isUnnamed := absence.UnnamedCount > 0 && (!m.wasHeard(name) || m.isDrained(name)) && !slices.Contains(m.unnamedGone, name) &&
+		(!m.named[name] || !slices.Contains(m.gone, name) || slices.Contains(record.Drained, name))
 	isAwaited := !m.isRecovered && (slices.Contains(absence.Names, name) || isUnnamed)
 	isConnected := hasMember(m.connected, name) && !isAwaited
 	if !isConnected && (!m.isRecovered || !m.HasConnectedMajority()) {

@@ -352,7 +352,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
-			seeds := []int{5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
+			seeds := []int{610, 989, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
 			for seed := range *seedCount {
 				seeds = append(seeds, seed)
 			}
