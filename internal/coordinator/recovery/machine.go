@@ -96,7 +96,7 @@ func (m *Machine) Connect(store protocol.Member, disk Disk) {
 	}
 }
 
-// Disconnect ends the session of a store. It still counts as heard.
+// Disconnect ends the session of a store. Its record stays merged, but a cold start waits for it again.
 func (m *Machine) Disconnect(name string) {
 	if m.sessions, m.connected = withoutMember(m.sessions, name), withoutMember(m.connected, name); !m.isRecovered {
 		m.rebuildState()
@@ -340,10 +340,11 @@ func (m *Machine) GetAbsence() (absence Absence) {
 	return absence
 }
 
-// wasHeard is false for a store of which only a duplicate has connected.
+// wasHeard is false for a store of which only a duplicate has connected, and before
+// the recovery for a disconnected one, which may return with a newer disk.
 func (m *Machine) wasHeard(name string) bool {
 	record, hasConnected := m.records[name]
-	return hasConnected && !record.IsDuplicate
+	return hasConnected && !record.IsDuplicate && (m.isRecovered || hasMember(m.connected, name))
 }
 
 func (m *Machine) countExpectedStores() int {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ import (
 
 var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model")
 
-const modelStepCount = 480
+const modelStepCount = 560
 
 type modelStore struct {
 	name string
@@ -26,17 +27,24 @@ type modelStore struct {
 	isConnected               bool
 	// isRetired is true once the operator has drained the store while it was disconnected, or has seen it leave.
 	isRetired bool
+	// isCurrent is Disk.IsCurrent.
+	isCurrent bool
 }
 
 // modelMode selects the configuration and the faults.
 type modelMode struct {
-	// hasNames configures the stores' names. Any store may then connect at any time.
-	hasNames bool
+	// hasNames configures the stores' names, and hasMembersFile keeps them outside the catalog.
+	hasNames, hasMembersFile bool
+	// hasWitness is Config.HasWitness of every cold start.
+	hasWitness bool
 	// With losesStoreDisks, disks are wiped and rolled back. With returnsRetired, a retired store returns with its disk.
 	losesStoreDisks, returnsRetired bool
 	// spareCount is how many more stores may run than the configuration counts.
 	spareCount int
 }
+
+// hasOnlyCount reports whether non-members can pass for the node; see journal/bugs/k3-count-without-members-file.md.
+func (m modelMode) hasOnlyCount() bool { return !m.hasNames && !m.hasMembersFile }
 
 // world is the catalog, the stores, the network and an operator around one Machine at a time.
 type world struct {
@@ -49,6 +57,7 @@ type world struct {
 	stores         []*modelStore
 	catalog        State
 	catalogHistory []State
+	membersFile    []string
 	unsaved        *State
 	isWarm         bool
 	machine        *Machine
@@ -57,9 +66,11 @@ type world struct {
 	// promised is the highest reported watermark, lowered to the best copy whenever a fault destroys the last one.
 	promised    chain.Sequence
 	reportCount int
-	// reportedMembers is the membership at the last report.
+	// reportedMembers is the saved membership at the last report.
 	reportedMembers []protocol.Member
-	log             []string
+	// nodeID is that of the last report, or empty once a fault has destroyed its last copy.
+	nodeID string
+	log    []string
 }
 
 func newWorld(seed int, mode modelMode, newMachine func(State, Config, bool) *Machine) *world {
@@ -85,8 +96,8 @@ func (w *world) listLiveStores() []*modelStore {
 
 func (w *world) restartLeader(isColdStart bool) {
 	w.isWarm = w.isWarm && !isColdStart
-	w.logf("leader starts, warm %t, %d stores, catalog %+v", w.isWarm, w.storeCount, describeRecord(w.catalog.Record))
-	config := Config{StoreCount: w.storeCount}
+	w.logf("leader starts, warm %t, %d stores, members file %v, catalog %+v", w.isWarm, w.storeCount, w.membersFile, describeRecord(w.catalog.Record))
+	config := Config{StoreCount: w.storeCount, KnownMembers: w.membersFile, HasWitness: w.hasWitness}
 	if w.hasNames {
 		config.StoreNames = w.listConfiguredNames()
 	}
@@ -122,11 +133,17 @@ func (w *world) isOutdatedSpare(store *modelStore) bool {
 	return w.isSpare(store) && slices.ContainsFunc(w.reportedMembers, func(member protocol.Member) bool { return !hasMember(store.disk.Members, member.Name) })
 }
 
+// mayStandInForMember reports whether a leader with only a count would count store in place of a member.
+func (w *world) mayStandInForMember(store *modelStore) bool {
+	isUnheardMember := func(other *modelStore) bool { return !w.isSpare(other) && !w.machine.wasHeard(other.name) }
+	return w.hasOnlyCount() && !w.machine.IsRecovered() && w.isOutdatedSpare(store) && slices.ContainsFunc(w.listLiveStores(), isUnheardMember)
+}
+
 func (w *world) connect(store *modelStore) {
-	if !store.isConnected && (!store.isRetired || w.returnsRetired) {
+	if !store.isConnected && !w.mayStandInForMember(store) && (!store.isRetired || w.returnsRetired) {
 		w.logf("%s connects with %s", store.name, describeRecord(store.disk))
 		store.isConnected, store.unwritten = true, nil
-		w.machine.Connect(protocol.Member{Name: store.name}, Disk{Record: store.disk})
+		w.machine.Connect(protocol.Member{Name: store.name}, Disk{Record: store.disk, IsCurrent: store.isCurrent})
 	}
 }
 
@@ -148,6 +165,7 @@ func (w *world) deliver(store *modelStore) {
 		if record := *store.unwritten; store.disk.GetLeadership().Admits(record.GetLeadership()) { // as statefile.RecordFile does
 			record.Watermark.Ledger = max(record.Watermark.Ledger, store.disk.Watermark.Ledger)
 			store.history, store.disk = append(store.history, record), record
+			store.isCurrent = true
 			if store.isConnected {
 				store.unacknowledged = &record
 			}
@@ -167,6 +185,9 @@ func (w *world) save() {
 		return
 	}
 	w.catalog, w.catalogHistory = *w.unsaved, append(w.catalogHistory, *w.unsaved)
+	if members := w.catalog.Record.Members; w.hasMembersFile && len(members) > 0 {
+		w.membersFile = listNames(members)
+	}
 	w.machine.MarkSaved(w.catalog)
 	w.isWarm, w.unsaved = w.isWarm || w.machine.GetPublishedRecord() != nil, nil
 }
@@ -178,19 +199,19 @@ func (w *world) stitch(last chain.Sequence) {
 }
 
 func (w *world) drain(store *modelStore) {
-	// Where drained stores return to a node without names, one member stays to hear of every drain.
+	// Where drained stores return to a node with only a count, one member stays to hear of every drain.
 	witness := w.stores[0]
-	if w.returnsRetired && !w.hasNames && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
+	if w.returnsRetired && w.hasOnlyCount() && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
 		return
 	}
-	if store.isRetired && !w.machine.named[store.name] {
+	if w.hasOnlyCount() && (store.isRetired || w.isSpare(store)) && !w.machine.named[store.name] {
 		return // the leader waits for another store, so the statement would be false
 	}
 	if err := w.machine.Drain(store.name, 1, nil); err != nil || hasMember(w.machine.connected, store.name) {
 		return
 	}
 	w.logf("%s is declared gone", store.name)
-	store.isRetired, store.unwritten = true, nil
+	store.isRetired, store.isCurrent, store.unwritten = true, false, nil
 	for w.unsaved = nil; ; { // the command returns once the catalog has it
 		if w.save(); w.unsaved == nil {
 			break
@@ -207,11 +228,7 @@ func (w *world) injectFault(store *modelStore) {
 		w.restartLeader(true)
 	case 2, 3:
 		if w.disconnect(store); w.losesStoreDisks {
-			// A leader cannot know of a newer backup that is restored after it has heard the store.
-			old := store.history[w.random.IntN(len(store.history))*w.random.IntN(2)]
-			if heard, wasHeard := w.machine.records[store.name]; !wasHeard || old.Watermark.Ledger <= heard.Watermark.Ledger {
-				store.disk, store.unwritten = old, nil
-			}
+			store.disk, store.isCurrent, store.unwritten = store.history[w.random.IntN(len(store.history))*w.random.IntN(2)], false, nil
 			w.logf("%s is rolled back to %s", store.name, describeRecord(store.disk))
 		}
 	case 4:
@@ -258,16 +275,18 @@ func (w *world) runStep() error {
 }
 
 func (w *world) check() error {
-	best := w.catalog.Record.Watermark.Ledger
+	best, hasNodeID := w.catalog.Record.Watermark.Ledger, w.catalog.Record.NodeID == w.nodeID
 	for _, store := range w.listLiveStores() {
 		if !w.isSpare(store) { // no leader waits for a spare
-			best = max(best, store.disk.Watermark.Ledger)
+			best, hasNodeID = max(best, store.disk.Watermark.Ledger), hasNodeID || store.disk.NodeID == w.nodeID
 		}
 	}
-	w.promised = min(w.promised, best)
+	if w.promised = min(w.promised, best); !hasNodeID {
+		w.nodeID = ""
+	}
 	w.machine.Step()
 	for _, store := range w.listLiveStores() {
-		if store.isConnected && w.machine.GetRole(store.name) == Drained && w.machine.IsCommitted() {
+		if store.isConnected && w.machine.isDrained(store.name) && w.machine.GetRole(store.name) == Drained && w.machine.IsCommitted() {
 			w.logf("%s has left", store.name)
 			store.isRetired = true
 			w.disconnect(store)
@@ -280,7 +299,16 @@ func (w *world) check() error {
 	if reported.Ledger < w.promised {
 		return fmt.Errorf("watermark %d is reported after %d", reported.Ledger, w.promised)
 	}
-	w.reportedMembers = w.machine.GetState().Record.Members
+	record := w.machine.GetState().Record
+	if w.nodeID = cmp.Or(w.nodeID, record.NodeID); w.nodeID != record.NodeID {
+		return fmt.Errorf("node %.4s reports although a disk of node %.4s remains", record.NodeID, w.nodeID)
+	}
+	for _, store := range w.stores {
+		if isForeign := store.isConnected && !hasMember(w.machine.connected, store.name); isForeign && cmp.Or(store.disk.NodeID, w.nodeID) == w.nodeID {
+			return fmt.Errorf("%s is foreign with %s", store.name, describeRecord(store.disk))
+		}
+	}
+	w.reportedMembers = w.catalog.Record.Members
 	if reported.Ledger > w.promised {
 		w.logf("reported %d with %s", reported.Ledger, describeRecord(w.machine.GetState().Record))
 		w.promised = reported.Ledger
@@ -289,15 +317,34 @@ func (w *world) check() error {
 	return nil
 }
 
+// eraseOtherNodes wipes the backups of nodes that had lost every disk. It uses no role, so a store that is wrongly Foreign stays so.
+func (w *world) eraseOtherNodes() {
+	nodeID := w.nodeID
+	if w.machine.IsRecovered() {
+		nodeID = cmp.Or(nodeID, w.machine.GetState().Record.NodeID)
+	}
+	isOtherNode := func(record protocol.Record) bool {
+		nodeID = cmp.Or(nodeID, record.NodeID)
+		return record.NodeID != "" && record.NodeID != nodeID
+	}
+	if isOtherNode(w.catalog.Record) {
+		w.catalog = State{}
+		w.restartLeader(true)
+	}
+	for _, store := range w.listLiveStores() {
+		if isOtherNode(store.disk) {
+			w.disconnect(store)
+			store.disk, store.isCurrent, store.unwritten = protocol.Record{}, false, nil
+		}
+	}
+}
+
 // heal ends the faults as an operator would, and returns an error unless the tip is then reported.
 func (w *world) heal() error {
 	w.tip++
 	for range 50 {
+		w.eraseOtherNodes()
 		for _, store := range w.stores {
-			if store.isConnected && !store.isRetired && w.machine.GetRole(store.name) == Foreign { // of a node whose every disk was lost
-				w.disconnect(store)
-				store.disk = protocol.Record{}
-			}
 			if store.isRetired {
 				w.disconnect(store)
 				if w.machine.named[store.name] {
@@ -342,13 +389,19 @@ func (w *world) run() error {
 	return w.heal()
 }
 
+var modelModes = map[string]modelMode{
+	"count and lost disks":            {losesStoreDisks: true},
+	"count and drained stores return": {returnsRetired: true},
+	"count, lost disks and spares":    {losesStoreDisks: true, spareCount: 2},
+	"file and drained stores return":  {hasMembersFile: true, returnsRetired: true, spareCount: 2},
+	"file and every fault":            {hasMembersFile: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
+	"witness and every fault":         {hasNames: true, hasWitness: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
+	"names and drained stores return": {hasNames: true, returnsRetired: true, spareCount: 2},
+	"names and every fault":           {hasNames: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
+}
+
 func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
-	for name, mode := range map[string]modelMode{
-		"count and lost disks":            {losesStoreDisks: true},
-		"count and drained stores return": {returnsRetired: true},
-		"names and drained stores return": {hasNames: true, returnsRetired: true, spareCount: 2},
-		"names and every fault":           {hasNames: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
-	} {
+	for name, mode := range modelModes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount := 0
@@ -378,7 +431,6 @@ func TestModelFindsPlantedDefects(t *testing.T) {
 		"one store is not awaited": func(state State, config Config, isColdStart bool) *Machine {
 			m := New(state, config, isColdStart)
 			m.Connect(protocol.Member{Name: "s0"}, Disk{})
-			m.Disconnect("s0")
 			return m
 		},
 	} {

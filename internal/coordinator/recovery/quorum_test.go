@@ -72,3 +72,34 @@ func TestNewNodeFormsAfterTheDrainOfMostOfItsStores(t *testing.T) {
 		t.Fatalf("expected the member a, actual %s", describeRecord(m.GetState().Record))
 	}
 }
+
+// Store a starts on an empty directory, and is stopped to get its own. Store b then loses the other copy.
+func TestStoreThatHasDisconnectedIsAwaitedAgain(t *testing.T) {
+	record := newTestRecord("a", "b")
+	record.Watermark.Ledger = 63
+	m := New(State{}, Config{StoreCount: 2, StoreNames: []string{"a", "b"}}, true)
+	m.Connect(record.Members[0], Disk{})
+	m.Disconnect("a")
+	m.Connect(record.Members[1], Disk{})
+	m.Step()
+	m.Connect(record.Members[0], Disk{Record: record})
+	if m.Step(); !m.IsRecovered() || m.GetFloor() != 63 {
+		t.Fatalf("expected a recovery at ledger 63, actual %s", describeRecord(m.GetState().Record))
+	}
+}
+
+func TestRepeatedDrainCountsBesideANewStore(t *testing.T) {
+	record := newTestRecord("a")
+	record.Drained = []string{"b"}
+	m := New(State{record}, Config{StoreCount: 3}, true)
+	m.Connect(record.Members[0], Disk{Record: record})
+	firstError := m.Drain("b", 1, nil)
+	m.Connect(protocol.Member{Name: "c"}, Disk{})
+	if m.Step(); m.IsRecovered() {
+		t.Fatal("expected a wait, since store c may replace store b, actual a recovery")
+	}
+	err := errors.Join(firstError, m.Drain("b", 1, nil))
+	if m.Step(); err != nil || !m.IsRecovered() {
+		t.Fatalf("expected a recovery, actual absence %+v and error %v", m.GetAbsence(), err)
+	}
+}

@@ -1,0 +1,37 @@
+# A store that had left still counted as heard
+
+## Found by
+
+A model acting as a developer, by removing an exclusion of the recovery model.
+
+## Symptom
+
+During a cold start, a store connects on an empty directory and is stopped to get its own. If the other copy is lost meanwhile, the leader forms a new node, although the watermark always had a copy. Shown on the state machine only.
+
+## Cause
+
+A store counted as heard after its session had ended. The recovery model excluded the return with a newer disk.
+
+## Fix
+
+A cold start ends only while every awaited store is connected. The record of one that has left stays merged.
+
+The model changed as follows:
+
+| Part | Now |
+|---|---|
+| No newer disk after a store was heard | Removed |
+| One member hears of every drain, and no unnamed non-member is drained | Removed with names or a members file. With neither, these are [non-members that pass for the node](k3-count-without-members-file.md) |
+| Spare stores with a count | Restored. With a members file they connect at any time. Without it an outdated one follows the members, as in commit 3652da2 |
+| The liveness phase wiped each `Foreign` store | It wipes only disks with another ID than the reported node's. A wrong `Foreign` role fails, as does a new ID while a disk of the node remains |
+| Members file, and [cold starts with a running coordinator](leader-5-follower-restart.md) | Three new modes |
+| The members whose disks count as copies | Those of the saved record. Seed 3332 had counted a spare whose admission was never saved |
+| Steps in a history | 560 instead of 480. The longer wait had left two modes at 985 and 994 reports, of the required 1,000 |
+
+## Test
+
+`TestStoreThatHasDisconnectedIsAwaitedAgain` fails without the fix.
+
+## Cost
+
+A store that fails during a cold start must return or be drained, even if it had connected.
