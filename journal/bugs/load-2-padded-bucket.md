@@ -1,4 +1,4 @@
-# Open: A padded bucket can fill a worker's disk if the good mirror fails once, or two mirrors pad it
+# A padded bucket filled a worker's disk if the good mirror failed once, or two mirrors padded it
 
 ## Found by
 
@@ -6,20 +6,21 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A padded bucket can fill a worker's disk if the good mirror fails once, or two mirrors pad it.
+The padded replies grew fourfold until the disk was full.
 
 ## Cause
 
-A mirror that has failed ranks below an avoided one, and each postponement raises the allowance.
+A postponement only lowered the rank of a mirror, and a mirror that had failed ranked lower still. Each postponement raised the allowance of every mirror.
 
 ## Fix
 
-Open. No fix has been tried.
+A postponed mirror is not asked again while one that stated a much smaller file may still deliver, for at most `transient_timeout`. Each mirror has its own allowance. A request for the size is repeated after a transient failure.
+A mirror that states a small size and then only fails could delay every large bucket, so nothing waits for it once a proven bucket has refuted its size.
 
 ## Test
 
-`load/padded_bucket_returns.py` runs as an expected failure.
+`TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive`.
 
 ## Cost
 
-None.
+Such a mirror delays each process by one `transient_timeout`. If no other mirror states a size and delivers within that time, only the limit of 100 GiB applies.

@@ -1,4 +1,4 @@
-# Open: A request for a size that gets 416 is repeated without a backoff
+# A request for a size that got 416 was repeated without a backoff
 
 ## Found by
 
@@ -6,19 +6,19 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A request for a size that gets 416 is repeated without a backoff.
+The coordinator sent over 1,000 requests a second for an empty file.
 
 ## Cause
 
-The restart records no answer.
+The fetch restarted for the whole file without recording an answer, but a request for a size always asks for one byte.
 
 ## Fix
 
-Open. No fix has been tried.
+For a probe, that reply is the definite answer of the mirror.
 
 ## Test
 
-`mirrors/size_request_loop.py` runs as an expected failure.
+`TestUnsatisfiableSizeRequestIsNotRepeated`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: After a short outage of the good mirror, a slow mirror keeps a file
+# After a short outage of the good mirror, a slow mirror kept a file
 
 ## Found by
 
@@ -6,20 +6,22 @@ A model acting as an independent tester.
 
 ## Symptom
 
-After a short outage of the good mirror, a slow mirror keeps a file.
+A file of 3 MB stayed with a mirror of 16 kB/s, although the fast one had returned.
 
 ## Cause
 
-A fetch abandons a mirror only once, and spends that while the other still fails.
+A fetch abandoned a mirror only once, on an estimate, and spent that while the other still failed.
 
 ## Fix
 
-Open. No fix has been tried.
+One rule, in `failover.go`, replaces that and the rule for pieces. While a transfer waits for its mirror, its remaining time is compared with the estimate of each other mirror for the whole file.
+One that seems four times faster is asked for the first MiB, and takes over only if the measured rate confirms that. A mirror that still fails thus costs no progress.
+Each failover doubles the time before the next comparison, so a fetch ends even if every mirror is fast only for that MiB.
 
 ## Test
 
-`mirrors/slow_mirror_keeps_file.py` runs as an expected failure.
+`TestSlowMirrorLosesAFileToOneThatHasRecovered`, `TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix`.
 
 ## Cost
 
-None.
+Up to 1 MiB for each probe. Not measured.

@@ -1,4 +1,4 @@
-# Open: A slow mirror keeps a large bucket beside an idle fast one
+# A slow mirror kept a large bucket beside an idle fast one
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A slow mirror keeps a large bucket beside an idle fast one.
+16 MB took 66 s from a mirror of 250 kB/s, whose compressed copy differed from that of the fast one.
 
 ## Cause
 
-No rule compares the remaining time with a restart elsewhere.
+No rule compared the remaining time with a restart elsewhere.
 
 ## Fix
 
-Open. No fix has been tried.
+The [failover](mirrors-5-slow-mirror-keeps-file.md) also measures a bucket in pieces, against the mirrors that cannot supply those pieces.
 
 ## Test
 
-`mirrors/slow_mirror_keeps_bucket.py` runs as an expected failure.
+`TestSlowMirrorLosesAFileToOneThatHasRecovered`.
 
 ## Cost
 
-None.
+The pieces that were fetched are discarded. Not measured.

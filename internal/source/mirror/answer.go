@@ -29,17 +29,13 @@ type answerState struct {
 	// needsRevalidation marks a 404 that may come from a cache. It is requested
 	// once more, past caches, if no other mirror has the file.
 	needsRevalidation bool
-	wasAbandoned      bool
 }
 
 func (f *fetch) includesMirror(m *mirror) bool {
 	if f.piece != nil {
 		return m.servesPieces() && f.piece.stripe.excluded[m] == ""
 	}
-	if f.object != nil {
-		return f.object.Includes(m.name)
-	}
-	return f.only == nil || f.only == m
+	return (f.only == nil || f.only == m) && (f.object == nil || f.object.Includes(m.name))
 }
 
 func (f *fetch) getTransientTimeout() time.Duration {
@@ -57,8 +53,8 @@ func (f *fetch) isSettled(answer answerState, now time.Time) bool {
 	switch {
 	case answer.kind != protocol.AnswerTransient:
 		return answer.kind != "" && !answer.needsRevalidation
-	case f.IsOptional: // A mirror that was only slow gets a second attempt.
-		return !answer.wasAbandoned || answer.failureCount > 1
+	case f.IsOptional:
+		return true
 	default:
 		return answer.failureCount >= minTransientFailures && now.Sub(f.failingSince) >= f.getTransientTimeout()
 	}
@@ -144,12 +140,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 		}
 	case protocol.AnswerTransient:
 		m.recordTransientError(t.request.path, reason)
-		if errors.Is(err, errTooSlow) {
-			answer.wasAbandoned = true
-			f.pool.hedging.duplicateBytes += t.progress.receivedBytes
-		} else {
-			m.applyBackoff(err, t.start, now)
-		}
+		m.applyBackoff(err, t.start, now)
 		answer.failureCount++
 		answer.retryAt = now.Add(m.limitBackoff(err, computeBackoff(answer.failureCount), now))
 		if f.failingSince.IsZero() {
@@ -192,7 +183,7 @@ func classifyFailure(t *transfer, err error, previous answerState) protocol.Answ
 func (f *fetch) recordSuccess(winner *transfer) {
 	pool, category, size := f.pool, f.File.Category, winner.progress.receivedBytes
 	winner.recordTiming()
-	if f.statedBytes != nil {
+	if f.probe != nil {
 		return // nothing was verified
 	}
 	winner.mirror.recordSuccess(category, time.Now())
@@ -200,9 +191,6 @@ func (f *fetch) recordSuccess(winner *transfer) {
 		winner.mirror.stats.FilesVerified++
 	} else {
 		winner.mirror.stats.PiecesFetched++
-		if winner.mirror != f.piece.stripe.head {
-			f.piece.stripe.isMixed = true
-		}
 	}
 	winner.mirror.publication.recordServed(f.File.Checkpoint)
 	pool.highestVerified = max(pool.highestVerified, f.File.Checkpoint)

@@ -1,13 +1,17 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/wire/protocol"
 )
@@ -15,7 +19,7 @@ import (
 const (
 	// uncheckedBucketBytes is how much of a bucket is read before the other mirrors are asked for its size.
 	uncheckedBucketBytes = 32 << 20
-	// uncheckedGrowth multiplies that size after each postponement, so a false small size cannot exclude the good copy.
+	// uncheckedGrowth multiplies that size after each postponement of a copy, so a false small size cannot exclude the good copy.
 	uncheckedGrowth = 4
 	// plausibleBucketRatio is the size of a bucket over that of another mirror's file above which a copy is suspect. Real buckets have 2 to 5.
 	plausibleBucketRatio = 8
@@ -23,8 +27,8 @@ const (
 
 // postponedCopy is a copy of a bucket that had at least sizeBytes.
 type postponedCopy struct {
-	mirrorName string
-	sizeBytes  int64
+	sizeBytes int64
+	since     time.Time // its first postponement
 }
 
 // bucketGuard passes a bucket through until it is implausibly larger than the file of another mirror. No hash
@@ -59,10 +63,13 @@ func (f *fetch) verifyBucket(content io.Reader, t *transfer) error {
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(f.pool.lifetime)
 	defer cancel()
-	guard := &bucketGuard{content: content, uncheckedBytes: uncheckedBucketBytes}
-	for _, postponed := range f.postponedCopies {
-		guard.uncheckedBytes = uncheckedGrowth * postponed.sizeBytes
+	f.pool.mutex.Lock()
+	previous, isAwaiting := f.postponedCopies[t.mirror], f.isAwaitingSmallerCopy(t.mirror, time.Now())
+	f.pool.mutex.Unlock()
+	if isAwaiting { // t is a hedge of the postponed transfer.
+		return errPostponed
 	}
+	guard := &bucketGuard{content: content, uncheckedBytes: max(uncheckedBucketBytes, uncheckedGrowth*previous.sizeBytes)}
 	guard.statedBytes.Store(archive.MaxBucketBytes)
 	guard.requestSizes = sync.OnceFunc(func() {
 		for _, other := range f.listOtherMirrors(t.mirror) {
@@ -71,15 +78,43 @@ func (f *fetch) verifyBucket(content io.Reader, t *transfer) error {
 	})
 	err := f.verify(guard)
 	if guard.isPostponed {
-		f.postponedCopies = append(f.postponedCopies, postponedCopy{t.mirror.name, guard.sizeBytes})
+		f.pool.mutex.Lock()
+		defer f.pool.mutex.Unlock()
+		if f.postponedCopies == nil {
+			f.postponedCopies = map[*mirror]postponedCopy{}
+		}
+		f.postponedCopies[t.mirror] = postponedCopy{guard.sizeBytes, cmp.Or(previous.since, time.Now())}
 		return errPostponed
 	}
-	for _, postponed := range f.postponedCopies {
-		if err == nil && postponed.sizeBytes > guard.sizeBytes {
-			f.pool.RejectFile(postponed.mirrorName, f.File, fmt.Sprintf("the bucket has at least %d bytes, expected %d", postponed.sizeBytes, guard.sizeBytes))
-		}
+	if err == nil {
+		f.blameFalseSizes(guard.sizeBytes)
 	}
 	return err
+}
+
+// blameFalseSizes compares the postponed copies, and the sizes that postponed them, with the proven size of the bucket.
+func (f *fetch) blameFalseSizes(provenBytes int64) {
+	for m, postponed := range f.postponedCopies { // Only this goroutine writes the map.
+		if postponed.sizeBytes > provenBytes {
+			f.pool.RejectFile(m.name, f.File, fmt.Sprintf("the bucket has at least %d bytes, expected %d", postponed.sizeBytes, provenBytes))
+		}
+	}
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	for m, statedBytes := range f.statedSizes {
+		m.statedFalseSize = m.statedFalseSize || f.answers[m].kind == protocol.AnswerTransient && provenBytes/plausibleBucketRatio > statedBytes
+	}
+}
+
+// isAwaitingSmallerCopy reports whether the copy of m is postponed for that of a mirror
+// which may still deliver, for at most the transient timeout. It requires Pool.mutex.
+func (f *fetch) isAwaitingSmallerCopy(m *mirror, now time.Time) bool {
+	postponed, isPostponed := f.postponedCopies[m]
+	return isPostponed && now.Sub(postponed.since) < f.pool.transientTimeout && slices.ContainsFunc(f.pool.mirrors, func(other *mirror) bool {
+		statedBytes, isStated := f.statedSizes[other]
+		return isStated && postponed.sizeBytes/plausibleBucketRatio > statedBytes && f.postponedCopies[other].sizeBytes < postponed.sizeBytes &&
+			!other.statedFalseSize && !f.isSettled(f.answers[other], now)
+	})
 }
 
 // listOtherMirrors returns the mirrors other than current that may have a good copy.
@@ -95,11 +130,13 @@ func (f *fetch) listOtherMirrors(current *mirror) (others []*mirror) {
 	return others
 }
 
-// lowerToStatedSize asks m for the size of the file, and lowers smallestBytes to it.
+// lowerToStatedSize asks m for the size of the file until it answers definitely, and lowers smallestBytes to it.
 func (f *fetch) lowerToStatedSize(ctx context.Context, m *mirror, smallestBytes *atomic.Int64) {
-	var sizeBytes int64
-	request := &fetch{Request: Request{File: f.File, IsOptional: true, IsUnproven: true}, pool: f.pool, path: f.path, only: m, statedBytes: &sizeBytes}
-	if _, err := request.run(ctx); err != nil || sizeBytes < 0 {
+	result, err := f.probeMirror(ctx, m, 1)
+	for failureCount := 1; IsTransientFailure(err) && wait.Sleep(ctx, computeBackoff(failureCount)); failureCount++ {
+		result, err = f.probeMirror(ctx, m, 1)
+	}
+	if err != nil || result.fileBytes < 0 {
 		return
 	}
 	f.pool.mutex.Lock()
@@ -107,5 +144,9 @@ func (f *fetch) lowerToStatedSize(ctx context.Context, m *mirror, smallestBytes 
 	if f.answers[m].kind == protocol.AnswerMissing { // It has the file now.
 		delete(f.answers, m)
 	}
-	smallestBytes.Store(min(smallestBytes.Load(), sizeBytes))
+	if f.statedSizes == nil {
+		f.statedSizes = map[*mirror]int64{}
+	}
+	f.statedSizes[m] = result.fileBytes
+	smallestBytes.Store(min(smallestBytes.Load(), result.fileBytes))
 }

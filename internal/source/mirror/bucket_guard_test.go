@@ -49,3 +49,36 @@ func TestFalseSmallSizeDoesNotExcludeTheGoodCopyOfABucket(t *testing.T) {
 		t.Errorf("expected no rejection of the good mirror, actual %+v", stats)
 	}
 }
+
+func TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive(t *testing.T) {
+	const paddingMirrorCount, maxPaddingMiB, failureCount = 2, 1024, 1
+	bucket, padding := newTestBucket(t, 1000), newTestBucket(t, 1<<20)
+	var paddedCount, sizeRequestCount, downloadCount atomic.Int32
+	urls := []string{startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch isSizeRequest := request.Header.Get("Range") == "bytes=0-0"; {
+		case isSizeRequest && sizeRequestCount.Add(1) > 1, !isSizeRequest && paddedCount.Load() >= paddingMirrorCount && downloadCount.Add(1) > failureCount:
+			bucket.serve(writer, request)
+		case isSizeRequest || sizeRequestCount.Load() > 1:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			http.NotFound(writer, request)
+		}
+	})}
+	for range paddingMirrorCount {
+		urls = append(urls, startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+			for range maxPaddingMiB {
+				if _, err := writer.Write(padding.file); err != nil {
+					return
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+		}))
+	}
+	requireNoError(t, newPool(t, newConfig(urls...)).GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+		sizeBytes, err := io.Copy(io.Discard, content)
+		if err != nil && (paddedCount.Add(1) > paddingMirrorCount || sizeBytes >= maxPaddingMiB<<20) {
+			t.Errorf("expected %d partial reads of padding, actual read %d with %d bytes", paddingMirrorCount, paddedCount.Load(), sizeBytes)
+		}
+		return err
+	}))
+}

@@ -39,12 +39,10 @@ type fetch struct {
 	piece *piece
 	// object, if set, is fetched instead of File. Its Verify replaces verify.
 	object *ObjectRequest
-	// statedBytes, if set, receives the size of the file. It replaces verify.
-	statedBytes *int64
+	// probe, if set, limits the request and receives its sizes. It replaces verify.
+	probe *probe
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
 	failedStripe *stripe
-	// postponedCopies holds the copies of a bucket that were abandoned for their size, oldest first.
-	postponedCopies []postponedCopy
 
 	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
@@ -57,6 +55,11 @@ type fetch struct {
 	isQueued       bool
 	needsWholeFile bool    // an attempt in pieces has failed
 	granted        *mirror // reserved for f while it was queued
+	failoverCount  int
+	preferred      *mirror // the successor of the last failover, until it is asked
+	// statedSizes holds the size of each mirror's file of a bucket, and postponedCopies the copies that were abandoned for their size.
+	statedSizes     map[*mirror]int64
+	postponedCopies map[*mirror]postponedCopy
 }
 
 // Fetch calls verify with the uncompressed content of the file from one mirror
@@ -94,7 +97,9 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 				f.discardTransfer(t)
 			} else if errors.Is(err, errPostponed) {
 				f.postponeTransfer(t)
-			} else if f.piece == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
+			} else if errors.Is(err, errTooSlow) {
+				f.abandonTransfer(t)
+			} else if f.piece == nil && f.probe == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {
 				f.restartWhole(t)
 			} else if f.finishTransfer(t, err); err == nil {
 				return t.mirror.name, nil
@@ -113,9 +118,6 @@ func (f *fetch) scheduleAttempt(ctx context.Context) error {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	now := time.Now()
-	if f.piece != nil && f.piece.stripe.isOutpaced(now.Sub(f.start), now) {
-		return errTooSlow
-	}
 	needsAttempt := true
 	for index := 0; index < len(f.running); index++ { // An observation may remove later elements.
 		t := f.running[index]
@@ -157,9 +159,9 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		t.object, t.maxBytes = f.object, archive.MaxCheckpointFileBytes
 	case f.piece != nil:
 		t.request.piece = byteRange{f.piece.first, pieceBytes}
-		t.request.fileBytes = f.piece.stripe.fileBytes
-	case f.statedBytes != nil:
-		t.request.piece = byteRange{0, 1}
+		t.request.fileBytes, t.head = f.piece.stripe.fileBytes, f.piece.stripe.head
+	case f.probe != nil:
+		t.request.piece = byteRange{0, f.probe.requestedBytes}
 	case f.canStripe(m):
 		t.request.piece = byteRange{0, pieceBytes}
 	}
@@ -170,7 +172,9 @@ func (f *fetch) startTransfer(ctx context.Context, m *mirror, now time.Time) {
 		t.chargedBytes = int64(max(f.pool.typicalBytes[f.File.Category], blockBytes))
 		f.pool.hedging.duplicateBytes += t.chargedBytes
 	}
-	f.attemptCount++
+	if f.attemptCount++; m == f.preferred {
+		f.preferred = nil
+	}
 	f.running = append(f.running, t)
 	go func() {
 		if t.readPrefix(); errors.Is(t.err, io.EOF) { // Verification needs no connection.
@@ -199,23 +203,26 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	switch {
 	case t.hasFailed():
 		return t.err
-	case f.statedBytes != nil:
-		*f.statedBytes = t.progress.response.fileBytes
+	case f.probe != nil:
+		f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, int64(len(t.prefix))
 		return nil
 	case f.piece != nil:
 		f.piece.content, f.piece.source = t.prefix, t.mirror
 		return nil
 	case t.progress.response.sizeBytes < t.progress.response.fileBytes:
 		return f.verifyStripe(t)
-	case t.err == nil:
+	}
+	readContent := f.readContent
+	if t.err == nil {
+		readContent = f.readWithFailover
 		go f.superviseStream(t)
 	}
 	content := io.MultiReader(bytes.NewReader(t.prefix), t)
 	if f.failedStripe == nil {
-		return f.readContent(content, t)
+		return readContent(content, t)
 	}
 	var checksums pieceChecksums
-	err := f.readContent(io.TeeReader(content, &checksums), t)
+	err := readContent(io.TeeReader(content, &checksums), t)
 	if err == nil {
 		f.failedStripe.blameWrongPiece(&checksums)
 	}

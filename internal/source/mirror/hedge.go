@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	stallBytes   = 1 << 10
 	stallTimeout = 10 * time.Second
 )
-
-// errTooSlow ends a transfer that another mirror is expected to finish sooner.
-var errTooSlow = errors.New("stalled or much slower than another mirror")
 
 // hedgePolicy is the measured state from which a pool decides when to hedge. It requires Pool.mutex.
 type hedgePolicy struct {
@@ -108,8 +104,7 @@ func (f *fetch) cancelHedgesBehind(t *transfer) {
 }
 
 // superviseStream observes t while the verifier reads beyond its prefix. The
-// first late block replaces the connection, which costs no bytes. The next abandons the
-// mirror for a much faster one, at most once per fetch, so that some transfer finishes.
+// first late block replaces the connection, which costs no bytes.
 func (f *fetch) superviseStream(t *transfer) {
 	ticker := time.NewTicker(monitorInterval)
 	defer ticker.Stop()
@@ -120,17 +115,8 @@ func (f *fetch) superviseStream(t *transfer) {
 		case <-ticker.C:
 		}
 		f.pool.mutex.Lock()
-		if now := time.Now(); t.ctx.Err() == nil && f.observeTransfer(t) {
-			lateSeconds := (t.monitor.lateWaited - t.monitor.blockStart.waited).Seconds()
-			isFaster := func(m *mirror) bool {
-				return m != t.mirror && hedgeFactor*m.estimateSeconds(blockBytes, now) < lateSeconds
-			}
-			switch {
-			case t.monitor.lateCount == 1 && t.getProgress().response.acceptsRanges:
-				t.reconnect()
-			case !f.answers[t.mirror].wasAbandoned && slices.ContainsFunc(f.listCandidates(nil, now), isFaster):
-				t.abort(errTooSlow)
-			}
+		if t.ctx.Err() == nil && f.observeTransfer(t) && t.monitor.lateCount == 1 && t.getProgress().response.acceptsRanges {
+			t.reconnect()
 		}
 		f.pool.mutex.Unlock()
 	}

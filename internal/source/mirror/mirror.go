@@ -51,6 +51,8 @@ type mirror struct {
 	onRejection   func()
 	// servedWrongPiece restricts the mirror to whole files, whose failures cost less.
 	servedWrongPiece bool
+	// statedFalseSize is true once the mirror has delayed a good copy of a bucket by stating a small size.
+	statedFalseSize bool
 
 	// The concurrency window doubles each round trip until the first 429, and
 	// then follows additive increase and decrease. Each increase

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -80,10 +81,13 @@ func (f *fetch) verifyRecords(content io.Reader) error {
 	return errPostponed
 }
 
-// postponeTransfer discards t, and ranks its mirror after the others.
+// postponeTransfer discards t, and ranks its mirror after those that were not postponed in this round.
 func (f *fetch) postponeTransfer(t *transfer) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
-	f.AvoidMirrors = []string{t.mirror.name}
+	f.AvoidMirrors = append(slices.Clone(f.AvoidMirrors), t.mirror.name)
+	if !slices.ContainsFunc(f.pool.mirrors, func(m *mirror) bool { return f.answers[m].kind == "" && !slices.Contains(f.AvoidMirrors, m.name) }) {
+		f.AvoidMirrors = []string{t.mirror.name}
+	}
 	f.removeTransfer(t)
 }

@@ -33,8 +33,11 @@ func (f *fetch) rankMirror(m *mirror, now time.Time) (rank int, isEligible bool)
 	}
 	isSettled := f.isSettled(answer, now)
 	if !f.includesMirror(m) || now.Before(m.blockedUntil) || now.Before(answer.retryAt) ||
-		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror {
+		isSettled && !f.needsRecheck(answer, now) || runningCount >= maxAttemptsPerMirror || f.isAwaitingSmallerCopy(m, now) {
 		return 0, false
+	}
+	if m == f.preferred {
+		return -1, true
 	}
 	if m.isDemoted(f.File.Category) {
 		rank++

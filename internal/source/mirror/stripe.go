@@ -27,8 +27,6 @@ const (
 	minReadAheadPieces = 16
 	// pieceTimeout replaces the transient timeout for a piece.
 	pieceTimeout = 10 * time.Second
-	// outpacedFactor is how many times faster a mirror with another copy must be to justify a restart.
-	outpacedFactor = 8
 )
 
 var (
@@ -61,6 +59,7 @@ type pieceSource struct {
 // stripe reads the pieces of a file that follow the first. Read belongs to one goroutine.
 type stripe struct {
 	parent    *fetch
+	head      *transfer // of the first piece
 	fileBytes int64
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -75,8 +74,6 @@ type stripe struct {
 
 	// Guarded by Pool.mutex.
 	excluded map[*mirror]protocol.AnswerKind
-	isMixed  bool // a second mirror has supplied a piece
-	head     *mirror
 }
 
 // canStripe reports whether a request of f to m should ask for the first piece only. It requires Pool.mutex.
@@ -93,17 +90,18 @@ func (f *fetch) verifyStripe(head *transfer) error {
 		return errRestartWhole
 	}
 	s := &stripe{
-		parent: f, fileBytes: head.progress.response.fileBytes, nextOffset: pieceBytes, head: head.mirror,
+		parent: f, fileBytes: head.progress.response.fileBytes, nextOffset: pieceBytes, head: head,
 		sources: []pieceSource{{head.mirror, crc32.ChecksumIEEE(head.prefix)}}, excluded: map[*mirror]protocol.AnswerKind{},
 	}
 	s.ctx, s.cancel = context.WithCancel(head.ctx)
 	f.pool.mutex.Lock()
 	head.recordTiming()
+	head.stripe = s
 	f.pool.mutex.Unlock()
 	s.fillWindow()
-	err := f.readContent(io.MultiReader(bytes.NewReader(head.prefix), s), head)
+	err := f.readWithFailover(io.MultiReader(bytes.NewReader(head.prefix), s), head)
 	s.close()
-	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError {
+	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError || errors.Is(err, errTooSlow) {
 		return err
 	}
 	if s.err == nil && !slices.ContainsFunc(s.sources, func(source pieceSource) bool { return source.mirror != head.mirror }) {
@@ -142,7 +140,9 @@ func (s *stripe) Read(buffer []byte) (int, error) {
 
 func (s *stripe) takePiece() {
 	next := s.pending[0]
+	s.head.beginWait()
 	<-next.done
+	s.head.endWait(0, nil)
 	s.pending[0], s.pending = nil, s.pending[1:]
 	s.releasePiece(next)
 	if s.err = next.err; s.err != nil {
@@ -170,17 +170,6 @@ func (s *stripe) close() {
 	}
 	s.pending = nil
 	s.current.Reset(nil)
-}
-
-// isOutpaced reports whether a piece that only the first mirror can supply is so
-// late that a mirror with another copy should send the whole file. It requires Pool.mutex.
-func (s *stripe) isOutpaced(elapsed time.Duration, now time.Time) bool {
-	for m, kind := range s.excluded {
-		if !s.isMixed && kind == protocol.AnswerInvalid && elapsed > pieceTimeout+toDuration(outpacedFactor*m.estimateSeconds(pieceBytes, now)) {
-			return true
-		}
-	}
-	return false
 }
 
 // pieceChecksums computes the checksum of each piece of a file that is written to it.

@@ -36,6 +36,7 @@ type transfer struct {
 	location     *location
 	request      fileRequest
 	object       *ObjectRequest // nil for an archive file
+	head         *transfer      // for a piece, the transfer of the first one
 	maxBytes     int64
 	noteProgress func()
 	isRecheck    bool // see fetch.needsRecheck
@@ -56,6 +57,8 @@ type transfer struct {
 	isSampled    bool
 	chargedBytes int64 // to the hedge budget, while it runs
 	monitor      monitor
+	stripe       *stripe // the pieces that follow it, or nil
+	successor    *mirror // set if it is aborted with errTooSlow
 
 	mutex        sync.Mutex
 	progress     progress
@@ -67,6 +70,7 @@ type transfer struct {
 type progress struct {
 	response      *response // the first one; nil until it arrives
 	receivedBytes int64
+	pieceBytes    int64         // received by the transfers of the following pieces
 	latency       time.Duration // until the first response
 	// waited is the time blocked on the mirror. It excludes the consumer's
 	// time and the bandwidth cap, so that neither looks like a stall.
@@ -75,6 +79,8 @@ type progress struct {
 	throttled        time.Duration
 	idle             time.Duration // in the read that is blocked now
 }
+
+func (p progress) countFileBytes() int64 { return p.receivedBytes + p.pieceBytes }
 
 func (t *transfer) getProgress() progress {
 	t.mutex.Lock()
@@ -186,6 +192,11 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 	}
 	t.failedResumes = 0
 	t.mirror.bytesFetched.Add(uint64(count))
+	if t.head != nil {
+		t.head.mutex.Lock()
+		t.head.progress.pieceBytes += int64(count)
+		t.head.mutex.Unlock()
+	}
 	if !t.isRecheck {
 		t.noteProgress()
 	}

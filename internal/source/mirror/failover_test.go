@@ -1,0 +1,65 @@
+package mirror_test
+
+import (
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// slowWriter sends about 250 kB a second once sentBytes has reached fastBytes.
+type slowWriter struct {
+	http.ResponseWriter
+	sentBytes *atomic.Int64
+	fastBytes int64
+}
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, 4<<10) {
+		if w.sentBytes.Add(int64(len(chunk))) > w.fastBytes {
+			time.Sleep(16 * time.Millisecond)
+		}
+		if _, err := w.ResponseWriter.Write(chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestSlowMirrorLosesAFileToOneThatHasRecovered(t *testing.T) {
+	t.Parallel()
+	bucket := newTestBucket(t, 8<<20)
+	recompressed := append(compressBytes(t, bucket.content[:100]), compressBytes(t, bucket.content[100:])...)
+	for name, serveSlowCopy := range map[string]http.HandlerFunc{
+		"without a length":          func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(bucket.file) },
+		"in pieces of another copy": serveFile(recompressed),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var sentBytes atomic.Int64
+			pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				serveSlowCopy(slowWriter{writer, &sentBytes, 1 << 20}, request)
+			}), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				if sentBytes.Load() < 5<<18 {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					bucket.serve(writer, request)
+				}
+			})))
+			if requireNoError(t, bucket.fetch(t, pool)); pool.GetStats()[1].FilesVerified != 1 {
+				t.Errorf("expected the file from the fast mirror, actual %+v", pool.GetStats())
+			}
+		})
+	}
+}
+
+func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
+	t.Parallel()
+	bucket := newTestBucket(t, 5<<18)
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del("Range")
+		bucket.serve(slowWriter{writer, new(atomic.Int64), 1 << 20}, request)
+	}
+	requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
+}
