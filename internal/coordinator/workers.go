@@ -37,6 +37,9 @@ type workerSet struct {
 	// anchorConflict is a contradiction among the anchors. No lease starts after it.
 	anchorConflict error
 
+	// scheduledSettings is hub.settings at the last call of schedule.
+	scheduledSettings *protocol.Settings
+
 	isScheduling bool
 	estimate     scheduler.Estimate
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
@@ -182,6 +185,10 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	if !slices.ContainsFunc(s.storeList, func(store protocol.StoreInfo) bool { return store.Connected }) {
 		return // uploads would only queue
 	}
+	if previous := s.scheduledSettings; previous != nil && previous != s.settings && !haveSameSources(previous, s.settings) {
+		s.scheduler.RetryBlocks(now)
+	}
+	s.scheduledSettings = s.settings
 	s.scheduler.SetSuspended(s.anchorConflict != nil)
 	s.scheduler.HoldThrough(heldThrough)
 	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
@@ -200,6 +207,12 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 		}
 		w.wake.Notify()
 	}
+}
+
+// haveSameSources ignores the caps, which change with the number of workers.
+func haveSameSources(a, b *protocol.Settings) bool {
+	isSame := func(a, b protocol.MirrorConfig) bool { return a.URL == b.URL && a.IsTrusted == b.IsTrusted }
+	return slices.EqualFunc(a.Mirrors, b.Mirrors, isSame) && slices.EqualFunc(a.MetaSources, b.MetaSources, isSame) && slices.Equal(a.NetworkURLs, b.NetworkURLs)
 }
 
 // releaseWorkers tells the surplus workers whether they may exit.

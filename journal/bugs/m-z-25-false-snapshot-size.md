@@ -1,4 +1,4 @@
-# Open: False sizes from a mirror can serialize the sync
+# False sizes from a mirror serialized the sync
 
 ## Found by
 
@@ -6,20 +6,21 @@ A model acting as an independent tester.
 
 ## Symptom
 
-False sizes from a mirror can serialize the sync.
+A mirror stated 99 GB for each bucket, and one of four workers got the only lease.
 
 ## Cause
 
-The scheduler estimates load times from sizes that nothing proves.
+The scheduler estimated load times from sizes that nothing proves, and measured a load only after it had started one.
 
 ## Fix
 
-Open. No fix has been tried.
+A snapshot is estimated at no more than 200 compressed bytes for each operation before it. Its load then seems shorter than the replay up to it, so chunks start, and their measured loads correct the estimate.
+Comparing mirrors was rejected, since it does not help with one mirror.
 
 ## Test
 
-`mirrors/known_false_snapshot_size.py` runs as an expected failure.
+`TestFalseSnapshotSizeLeavesNoWorkerIdle`.
 
 ## Cost
 
-None.
+None known.

@@ -1,4 +1,4 @@
-# Open: A restored meta source can take a minute to end a halt
+# A restored meta source took up to a minute to end a halt
 
 ## Found by
 
@@ -6,19 +6,19 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A restored meta source can take a minute to end a halt.
+The sync resumed 52 s after `mirror add`.
 
 ## Cause
 
-The retry of that halt has a long backoff.
+A change of the sources did not shorten the backoff of a ledger that the engine could not close.
 
 ## Fix
 
-Open. No fix has been tried.
+A change of the mirrors, meta sources or endpoints makes those blocks and the lowest one due at once, and the others within 5 s.
 
 ## Test
 
-`answers/restored_meta_source_waits_a_minute.py` runs as an expected failure.
+`TestChangeOfSourcesRetriesAnEngineFailureAtOnce`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: One worker's missing files can cause a halt beside idle workers
+# One worker's missing files halted the sync beside idle workers
 
 ## Found by
 
@@ -6,20 +6,23 @@ A model acting as an independent tester.
 
 ## Symptom
 
-One worker's missing files can cause a halt beside idle workers.
+`status --wait` exited 3 and status blamed the mirror, although three other workers could read the file.
 
 ## Cause
 
-A halt settles before another worker has tried.
+Only a block that was the lowest at its first failure was tried on a second worker before it was listed. One worker fails many ranges, and each becomes the lowest later.
 
 ## Fix
 
-Open. One attempt confirmed the lowest block on another worker at once, and hid failures that only one worker had seen. Its test and the script still failed, so it was reverted.
+A confirmation is now a state of the failed task, which starts when the task becomes the lowest. Until three workers, or all, have failed, it is retried at once on one that has not,
+and neither it nor a higher unconfirmed failure is listed. Workers without a recent failure go first. It also ends after 4 s without a running retry, so that it cannot hide a halt. Header walks use the same rule.
+
+A first attempt kept the state on the retry's lease, and was reverted because its test and the script still failed. A lease does not cover the time before it starts, or until the stores report its upload.
 
 ## Test
 
-`mirrors/one_worker_settles_false_halt.py` runs as an expected failure.
+`TestFailuresOfSomeWorkersInSeveralRangesAreNoBlock`.
 
 ## Cost
 
-None.
+A true halt needs a third attempt. After a transient timeout each confirming attempt takes 6 s. Not measured.

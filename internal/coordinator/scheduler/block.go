@@ -56,12 +56,14 @@ type retryState struct {
 	rejectionCounts map[int]int
 	// failureTimes holds when each worker, by name, last failed at a task that is not finished.
 	failureTimes map[task]map[string]time.Time
+	// confirmations holds the state of the failed tasks that are, or were, the lowest.
+	confirmations map[task]confirmation
 	// isSourceRepaired is true from the end of a block until the others are due.
 	isSourceRepaired bool
 }
 
 func newRetryState() retryState {
-	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}, failureTimes: map[task]map[string]time.Time{}}
+	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}, failureTimes: map[task]map[string]time.Time{}, confirmations: map[task]confirmation{}}
 }
 
 func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseResult) {
@@ -81,6 +83,8 @@ func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseRes
 	block.isPassed = block.Boundary == s.size.Range(index).Last
 	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
 		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
+	} else {
+		delete(s.retries.confirmations, newReplayTask(index))
 	}
 	s.blocks[index] = block
 	s.recordFailure(now, newReplayTask(index), w)
@@ -148,6 +152,7 @@ func (s *Scheduler) endBlock(index int) {
 	}
 	if block := s.blocks[index]; block != nil && (state.covered > block.Boundary || state.full) {
 		delete(s.blocks, index)
+		delete(s.retries.confirmations, newReplayTask(index))
 		s.retries.isSourceRepaired = s.retries.isSourceRepaired || block.Cause == protocol.OutcomeNoGoodCopy
 	}
 }
@@ -183,6 +188,17 @@ func (s *Scheduler) advanceRetries(now time.Time) {
 	}
 }
 
+// RetryBlocks makes the lowest block due at once, and the others soon, because the sources have changed.
+func (s *Scheduler) RetryBlocks(now time.Time) {
+	s.retries.isSourceRepaired = true
+	lowest := s.findLowestBlock()
+	for index, block := range s.blocks {
+		if index == lowest || block.Cause != protocol.OutcomeNoGoodCopy {
+			block.retryTime = now
+		}
+	}
+}
+
 // RejectRange records that the segment of the aligned range with the given index was deleted because it
 // contradicts another. The first replay starts at once, and each further one after a longer backoff.
 func (s *Scheduler) RejectRange(now time.Time, index int) {
@@ -202,17 +218,18 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 }
 
 // ListBlocks returns the blocked points in ascending order, those of the header walk included.
-// It omits a failure while a second worker has yet to show that the first was not at fault.
+// While the lowest failure of a kind is unconfirmed, it omits every unconfirmed one.
 func (s *Scheduler) ListBlocks() []Block {
 	var blocks []Block
-	lowest := s.findLowestBlock()
+	isConfirming := s.isUnconfirmed(newReplayTask(s.findLowestBlock()))
 	for index, block := range s.blocks {
-		if !block.isPassed && !s.isObsolete(index) && (index != lowest || !s.isUnconfirmed(newReplayTask(index))) {
+		if !block.isPassed && !s.isObsolete(index) && (!isConfirming || !s.isUnconfirmed(newReplayTask(index))) {
 			blocks = append(blocks, *block)
 		}
 	}
-	for index, failure := range s.walker.ListFailures() {
-		if index == 0 && s.isUnconfirmed(newWalkTask(failure)) || !s.needsHeaders(failure.File.Range) {
+	failures := s.walker.ListFailures()
+	for _, failure := range failures {
+		if s.isUnconfirmed(newWalkTask(failures[0])) && s.isUnconfirmed(newWalkTask(failure)) || !s.needsHeaders(failure.File.Range) {
 			continue
 		}
 		// The ledgers below the file are proven only up to the next trusted hash.

@@ -22,6 +22,12 @@ func (s *Scheduler) ApplyReport(now time.Time, name string, report *protocol.Wor
 	w := s.workers[index]
 	w.connected, w.leaving, w.retainedLedger = true, report.Leaving, report.RetainedLedger
 	w.exitsWhenIdle, w.slotCount = report.ExitsWhenIdle, max(1, report.ChunkSlots)
+	if len(report.Mirrors) > 0 {
+		w.fetchedBytes = 0
+		for _, stats := range report.Mirrors {
+			w.fetchedBytes += stats.BytesFetched
+		}
+	}
 	for i := range report.Results {
 		if err := s.applyResult(now, w, &report.Results[i]); err != nil {
 			return err
@@ -76,6 +82,9 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		if l.activityTime = now; !l.isRetry && !l.Kind.IsOpenEnded() {
 			s.activityTime = now
 		}
+	}
+	if progress.Uploaded != l.Uploaded {
+		l.resultTime, l.isStraggler = now, false
 	}
 	if l.Loading && !progress.Loading {
 		if l.loadsSnapshot && !progress.HasUnusualStart {

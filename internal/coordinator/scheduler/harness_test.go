@@ -45,6 +45,9 @@ type fakeWorker struct {
 	lacksNetwork   bool // its follow lease receives no ledgers
 	isHung         bool // its leases do not advance
 	hasHungUploads bool // its uploads neither end nor fail
+	// isTrickling makes its leases receive one byte in each step, and nothing else.
+	isTrickling  bool
+	fetchedBytes uint64
 	// badInput and badHeaders hold the checkpoints whose files only this worker cannot fetch.
 	badInput, badHeaders map[chain.Sequence]bool
 }
@@ -153,7 +156,7 @@ func (h *harness) step() {
 			report.Results = append(report.Results, *result)
 			return true
 		})
-		report.RetainedLedger = w.retainedLedger
+		report.RetainedLedger, report.Mirrors = w.retainedLedger, []protocol.MirrorStats{{BytesFetched: w.fetchedBytes}}
 		if err := h.ApplyReport(h.now, name, report); err != nil {
 			panic(err)
 		}
@@ -196,6 +199,11 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	}
 	if !l.failureTime.IsZero() {
 		return h.waitForTransientFile(l)
+	}
+	if w.isTrickling {
+		l.Activity++
+		w.fetchedBytes++
+		return nil
 	}
 	if w.isHung {
 		return nil

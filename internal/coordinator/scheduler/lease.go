@@ -18,10 +18,9 @@ type lease struct {
 	worker *worker
 	// isRetry is true if the lease only tries a blocked range again.
 	isRetry bool
-	// isUrgent is true for a retry that the watermark waits for. isConfirming is true
-	// for the first stallTimeout of one that follows the first failure, on another worker.
-	isUrgent, isConfirming bool
-	// failedWorker is the worker of that first failure.
+	// isUrgent is true for a retry that the watermark waits for.
+	isUrgent bool
+	// failedWorker is the other worker whose failure directly preceded this retry, or nil.
 	failedWorker *worker
 	// loadsSnapshot is true if the load time says how long snapshots take.
 	loadsSnapshot bool
@@ -30,6 +29,11 @@ type lease struct {
 	startTime          time.Time
 	activityTime       time.Time
 	stallTimeout       time.Duration
+	// resultTime is that of the start or of the last upload. isStraggler is true if the next upload is overdue.
+	resultTime  time.Time
+	isStraggler bool
+	// startFetchedBytes is worker.fetchedBytes at the start.
+	startFetchedBytes uint64
 	// startsAtTip is true for a follower that this Scheduler has started at the newest snapshot.
 	startsAtTip bool
 	// minLag is the least distance of a loaded follower from the tip, or math.MaxUint32.
@@ -44,7 +48,10 @@ type lease struct {
 	rateTime   time.Time
 }
 
-func (l *lease) isStalled(now time.Time) bool { return now.Sub(l.activityTime) > l.stallTimeout }
+// isStalled reports whether the work of l is offered to other workers.
+func (l *lease) isStalled(now time.Time) bool {
+	return l.isStraggler || now.Sub(l.activityTime) > l.stallTimeout
+}
 
 // getRemaining returns the ledgers that the lease has not replayed.
 func (l *lease) getRemaining() chain.Range {
@@ -68,7 +75,7 @@ func (w *worker) addLease(now time.Time, progress protocol.LeaseProgress) *lease
 	l := &lease{
 		LeaseProgress: progress, worker: w, startTime: now, activityTime: now, stallTimeout: stallTimeout, minLag: math.MaxUint32,
 		settled: progress.Range.First - 1, settling: progress.Uploaded, settlingTime: now,
-		rateLedger: progress.Replayed, rateTime: now,
+		rateLedger: progress.Replayed, rateTime: now, resultTime: now, startFetchedBytes: w.fetchedBytes,
 	}
 	w.leases = append(w.leases, l)
 	return l
@@ -180,14 +187,10 @@ func (s *Scheduler) expireState(now time.Time) {
 		return true
 	})
 	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool { return now.After(h.until) || s.isReported(h) })
-	for _, w := range s.workers {
-		for _, l := range w.leases {
-			l.isConfirming = l.isConfirming && now.Sub(l.startTime) < stallTimeout
-		}
-	}
 	s.expireBadStarts(now)
 	s.expireBlocks(now)
 	s.advanceRetries(now)
+	s.updateConfirmations(now)
 }
 
 // isReported reports whether the stores hold everything that the lease of h uploaded.

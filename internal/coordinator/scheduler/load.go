@@ -12,6 +12,8 @@ const (
 	loadOverheadBytes = 2e6
 	// initialLoadSeconds is the time of that fixed cost until loads have been measured.
 	initialLoadSeconds = 0.05
+	// maxSnapshotBytesPerWork bounds the unproven size of a snapshot by the operations that have created its entries.
+	maxSnapshotBytesPerWork = 200
 	// deepSpillLedgers is the interval at which level 6 of the bucket list spills. Each deeper level takes four times as long.
 	deepSpillLedgers = 8192
 	// At a spill, one worker merges, compresses and uploads the changes of the whole interval. That costs
@@ -37,7 +39,8 @@ func (e Estimate) WithSnapshots(samples []SnapshotSample, shallow chain.Range) E
 	e.snapshots, e.shallow = []snapshotSize{{}}, shallow
 	for _, sample := range slices.SortedFunc(slices.Values(samples), func(a, b SnapshotSample) int { return cmp.Compare(a.Ledger, b.Ledger) }) {
 		if work, previous := e.getReplayWorkThrough(sample.Ledger), e.snapshots[len(e.snapshots)-1]; work > previous.work {
-			e.snapshots = append(e.snapshots, snapshotSize{work, max(sample.SizeBytes, previous.sizeBytes), sample.ShallowBytes})
+			limitBytes := maxSnapshotBytesPerWork * work
+			e.snapshots = append(e.snapshots, snapshotSize{work, max(min(sample.SizeBytes, limitBytes), previous.sizeBytes), min(sample.ShallowBytes, limitBytes)})
 		}
 	}
 	return e

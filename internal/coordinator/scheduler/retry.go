@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -54,9 +53,12 @@ func (s *Scheduler) recordWalkFailure(now time.Time, w *worker, file *protocol.F
 			s.recordFailure(now, newWalkTask(failure), w)
 		}
 	}
-	maps.DeleteFunc(s.retries.failureTimes, func(failed task, _ map[string]time.Time) bool {
-		return failed.kind == protocol.LeaseWalk && !failing[failed]
-	})
+	for failed := range s.retries.failureTimes {
+		if failed.kind == protocol.LeaseWalk && !failing[failed] {
+			delete(s.retries.failureTimes, failed)
+			delete(s.retries.confirmations, failed)
+		}
+	}
 }
 
 // compareFailures orders workers by their last failure at a task, so that retries rotate through all of them.
@@ -82,19 +84,27 @@ func (s *Scheduler) startUrgentRetry(now time.Time, failed task, since time.Time
 	if slices.ContainsFunc(running, func(l *lease) bool { return !l.isStalled(now) }) {
 		return
 	}
+	isUnconfirmed := s.isUnconfirmed(failed)
 	candidates := slices.DeleteFunc(slices.Clone(s.workers), func(w *worker) bool {
+		if isUnconfirmed && !s.retries.failureTimes[failed][w.name].IsZero() {
+			return true
+		}
 		return !w.isAvailable(now) || !allowsBusy && s.countFreeSlots(now, w) <= 0 || slices.ContainsFunc(running, func(l *lease) bool { return l.worker == w })
 	})
 	if len(candidates) == 0 {
 		return
 	}
 	w := slices.MinFunc(candidates, func(a, b *worker) int {
+		if order := cmp.Or(s.compareFailures(failed, a, b), a.lastFailureTime.Compare(b.lastFailureTime)); isUnconfirmed && order != 0 {
+			return order // Workers that fail elsewhere may share the fault.
+		}
 		return cmp.Or(s.compareFailures(failed, a, b), s.countFreeSlots(now, b)-s.countFreeSlots(now, a), len(a.leases)-len(b.leases))
 	})
 	if l := start(w); l != nil {
 		times := s.retries.failureTimes[failed]
-		l.isRetry, l.isUrgent, l.isConfirming = true, true, times[w.name].IsZero() && now.Sub(since) < confirmationDelay
-		if index := slices.IndexFunc(s.workers, func(other *worker) bool { return times[other.name].Equal(since) }); l.isConfirming && index >= 0 {
+		l.isRetry, l.isUrgent = true, true
+		isImmediate := times[w.name].IsZero() && now.Sub(since) < confirmationDelay
+		if index := slices.IndexFunc(s.workers, func(other *worker) bool { return times[other.name].Equal(since) }); isImmediate && index >= 0 {
 			l.failedWorker = s.workers[index]
 		}
 		l.stallTimeout <<= min(len(running), maxStallDoublings) // while a mirror fails transiently, every copy stalls
@@ -105,7 +115,7 @@ func (s *Scheduler) startUrgentRetry(now time.Time, failed task, since time.Time
 func (s *Scheduler) retryLowestBlock(now time.Time) {
 	index := s.findLowestBlock()
 	block := s.blocks[index]
-	if block == nil || now.Before(block.retryTime) {
+	if block == nil || now.Before(block.retryTime) && !s.isUnconfirmed(newReplayTask(index)) {
 		return
 	}
 	// The retry of a file starts with a request for it. That of the engine loads a snapshot, and the workers above it are idle.
@@ -121,7 +131,8 @@ func (s *Scheduler) retryLowestBlock(now time.Time) {
 
 // retryLowestWalk starts the retry of the first header file without a good copy, if it is due.
 func (s *Scheduler) retryLowestWalk(now time.Time) {
-	if walk, failure := s.walker.PlanRetry(now); failure != nil {
+	failures := s.walker.ListFailures()
+	if walk, failure := s.walker.PlanRetry(now, len(failures) > 0 && s.isUnconfirmed(newWalkTask(failures[0]))); failure != nil {
 		s.startUrgentRetry(now, newWalkTask(failure), failure.Since, true, func(w *worker) *lease { return s.startWalk(now, w, walk) })
 	}
 }
@@ -156,9 +167,4 @@ func (s *Scheduler) ListProblems(now time.Time) (problems []protocol.Problem) {
 		}
 	}
 	return problems
-}
-
-// isUnconfirmed reports whether only one worker has failed at a task, and another has just started it.
-func (s *Scheduler) isUnconfirmed(failed task) bool {
-	return slices.ContainsFunc(s.listRetries(failed), func(l *lease) bool { return l.isConfirming })
 }

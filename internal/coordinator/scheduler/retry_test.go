@@ -8,6 +8,7 @@ import (
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 func (h *harness) hasBlock() bool { return len(h.ListBlocks()) > 0 }
@@ -121,4 +122,36 @@ func TestSearchForASnapshotOutlastsTransientTimeouts(t *testing.T) {
 	h.outageCategory = archive.CategoryHistory
 	h.loseSegments(8, 8)
 	requireSynced(t, h, 8*testTransientTimeout)
+}
+
+func TestFailuresOfSomeWorkersInSeveralRangesAreNoBlock(t *testing.T) {
+	const target = 8191
+	files := map[chain.Sequence]bool{}
+	for checkpoint := chain.Sequence(63); checkpoint <= target; checkpoint += chain.CheckpointLedgers {
+		files[checkpoint] = true
+	}
+	for _, names := range [][]string{{"worker-00"}, {"worker-03"}, {"worker-00", "worker-01"}, {"worker-01", "worker-02", "worker-03"}} {
+		for _, trusted := range [][]chain.Sequence{nil, {1023, 2047, 4095}} {
+			h := newHarness(target, 4, trusted...)
+			for _, name := range names {
+				if h.workers[name].badInput = files; trusted != nil {
+					h.workers[name].badHeaders = files
+				}
+			}
+			if h.runUntil(2*time.Minute, func() bool { return h.isSynced() || h.hasBlock() }); !h.isSynced() {
+				t.Errorf("%v fail, trusted %v: expected a sync without a block, actual %+v", names, trusted, h.ListBlocks())
+			}
+		}
+	}
+}
+
+func TestChangeOfSourcesRetriesAnEngineFailureAtOnce(t *testing.T) {
+	h := newHarness(1023, 1)
+	h.badInput[575] = true
+	requireBlock(t, h, time.Minute)
+	h.runFor(time.Second, 0)
+	h.addBlock(h.now, h.Scheduler.workers[0], &protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{Uploaded: 511}})
+	clear(h.badInput)
+	h.RetryBlocks(h.now)
+	requireSynced(t, h, trust.RetryInterval)
 }

@@ -18,8 +18,8 @@ const (
 	reconnectGrace = 300 * time.Millisecond
 	// reportGrace is how long the stores may take to report an uploaded segment.
 	reportGrace = 2 * time.Second
-	// stallTimeout is how long a lease may show no progress before its work is offered again. It is
-	// the only rule for a speculative copy. The lease keeps running, and the one that is further ahead stays.
+	// stallTimeout is how long a lease may show no progress before its work is offered again.
+	// The lease keeps running, and the one that is further ahead stays.
 	stallTimeout = 6 * time.Second
 	// maxStallDoublings bounds the growth of stallTimeout among the copies of one retry.
 	maxStallDoublings = 8
@@ -65,6 +65,7 @@ type worker struct {
 	slotCount      int // of the chunks that it runs at full speed
 	retainedLedger chain.Sequence
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
+	fetchedBytes   uint64         // from all sources, as last reported
 	failureCount   int            // consecutive local errors
 	retryTime      time.Time      // end of its backoff
 	// refutedCount is the number of its failures, since it last finished a lease, at which another worker succeeded at once.
@@ -207,6 +208,7 @@ func (s *Scheduler) Schedule(now time.Time) []Action {
 	if !s.isSuspended && !s.assignWalks(now) && !s.isCloning {
 		s.assignChunks(now)
 	}
+	s.markStragglers(now)
 	actions := s.actions
 	s.actions = nil
 	return actions

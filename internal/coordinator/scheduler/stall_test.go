@@ -56,3 +56,41 @@ func (h *harness) anchorLastCheckpoint() {
 		panic(err)
 	}
 }
+
+func TestTricklingLeaseIsCopied(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay   time.Duration
+		trusted []chain.Sequence
+	}{"in its load": {delay: stepTime}, "in replay": {delay: time.Second}, "in a walk": {trusted: []chain.Sequence{63}}} {
+		for _, workers := range [][]string{{"worker-00"}, {"worker-02"}, {"worker-00", "worker-01"}} {
+			t.Run(name, func(t *testing.T) {
+				h := newHarness(50_000, 3, test.trusted...)
+				h.runFor(test.delay, 0)
+				for _, worker := range workers {
+					h.workers[worker].isTrickling = true
+				}
+				requireSynced(t, h, time.Duration(len(workers)*len(workers))*2*time.Minute)
+				t.Log(h.now.Sub(h.startTime))
+			})
+		}
+	}
+}
+
+func TestCopiesBackOffIfEveryWorkerTrickles(t *testing.T) {
+	h := newHarness(255, 16)
+	for _, w := range h.workers {
+		w.isTrickling = true
+	}
+	if h.runFor(10*time.Minute, 0); h.GetCounters().Leases > 4 {
+		t.Fatalf("leases: expected at most 4, actual %d", h.GetCounters().Leases)
+	}
+}
+
+func TestFalseSnapshotSizeLeavesNoWorkerIdle(t *testing.T) {
+	h := newHarness(4095, 4)
+	estimate := NewEstimate([]LoadSample{{Ledger: 4095, Operations: 1e6}})
+	h.SetEstimate(estimate.WithSnapshots([]SnapshotSample{{Ledger: 319, SizeBytes: 99e9}, {Ledger: 3775, SizeBytes: 99e9}}, chain.Range{}))
+	if h.step(); h.GetCounters().Leases != 4 {
+		t.Fatalf("expected 4 leases, actual %+v", h.ListWorkers())
+	}
+}

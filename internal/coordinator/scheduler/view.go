@@ -41,17 +41,20 @@ func (s *Scheduler) HasWork(now time.Time) bool {
 	if s.isWaitingForOutage(now) {
 		return false
 	}
+	if slices.ContainsFunc(s.listLowestFailures(), s.isUnconfirmed) {
+		return true
+	}
 	failures, last := s.walker.ListFailures(), chain.Sequence(math.MaxUint32)
 	for _, block := range s.blocks {
 		last = min(last, block.highestAnchor)
 	}
 	for l := range s.iterateLeases(protocol.LeaseWalk) {
-		if l.isConfirming || !isRetryWalk(l, failures) && l.Range.First <= last {
+		if !isRetryWalk(l, failures) && l.Range.First <= last {
 			return true
 		}
 	}
 	for l := range s.iterateLeases(protocol.LeaseReplay) {
-		if l.isConfirming || !l.isRetry && l.Uploaded < last {
+		if !l.isRetry && l.Uploaded < last {
 			return true
 		}
 	}

@@ -63,7 +63,7 @@ func (s *Scheduler) listWaitingRuns(now time.Time) []run {
 			extendable = false
 			if s.segments[index].covered < block.Boundary && now.Sub(block.Since) > reportGrace {
 				delete(s.blocks, index) // the ledgers before it were lost; an ordinary lease uploads them again
-			} else if !now.Before(block.retryTime) {
+			} else if !now.Before(block.retryTime) || index == lowest && s.isUnconfirmed(newReplayTask(index)) {
 				runs = append(runs, run{first: index, last: index, retryCheckpoint: block.checkpoint})
 			}
 			continue

@@ -130,13 +130,13 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 	return walks
 }
 
-// PlanRetry returns the lowest header file without a good copy and a walk of only that file, if it is due. Otherwise the failure is nil.
-func (w *Walker) PlanRetry(now time.Time) (Walk, *FailedWalk) {
+// PlanRetry returns the lowest header file without a good copy and a walk of only that file, if it is due or skipsBackoff is true. Otherwise the failure is nil.
+func (w *Walker) PlanRetry(now time.Time, skipsBackoff bool) (Walk, *FailedWalk) {
 	if len(w.failed) == 0 {
 		return Walk{}, nil
 	}
 	last := slices.Min(slices.Collect(maps.Keys(w.failed)))
-	if now.Before(w.retryTime[last]) || last.Checkpoint() > w.ceiling && !w.allowsAnchored {
+	if !skipsBackoff && now.Before(w.retryTime[last]) || last.Checkpoint() > w.ceiling && !w.allowsAnchored {
 		return Walk{}, nil
 	}
 	return Walk{Range: chain.Range{First: last.CheckpointRange().First, Last: last}, Anchors: w.anchors.Select([]chain.Sequence{last}), AvoidMirrors: slices.Sorted(maps.Keys(w.refuted))}, w.failed[last]
