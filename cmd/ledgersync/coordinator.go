@@ -38,8 +38,8 @@ func newCoordinatorCommand() *cobra.Command {
 		Short: "Run a coordinator, which schedules work and advances the watermark",
 		Long: `A cluster has 1 or 3 coordinators. They keep the catalog in embedded etcd and carry no bulk data.
 
-If two of three coordinator disks are lost, restart the remaining coordinator
-once with --reform, and then start the other two as usual.`,
+If two of three coordinator disks are lost, start all three as usual. If two coordinators
+stay away, make sure that they are stopped, and start the third once with --reform.`,
 		Example: "  ledgersync coordinator --config ledgersync.toml --data /var/lib/ledgersync/coordinator",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -24,7 +24,8 @@ func newSyncCommand() *cobra.Command {
 		Long: `Sync starts coordinators, stores and workers as child processes, restarts those that
 die, and runs until it is interrupted. Running it again resumes.
 
-Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.`,
+Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists or
+--content-digest differs. A halt at an unsupported or diverged ledger is a failure.`,
 		Example: `  ledgersync sync --data node --mirror https://a.example --mirror https://b.example \
     --trusted-hashes hashes.json --network https://rpc.example
   ledgersync sync --data node --mirror chain/archive --trusted-hashes chain/trusted-hashes.json --exit-when-synced`,
@@ -34,7 +35,7 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists.
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data", "", "`directory` of the node")
 	flags.IntVar(&options.Spec.Coordinators, "coordinators", 0, "number of coordinators, 1 or 3 (default 1)")
-	flags.BoolVar(&options.ExitWhenSynced, "exit-when-synced", false, "exit at the target, or on a halt")
+	flags.BoolVar(&options.ExitWhenSynced, "exit-when-synced", false, "exit at the target, or at a halt once no other work remains")
 	flags.StringVar(&options.AuditReportPath, "audit-report", "", "`file` that receives the JSON audit report when the command ends")
 	options.Spec.Node.AddFlags(flags)
 	options.Spec.Query.AddFlags(flags)
