@@ -72,6 +72,8 @@ type member struct {
 	server atomic.Pointer[server]
 	// storedIndex is the applied index of the directory while no server runs; 0 if it is empty.
 	storedIndex atomic.Uint64
+	// isLearner is directory.isLearner.
+	isLearner atomic.Bool
 	// sawLeadership is the negation of Term.IsColdStart.
 	sawLeadership atomic.Bool
 	// hasWitness is Term.HasWitness. Only runTerm uses it.
@@ -102,6 +104,7 @@ func Run(ctx context.Context, options Options, lead func(ctx context.Context, te
 		return err
 	}
 	defer m.directory.removeCredentials()
+	defer m.directory.captureCrashes()()
 	if err := m.inspectDirectory(); err != nil {
 		return err
 	}
@@ -168,14 +171,10 @@ func (m *member) runServers(ctx context.Context) error {
 		mode = modeResume
 		switch {
 		case crash != nil:
-			// The crashed server's goroutines cannot be stopped, so the process must restart.
-			if !isDiskFull(crash) {
-				crash = errors.Join(crash, m.discardDirectory())
-			}
-			return fmt.Errorf("catalog in %s: %w", m.directory, crash)
+			return m.handleCrash(crash)
 		case errors.Is(err, errMustReform):
 			slog.Warn("re-forming the catalog from this member's directory", "reason", err)
-			mode = modeReform
+			mode, m.hasWitness = modeReform, m.hasWitness || m.sawLeadership.Load() && !m.isLearner.Load()
 		case errors.Is(err, errMustRejoin), errors.Is(err, errDamaged):
 			slog.Warn("discarding the catalog directory", "directory", m.directory, "reason", err)
 			if err := m.discardDirectory(); err != nil {
@@ -198,7 +197,7 @@ func (m *member) runServer(ctx context.Context, s *server) error {
 	group.Go(func() { m.runWatch(ctx, s) })
 	group.Go(func() {
 		if s.promoteWhenCaughtUp(ctx); s.isVoter() {
-			m.directory.setLearner(false)
+			m.setLearner(false)
 		}
 	})
 	select {

@@ -4,24 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"strings"
-	"syscall"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"ledgersync/internal/wire/transport"
 )
 
-// maxUnfinishedStarts is the number of consecutive processes that may die while
-// they load a directory before it counts as damaged. It ends a crash loop whose
-// cause no check detects.
+// maxUnfinishedStarts is the number of consecutive processes that may fail within
+// stableDuration of loading a directory before it counts as damaged. It ends a
+// crash loop whose cause no check detects.
 const maxUnfinishedStarts = 3
 
 // directory is the path of a member's files.
@@ -38,11 +35,11 @@ func (d directory) getStartCountPath() string { return filepath.Join(string(d), 
 func (d directory) getLearnerPath() string { return filepath.Join(d.getDataPath(), "learner") }
 
 // setLearner ignores errors: if a learner re-forms the catalog, etcd fails and the directory is discarded.
-func (d directory) setLearner(isLearner bool) {
-	if isLearner {
-		_ = os.WriteFile(d.getLearnerPath(), nil, 0o600)
+func (m *member) setLearner(isLearner bool) {
+	if m.isLearner.Store(isLearner); isLearner {
+		_ = os.WriteFile(m.directory.getLearnerPath(), nil, 0o600)
 	} else {
-		_ = os.Remove(d.getLearnerPath())
+		_ = os.Remove(m.directory.getLearnerPath())
 	}
 }
 
@@ -98,8 +95,12 @@ func (d directory) removeData() error {
 // there is no log. It visits every page, so that a damaged one fails here and
 // not on one of etcd's goroutines.
 func (d directory) readAppliedIndex() (index uint64, err error) {
-	if !wal.Exist(datadir.ToWALDir(d.getDataPath())) {
+	logNames, err := fileutil.ReadDir(datadir.ToWALDir(d.getDataPath()), fileutil.WithExt(".wal"))
+	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
+	}
+	if err != nil || len(logNames) == 0 {
+		return 0, err
 	}
 	if count := d.getStartCount(); count >= maxUnfinishedStarts {
 		return 0, fmt.Errorf("%d consecutive starts did not finish", count)
@@ -132,23 +133,19 @@ func (d directory) readAppliedIndex() (index uint64, err error) {
 func (m *member) inspectDirectory() error {
 	index, err := m.directory.readAppliedIndex()
 	if err != nil {
-		slog.Warn("discarding the damaged catalog directory", "directory", m.directory, "error", err)
-		return m.discardDirectory()
+		return m.handleLoadError(err)
 	}
 	m.storedIndex.Store(index)
+	m.isLearner.Store(m.directory.isLearner())
 	return nil
 }
 
 func (m *member) discardDirectory() error {
 	m.storedIndex.Store(0)
+	m.isLearner.Store(false)
 	m.sawLeadership.Store(false)
 	if err := m.directory.removeData(); err != nil {
 		return fmt.Errorf("discard the catalog directory: %w", err)
 	}
 	return nil
-}
-
-// isDiskFull matches text because etcd reports fatal errors through its logger.
-func isDiskFull(err error) bool {
-	return strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
 }

@@ -31,6 +31,8 @@ type status struct {
 	// AppliedIndex is 0 exactly if the directory is empty.
 	AppliedIndex uint64
 	IsVoter      bool
+	IsLearner    bool // its directory is that of a learner, whether or not a server runs
+	HasLeader    bool // it knows of a raft leader
 	IsRaftLeader bool
 	IsLeading    bool // IsRaftLeader, and a quorum has answered it recently
 	IsWarm       bool // its next term would not be a cold start
@@ -66,13 +68,14 @@ func (t *Term) ListPeers() (peers []PeerStatus) {
 func (m *member) getStatus() status {
 	s := m.server.Load()
 	if s == nil {
-		return status{Name: m.options.Name, Build: getBuild(), AppliedIndex: m.storedIndex.Load()}
+		return status{Name: m.options.Name, Build: getBuild(), AppliedIndex: m.storedIndex.Load(), IsLearner: m.isLearner.Load()}
 	}
 	result := status{
 		Name: m.options.Name, Build: getBuild(), AppliedIndex: max(s.etcd.AppliedIndex(), m.storedIndex.Load(), 1),
 		IsVoter: s.isVoter(), IsRaftLeader: s.isRaftLeader(), IsLeading: s.isLeading(), VoterCount: s.countVoters(),
-		IsWarm: m.sawLeadership.Load(),
+		IsWarm: m.sawLeadership.Load(), HasLeader: s.etcd.Leader() != 0,
 	}
+	result.IsLearner = m.isLearner.Load() && !result.IsVoter
 	if result.IsVoter && m.options.ListClients != nil {
 		result.Clients = m.options.ListClients()
 	}
@@ -150,18 +153,19 @@ func (v peerView) areAllEmpty() bool {
 	return v.haveAllAnswered() && !slices.ContainsFunc(v, func(peer observation) bool { return peer.AppliedIndex > 0 })
 }
 
-func (v peerView) getHighestIndex() (index uint64) {
-	for _, peer := range v {
-		index = max(index, peer.AppliedIndex)
-	}
-	return index
-}
-
 // getRank returns the number of answering peers with a better claim to lead than self.
 func (v peerView) getRank(self status) int {
 	return v.countPeers(func(peer observation) bool {
-		return peer.reachability == answered && cmp.Or(cmp.Compare(self.AppliedIndex, peer.AppliedIndex), cmp.Compare(peer.Name, self.Name)) < 0
+		return peer.reachability == answered && peer.outranks(self)
 	})
+}
+
+// outranks prefers the directory of a voter, since a learner can neither vote nor re-form the catalog with its content.
+func (s status) outranks(other status) bool {
+	if s.IsLearner != other.IsLearner && min(s.AppliedIndex, other.AppliedIndex) > 0 {
+		return other.IsLearner
+	}
+	return cmp.Or(cmp.Compare(other.AppliedIndex, s.AppliedIndex), cmp.Compare(s.Name, other.Name)) < 0
 }
 
 // findLeader returns the leading peer that takes precedence, or nil.

@@ -255,12 +255,13 @@ func TestTermIsWarmUnlessAVoterHasResumed(t *testing.T) {
 	}
 }
 
+func getLogPath(dataPath string) string {
+	return filepath.Join(datadir.ToWALDir(dataPath), "0000000000000000-0000000000000000.wal")
+}
+
 func TestLoneMemberStartsFromAnyDirectory(t *testing.T) {
 	t.Parallel()
 	getDatabasePath := datadir.ToBackendFileName
-	getLogPath := func(dataPath string) string {
-		return filepath.Join(datadir.ToWALDir(dataPath), "0000000000000000-0000000000000000.wal")
-	}
 	overwrite := func(offset int) func([]byte) []byte {
 		return func(content []byte) []byte {
 			copy(content[offset:], bytes.Repeat([]byte{0xa5}, 1<<20))

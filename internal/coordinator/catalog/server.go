@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -18,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/transport"
@@ -120,8 +123,14 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 				s.crash.recordCrash(fmt.Errorf("etcd panicked: %v", value))
 			}
 		}()
+		configuration := m.newServerConfig(how, s.crash)
+		if how.isReforming {
+			if err := commitLog(&configuration); err != nil { // etcd repairs a torn log, and reports any other failure.
+				slog.Warn("the re-formed catalog omits the entries without a known commit", "error", err)
+			}
+		}
 		var err error
-		if s.etcd, err = etcdserver.NewServer(m.newServerConfig(how, s.crash)); err != nil {
+		if s.etcd, err = etcdserver.NewServer(configuration); err != nil {
 			s.crash.recordCrash(err)
 			return
 		}
@@ -139,6 +148,26 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 	s.etcd.Start()
 	s.peerHandler = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
 	return s, nil
+}
+
+// commitLog marks every entry of the log as committed. etcd re-forms from those alone, and a
+// follower hears of a commit only after the leader has confirmed the write.
+func commitLog(configuration *config.ServerConfig) (err error) {
+	snapshots, err := wal.ValidSnapshotEntries(configuration.Logger, configuration.WALDir())
+	if err != nil || len(snapshots) == 0 {
+		return err
+	}
+	log, err := wal.Open(configuration.Logger, configuration.WALDir(), snapshots[len(snapshots)-1])
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	_, state, entries, err := log.ReadAll()
+	if err != nil || state == nil || len(entries) == 0 {
+		return err
+	}
+	state.Commit = new(entries[len(entries)-1].GetIndex())
+	return log.Save(state, nil)
 }
 
 // stop stops etcd, or returns the fatal error that prevents that.

@@ -89,33 +89,44 @@ func (m *member) createCatalog(mode startMode) (*server, error) {
 	return s, nil
 }
 
-// resumeServer starts from the directory. If that is unusable, it discards it and returns nil, nil.
+// resumeServer starts from the directory. If that is damaged, it discards it and returns nil, nil.
 func (m *member) resumeServer(mode startMode) (*server, error) {
 	// etcd re-forms by removing the other members, and panics if that leaves no voter.
-	if mode != modeResume && m.directory.isLearner() {
+	if mode != modeResume && m.isLearner.Load() {
 		slog.Warn("discarding the catalog directory of a learner, which cannot re-form the catalog", "directory", m.directory)
 		return nil, m.discardDirectory()
 	}
-	m.directory.incrementStartCount()
 	s, err := m.newServer(bootstrap{isReforming: mode != modeResume})
-	switch {
-	case err == nil:
-		s.mayLeadAlone = mode == modeReformByOperator
-		m.sawLeadership.Store(false)
-		return s, nil
-	case isDiskFull(err):
-		m.directory.resetStartCount()
-		return nil, fmt.Errorf("open the catalog in %s: %w", m.directory, err)
-	default:
-		slog.Warn("discarding the damaged catalog directory", "directory", m.directory, "error", err)
-		return nil, m.discardDirectory()
+	if err == nil && mode != modeResume {
+		// etcd shortens the first election only for a member that is alone when it loads.
+		for len(s.etcd.Cluster().Members()) > 1 && time.Since(s.startTime) < electionTimeout {
+			time.Sleep(pollInterval)
+		}
+		if len(s.etcd.Cluster().Members()) == 1 {
+			if crash := s.stop(); crash != nil {
+				return nil, m.handleCrash(crash)
+			}
+			s, err = m.newServer(bootstrap{})
+		}
 	}
+	if err != nil {
+		return nil, m.handleLoadError(err)
+	}
+	s.mayLeadAlone = mode == modeReformByOperator
+	m.sawLeadership.Store(false)
+	return s, nil
 }
 
 // joinLeader replaces this member by a learner with a new ID and an empty directory.
 func (m *member) joinLeader(ctx context.Context, address string) (*server, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
+	go func() { // The successor of a paused leader may need this member at once.
+		defer cancel()
+		isSilent := func(peer observation) bool { return peer.address == address && peer.reachability == silent }
+		for wait.Sleep(ctx, probeInterval) && !slices.ContainsFunc(m.peers.getView(), isSilent) {
+		}
+	}()
 	peers, err := transport.Call[Peer, []Peer](ctx, m.peers.client, address, joinProcedure, &Peer{Name: m.options.Name, Address: m.address})
 	if err != nil {
 		return nil, err
@@ -124,7 +135,7 @@ func (m *member) joinLeader(ctx context.Context, address string) (*server, error
 		return nil, err
 	}
 	s, err := m.newServer(bootstrap{peers: *peers, isJoining: true})
-	m.directory.setLearner(err == nil)
+	m.setLearner(err == nil)
 	return s, err
 }
 

@@ -20,8 +20,10 @@ const (
 	maxSampleGap = 5 * probeInterval
 	// settledInterval separates the checks of a settled member, which a new leader also starts.
 	settledInterval = 2 * probeInterval
-	// startDuration is how long a server runs before its start counts as finished.
+	// startDuration is how long a server runs before it may be settled.
 	startDuration = time.Second
+	// stableDuration is how long a server runs before its start counts as finished.
+	stableDuration = time.Minute
 )
 
 // conditionTimer measures how long a condition has been seen to hold. A pause of the
@@ -47,14 +49,15 @@ func (w *conditionTimer) hasHeldFor(condition bool, duration time.Duration) bool
 // superviseServer returns errMustRejoin or errMustReform
 // when raft alone cannot make s part of a working catalog.
 func (m *member) superviseServer(ctx context.Context, s *server) error {
-	var exclusion, divergence, deadlock, abandonment conditionTimer
+	var exclusion, divergence, deadlock, abandonment, interruption conditionTimer
 	var lastIndex uint64
-	hasStarted := false
+	isStable := false
 	defer m.updateSettled(false, status{})
 	for delay := pollInterval; s.waitForNewLeader(ctx, delay); {
 		view, self := m.peers.getView(), m.getStatus()
-		if !hasStarted && time.Since(s.startTime) > startDuration {
-			hasStarted = true
+		hasStarted := time.Since(s.startTime) > startDuration
+		if !isStable && time.Since(s.startTime) > stableDuration {
+			isStable = true
 			m.directory.resetStartCount()
 		}
 		leader := view.findLeader()
@@ -74,7 +77,11 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		// After an election among rolled-back logs, a voter with other committed entries can never append again.
 		isDiverged := isIncluded && self.IsVoter && view.haveAllAnswered() && leader.VoterCount == len(m.options.Peers) &&
 			self.AppliedIndex == lastIndex && self.AppliedIndex != leader.AppliedIndex
-		if lastIndex = self.AppliedIndex; divergence.hasHeldFor(isDiverged, deadlockTimeout) {
+		// If both voters have re-formed the catalog, the one that no peer has joined becomes stale.
+		isSuperseded := self.VoterCount == 1 && !s.mayLeadAlone && slices.ContainsFunc(view, func(peer observation) bool {
+			return peer.IsVoter && peer.HasLeader && peer.IsWarm && !slices.Contains(peer.MemberIDs, uint64(s.etcd.MemberID()))
+		})
+		if lastIndex = self.AppliedIndex; divergence.hasHeldFor(isDiverged || isSuperseded, deadlockTimeout) {
 			return errMustRejoin
 		}
 
@@ -89,13 +96,40 @@ func (m *member) superviseServer(ctx context.Context, s *server) error {
 		// A raft leader that cannot commit counts as none. Members that wait to start cannot re-form, so they have no rank here.
 		running := slices.DeleteFunc(slices.Clone(view), func(peer observation) bool { return len(peer.MemberIDs) == 0 })
 		isDeadlocked := deadlock.hasHeldFor(len(view) > 0 && leader == nil && !self.IsLeading && view.haveAllAnswered() && running.getRank(self) == 0, cmp.Or(m.options.deadlockTimeout, deadlockTimeout))
-		// The last voter also precedes a learner with an equal index, which would re-form from an empty directory.
-		isLastVoter := isLeaderless && self.IsVoter && self.AppliedIndex >= view.getHighestIndex() && hasLostQuorum(s.etcd.Cluster().Members(), view)
+		isLastVoter := isLeaderless && self.IsVoter && rank == 0 && hasLostQuorum(s.etcd.Cluster().Members(), view)
 		if abandonment.hasHeldFor(isLastVoter || isCandidate && (view.areAllEmpty() || m.hasObsoleteMembership(s)), abandonmentDelay) || isDeadlocked {
+			return errMustReform
+		}
+		// A joiner that ranks higher has been promoted, and may win an election.
+		interruptionDelay := abandonmentDelay
+		if rank > 0 {
+			interruptionDelay = electionWait
+		}
+		if interruption.hasHeldFor(isJoinInterrupted(self, s.etcd.Cluster().Members(), view), interruptionDelay) {
 			return errMustReform
 		}
 	}
 	return nil
+}
+
+// isJoinInterrupted reports whether self is one of only two voters among members, the other is unreachable, and the
+// third peer waits for a leader. Both voters hold every entry that two have committed, so self may re-form the catalog.
+// If the other voter does the same, only the one that the third peer joins begins a term.
+func isJoinInterrupted(self status, members []*membership.Member, view peerView) bool {
+	if !self.IsVoter || self.VoterCount != 2 || len(view) != 2 {
+		return false
+	}
+	isStoredVoter := func(peer observation) bool {
+		return slices.ContainsFunc(members, func(stored *membership.Member) bool { return !stored.IsLearner && stored.Name == peer.Name })
+	}
+	isAbsentVoter := func(peer observation) bool {
+		return isStoredVoter(peer) && (peer.reachability == refused || peer.reachability == silent && !self.IsLeading)
+	}
+	isWaiting := func(peer observation) bool {
+		hasLaterMembership := peer.outranks(self) && !slices.Equal(peer.MemberIDs, self.MemberIDs)
+		return peer.reachability == answered && (!peer.IsVoter || !peer.HasLeader) && !hasLaterMembership
+	}
+	return slices.ContainsFunc(view, isAbsentVoter) && slices.ContainsFunc(view, isWaiting)
 }
 
 // hasLostQuorum reports whether no election can succeed: at least half of the voters among members have an

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+func TestLockedFileKeepsTheCatalog(t *testing.T) {
+	c, _ := startCluster(t, 1)
+	c.stopAll()
+	requireFailure := func() {
+		if Run(t.Context(), c.options[0], func(context.Context, *Term) error { return nil }) == nil {
+			t.Fatal("expected an error, actual a leadership")
+		}
+	}
+	dataPath := directory(c.options[0].Directory).getDataPath()
+	database, err := bolt.Open(datadir.ToBackendFileName(dataPath), 0o600, &bolt.Options{NoFreelistSync: true})
+	requireNoError(t, err)
+	requireFailure()
+	requireNoError(t, database.Close())
+	log, err := fileutil.LockFile(getLogPath(dataPath), os.O_RDWR, 0o600)
+	requireNoError(t, err)
+	requireFailure()
+	requireNoError(t, log.Close())
+	c.copyDirectory(0)() // The failed etcd keeps its locks until the process ends.
+	c.startAll()
+	c.requireValue("first")
+}
+
+func TestKillsDuringTheStartKeepTheCatalog(t *testing.T) {
+	c, _ := startCluster(t, 1)
+	c.stopAll()
+	options := c.options[0]
+	for range maxUnfinishedStarts {
+		m := &member{options: options, address: options.ListenAddress, directory: directory(options.Directory)}
+		requireNoError(t, m.directory.prepare(options.Credentials))
+		s, err := m.resumeServer(modeResume)
+		requireNoError(t, err)
+		requireNoError(t, s.stop())
+	}
+	c.startAll()
+	c.requireValue("first")
+}
+
+func TestOnlyFailuresOfTheDirectoryAreCounted(t *testing.T) {
+	const etcdStack, otherStack = "\n\ngoroutine 7 [running]:\ngo.etcd.io/bbolt.f()", "\n\ngoroutine 8 [running]:\nmain.f()"
+	for output, expected := range map[string]int{
+		"":                                    0,
+		"panic: page 3" + etcdStack:           1,
+		"panic: nil" + otherStack + etcdStack: 0,
+		"panic: " + syscall.EMFILE.Error() + etcdStack: 0,
+	} {
+		d := directory(t.TempDir())
+		requireNoError(t, os.WriteFile(filepath.Join(string(d), "crash-output"), []byte(output), 0o600))
+		if d.captureCrashes()(); d.getStartCount() != expected {
+			t.Errorf("count after %q: expected %d, actual %d", output, expected, d.getStartCount())
+		}
+	}
+	for cause, expected := range map[syscall.Errno]int{syscall.EMFILE: 0, syscall.EROFS: 0, syscall.EIO: 1} {
+		m := &member{directory: directory(t.TempDir())}
+		if err := m.handleLoadError(&fs.PathError{Op: "read", Path: "db", Err: cause}); err == nil || m.directory.getStartCount() != expected {
+			t.Errorf("%v: expected an error and the count %d, actual %v and %d", cause, expected, err, m.directory.getStartCount())
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"testing"
+
+	"ledgersync/internal/testutil"
+)
+
+// startWithLearner returns a cluster in which only the rule under test can restore a leader, and the indexes of its follower and its learner.
+func startWithLearner(t *testing.T) (c *testCluster, leader leadership, followerIndex, learnerIndex int) {
+	t.Parallel()
+	c = newTestCluster(t, 3)
+	for index := range c.options {
+		c.options[index].deadlockTimeout = 2 * testTimeout
+	}
+	leader = c.saveValue(c.startWithValue(), "first")
+	followerIndex, learnerIndex = (leader.index+1)%3, (leader.index+2)%3
+	c.restartAsLearner(learnerIndex, leader)
+	testutil.WaitUntil(t, "the follower has applied the removal", func() bool {
+		return leader.member.peers.getView().countPeers(func(peer observation) bool { return peer.IsVoter && peer.VoterCount == 2 }) == 1
+	})
+	return c, leader, followerIndex, learnerIndex
+}
+
+func TestLeaderFailsDuringARejoin(t *testing.T) {
+	c, leader, _, learnerIndex := startWithLearner(t)
+	c.saveValue(leader, "second")
+	c.stopMember(leader.index)
+	c.stopMember(learnerIndex)
+	c.startMember(learnerIndex)
+	next := c.requireValue("second")
+	if !next.IsColdStart() {
+		t.Error("IsColdStart: expected true, actual false")
+	}
+	next = c.saveValue(next, "third")
+	c.startMember(leader.index)
+	c.waitForAllVoters()
+	c.stopMember(next.index)
+	c.requireValue("third")
+}
+
+func TestFollowerFailsDuringARejoin(t *testing.T) {
+	c, _, followerIndex, learnerIndex := startWithLearner(t)
+	c.stopMember(followerIndex)
+	c.stopMember(learnerIndex)
+	c.wipeDirectory(learnerIndex)
+	c.startMember(learnerIndex)
+	c.requireValue("first")
+}
+
+func TestLearnerRanksAfterEveryVoter(t *testing.T) {
+	voter, learner, empty := status{Name: "c", AppliedIndex: 5}, status{Name: "b", AppliedIndex: 9, IsLearner: true}, status{Name: "a"}
+	var view peerView
+	for _, peer := range []status{voter, learner, empty} {
+		view = append(view, observation{status: peer, reachability: answered})
+	}
+	for expected, peer := range view {
+		if actual := view.getRank(peer.status); actual != expected {
+			t.Errorf("rank of %+v: expected %d, actual %d", peer.status, expected, actual)
+		}
+	}
+}
+
+// The isolated leader's log ends like that of a follower which has acknowledged an entry and not heard of its commit.
+func TestReformKeepsEntriesWithoutAKnownCommit(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	for leader = c.saveValue(leader, "first"); ; leader = c.saveValue(c.waitForLeader(), "first") {
+		etcd := leader.server.etcd
+		for _, peer := range etcd.Cluster().Members() {
+			etcd.CutPeer(peer.ID)
+		}
+		_ = leader.Save(t.Context(), Entry{Key: "key", Value: []byte("second")})
+		if c.hasLogged(leader.index, "second") {
+			break
+		}
+		for _, peer := range etcd.Cluster().Members() { // The term had ended before the proposal.
+			etcd.MendPeer(peer.ID)
+		}
+	}
+	c.stopAll()
+	c.options[leader.index].Reform = true
+	c.startMember(leader.index)
+	c.requireValue("second")
+}
+
+func (c *testCluster) hasLogged(index int, value string) bool {
+	file, err := os.Open(getLogPath(directory(c.options[index].Directory).getDataPath()))
+	requireNoError(c.t, err)
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, 1<<20)) // the rest is preallocated
+	requireNoError(c.t, err)
+	return bytes.Contains(content, []byte(value))
+}
