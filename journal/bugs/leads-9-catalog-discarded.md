@@ -1,4 +1,4 @@
-# Open: A transient error in opening the catalog discards it, and it is rebuilt from the stores
+# A transient error in opening the catalog discarded it
 
 ## Found by
 
@@ -6,20 +6,22 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A transient error in opening the catalog discards it, and it is rebuilt from the stores.
+After one `EMFILE` or `EACCES` the catalog was rebuilt from the stores, and the counters of the audit report restarted.
 
 ## Cause
 
-Every error but a full disk counts as damage.
+Every error but a full disk counted as damage. So did any fatal error of a running etcd, a failure to list the log, and three kills within the first second of a start.
 
 ## Fix
 
-Open. No fix has been tried.
+An error that names a limit, a permission or a lock ends the process and keeps the directory. An I/O error or a crash in etcd is counted, and only three in a row discard it, since a bad sector must not cause an endless loop. The runtime's crash output tells a crash from a kill, and one in etcd from one elsewhere. Content that fails a check is discarded at once, as before.
+
+72 starts with an injected failure of each kind of system call on each file found one more case: etcd reports a failed `stat` as a missing database.
 
 ## Test
 
-`leads/catalog_discarded_on_open_error.py` runs as an expected failure.
+`TestLockedFileKeepsTheCatalog`, `TestKillsDuringTheStartKeepTheCatalog`, `TestOnlyFailuresOfTheDirectoryAreCounted`, and `leads/catalog_discarded_on_open_error.py`.
 
 ## Cost
 
-None.
+Damage that no check detects takes three restarts instead of one. Not measured.

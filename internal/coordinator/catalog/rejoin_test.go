@@ -2,9 +2,15 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
+	"sync"
 	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"ledgersync/internal/testutil"
 )
@@ -93,4 +99,34 @@ func (c *testCluster) hasLogged(index int, value string) bool {
 	content, err := io.ReadAll(io.LimitReader(file, 1<<20)) // the rest is preallocated
 	requireNoError(c.t, err)
 	return bytes.Contains(content, []byte(value))
+}
+
+// The test fails if a release of etcd renames a message of joinGate.
+func TestJoinIsAbandonedWhileAMemberIsPaused(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	gates := []*sync.RWMutex{c.insertProxy(0), c.insertProxy(1), c.insertProxy(2)}
+	leader := c.startWithValue()
+	index := (leader.index + 1) % 3
+	c.stopMember(index)
+	options := c.options[index]
+	joiner := &member{options: options, address: options.Peers[index].Address, directory: directory(t.TempDir())}
+	requireNoError(t, joiner.directory.prepare(options.Credentials))
+	var peers *[]Peer
+	testutil.WaitUntil(t, "the leader admits the joiner", func() bool {
+		leader = c.saveValue(leader, "first")
+		peers, _ = leader.member.admitPeer(t.Context(), &options.Peers[index])
+		return peers != nil
+	})
+	gate := gates[3-index-leader.index]
+	gate.Lock()
+	_, err := joiner.newServer(bootstrap{peers: *peers, isJoining: true, isInterrupted: func() bool { return true }})
+	gate.Unlock()
+	if !errors.Is(err, errJoinInterrupted) {
+		t.Fatalf("expected %v, actual %v", errJoinInterrupted, err)
+	}
+	time.Sleep(electionTimeout) // The requests now succeed.
+	if wal.Exist(datadir.ToWALDir(joiner.directory.getDataPath())) {
+		t.Fatal("the abandoned join has created a log")
+	}
 }

@@ -21,6 +21,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/transport"
@@ -61,9 +63,13 @@ type bootstrap struct {
 	// peers is the membership for an empty directory. With isJoining false it is this member alone.
 	peers     []Peer
 	isJoining bool
+	// isInterrupted reports whether a join is to be abandoned.
+	isInterrupted func() bool
 	// isReforming drops every other member from the stored membership.
 	isReforming bool
 }
+
+var errJoinInterrupted = errors.New("a member has stopped answering during the join")
 
 func makePeerURL(address string) url.URL { return url.URL{Scheme: "https", Host: address} }
 
@@ -116,7 +122,7 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 func (m *member) newServer(how bootstrap) (*server, error) {
 	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now()}
 	s.isCatchingUp.Store(how.isJoining)
-	loaded := make(chan struct{})
+	loaded, gate := make(chan struct{}), &joinGate{Core: debugCore{}}
 	go func() {
 		defer func() {
 			if value := recover(); value != nil {
@@ -124,6 +130,9 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 			}
 		}()
 		configuration := m.newServerConfig(how, s.crash)
+		if how.isJoining {
+			configuration.Logger = configuration.Logger.WithOptions(zap.WrapCore(func(zapcore.Core) zapcore.Core { return gate }))
+		}
 		if how.isReforming {
 			if err := commitLog(&configuration); err != nil { // etcd repairs a torn log, and reports any other failure.
 				slog.Warn("the re-formed catalog omits the entries without a known commit", "error", err)
@@ -136,10 +145,17 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 		}
 		close(loaded)
 	}()
-	select {
-	case <-s.crash.done:
-		return nil, s.crash.err
-	case <-loaded:
+	for isLoaded := false; !isLoaded; {
+		select {
+		case <-s.crash.done:
+			return nil, s.crash.err
+		case <-loaded:
+			isLoaded = true
+		case <-time.After(probeInterval):
+			if how.isJoining && how.isInterrupted() && gate.abandonLoad() {
+				return nil, errJoinInterrupted
+			}
+		}
 	}
 	if len(m.options.Peers) > 1 && len(how.peers) == 0 && !how.isReforming {
 		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.

@@ -121,10 +121,19 @@ func (m *member) resumeServer(mode startMode) (*server, error) {
 func (m *member) joinLeader(ctx context.Context, address string) (*server, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	go func() { // The successor of a paused leader may need this member at once.
+	// If a voter is paused now, the other one needs this member before etcd's timeouts end.
+	initialView := m.peers.getView()
+	isInterrupted := func() bool {
+		for index, peer := range m.peers.getView() {
+			if peer.reachability == silent && initialView[index].reachability == answered {
+				return true
+			}
+		}
+		return false
+	}
+	go func() {
 		defer cancel()
-		isSilent := func(peer observation) bool { return peer.address == address && peer.reachability == silent }
-		for wait.Sleep(ctx, probeInterval) && !slices.ContainsFunc(m.peers.getView(), isSilent) {
+		for wait.Sleep(ctx, probeInterval) && !isInterrupted() {
 		}
 	}()
 	peers, err := transport.Call[Peer, []Peer](ctx, m.peers.client, address, joinProcedure, &Peer{Name: m.options.Name, Address: m.address})
@@ -134,7 +143,7 @@ func (m *member) joinLeader(ctx context.Context, address string) (*server, error
 	if err := m.discardDirectory(); err != nil {
 		return nil, err
 	}
-	s, err := m.newServer(bootstrap{peers: *peers, isJoining: true})
+	s, err := m.newServer(bootstrap{peers: *peers, isJoining: true, isInterrupted: isInterrupted})
 	m.setLearner(err == nil)
 	return s, err
 }
