@@ -81,7 +81,9 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 		membersPath = configPath + ".members"
 	}
 	peers, err := options.resolvePeers()
-	if err != nil {
+	if errors.Is(err, endpoint.ErrNoLocalAddress) {
+		return err
+	} else if err != nil {
 		return newUsageError("%w", err)
 	}
 	if err := catalog.ExemptPeersFromProxy(peers); err != nil {

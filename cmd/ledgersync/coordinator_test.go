@@ -100,3 +100,12 @@ func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
 		t.Fatalf("expected the watermark of %+v in a later epoch, actual %+v", expected, actual)
 	}
 }
+
+// The addresses are reserved for documentation, and the coordinator only tries to bind them.
+func TestCoordinatorWithoutItsAddressMayBeRestarted(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startCommand(t, "init", "--output", directory, "--coordinator-addresses", "192.0.2.251:7700,192.0.2.252:7700,192.0.2.253:7700",
+		"--mirror", directory, "--trusted-hash", "63:"+strings.Repeat("1", 64)).requireExit(t, exitSuccess)
+	startCommand(t, "coordinator", "--config", filepath.Join(directory, "ledgersync.toml"), "--data", t.TempDir()).requireExit(t, exitFailure, "192.0.2.251")
+}

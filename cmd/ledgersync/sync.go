@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/localsync"
@@ -61,6 +62,9 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 		return newUsageError("%w", err)
 	}
 	options.Spec.WorkerMemoryMB, options.Spec.Environment = int(workerMemoryMB), listLogVariables(command)
+	if options.Spec.RoleEnvironment, err = listRoleVariables(command); err != nil {
+		return err
+	}
 	options.Output, options.Diagnostics = command.OutOrStdout(), command.ErrOrStderr()
 	options.Listen = func() (*net.TCPListener, string, error) {
 		listener, err := openListener("--listen", options.Spec.Query.Listen, config.DefaultQueryAddress)
@@ -100,4 +104,27 @@ func listLogVariables(command *cobra.Command) []string {
 		pairs = append(pairs, config.GetVariableName(name)+"="+command.Flag(name).Value.String())
 	}
 	return pairs
+}
+
+// listRoleVariables returns, by role, the environment that gives a child the configured values of config.ForwardedFlags.
+func listRoleVariables(command *cobra.Command) (map[string][]string, error) {
+	variables := map[string][]string{}
+	for role, names := range config.ForwardedFlags {
+		owner, _, err := command.Root().Find([]string{role})
+		if err != nil {
+			return nil, err
+		}
+		flags := pflag.NewFlagSet(role, pflag.ContinueOnError)
+		flags.AddFlag(command.Flag(config.FileFlag))
+		for _, name := range names {
+			flags.AddFlag(owner.Flag(name))
+		}
+		if err := applyConfiguration(command, flags, role); err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			variables[role] = append(variables[role], config.GetVariableName(name)+"="+flags.Lookup(name).Value.String())
+		}
+	}
+	return variables, nil
 }

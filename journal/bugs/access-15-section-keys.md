@@ -1,4 +1,4 @@
-# Open: `sync` ignores `cache_mb`, `scrub_mb_s` and `bucket_cache_mb` in the sections of its roles
+# `sync` ignored `cache_mb`, `scrub_mb_s` and `bucket_cache_mb`
 
 ## Found by
 
@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`sync` ignores `cache_mb`, `scrub_mb_s` and `bucket_cache_mb` in the sections of its roles.
+A store of `sync` ran with the default cache despite `[store] cache_mb`, without a warning.
 
 ## Cause
 
@@ -14,11 +14,11 @@ It has no flag for them, and its children get no configuration file.
 
 ## Fix
 
-Open. No fix has been tried.
+`sync` resolves these keys as each role would, and passes them to its children. It warns of every other key of a role's section that it does not apply.
 
 ## Test
 
-`access/sync_ignores_section_keys.py` runs as an expected failure.
+`TestSyncAppliesTheKeysOfItsRoles`, and `access/sync_ignores_section_keys.py`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: A coordinator that starts during a DNS outage exits 2
+# A coordinator that started during a DNS outage exited 2
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A coordinator that starts during a DNS outage exits 2.
+Its service unit did not restart it, and the message hid the error of the lookup.
 
 ## Cause
 
-A failed lookup counts as an error of the configuration.
+Finding no address of this machine counted as an error of the configuration.
 
 ## Fix
 
-Open. No fix has been tried.
+That case exits 1 and names the error for each address, since an interface may also get its address late. Several local addresses still exit 2.
 
 ## Test
 
-`access/coordinator_dns_exit_2.py` runs as an expected failure.
+`TestCoordinatorWithoutItsAddressMayBeRestarted`, and `access/coordinator_dns_exit_2.py`.
 
 ## Cost
 
-None.
+A coordinator on the wrong machine is restarted by its service unit.

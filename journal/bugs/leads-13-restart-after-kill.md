@@ -1,4 +1,4 @@
-# Open: `sync` exits 1 if it is started at once after SIGKILL
+# `sync` exited 1 if it was started at once after SIGKILL
 
 ## Found by
 
@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`sync` exits 1 if it is started at once after SIGKILL.
+About one restart in five failed with "address already in use". Without `--listen` it took another port.
 
 ## Cause
 
@@ -14,12 +14,12 @@ The stores hold the query port briefly after `sync` has ended.
 
 ## Fix
 
-Open. No fix has been tried.
+The file `running` holds the query address until the children are stopped. A run that finds it waits up to 5 s until that address and the directories of the children are free. A lock that the children inherit was rejected: an exiting process may release it before the socket.
 
 ## Test
 
-`leads/restart_after_kill.py` runs as an expected failure.
+`TestSyncWaitsForTheQueryPortOfAKilledRun`, and `leads/restart_after_kill.py`.
 
 ## Cost
 
-None.
+If another program has taken the port after a kill, the start is 5 s later.

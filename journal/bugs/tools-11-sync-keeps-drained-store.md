@@ -1,4 +1,4 @@
-# Open: `sync` keeps a drained store on its query port, so `/readyz` fails at random
+# `sync` kept a drained store on its query port
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`sync` keeps a drained store on its query port, so `/readyz` fails at random.
+`/readyz` failed at random, and `--stores 2` was refused after a drain of `store-0`.
 
 ## Cause
 
-It starts stores by index, whatever the membership.
+It started the stores by index on one listener, whatever the membership.
 
 ## Fix
 
-Open. No fix has been tried.
+`sync` selects the members first, so a lower `--stores` omits the drained one. A store that status does not list is restarted on a private port, and returns to the shared one after `store drain --cancel`. Stopping it was rejected: a restarted coordinator waits for each store of its run.
 
 ## Test
 
-`tools/sync_keeps_drained_store.py` runs as an expected failure.
+`TestSyncTakesADrainedStoreOffItsQueryPort`, `TestMembersAreSelectedFirst`, and `tools/sync_keeps_drained_store.py`.
 
 ## Cost
 
-None.
+`layout.json` has the optional field `store_indexes`. Connections to the drained store are closed once.

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"ledgersync/internal/command/config"
-	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/audit"
@@ -57,8 +56,14 @@ type Spec struct {
 	WorkerCommand []string
 	// Environment holds additional NAME=value pairs for every child.
 	Environment []string
+	// RoleEnvironment holds such pairs by role.
+	RoleEnvironment map[string][]string
 	// Advertise, if set, returns the address at which other processes reach an internal port of owner.
 	Advertise func(owner *Process, listenAddress string) (string, error)
+
+	// SelectStores sets these. storeIndexes is as in Layout.
+	storeIndexes  []int
+	drainedStores []string
 }
 
 // Cluster is a set of processes. Its exported fields do not change.
@@ -121,6 +126,7 @@ func (c *Cluster) Stop() {
 		_ = file.Close()
 	}
 	c.ports.release()
+	_ = os.Remove(c.directory.getPath(runningFileName))
 }
 
 // ListProcesses returns the processes of one role.
@@ -190,6 +196,7 @@ func (c *Cluster) prepare() error {
 			return err
 		}
 		c.files = append(c.files, file)
+		_ = os.WriteFile(c.directory.getPath(runningFileName), []byte(c.spec.QueryListener.Addr().String()), 0o644) // A full disk must not prevent the start.
 	}
 	peerAddresses, err := c.directory.prepare(&c.spec, &c.ports)
 	if err != nil {
@@ -234,7 +241,7 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	process.arguments = slices.Concat([]string{c.executable}, command, []string{
 		"--data", process.Directory, "--secret-file", c.directory.getPath(config.SecretFileName), "--admin-listen", process.AdminAddress,
 	})
-	process.environment = append(listChildVariables(), c.spec.Environment...)
+	process.environment = slices.Concat(listChildVariables(), c.spec.Environment, c.spec.RoleEnvironment[role])
 	c.Processes = append(c.Processes, process)
 	return process, nil
 }
@@ -263,7 +270,7 @@ func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised str
 func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []string, err error) {
 	node, runID := c.spec.Node, rand.Text()
 	node.TrustedHashesFile, node.TrustedHashes, node.StoreNames = "", nil, nil
-	for index := range node.Stores {
+	for _, index := range listStoreIndexes(c.spec.storeIndexes, node.Stores) {
 		node.StoreNames = append(node.StoreNames, getProcessName(RoleStore, index))
 	}
 	if len(c.spec.Anchors) > 0 {
@@ -295,7 +302,7 @@ func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []
 }
 
 func (c *Cluster) addStores() error {
-	for index := range c.spec.Node.Stores {
+	for _, index := range listStoreIndexes(c.spec.storeIndexes, c.spec.Node.Stores) {
 		process, err := c.addProcess(RoleStore, index, RoleStore, "--name", getProcessName(RoleStore, index))
 		if err != nil {
 			return err
@@ -306,8 +313,8 @@ func (c *Cluster) addStores() error {
 		}
 		query := c.spec.Query
 		if c.spec.QueryListener != nil {
-			process.files, process.QueryAddress = c.files, c.spec.QueryListener.Addr().String()
-			query.Listen = endpoint.DescriptorPrefix + strconv.Itoa(queryDescriptor)
+			process.QueryAddress = c.spec.QueryListener.Addr().String()
+			c.setPortSharing(process, !slices.Contains(c.spec.drainedStores, process.Name))
 		} else {
 			port, err := c.ports.reserve(0)
 			if err != nil {

@@ -33,6 +33,8 @@ type Layout struct {
 	FormatVersion int `json:"format_version"`
 	Stores        int `json:"stores"`
 	Replicas      int `json:"replicas"`
+	// StoreIndexes is empty if they are 0 to Stores-1.
+	StoreIndexes []int `json:"store_indexes,omitempty"`
 	// PeerPorts has the etcd port of each coordinator. The catalog must re-form when one changes.
 	PeerPorts []uint16 `json:"peer_ports"`
 }
@@ -81,7 +83,7 @@ func (d *Directory) GetLogDirectory() string { return d.getPath(LogDirectoryName
 // ListStoreDirectories returns the directories of the stores that have run here.
 func (d *Directory) ListStoreDirectories() []string {
 	var paths []string
-	for index := range max(d.Layout.Stores, 1) {
+	for _, index := range listStoreIndexes(d.Layout.StoreIndexes, max(d.Layout.Stores, 1)) {
 		paths = append(paths, d.getPath(getProcessName(RoleStore, index)))
 	}
 	return paths
@@ -124,7 +126,7 @@ func (d *Directory) prepare(spec *Spec, ports *portReservations) ([]string, erro
 		return nil, err
 	}
 
-	layout := Layout{FormatVersion: protocol.FormatVersion, Stores: spec.Node.Stores, Replicas: spec.Node.Replicas, PeerPorts: make([]uint16, spec.Coordinators)}
+	layout := Layout{FormatVersion: protocol.FormatVersion, Stores: spec.Node.Stores, StoreIndexes: spec.storeIndexes, Replicas: spec.Node.Replicas, PeerPorts: make([]uint16, spec.Coordinators)}
 	copy(layout.PeerPorts, d.Layout.PeerPorts)
 	addresses := make([]string, spec.Coordinators)
 	for index, port := range layout.PeerPorts {

@@ -7,12 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/storage/vfs"
 )
 
 const (
@@ -46,16 +48,18 @@ type Process struct {
 
 	// arguments starts with the executable.
 	arguments, environment []string
-	files                  []*os.File // inherited from descriptor 3 on
 	reportExit             func(Exit)
 
-	mutex        sync.Mutex
-	enabled      bool          // the process should be running
-	running      *os.Process   // nil between runs
-	exited       chan struct{} // closed when running has been reaped
-	cpuTime      time.Duration // of the finished runs
-	failureCount int           // consecutive short runs that ended by themselves
-	wasStable    bool
+	mutex             sync.Mutex
+	files             []*os.File    // inherited from descriptor 3 on
+	listenVariable    string        // if not empty, a pair that overrides environment
+	enabled           bool          // the process should be running
+	running           *os.Process   // nil between runs
+	exited            chan struct{} // closed when running has been reaped
+	cpuTime           time.Duration // of the finished runs
+	failureCount      int           // consecutive short runs that ended by themselves
+	startFailureCount int           // those among them on a disk that was not full
+	wasStable         bool
 }
 
 // Start runs the process and restarts it whenever it ends, until Stop.
@@ -115,7 +119,9 @@ func (p *Process) spawn() {
 		return
 	}
 	command := exec.Command(p.arguments[0], p.arguments[1:]...)
-	command.Env = p.environment
+	if command.Env = p.environment; p.listenVariable != "" {
+		command.Env = append(slices.Clone(p.environment), p.listenVariable)
+	}
 	command.ExtraFiles = p.files
 	// A separate process group keeps Ctrl-C from the child, so that the supervisor orders the stop.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -179,16 +185,36 @@ func (p *Process) reap(command *exec.Cmd) {
 // scheduleRestart decides what follows the end of a run. The caller holds p.mutex.
 func (p *Process) scheduleRestart(err error, failedEarly bool) Exit {
 	p.failureCount++
-	if !failedEarly {
-		p.failureCount = 0
+	switch message := err.Error(); {
+	case !failedEarly:
+		p.failureCount, p.startFailureCount = 0, 0
+	case strings.Contains(message, syscall.ENOSPC.Error()), strings.Contains(message, syscall.EDQUOT.Error()), isLogDiskFull(p.LogPath):
+		// A restart succeeds once space is freed.
+	default:
+		p.startFailureCount++
 	}
-	isDiskFull := strings.Contains(err.Error(), syscall.ENOSPC.Error()) // a restart succeeds once space is freed
-	if p.failureCount >= maxStartFailures && !p.wasStable && !isDiskFull {
+	if p.startFailureCount >= maxStartFailures && !p.wasStable {
 		p.enabled = false
 		return Exit{Name: p.Name, Err: err, Permanent: true}
 	}
 	time.AfterFunc(min(minRestartDelay<<min(p.failureCount, 16), maxRestartDelay), p.spawn)
 	return Exit{Name: p.Name, Err: err}
+}
+
+// isLogDiskFull reports whether the log at path, of a process that has ended, has no space for another block, and so may lack its last error.
+func isLogDiskFull(path string) bool {
+	const probeBytes = 64 << 10
+	log, err := openLog(path)
+	if err != nil {
+		return vfs.IsDiskFull(err)
+	}
+	defer log.Close()
+	info, err := log.Stat()
+	if err == nil {
+		_, err = log.Write(bytes.Repeat([]byte{'\n'}, probeBytes))
+		_ = log.Truncate(info.Size())
+	}
+	return vfs.IsDiskFull(err)
 }
 
 // openLog opens path for appending. A log above maxLogBytes first replaces path.1.

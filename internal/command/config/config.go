@@ -113,6 +113,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 	tables := listTables(document, section)
 	if flags.Name() == SyncSection {
 		warnOfUnusedKeys(flags, tables)
+		warnOfOverriddenKeys(flags, document)
 	}
 	for _, table := range tables {
 		for _, key := range slices.Sorted(maps.Keys(table)) {

@@ -18,6 +18,9 @@ var roleSections = []string{"store", "coordinator", "worker"}
 // internalPortKeys configure ports that sync binds to loopback under a secret of its own.
 var internalPortKeys = []string{"secret_file", "internal_listen", "peer_listen", "admin_listen"}
 
+// ForwardedFlags holds, by role, the settings that sync has no flag for and passes on to its children.
+var ForwardedFlags = map[string][]string{"store": {"cache-mb", "bucket-cache-mb", "scrub-mb-s"}, "worker": {"bucket-cache-mb"}}
+
 // listTables returns the settings of document that apply to section, in descending priority.
 func listTables(document map[string]any, section string) []map[string]any {
 	selectKeys := func(name string, applies func(key string) bool) map[string]any {
@@ -46,5 +49,22 @@ func warnOfUnusedKeys(flags *pflag.FlagSet, tables []map[string]any) {
 	})
 	if len(unused) > 0 {
 		slog.Warn("sync does not use these keys: its internal ports are on loopback, and its secret is in the data directory", "keys", strings.Join(unused, ","))
+	}
+}
+
+// warnOfOverriddenKeys logs the other keys of the roles' sections that sync neither has a flag for nor passes on.
+func warnOfOverriddenKeys(flags *pflag.FlagSet, document map[string]any) {
+	var overridden []string
+	for _, role := range roleSections {
+		table, _ := document[role].(map[string]any)
+		for _, key := range slices.Sorted(maps.Keys(table)) {
+			isForwarded := slices.Contains(ForwardedFlags[role], strings.ReplaceAll(key, "_", "-"))
+			if key != "data" && findFlag(flags, key) == nil && !isForwarded && !slices.Contains(internalPortKeys, key) {
+				overridden = append(overridden, role+"."+key)
+			}
+		}
+	}
+	if len(overridden) > 0 {
+		slog.Warn("sync does not use these keys: it chooses their values for each child", "keys", strings.Join(overridden, ","))
 	}
 }

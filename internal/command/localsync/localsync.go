@@ -51,6 +51,7 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("--data: %w", err)
 	}
 	defer directory.Close()
+	directory.WaitForPreviousChildren(ctx)
 	spec := &options.Spec
 	sources, err := resolveSpec(spec, directory.Layout)
 	if err != nil {
@@ -147,7 +148,7 @@ func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, e
 }
 
 // checkStoredNode returns an error if the stores in directory contradict spec.
-// Otherwise it gives spec their passphrase and segment size, and returns their
+// Otherwise it gives spec their names, passphrase and segment size, and returns their
 // identity, which is nil for a new node, and their newest record.
 func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (newest store.DirectoryInfo, err error) {
 	node, paths := &spec.Node, directory.ListStoreDirectories()
@@ -171,15 +172,9 @@ func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (newest s
 			return newest, fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
 				info.Identity.Passphrase, anchor.Ledger, stored, anchor.Hash)
 		}
-		if newest.Identity == nil || info.Record.Epoch > newest.Record.Epoch {
+		if newest.Identity == nil || cmp.Or(cmp.Compare(info.Record.Epoch, newest.Record.Epoch), cmp.Compare(info.Record.MembershipVersion, newest.Record.MembershipVersion)) > 0 {
 			newest = info
 		}
 	}
-	for _, member := range newest.Record.Members {
-		var index int
-		if _, err := fmt.Sscanf(member.Name, cluster.RoleStore+"-%d", &index); err == nil && index >= node.Stores {
-			return newest, fmt.Errorf("--stores is %d, but %s holds part of the node; remove it first with 'ledgersync store drain'", node.Stores, member.Name)
-		}
-	}
-	return newest, nil
+	return newest, spec.SelectStores(directory.Layout, &newest.Record)
 }

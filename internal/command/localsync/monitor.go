@@ -83,6 +83,7 @@ func (m *monitor) run(ctx context.Context) error {
 			m.printf("warning: %s ended (%s); restarting it", exit.Name, statustext.Sanitize(exit.Err.Error()))
 		case observation := <-observations:
 			silence.Reset(leaderWarningInterval)
+			m.cluster.ShareQueryPort(observation.Status)
 			if finished, err := m.applyStatus(observation.Status); finished {
 				return err
 			}

@@ -98,6 +98,9 @@ func IncrementPort(address string) string {
 	return net.JoinHostPort(host, strconv.Itoa(number+1))
 }
 
+// ErrNoLocalAddress may end without a change of the configuration, once DNS answers or an interface has its address.
+var ErrNoLocalAddress = errors.New("none of the addresses belongs to this machine")
+
 // FindLocalAddress returns the index of the only one of addresses that names
 // this machine. A single address is taken to be local.
 func FindLocalAddress(addresses []string) (int, error) {
@@ -105,13 +108,19 @@ func FindLocalAddress(addresses []string) (int, error) {
 		return 0, nil
 	}
 	var indexes []int
+	var failures []string
 	for index, address := range addresses {
 		host, _, _ := net.SplitHostPort(address)
 		// Only an address of this machine can be bound.
 		if socket, err := net.ListenPacket("udp", net.JoinHostPort(host, "0")); err == nil {
 			_ = socket.Close()
 			indexes = append(indexes, index)
+		} else {
+			failures = append(failures, err.Error())
 		}
+	}
+	if len(indexes) == 0 {
+		return 0, fmt.Errorf("%w: %s", ErrNoLocalAddress, strings.Join(failures, "; "))
 	}
 	if len(indexes) != 1 {
 		return 0, fmt.Errorf("%d of the addresses %v belong to this machine, expected exactly one", len(indexes), addresses)

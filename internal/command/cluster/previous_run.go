@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/storage/vfs"
+)
+
+const (
+	// runningFileName holds the shared query address while children may run.
+	runningFileName = "running"
+	// childExitTimeout bounds the wait for an address that another program may have taken.
+	childExitTimeout = 5 * time.Second
+)
+
+// WaitForPreviousChildren waits until the children of a killed supervisor have released the query port and their directories.
+func (d *Directory) WaitForPreviousChildren(ctx context.Context) {
+	address, err := os.ReadFile(d.getPath(runningFileName))
+	if err != nil {
+		return
+	}
+	entries, _ := os.ReadDir(d.Path) // A child that finds its directory locked is restarted.
+	isLocked := func(entry os.DirEntry) bool {
+		return entry.IsDir() && isDirectoryLocked(filepath.Join(d.Path, entry.Name()))
+	}
+	ctx, cancel := context.WithTimeout(ctx, childExitTimeout)
+	defer cancel()
+	for (slices.ContainsFunc(entries, isLocked) || isAddressInUse(string(address))) && wait.Sleep(ctx, minPollInterval) {
+	}
+}
+
+func isDirectoryLocked(path string) bool {
+	lock, err := vfs.OS{}.Lock(path)
+	if err == nil {
+		_ = lock.Close()
+	}
+	return errors.Is(err, vfs.ErrLocked)
+}
+
+func isAddressInUse(address string) bool {
+	if address == "" {
+		return false
+	}
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		_ = listener.Close()
+	}
+	return errors.Is(err, syscall.EADDRINUSE)
+}

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/wire/protocol"
+)
+
+// SelectStores sets the stores that s runs: the members of record, then those of the previous run with the drained ones last, then new ones.
+func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
+	var indexes []int
+	for _, member := range record.Members {
+		var index int
+		if _, err := fmt.Sscanf(member.Name, RoleStore+"-%d", &index); err == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	if slices.Sort(indexes); len(indexes) > s.Node.Stores {
+		return fmt.Errorf("--stores is %d, but %s holds part of the node; remove it first with 'ledgersync store drain'",
+			s.Node.Stores, getProcessName(RoleStore, indexes[s.Node.Stores]))
+	}
+	isDrained := func(index int) bool { return slices.Contains(record.Drained, getProcessName(RoleStore, index)) }
+	earlier, candidates := listStoreIndexes(previous.StoreIndexes, previous.Stores), listStoreIndexes(nil, s.Node.Stores+len(record.Drained))
+	for _, index := range slices.Concat(slices.DeleteFunc(slices.Clone(earlier), isDrained), earlier, slices.DeleteFunc(candidates, isDrained)) {
+		if len(indexes) < s.Node.Stores && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	s.drainedStores = record.Drained
+	if slices.Sort(indexes); !slices.Equal(indexes, listStoreIndexes(nil, s.Node.Stores)) {
+		s.storeIndexes = indexes
+	}
+	return nil
+}
+
+// listStoreIndexes returns a copy of indexes, or 0 to count-1 if that is empty.
+func listStoreIndexes(indexes []int, count int) []int {
+	if indexes = slices.Clone(indexes); len(indexes) == 0 {
+		for index := range count {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// ShareQueryPort leaves the shared query port to the stores that status lists, since a drained
+// store is never ready. It restarts each store that must leave or join the port.
+func (c *Cluster) ShareQueryPort(status *protocol.Status) {
+	for _, process := range c.ListProcesses(RoleStore) {
+		isListed := slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == process.Name })
+		if c.setPortSharing(process, isListed) {
+			process.Stop(stopGracePeriod)
+			process.Start()
+		}
+	}
+}
+
+// setPortSharing makes the next run of a store serve on the shared port, or else on a free loopback port. It reports whether that is a change.
+func (c *Cluster) setPortSharing(process *Process, isShared bool) bool {
+	process.mutex.Lock()
+	defer process.mutex.Unlock()
+	files, address := c.files[:1], "127.0.0.1:0"
+	if isShared {
+		files, address = c.files, endpoint.DescriptorPrefix+strconv.Itoa(queryDescriptor)
+	}
+	variable := config.GetVariableName("listen") + "=" + address
+	hasChanged := process.listenVariable != variable
+	process.files, process.listenVariable = files, variable
+	return hasChanged
+}

@@ -1,0 +1,30 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestMembersAreSelectedFirst(t *testing.T) {
+	drained := protocol.Record{Members: []protocol.Member{{Name: "store-1"}, {Name: "store-2"}}, Drained: []string{"store-0"}}
+	for name, test := range map[string]struct {
+		previous Layout
+		record   protocol.Record
+		expected []int
+	}{
+		"new node":      {Layout{}, protocol.Record{}, []int{0, 1}},
+		"lowered count": {Layout{Stores: 3}, drained, []int{1, 2}},
+		"raised count":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, drained, []int{1, 2, 3}},
+		"same count":    {Layout{Stores: 3}, drained, []int{0, 1, 2}},
+		"lost records":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, protocol.Record{}, []int{1, 2}},
+	} {
+		var spec Spec
+		spec.Node.Stores = len(test.expected)
+		err := spec.SelectStores(test.previous, &test.record)
+		if actual := listStoreIndexes(spec.storeIndexes, spec.Node.Stores); err != nil || !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: expected %v, actual %v with error %v", name, test.expected, actual, err)
+		}
+	}
+}
