@@ -125,7 +125,7 @@ func (m *member) joinLeader(ctx context.Context, address string) (*server, error
 	initialView := m.peers.getView()
 	isInterrupted := func() bool {
 		for index, peer := range m.peers.getView() {
-			if peer.reachability == silent && initialView[index].reachability == answered {
+			if peer.reachability == silent && initialView[index].reachability != silent {
 				return true
 			}
 		}
