@@ -115,3 +115,6 @@ of 200 tests that assume a stable leader failed. That was only partly the cause:
 
 One hole closed with it. A member that had seen a leader counted as warm even if a rolled-back peer's vote elected it without its latest entries. A term is now cold
 if any running voter has resumed its directory.
+
+Later changes of rules 2, 4 and 5: [a failure during a rejoin](bugs/k22-failure-during-rejoin.md), [slow failovers](bugs/a-l-10-slow-failover.md) and
+[errors that are not damage](bugs/leads-9-catalog-discarded.md).

@@ -24,6 +24,15 @@ The new leader is killed while the first victim is a learner. Four delays add up
 3. A join is abandoned when a member becomes silent. etcd's load takes no context, so its logger ends the goroutine before it creates a log. A symbolic link to the directory for each join was considered, but would have changed the directory's layout.
 4. The re-formed member restarts once, since etcd advances the election ticks of a member that loads alone.
 
+Measured with real processes on a shared machine, from a second fault within about 0.1 s of a coordinator's restart to the next status:
+
+| Second fault | Runs | Median | Maximum |
+|---|---|---|---|
+| SIGKILL | 28 | 1.6 s | 1.9 s |
+| SIGSTOP | 32 | 2.5 s | 2.9 s |
+
+With only the first two changes, most runs took 2 to 3.4 s. Without the third, 3 of 48 took 10.7 s. Seed 55 took at most 1.8 s in one run.
+
 ## Test
 
 `TestLearnerRanksAfterEveryVoter`, `TestJoinIsAbandonedWhileAMemberIsPaused`, and the tests of the re-formation.
