@@ -159,7 +159,9 @@ func listAccounts(command *cobra.Command, arguments []string, path, column strin
 		content, err = os.ReadFile(path)
 	}
 	if err == nil {
-		listed, err = report.ParseAccounts(content, column)
+		listed, err = report.ParseAccounts(content, column, func(message string) {
+			fmt.Fprintf(command.ErrOrStderr(), "note: --accounts %s: %s\n", path, message)
+		})
 	}
 	if err != nil {
 		return nil, newUsageError("--accounts %s: %w", path, err)

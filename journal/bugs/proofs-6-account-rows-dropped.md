@@ -1,4 +1,4 @@
-# Open: `balances --accounts` skips a row such as `#Error`, or one without an account directly below the header `account,`
+# `balances --accounts` skipped rows without an account
 
 ## Found by
 
@@ -6,20 +6,21 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`balances --accounts` skips a row such as `#Error`, or one without an account directly below the header `account,`.
+A row such as `#Error`, or `pending,Bob` directly below the header `account,`, was skipped with exit code 0.
 
 ## Cause
 
-An unknown spelling of an error value counts as a comment, and that header as a title.
+An unknown spelling of an error value counted as a comment, and that header as a title.
 
 ## Fix
 
-Open. No fix has been tried.
+A comment needs `# `, and the list of error values is gone. A title above a header cannot be told by its form from a header above a bad row, so the second row must then have a usual title for
+accounts, or the one of `--column`. A first row with an unusual title stays a header, and the command says so on standard error.
 
 ## Test
 
-`proofs/accounts_rows_still_dropped.py` runs as an expected failure.
+`TestParseAccountsRefusesWhatItWouldDrop`, `TestParseAccountsReportsAnUnknownHeader` and `proofs/accounts_rows_still_dropped.py`.
 
 ## Cost
 
-None.
+`#text` is no longer a comment.

@@ -46,8 +46,8 @@ const delimiters = "\t;,"
 var (
 	quotedText    = regexp.MustCompile(`"[^"]*"`)
 	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
-	// errorValuePattern matches the result of a failed spreadsheet formula, such as #N/A, #NV or #REF!.
-	errorValuePattern = regexp.MustCompile(`^#([¡¿]?[\p{Lu}0_/]+[!?]|\p{Lu}/\p{Lu}|NV|GETTING_DATA)$`)
+	// accountTitlePattern matches the usual titles of a column of accounts.
+	accountTitlePattern = regexp.MustCompile(`(?i)^(#? ?)([ _-]?(stellar|xlm|customer|user|account|address|wallet|public|key|id)(e?s)?)+$`)
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
 	addressPattern = regexp.MustCompile(`(?i:[GMS][A-D][[:alnum:]]{30,})|[A-Z2-7]{50,}|\bG[A-D][A-Z2-7]{14,}`)
 )
@@ -70,8 +70,8 @@ type row struct {
 
 // ParseAccounts reads one account from each row of a list or a CSV file. column is a title or a number
 // from 1. If it is empty, only one column may have addresses. Empty rows, and titles, a header and
-// comments that have no address, are skipped.
-func ParseAccounts(content []byte, column string) (accounts []string, err error) {
+// comments that have no address, are skipped. warn receives a skipped header that may be a row without an account.
+func ParseAccounts(content []byte, column string, warn func(message string)) (accounts []string, err error) {
 	rows, err := readRows(content)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func ParseAccounts(content []byte, column string) (accounts []string, err error)
 	if start < 0 {
 		return nil, errors.New("it lists no account, expected one account ID on each line")
 	}
-	header, err := findHeader(rows[:start])
+	header, isBelowTitle, err := findHeader(rows[:start])
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +93,8 @@ func ParseAccounts(content []byte, column string) (accounts []string, err error)
 	if err != nil {
 		return nil, err
 	}
-	if index < len(header.fields) && header.fields[index] == "" && !header.isComment() {
-		return nil, fmt.Errorf("line %d, column %d is empty, expected an account ID or the column's title", header.line, index+1)
+	if err := header.checkHeader(index, column, isBelowTitle, warn); err != nil {
+		return nil, err
 	}
 	for _, current := range rows {
 		if current.isComment() {
@@ -163,15 +163,29 @@ func newRowReader(text string) *csv.Reader {
 	return reader
 }
 
-// isComment reports whether r starts with # and cannot be meant to name an account. In a
-// row of several fields, a # without a space after it may start a value, such as #1001.
+// isComment reports whether r starts with # and a space, and has no address. Without the
+// space, it may be a value such as #1001, or a spreadsheet's error value in any language.
 func (r row) isComment() bool {
 	first := r.fields[0]
-	return len(r.addressIndexes) == 0 && (strings.HasPrefix(first, "# ") || (strings.HasPrefix(first, "#") && len(r.fields) == 1 && !r.hasErrorValue()))
+	return len(r.addressIndexes) == 0 && (strings.HasPrefix(first, "# ") || first == "#" && r.isTitle())
 }
 
-func (r row) hasErrorValue() bool {
-	return slices.ContainsFunc(r.fields, errorValuePattern.MatchString)
+// checkHeader returns an error if r, the result of findHeader, is likely to be a row whose account in the column index is absent.
+func (r row) checkHeader(index int, column string, isBelowTitle bool, warn func(message string)) error {
+	if len(r.fields) == 0 || r.isComment() {
+		return nil
+	}
+	title := r.fields[min(index, len(r.fields)-1)]
+	switch {
+	case title == "":
+		return fmt.Errorf("line %d, column %d is empty, expected an account ID or the column's title", r.line, index+1)
+	case accountTitlePattern.MatchString(title) || strings.EqualFold(title, strings.TrimSpace(column)):
+	case strings.HasPrefix(title, "#") || isBelowTitle && index == 0: // A title in the first column may be the header itself.
+		return fmt.Errorf("line %d, column %d: %.40q is not an account ID; if it is the column's title, give it as --column", r.line, index+1, title)
+	default:
+		warn(fmt.Sprintf("line %d is skipped as a header, with the title %.40q", r.line, title))
+	}
+	return nil
 }
 
 // isTitle reports whether only the first field has text.
@@ -187,6 +201,8 @@ func (r row) getAccount(index int) (string, error) {
 		return "", fmt.Errorf("it has %d accounts, expected one on each line", count)
 	} else if strings.HasPrefix(field, "#") && count > 0 {
 		return "", errors.New("a comment has an account; remove the # to include the account, or the line to omit it")
+	} else if strings.HasPrefix(field, "#") {
+		return "", fmt.Errorf("%.40q is not an account ID; a comment starts with # and a space", field)
 	}
 	if end := strings.IndexAny(field, delimiters); end >= 0 {
 		field = strings.TrimSpace(field[:end])
@@ -196,22 +212,22 @@ func (r row) getAccount(index int) (string, error) {
 
 // findHeader returns the row of column titles among the rows before the first account, or the zero row.
 // Only titles above it, and comments, may be beside it, since any other row may be meant to name an account.
-func findHeader(rows []row) (header row, err error) {
+func findHeader(rows []row) (header row, isBelowTitle bool, err error) {
 	candidates := slices.DeleteFunc(slices.Clone(rows), row.isComment)
-	if index := slices.IndexFunc(candidates, row.hasErrorValue); index >= 0 {
-		return row{}, fmt.Errorf("line %d has a spreadsheet's error value, expected an account ID", candidates[index].line)
-	}
 	if len(candidates) == 0 { // the header may be a comment
 		candidates = rows[max(0, len(rows)-1):]
 	}
-	candidates = candidates[max(0, slices.IndexFunc(candidates, func(current row) bool { return !current.isTitle() })):]
-	switch len(candidates) {
-	case 0:
-		return row{}, nil
-	case 1:
-		return candidates[0], nil
+	titleCount := max(0, slices.IndexFunc(candidates, func(current row) bool { return !current.isTitle() }))
+	if index := slices.IndexFunc(candidates[:titleCount], func(title row) bool { return strings.HasPrefix(title.fields[0], "#") }); index >= 0 {
+		return row{}, false, fmt.Errorf("line %d has no account ID; a comment starts with # and a space", candidates[index].line)
 	}
-	return row{}, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", candidates[1].line)
+	switch candidates = candidates[titleCount:]; len(candidates) {
+	case 0:
+		return row{}, false, nil
+	case 1:
+		return candidates[0], titleCount > 0, nil
+	}
+	return row{}, false, fmt.Errorf("line %d has no account ID, expected at most one header row before the accounts", candidates[1].line)
 }
 
 func findOnlyColumn(rows []row, header []string) (int, error) {

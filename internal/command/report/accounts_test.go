@@ -19,7 +19,7 @@ func TestParseAccountsReadsEveryAccount(t *testing.T) {
 			"$1\n$2", "\ufeff$1\r\n\r\n $2 \r\n", "$1\r$2\r", "account;name\n\"$1\";A\n$2;B\n;\n", "# comment\n$1\tA\n$2,B\n",
 			"sep=;\naccount;name\n$1;A\n$2;B", "name;account\nDoe, J.;$1\n;$2", "\"a;b\",account\nA, \"$1\"\nB,$2", "name\taccount\n\t$1\nB\t$2",
 			" # comment\n$1\n# a 5\" disk\n$2", "#1001,$1\n#1002,$2", "id,account\n1001,$1\n#1002,$2", "Customers, 2024;\n\nname;account\nA;$1\nB;$2",
-			"#TODO\n$1\n#done!\n$2", "name,account\n# active, by name\nA,$1\nB,$2", "#name,account\nA,$1\nB,$2",
+			"# TODO\n$1\n#\n# done!\n$2", "#account,name\n$1,A\n$2,B", "Customers,\nAccount ID,name\n$1,A\n$2,B", "name,account\n# active, by name\nA,$1\nB,$2", "#name,account\nA,$1\nB,$2",
 			"name,account\na\tb,$1\n&lt;,$2", "account,asset\n$1,USDC:$3\n$2,XLM", "account,hash\n$1," + strings.Repeat("ab", 32) + "\n$2,",
 		},
 		"Account": {"issuer,account\n$3,$1\n$3,$2", "Title\nissuer;ACCOUNT\n$3;$1\n$3;$2", "#,account,issuer\n#1,$1,$3\n#2,$2,$3"},
@@ -27,7 +27,7 @@ func TestParseAccountsReadsEveryAccount(t *testing.T) {
 		"2":       {"issuer,account\n$3,$1\n$3,$2"},
 	} {
 		for _, content := range contents {
-			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column, func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
 				t.Errorf("%q, column %q: actual %q, error %v", content, column, actual, err)
 			}
 		}
@@ -43,6 +43,8 @@ func TestParseAccountsRefusesWhatItWouldDrop(t *testing.T) {
 			"$1,$2,$3": "--column", "issuer,account\n$3,$1\n$3,$2": `"issuer") and column 2 ("account") have accounts; select one with --column`,
 			"A,$1,$2\nB,$2,$1": "--column", "$1,\n$2,$3": "--column", "$1 $2": "2 accounts", "$1;A\n$2,$3;B": "2 accounts", "$1\n# $2": "line 2, column 1: a comment",
 			"account,name\n$1,A\n#N/A,B": "line 3", "$1\n#REF!\n$2": "line 2", "#N/A,A\n$1,B": "line 1", "#NAME?\n$1": "line 1", "account;name\n#NV;A\n$1;B": "line 2",
+			"$1\n#Error": "line 2", "$1\n########": "line 2", "$1\n#N/A N/A": "line 2", "#YOK\n$1": "line 1", "#Error,A\n$1,B": "line 1", "account\n#Error\n$1": "line 2",
+			"account,\npending,B\n$1,A": "line 2", "Konto\npending,B\n$1,A": "line 2", "#N/A,\naccount,name\n$1,A": "line 1",
 			"name,account\nA,\nB,$1": "line 2", "name,account\nA\nB,$1": "line 2", "A,\nB,$1": "line 1", "#1001,$1\n#1002,": "line 2", "id,account\n#1001,\n#1002,$1": "line 2",
 		},
 		"account": {"$1\n$2": "no header", "id,address\n1,$1": `["id" "address"]`, "account,Account\n$1,$2": "several columns"},
@@ -50,9 +52,18 @@ func TestParseAccountsRefusesWhatItWouldDrop(t *testing.T) {
 		"0":       {"account\n$1": "a number from 1"},
 	} {
 		for content, expected := range expectedErrors {
-			if _, err := ParseAccounts([]byte(fillTemplate(content)), column); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), firstKey.Seed()) {
+			if _, err := ParseAccounts([]byte(fillTemplate(content)), column, func(string) {}); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), firstKey.Seed()) {
 				t.Errorf("%q, column %q: expected an error with %q, actual %v", content, column, expected, err)
 			}
+		}
+	}
+}
+
+func TestParseAccountsReportsAnUnknownHeader(t *testing.T) {
+	for content, expected := range map[string]string{"pending,B\n$1,A": `line 1 is skipped as a header, with the title "pending"`, "public_key,name\n$1,A": "", "$1": ""} {
+		var actual string
+		if _, err := ParseAccounts([]byte(fillTemplate(content)), "", func(message string) { actual = message }); err != nil || actual != expected {
+			t.Errorf("%q: expected the warning %q, actual %q and error %v", content, expected, actual, err)
 		}
 	}
 }
