@@ -6,10 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -35,7 +36,7 @@ var (
 func (h *Handler) addAuditRoutes() {
 	h.handleJSON("GET /v1/ledgers", costOfLedger, h.getLedgerAtTime)
 	h.handleJSON("GET /v1/ledgers/{sequence}/transactions", costOfParallelReads, h.getLedgerTransactions)
-	h.handleJSON("POST /v1/balances", costOfBulkReads, h.getBalances)
+	h.mux.HandleFunc("POST /v1/balances", h.serveBalances)
 	h.handleJSON("GET /v1/assets/{asset}/holders", costOfBulkReads, h.getHolders)
 	h.handleJSON("GET /v1/contracts/{id}/balances/{asset}", costOfLedger, h.getContractBalance)
 	h.handleJSON("GET /v1/liquidity_pools/{id}", costOfLedger, h.getPool)
@@ -54,13 +55,9 @@ type accountBalances struct {
 }
 
 // parseBalancesRequest returns the accounts, and ledger and at, which may be in the body or in the query string.
-func parseBalancesRequest(request *http.Request) (addresses []string, parameters url.Values, err error) {
+func parseBalancesRequest(request *http.Request, content []byte) (addresses []string, parameters url.Values, err error) {
 	if parameters, err = parseParameters(request, "ledger", "at"); err != nil {
 		return nil, nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(request.Body, maxBalanceBodyBytes+1))
-	if len(content) > maxBalanceBodyBytes {
-		return nil, nil, newTooLargeError("the request body exceeds %d bytes; send at most %d accounts", maxBalanceBodyBytes, maxBalanceAccounts)
 	}
 	var body struct {
 		Accounts []string    `json:"accounts"`
@@ -69,7 +66,7 @@ func parseBalancesRequest(request *http.Request) (addresses []string, parameters
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf"))))
 	decoder.DisallowUnknownFields()
-	if err = errors.Join(err, decoder.Decode(&body)); err == nil && decoder.More() {
+	if err = decoder.Decode(&body); err == nil && decoder.More() {
 		err = errors.New("more follows the object")
 	}
 	if err != nil {
@@ -90,8 +87,33 @@ func parseBalancesRequest(request *http.Request) (addresses []string, parameters
 	return body.Accounts, parameters, nil
 }
 
-func (h *Handler) getBalances(ctx context.Context, request *http.Request) (any, error) {
-	addresses, parameters, err := parseBalancesRequest(request)
+// serveBalances reads the body before the request is admitted, so that a slow sender holds no query memory.
+func (h *Handler) serveBalances(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	content, grant, err := h.readBody(ctx, writer, request, maxBalanceBodyBytes, func() {})
+	releaseBody := func() {}
+	if grant != nil {
+		grant.Resize(int64(cap(content)))
+		releaseBody = sync.OnceFunc(grant.Release)
+	}
+	defer releaseBody()
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	h.serveAdmitted(writer, request, costOfBulkReads, func(ctx context.Context, writer *replyWriter, request *http.Request) error {
+		releaseBody() // costOfBulkReads covers it.
+		reply, err := h.getBalances(ctx, request, content)
+		if err == nil {
+			writeJSON(encodedWriter{writer}, http.StatusOK, reply)
+		}
+		return err
+	})
+}
+
+func (h *Handler) getBalances(ctx context.Context, request *http.Request, content []byte) (any, error) {
+	addresses, parameters, err := parseBalancesRequest(request, content)
 	if err != nil {
 		return nil, err
 	}
@@ -166,18 +188,25 @@ func (h *Handler) getHolders(ctx context.Context, request *http.Request) (any, e
 	} else if cursor != "" && cursorLedger != reply.Ledger {
 		return nil, newCursorError(cursor)
 	}
-	// Removed trust lines are candidates too, so a page may take several searches, and may end early.
-	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount; {
+	// Removed trust lines are candidates too, so a page may take several searches, and may end early. Each
+	// takes about as long as all before it. A small first one has no timeout, so that a short page always advances.
+	batchContext, deadline := ctx, time.Now().Add(h.options.RequestTimeout/2)
+	if limit <= maxBulkReads {
+		batchContext = removeTimeout(ctx, request)
+	}
+	for searchedCount := 0; len(reply.Holders) < limit && searchedCount < maxRowCount && (searchedCount == 0 || time.Now().Before(deadline)); batchContext = ctx {
 		batchSize := min(max(limit-len(reply.Holders), searchedCount), maxRowCount)
-		candidates, err := h.backend.SearchHolders(ctx, asset, after, reply.Ledger, batchSize)
-		if err != nil {
-			return nil, err
-		}
-		if len(candidates) == 0 && after == (index.Holder{}) {
+		candidates, err := h.backend.SearchHolders(batchContext, asset, after, reply.Ledger, batchSize)
+		if err == nil && len(candidates) == 0 && after == (index.Holder{}) {
 			return reply, h.checkAssetCase(ctx, asset, reply.Ledger)
 		}
-		lines, err := h.readHolders(ctx, asset, candidates, reply.Ledger)
-		if err != nil {
+		var lines map[index.Holder][]holderReply
+		if err == nil {
+			lines, err = h.readHolders(batchContext, asset, candidates, reply.Ledger)
+		}
+		if err != nil && searchedCount > 0 && ctx.Err() != nil {
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		for _, after = range candidates {

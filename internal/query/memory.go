@@ -192,20 +192,23 @@ func (w encodedWriter) Write(data []byte) (int, error) {
 // ends with the request timeout; a streamed reply uses the request's context instead.
 // serve returns an error only if it has written nothing.
 func (h *Handler) handleAdmitted(pattern string, cost memoryCost, serve func(ctx context.Context, writer *replyWriter, request *http.Request) error) {
-	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
-		defer cancel()
-		admitted, err := h.admitRequest(ctx, writer, cost)
-		if err == nil {
-			defer admitted.Release()
-			admitted.isHead = request.Method == http.MethodHead
-			defer admitted.recoverHeadAbort()
-			err = serve(admitted.bindContext(ctx), admitted, request)
-		}
-		if err != nil {
-			writeError(writer, err)
-		}
-	})
+	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { h.serveAdmitted(writer, request, cost, serve) })
+}
+
+// serveAdmitted answers one request of a route of handleAdmitted.
+func (h *Handler) serveAdmitted(writer http.ResponseWriter, request *http.Request, cost memoryCost, serve func(context.Context, *replyWriter, *http.Request) error) {
+	ctx, cancel := context.WithTimeout(request.Context(), h.options.RequestTimeout)
+	defer cancel()
+	admitted, err := h.admitRequest(ctx, writer, cost)
+	if err == nil {
+		defer admitted.Release()
+		admitted.isHead = request.Method == http.MethodHead
+		defer admitted.recoverHeadAbort()
+		err = serve(admitted.bindContext(ctx), admitted, request)
+	}
+	if err != nil {
+		writeError(writer, err)
+	}
 }
 
 // handleJSON adds a route whose reply is computed within the request timeout and then encoded.

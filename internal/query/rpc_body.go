@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -17,12 +15,6 @@ import (
 
 const (
 	maxBatchRequests = 100
-	// bodyMemoryBytes is the budget of the bodies of /rpc. It is separate because a request holds its body while its methods wait for the query memory.
-	bodyMemoryBytes = 64 << 20
-	// smallBodyBytes is the size up to which a body needs no budget, like the buffers of its connection.
-	smallBodyBytes = 2 << 10
-	// bodyExpansion is the memory of a body over its size while it is read, and once it is parsed.
-	bodyExpansion = 3
 	// parsedRequestBytes is the memory of a parsed element of a batch beside its text.
 	parsedRequestBytes = 256
 	// parserExpansion is the memory of the parser over the size of a body, which may be an object of many short keys.
@@ -57,43 +49,17 @@ func parseRPCBody(content []byte) (body rpcBody) {
 
 // readRPCBody reads and parses a body within bodyMemory. The caller must release a grant that is not nil, also after an error.
 func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) (body rpcBody, grant *admission.Grant, err error) {
-	setReadDeadline := func(deadline time.Time) {
-		_ = http.NewResponseController(writer).SetReadDeadline(deadline) // fails only without a connection
-	}
-	setReadDeadline(time.Now().Add(h.options.RequestTimeout))
-	source := http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
-	content, err := io.ReadAll(io.LimitReader(source, smallBodyBytes+1))
-	if err != nil {
-		return body, nil, convertBodyError(err)
-	}
-	if len(content) <= smallBodyBytes {
-		setReadDeadline(time.Time{})
-		return parseRPCBody(content), nil, nil
-	}
-
-	maxBytes := int64(maxRequestBodyBytes)
-	if request.ContentLength > 0 {
-		maxBytes = min(maxBytes, request.ContentLength)
-	}
 	var isParsed atomic.Bool
-	grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*maxBytes, func() {
-		setReadDeadline(time.Now())
+	content, grant, err := h.readBody(ctx, writer, request, maxRequestBodyBytes, func() {
 		if isParsed.Load() {
 			setWriteDeadline(writer, time.Now())
 		}
 	})
 	if err != nil {
-		return body, nil, newUnavailableError("%v", err)
+		return body, grant, err
+	} else if grant == nil {
+		return parseRPCBody(content), nil, nil
 	}
-	// The budget aborts a slow sender as it does a slow reader.
-	grant.TimeWrite(func() { content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), source)) })
-	if grant.IsAborted() {
-		return body, grant, newUnavailableError("the request body arrived slowly while other requests waited for memory")
-	}
-	if err != nil {
-		return body, grant, convertBodyError(err)
-	}
-	setReadDeadline(time.Time{})
 	sizeBytes := int64(len(content))
 	if err := grant.Grow(ctx, parserExpansion*sizeBytes); err != nil {
 		return body, grant, newUnavailableError("%v", err)
@@ -102,11 +68,4 @@ func (h *Handler) readRPCBody(ctx context.Context, writer http.ResponseWriter, r
 	isParsed.Store(true)
 	grant.Resize(bodyExpansion*sizeBytes + parsedRequestBytes*int64(len(body.requests)))
 	return body, grant, nil
-}
-
-func convertBodyError(err error) error {
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newTooLargeError("request body exceeds the limit of %d bytes", maxRequestBodyBytes)
-	}
-	return newArgumentError("read request body: %v", err)
 }

@@ -92,3 +92,21 @@ func TestSlowReadersLoseTheMemoryOfTheirBodies(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestStalledBalanceBodiesHoldNoQueryMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senderCount = 24
+		handler := query.NewHandler(blockedAuditBackend{}, query.Options{MemoryBytes: 128 << 20})
+		ctx, cancel := context.WithCancel(t.Context())
+		var readCount atomic.Int32
+		for range senderCount {
+			go handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/balances", stalledBody{ctx, &readCount}))
+		}
+		// The query memory admits only a few such requests.
+		if synctest.Wait(); readCount.Load() != senderCount {
+			t.Errorf("expected %d requests that wait for their bodies and none for memory, actual %d", senderCount, readCount.Load())
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}

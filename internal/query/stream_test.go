@@ -98,15 +98,16 @@ func TestPagesAdvanceWhenEachLedgerExceedsTheRequestTimeout(t *testing.T) {
 
 func TestEveryRouteRefusesUnknownParameters(t *testing.T) {
 	t.Parallel()
-	node := startNode(t, nodeOptions{})
+	node := startNode(t, nodeOptions{Options: query.Options{CloneHandler: http.NotFoundHandler()}})
 	var description struct{ Paths map[string]map[string]any }
 	node.getJSON("/v1/openapi.json", &description)
 	fillPath := strings.NewReplacer("accounts/{id}", "accounts/"+node.getRootAddress(), "contracts/{id}", "contracts/CAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABSC4",
 		"{id}", strings.Repeat("ab", 32), "{hash}", strings.Repeat("ab", 32), "{sequence}", "5", "{asset}", "USD:"+node.getRootAddress()).Replace
 	for path, methods := range description.Paths {
-		if methods["get"] != nil && strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/v1/clone/") {
+		if methods["get"] != nil && strings.HasPrefix(path, "/v1/") {
 			node.requireError(fillPath(path)+"?legder=5", http.StatusBadRequest, "legder")
 		}
 	}
+	node.requireError("/v1/clone/segments?from=1&to=2&local=false", http.StatusBadRequest, "local")
 	node.requireError("/v1/verify/segments?from=1&to=2&legder=5", http.StatusBadRequest, "legder")
 }

@@ -1,4 +1,4 @@
-# Open: Stalled bodies of `POST /v1/balances` delay other large requests
+# Stalled bodies of `POST /v1/balances` delayed other large requests
 
 ## Found by
 
@@ -6,20 +6,20 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Stalled bodies of `POST /v1/balances` delay other large requests.
+Beside 24 stalled senders, requests for archive files, balances and the audit report took almost 10 s.
 
 ## Cause
 
-The body is read after admission, where no slow sender is aborted.
+The body was read after admission, where no slow sender is aborted.
 
 ## Fix
 
-Open. No fix has been tried.
+It is read before admission, by the code and within the budget that the bodies of `/rpc` have.
 
 ## Test
 
-`load/stalled_balance_bodies.py` runs as an expected failure.
+`TestStalledBalanceBodiesHoldNoQueryMemory` and `load/stalled_balance_bodies.py`.
 
 ## Cost
 
-None.
+None known; not measured.
