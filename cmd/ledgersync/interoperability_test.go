@@ -141,9 +141,17 @@ func TestRealArchivesSyncAndAreServedBack(t *testing.T) {
 			if status.HeaderHash != reference.LastHash || status.Identity.Passphrase != reference.Passphrase {
 				t.Fatalf("expected hash %s of %q, actual %s of %q", reference.LastHash, reference.Passphrase, status.HeaderHash, status.Identity.Passphrase)
 			}
-			requireSameArchive(t, reference.Directory, url)
+			archiveURL := url
+			if test.name == "pubnet-genesis" && test.engine == engine.NameNone {
+				downloadBody(t, url+"/archive/"+archive.RootStatePath, http.StatusBadRequest)
+				archiveURL = startInterceptingProxy(t, url, func(_ http.ResponseWriter, request *http.Request) bool {
+					request.Header.Set(archive.AcceptClearedMergesHeader, "true")
+					return false
+				})
+			}
+			requireSameArchive(t, reference.Directory, archiveURL)
 			requireRealTransactions(t, reference, url, test.engine == engine.NameReplay)
-			requireArchivistScan(t, url)
+			requireArchivistScan(t, archiveURL)
 			startCommand(t, "verify", "--node", url).requireExit(t, exitSuccess)
 			startSyncFromMirror(t, url+"/archive", append(flags, "--exit-when-synced")...).requireExit(t, exitSuccess, status.ContentDigest.String())
 		})

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
 )
 
@@ -35,6 +38,10 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
+	isCacheable, err := h.checkPendingMerges(ctx, request, file)
+	if err != nil {
+		return err
+	}
 	writer.Resize(scanBatchBytes + content.MemoryBytes)
 
 	header := writer.Header()
@@ -43,7 +50,7 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 		header.Set("Content-Type", "application/json")
 	}
 	// A cache cannot detect the truncation of a reply that has neither a length nor chunks.
-	if requestedPath != archive.RootStatePath && (content.ReadSeeker != nil || supportsChunks(request)) {
+	if isCacheable && requestedPath != archive.RootStatePath && (content.ReadSeeker != nil || supportsChunks(request)) {
 		scope := "public"
 		if h.options.BearerToken != "" {
 			scope = "private"
@@ -64,6 +71,36 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	}
 	http.ServeContent(uncachedErrorWriter{writer}, request, "", time.Time{}, content)
 	return nil
+}
+
+// checkPendingMerges refuses a state file whose pending merges the engine has cleared, unless request accepts that.
+func (h *Handler) checkPendingMerges(ctx context.Context, request *http.Request, file archive.File) (isCacheable bool, _ error) {
+	if file.Category != archive.CategoryHistory {
+		return true, nil
+	}
+	if identity, err := h.backend.GetIdentity(); err != nil || engine.ComputesState(identity.Engine) {
+		return true, err
+	}
+	if request.Header.Get(archive.AcceptClearedMergesHeader) == "true" {
+		return false, nil
+	}
+	// An archive names only the merges with shadows. Protocols only rise, so the merge with the oldest input decides.
+	var oldestInput chain.Sequence
+	for level := archive.LevelCount - 1; oldestInput == 0 && level > 0; level-- {
+		oldestInput = bucketlist.GetPendingInputLedger(level, file.Checkpoint)
+	}
+	hasShadows, err := h.shadows.HasShadows(oldestInput, func(chain.Sequence) ([]chain.Ledger, error) {
+		ledger, err := h.readLedger(ctx, oldestInput)
+		if err != nil {
+			return nil, err
+		}
+		return []chain.Ledger{ledger.Ledger}, nil
+	})
+	if err == nil && hasShadows {
+		err = newArgumentError("the state file of checkpoint %d has pending merges from before protocol 12, which a node synced with --engine none does not have; "+
+			"send the header %s: true to get it without them", file.Checkpoint, archive.AcceptClearedMergesHeader)
+	}
+	return true, err
 }
 
 // selectAccess returns how request reads its file. Only a reply with the file's size can have a range or an ETag.

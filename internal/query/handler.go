@@ -24,6 +24,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/storage/index"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/wire/protocol"
 )
@@ -96,6 +97,7 @@ type Handler struct {
 	mux     *http.ServeMux
 
 	genesisEntry atomic.Pointer[[]byte] // computed on first use
+	shadows      segment.ShadowCache
 
 	memory, statusMemory, bodyMemory *admission.Budget
 }

@@ -96,7 +96,7 @@ func TestSlowReadersLoseTheMemoryOfTheirBodies(t *testing.T) {
 func TestStalledBalanceBodiesHoldNoQueryMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const senderCount = 24
-		handler := query.NewHandler(blockedAuditBackend{}, query.Options{MemoryBytes: 128 << 20})
+		handler := query.NewHandler(removedLinesBackend{}, query.Options{MemoryBytes: 128 << 20})
 		ctx, cancel := context.WithCancel(t.Context())
 		var readCount atomic.Int32
 		for range senderCount {

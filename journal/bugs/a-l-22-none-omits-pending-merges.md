@@ -1,4 +1,4 @@
-# Open: `--engine none` serves state files without their pending merges before protocol 12
+# `--engine none` served state files without their pending merges before protocol 12
 
 ## Found by
 
@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-`--engine none` serves state files without their pending merges before protocol 12.
+Such a state file was served with 200, as immutable, although its `next` fields differed from the archive's.
 
 ## Cause
 
@@ -14,12 +14,21 @@ That engine computes no merges, and clears the mirrors' claims because no hash c
 
 ## Fix
 
-Open. No fix has been tried.
+`/archive/` refuses the file with `invalid_argument`, like any other query that the engine cannot answer. The protocol of the oldest pending merge's input decides, so stored segments need no change.
+A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do, so an export from such a node still has the cleared files.
+
+| Way to serve the true file | Why not |
+|---|---|
+| Copy a mirror's `next` | One forged mirror would make the node serve a wrong file |
+| Prove it by the commit, as a clone does | Levels 1 to 3 need the bucket of the next ledger's own changes, which no archive has and only meta gives |
+| Recompute the merges | Their shadows are buckets from between checkpoints |
+| Execute the ledgers | That is `--engine replay` |
 
 ## Test
 
-`operator/known_none_omits_pending_merges.py` runs as an expected failure.
+`TestStateFileIsExactOrRefusedWithoutAnEngine`. `operator/known_none_omits_pending_merges.py` now accepts the refusal. For that engine on the public genesis,
+`TestRealArchivesSyncAndAreServedBack` requires the refusal, and then compares and scans the archive through a proxy that adds the header.
 
 ## Cost
 
-None.
+Other archive clients, and earlier releases, need such a proxy to read those files from that engine. A plain request may read one earlier header.

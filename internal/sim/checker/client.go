@@ -76,6 +76,7 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 	var response *http.Response
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Ledgersync-Accept-Cleared-Merges", "true") // see pendingOutputPattern
 		response, err = c.http.Do(request)
 	}
 	if err == nil {

@@ -130,6 +130,7 @@ func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*ht
 	httpRequest.URL.RawQuery = l.base.RawQuery
 	header := httpRequest.Header
 	header.Set("User-Agent", "ledgersync")
+	header.Set(archive.AcceptClearedMergesHeader, "true")
 	// Without this, some object stores inflate files that are labelled Content-Encoding: gzip.
 	header.Set("Accept-Encoding", "gzip")
 	if l.user != nil {

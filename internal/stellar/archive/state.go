@@ -242,3 +242,6 @@ func appendLevels(data []byte, key string, levels *Levels) []byte {
 }
 
 func compareHashes(left, right chain.Hash) int { return bytes.Compare(left[:], right[:]) }
+
+// AcceptClearedMergesHeader, with the value "true", asks a node for a state file even if it lacks the pending merges.
+const AcceptClearedMergesHeader = "Ledgersync-Accept-Cleared-Merges"

@@ -143,6 +143,13 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 	}
 }
 
+func (c *Client) setHeaders(request *http.Request) {
+	request.Header.Set(archive.AcceptClearedMergesHeader, "true")
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+}
+
 func (c *Client) attemptRequest(ctx context.Context, method, target string, content []byte, consume func(io.Reader) error) (isTransient bool, err error) {
 	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
 	defer stall.Stop()
@@ -153,9 +160,7 @@ func (c *Client) attemptRequest(ctx context.Context, method, target string, cont
 	if content != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
+	c.setHeaders(request)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return true, errors.Unwrap(err) // without url.Error's copy of the URL

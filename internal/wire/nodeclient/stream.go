@@ -26,9 +26,7 @@ func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadClo
 	if err != nil {
 		return nil, 0, err
 	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.token)
-	}
+	c.setHeaders(request)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, 0, errors.Unwrap(err) // without url.Error's copy of the URL
