@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/stellar/go-stellar-sdk/network"
+
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -22,7 +24,7 @@ type RepairSource interface {
 	GetState(ctx context.Context, checkpoint *chain.Ledger) ([]byte, error)
 	// GetCheckpointBucket is engine.Source.GetBucket for a small bucket of the state of checkpoint.
 	GetCheckpointBucket(ctx context.Context, checkpoint chain.Sequence, hash chain.Hash, consume func(io.Reader) error) error
-	// ListLaterMeta is engine.MetaSource.ListCopies for the ledgers after the upgrade.
+	// ListLaterMeta is engine.MetaSource.ListCopies for ledgers other than that of the upgrade.
 	ListLaterMeta(ctx context.Context, ledgers []chain.Ledger) ([]engine.MetaCopy, error)
 }
 
@@ -123,10 +125,28 @@ func (s *session) findRestoredRepairs(ctx context.Context, header *archive.Heade
 			continue
 		}
 		tried = append(tried, restored)
-		for _, entries := range listRepairHypotheses(restored) {
-			if repairs, err := solveRepairs(ctx, p.state.hotArchive, header.Version, p.changes.hotChanges, entries, isExpected); repairs != nil || err != nil {
-				return repairs, err
-			}
+	}
+	solveHypotheses := func(hypotheses ...[]restoredEntry) (repairs []bucketlist.Change, err error) {
+		for index := 0; index < len(hypotheses) && repairs == nil && err == nil; index++ {
+			repairs, err = solveRepairs(ctx, p.state.hotArchive, header.Version, p.changes.hotChanges, hypotheses[index], isExpected)
+		}
+		return repairs, err
+	}
+	var listed, searched [][]restoredEntry
+	for _, restored := range tried {
+		listed, searched = append(listed, findListedRepairs(restored)), append(searched, listRepairHypotheses(restored)...)
+	}
+	// The table is complete for the public network, where a false copy must not start a long scan.
+	if repairs, err := solveHypotheses(append(listed, searched...)...); repairs != nil || err != nil || s.options.Passphrase == network.PublicNetworkPassphrase {
+		return repairs, err
+	}
+	for _, restored := range tried {
+		written, err := s.findLastWrites(ctx, restored)
+		if err != nil {
+			return nil, err
+		}
+		if repairs, err := solveHypotheses(written); repairs != nil || err != nil {
+			return repairs, err
 		}
 	}
 	return nil, context.Cause(ctx)

@@ -20,15 +20,15 @@ import (
 	"ledgersync/internal/stellar/ledgermeta"
 )
 
-// maxRepairCandidates bounds one search for lastModifiedLedgerSeq. It exceeds the ledgers of protocols 20 to 23 on the public network.
+// maxRepairCandidates bounds one search for lastModifiedLedgerSeq.
 const maxRepairCandidates = 1 << 24
 
 // restoredEntry is an archived entry that is restored after the upgrade to protocol 24, within its checkpoint.
 // If it was repaired, its RESTORED change has the repaired value, but not that value's lastModifiedLedgerSeq.
 type restoredEntry struct {
 	value []byte
-	// archivedLedger is lastModifiedLedgerSeq before the upgrade. A repaired value is newer.
-	archivedLedger uint32
+	// candidates holds the possible values of that field. A repaired value is not older than the archived one.
+	candidates chain.Range
 	// isRewritten is set if its data differs from that before the upgrade, so that it must have been repaired.
 	isRewritten bool
 }
@@ -51,7 +51,8 @@ func listRestoredEntries(hotArchive *bucketlist.List, repairs []bucketlist.Chang
 			}
 			if isListed[string(change.Key)] = true; found {
 				isRewritten := !bytes.Equal(archived[entryDataOffset:], change.Entry[entryDataOffset:])
-				restored = append(restored, restoredEntry{bytes.Clone(change.Entry), binary.BigEndian.Uint32(archived), isRewritten})
+				candidates := chain.Range{First: chain.Sequence(binary.BigEndian.Uint32(archived)), Last: hotArchive.Ledger()}
+				restored = append(restored, restoredEntry{bytes.Clone(change.Entry), candidates, isRewritten})
 			}
 		}
 		return nil
@@ -84,9 +85,12 @@ func listRepairHypotheses(restored []restoredEntry) (hypotheses [][]restoredEntr
 // for which the hot archive, after batch and them, has a hash that isExpected accepts. It returns nil if it finds none.
 func solveRepairs(ctx context.Context, hotArchive *bucketlist.List, version uint32, batch []bucketlist.Change, entries []restoredEntry,
 	isExpected func(hotArchiveHash chain.Hash) bool) (repairs []bucketlist.Change, err error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
 	ledger, candidateCount := hotArchive.Ledger()+1, uint64(1)
 	for _, entry := range entries {
-		if candidateCount *= uint64(uint32(ledger) - entry.archivedLedger); candidateCount > maxRepairCandidates {
+		if candidateCount *= uint64(entry.candidates.Count()); candidateCount > maxRepairCandidates {
 			return nil, nil
 		}
 		repairs = append(repairs, bucketlist.Change{Kind: bucketlist.Live, Data: bytes.Clone(entry.value)})
@@ -107,8 +111,8 @@ func solveRepairs(ctx context.Context, hotArchive *bucketlist.List, version uint
 	// setCandidate writes the values of a candidate, newest first, to the slices that getTarget returns.
 	setCandidate := func(candidate uint64, getTarget func(index int) []byte) {
 		for index, entry := range entries {
-			count := uint64(uint32(ledger) - entry.archivedLedger)
-			binary.BigEndian.PutUint32(getTarget(index), uint32(ledger)-1-uint32(candidate%count))
+			count := uint64(entry.candidates.Count())
+			binary.BigEndian.PutUint32(getTarget(index), uint32(entry.candidates.Last)-uint32(candidate%count))
 			candidate /= count
 		}
 	}
