@@ -8,6 +8,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/wire/protocol"
 )
 
 // maxProvenReceipts bounds the size of a proveReceiptsRequest.
@@ -19,11 +20,16 @@ type proveReceiptsReply struct {
 	// Last is the ledger up to which the store knows what was stitched.
 	Last     chain.Sequence
 	Stitched []chain.SegmentID
+	// Leadership is that of the store's record.
+	Leadership protocol.Leadership
 }
 
 func newProveOperation(record *statefile.RecordFile) operation[proveReceiptsRequest, proveReceiptsReply] {
 	return operation[proveReceiptsRequest, proveReceiptsReply]{"ProveReceipts", func(e execution, request *proveReceiptsRequest) (*proveReceiptsReply, error) {
-		return e.proveReceipts(request, record.GetState().Record.Watermark), nil
+		own := record.GetState().Record
+		reply := e.proveReceipts(request, own.Watermark)
+		reply.Leadership = own.GetLeadership()
+		return reply, nil
 	}}
 }
 
@@ -37,10 +43,10 @@ func (e execution) proveReceipts(request *proveReceiptsRequest, watermark chain.
 	receipts := slices.DeleteFunc(slices.Clone(request.Receipts), func(receipt *chain.Receipt) bool {
 		return receipt == nil || len(receipt.CheckpointDigests) == 0 || receipt.Range.Last > last
 	})
-	return &proveReceiptsReply{last, e.segments.SelectStitched(receipts, watermark)}
+	return &proveReceiptsReply{Last: last, Stitched: e.segments.SelectStitched(receipts, watermark)}
 }
 
-// FetchMarks marks the segments of this store that any store knows to be stitched. It needs no leader,
+// FetchMarks marks the segments of this store that any store knows to be stitched, and adopts their reported ledger. It needs no leader,
 // so a store that was absent when they were stitched can serve them while the coordinators are down.
 func (r *Reader) FetchMarks(ctx context.Context, record *statefile.RecordFile) {
 	local, err := r.getLocal()
@@ -48,7 +54,7 @@ func (r *Reader) FetchMarks(ctx context.Context, record *statefile.RecordFile) {
 		return
 	}
 	ids := local.segments.ListUnmarked()
-	if len(ids) == 0 {
+	if len(ids) == 0 && record.GetState().Record.Watermark.Ledger <= r.GetReportedLedger() {
 		return
 	}
 	last := r.markProven(ctx, local, record, nil)
@@ -72,6 +78,9 @@ func (r *Reader) markProven(ctx context.Context, local *localStore, record *stat
 	newProveOperation(record).broadcast(ctx, r, &request, func(_ string, reply *proveReceiptsReply) {
 		last = max(last, reply.Last)
 		local.segments.MarkStitched(reply.Stitched)
+		if own := record.GetState().Record; own.GetLeadership() == reply.Leadership { // Another leader may have stitched other content.
+			r.RaiseReportedLedger(min(reply.Last, own.Watermark.Ledger))
+		}
 	})
 	return last
 }

@@ -47,6 +47,7 @@ type Options struct {
 	Credentials *transport.Credentials
 	Leader      *transport.LeaderClient
 	Digests     *statefile.DigestLog
+	Record      *statefile.RecordFile
 	// FS and Directory hold large derived buckets while they are read.
 	FS        vfs.FS
 	Directory string
@@ -77,6 +78,8 @@ type Reader struct {
 	watermark *batchedCall[protocol.WatermarkReply]
 	status    *batchedCall[protocol.Status]
 	timeline  *batchedCall[protocol.Timeline]
+
+	reportedWriter reportedWriter
 }
 
 // New returns a Reader without segments or peers.
@@ -161,7 +164,7 @@ func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, err
 	if err != nil {
 		return protocol.WatermarkReply{}, err
 	}
-	r.RaiseReportedLedger(reply.Watermark.Ledger)
+	r.acceptWatermark(reply.Watermark.Ledger)
 	own := *reply
 	if own.NotCurrent == "" && !r.isMember.Load() {
 		own.NotCurrent = "this store is not an admitted member of the node; see its log"
@@ -177,7 +180,7 @@ func (r *Reader) SetMember(isMember bool) { r.isMember.Store(isMember) }
 func (r *Reader) GetStatus(ctx context.Context) (*protocol.Status, error) {
 	status, err := r.status.call(ctx)
 	if err == nil {
-		r.RaiseReportedLedger(status.Watermark)
+		r.acceptWatermark(status.Watermark)
 	}
 	return status, err
 }
@@ -194,6 +197,9 @@ func (r *Reader) CheckSynced(ctx context.Context, sequence chain.Sequence) error
 	reply, err := r.GetWatermark(ctx)
 	if err == nil && sequence > reply.Watermark.Ledger {
 		return fmt.Errorf("%w: ledger %d is above the watermark %d", ErrNotSynced, sequence, reply.Watermark.Ledger)
+	}
+	if sequence <= r.GetReportedLedger() { // A peer may have supplied it meanwhile.
+		return nil
 	}
 	return err
 }
