@@ -140,6 +140,11 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 		if f.prover.clonedLedger > clonedLedger {
 			search.since = time.Now() // A clone source is still syncing toward the anchor.
 		}
+		if proof = f.prover.findSignatureProof(ctx); proof != nil {
+			if search.passphrase, _ = f.findCandidate(ctx, proof.matches); search.passphrase != "" {
+				search.err = nil
+			}
+		}
 		return
 	}
 	var isDefinite bool

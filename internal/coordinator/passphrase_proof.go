@@ -62,6 +62,9 @@ type passphraseProver struct {
 	// clonedLedger is the highest ledger that a clone source has stated to hold.
 	clonedLedger chain.Sequence
 	proof        *passphraseProof
+	// signedLedgers holds the anchored headers of the first checkpoint with transactions, and signatureProof what those prove.
+	signedLedgers  []chain.Ledger
+	signatureProof *passphraseProof
 }
 
 func newPassphraseProver(survey *surveyor) passphraseProver {
@@ -108,6 +111,9 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 		}
 		if err == nil && ledgers[0].Sequence == 1 {
 			return newPassphraseProof(&ledgers[0]), nil
+		}
+		if err == nil && p.signedLedgers == nil && slices.ContainsFunc(ledgers[1:], hasTransactions) {
+			p.signedLedgers = slices.Clone(ledgers)
 		}
 		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
 			nextAttempt = 2*fileCount + 1
@@ -166,19 +172,27 @@ func (p *passphraseProver) fetchHeaders(ctx context.Context, checkpoint chain.Se
 
 // fetchTransactionProof returns the proof of the last of ledgers, which are anchored and start a checkpoint, or nil if the mirrors lack its records.
 func (p *passphraseProver) fetchTransactionProof(ctx context.Context, ledgers []chain.Ledger) *passphraseProof {
-	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
-	defer stall.Stop()
-	ctx = activity.WithObserver(ctx, stall.Reset)
-	last := &ledgers[len(ledgers)-1]
-	fetchRecords := func(category archive.Category, read func(io.Reader, []chain.Ledger) error) bool {
-		request := mirror.Request{File: archive.File{Category: category, Checkpoint: last.Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
-		_, err := p.survey.pool.Fetch(ctx, request, func(content io.Reader) error { return read(content, ledgers) })
-		return err == nil
-	}
-	if !fetchRecords(archive.CategoryResults, archive.ReadResults) || !fetchRecords(archive.CategoryTransactions, archive.ReadTransactions) {
+	if !p.fetchRecords(ctx, ledgers, archive.CategoryResults, archive.ReadResults) || !p.fetchRecords(ctx, ledgers, archive.CategoryTransactions, archive.ReadTransactions) {
 		return nil
 	}
-	return newPassphraseProof(last)
+	return newPassphraseProof(&ledgers[len(ledgers)-1])
+}
+
+// findSignatureProof returns the proof that remains when findProof has failed, or nil.
+func (p *passphraseProver) findSignatureProof(ctx context.Context) *passphraseProof {
+	if p.signatureProof == nil && p.signedLedgers != nil && p.fetchRecords(ctx, p.signedLedgers, archive.CategoryTransactions, archive.ReadTransactions) {
+		p.signatureProof, p.signedLedgers = newSignatureProof(p.signedLedgers), nil
+	}
+	return p.signatureProof
+}
+
+// fetchRecords asks each mirror once for the file of category, and reports whether read has set its records in ledgers.
+func (p *passphraseProver) fetchRecords(ctx context.Context, ledgers []chain.Ledger, category archive.Category, read func(io.Reader, []chain.Ledger) error) bool {
+	ctx, stall := httpclient.StartStallTimer(ctx, passphraseTimeout)
+	defer stall.Stop()
+	request := mirror.Request{File: archive.File{Category: category, Checkpoint: ledgers[0].Sequence.Checkpoint()}, IsOptional: true, IsUnproven: true}
+	_, err := p.survey.pool.Fetch(activity.WithObserver(ctx, stall.Reset), request, func(content io.Reader) error { return read(content, ledgers) })
+	return err == nil
 }
 
 // readClonedProof descends the aligned range of anchor in a clone source's segments, since a backup has

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -35,17 +35,20 @@ func TestPassphraseIsProvenByAnAnchoredLedger(t *testing.T) {
 		foreignPath, missingPath string
 		isFound                  bool
 	}{
-		"false genesis":                      {"0000003f", "none", true},
-		"no results":                         {"none", "/results/", true},
-		"false genesis and no results":       {"0000003f", "/results/", false},
-		"false genesis and no anchored file": {"0000003f", archive.GetCheckpointPath(archive.CategoryLedger, 1023), false},
+		"false genesis":                        {"0000003f", "none", true},
+		"no results":                           {"none", "/results/", true},
+		"false genesis and no results":         {"0000003f", "/results/", true},
+		"false genesis and only headers":       {"0000003f", "/results/|/transactions/", false},
+		"false candidates and no results":      {"0000003f|well-known", "/results/", false},
+		"no results and a missing header file": {"none", "/results/|ledger-000001ff", true},
+		"false genesis and no anchored file":   {"0000003f", archive.GetCheckpointPath(archive.CategoryLedger, 1023), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			finder := newTestFinder(t, source, func(writer http.ResponseWriter, request *http.Request) {
 				switch path := request.URL.Path; {
-				case strings.Contains(path, test.missingPath):
+				case regexp.MustCompile(test.missingPath).MatchString(path):
 					http.NotFound(writer, request)
-				case strings.Contains(path, test.foreignPath):
+				case regexp.MustCompile(test.foreignPath).MatchString(path):
 					http.ServeFile(writer, request, filepath.Join(other.ArchiveDirectory, path))
 				default:
 					http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, path))

@@ -1,4 +1,4 @@
-# Open: Without `--network-passphrase` and results files, one missing header file keeps a new node from replaying any range
+# Without results files, one missing header file kept a new node from replaying any range
 
 ## Found by
 
@@ -6,20 +6,23 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Without `--network-passphrase` and results files, one missing header file keeps a new node from replaying any range.
+The anchored ledgers above the missing file were not committed during the halt.
 
 ## Cause
 
-The proof of the passphrase walks every header below the lowest trusted hash. It came with the fix of mirrors 1, which stays because a wrong passphrase was permanent.
+The proof of the passphrase needed a results record or the anchored ledger 1.
 
 ## Fix
 
-Open. No fix has been tried.
+If neither can be reached, the node accepts the passphrase under which most transactions of the first anchored checkpoint with any are signed by their source's master key.
+
+Signatures [had been rejected](mirrors-1-unproven-passphrase.md) because a transaction can hold one for another network. A network refuses unused signatures, so that one must be the preimage of a hash signer or a signed payload.
+The hint excludes both, protocol 7 is left out, and one transaction does not decide for the others. A provisional passphrase was rejected, since the stores keep it in their identity.
 
 ## Test
 
-`mirrors/passphrase_proof_blocks_other_chunks.py` runs as an expected failure.
+`TestPassphraseIsProvenByAnAnchoredLedger`. Its case of a false genesis without results now expects the right passphrase. Two new cases still expect the halt: one without transactions files, and one with only false candidates.
 
 ## Cost
 
-None.
+One more transactions file. The node still waits for the header file if most transactions of that checkpoint have only other signers.
