@@ -1,4 +1,4 @@
-# Open: A false pending merge of 0 bytes is blamed on the worker's disk
+# A false pending merge of 0 bytes was blamed on the worker's disk
 
 ## Found by
 
@@ -6,19 +6,19 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A false pending merge of 0 bytes is blamed on the worker's disk.
+The lease ended as `local_error`, and status reported a damaged local file.
 
 ## Cause
 
-Mapping an empty file fails, which counts as a disk error.
+Mapping an empty file fails, which counted as a disk error.
 
 ## Fix
 
-Open. No fix has been tried.
+A fetched bucket without content is malformed, so the state file that named it is refuted.
 
 ## Test
 
-`mirrors/empty_pending_merge_bucket.py` runs as an expected failure.
+`TestFetchedBucketWithoutContentIsNoDiskError`.
 
 ## Cost
 

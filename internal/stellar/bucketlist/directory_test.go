@@ -2,6 +2,7 @@ package bucketlist
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
@@ -278,4 +279,15 @@ func TestFullDiskEvictsAndIsReported(t *testing.T) {
 		t.Errorf("expected a full disk, actual %v", err)
 	}
 	requireFileCount(t, directory, 0)
+}
+
+func TestFetchedBucketWithoutContentIsNoDiskError(t *testing.T) {
+	directory, err := OpenDirectory(t.TempDir(), DirectoryOptions{})
+	requireNoError(t, err)
+	_, err = directory.OpenServed(t.Context(), sha256.Sum256(nil), func(_ context.Context, _ chain.Hash, consume func(io.Reader) error) error {
+		return consume(strings.NewReader(""))
+	})
+	if _, isDiskError := errors.AsType[*DiskError](err); err == nil || isDiskError {
+		t.Fatalf("expected an error of the content, actual %v", err)
+	}
 }

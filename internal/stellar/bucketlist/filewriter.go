@@ -138,6 +138,9 @@ func (w *fileWriter) receiveContent(reader io.Reader) error {
 
 // indexContent writes the slots of received content.
 func (w *fileWriter) indexContent() (err error) {
+	if w.footer.ContentSize == 0 {
+		return errors.New("the bucket has 0 bytes, but an empty bucket has the zero hash and no file")
+	}
 	data, err := mapFile(w.handle, w.footer.ContentSize)
 	if err != nil {
 		return err
