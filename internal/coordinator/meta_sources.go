@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
@@ -37,7 +39,14 @@ func mergeMetaSources(stored, configured []protocol.MirrorConfig) []protocol.Mir
 // listMetaSources returns the meta sources that no command has removed.
 func listMetaSources(settings *protocol.NodeSettings) []protocol.MirrorConfig {
 	return slices.DeleteFunc(slices.Clone(settings.MetaSources), func(config protocol.MirrorConfig) bool {
-		return slices.Contains(settings.RemovedMirrors, datalake.GetName(config.URL))
+		return slices.ContainsFunc(settings.RemovedMirrors, func(removed string) bool { return isRemovalOf(removed, datalake.GetName(config.URL)) })
+	})
+}
+
+// isRemovalOf reports whether removed, an element of RemovedMirrors, is the meta source name. An earlier version stored hidden path elements without their hash.
+func isRemovalOf(removed, name string) bool {
+	return slices.EqualFunc(strings.Split(datalake.GetName(removed), "/"), strings.Split(name, "/"), func(stored, element string) bool {
+		return stored == element || stored == httpclient.HiddenKeyPrefix && strings.HasPrefix(element, stored)
 	})
 }
 
@@ -50,7 +59,7 @@ func restoreMetaSource(settings *protocol.NodeSettings, url string) bool {
 	name := datalake.GetName(url)
 	isKnown := isMetaSource(settings, name)
 	if isKnown {
-		settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)
+		settings.RemovedMirrors = slices.DeleteFunc(slices.Clone(settings.RemovedMirrors), func(removed string) bool { return isRemovalOf(removed, name) })
 	}
 	return isKnown && findMirror(slices.Concat(settings.Mirrors, settings.SetMirrors), url) < 0
 }

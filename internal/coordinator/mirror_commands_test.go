@@ -83,3 +83,27 @@ func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 		}
 	}
 }
+
+func TestMirrorIsRemovedAndRestoredByItsHiddenName(t *testing.T) {
+	expected := []protocol.MirrorConfig{{URL: "https://a.example/first"}, {URL: "https://a.example/second"}}
+	name := getMirrorName(expected[1].URL)
+	settings, err := changeSettings(protocol.NodeSettings{Mirrors: expected}, &protocol.AdminRequest{RemoveMirror: name}, 1)
+	requireNoError(t, err)
+	remaining := listMirrors(&settings)
+	settings, err = changeSettings(settings, &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: name}}, 1)
+	requireNoError(t, err)
+	if actual := listMirrors(&settings); !slices.Equal(expected[:1], remaining) || !slices.Equal(expected, actual) {
+		t.Errorf("expected the first and then all of %+v, actual %+v and %+v", expected, remaining, actual)
+	}
+}
+
+func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
+	settings := protocol.NodeSettings{
+		Mirrors:        []protocol.MirrorConfig{{URL: "https://a.example/v1/SecretKey123"}, {URL: "https://a.example/v2"}},
+		MetaSources:    []protocol.MirrorConfig{{URL: "https://b.example/v1/SecretKey123"}, {URL: "https://b.example/lake"}, {URL: "https://b.example/other"}},
+		RemovedMirrors: []string{"https://a.example/v1/***badd4461", "https://b.example/v1/***", "https://b.example/lake"},
+	}
+	if mirrors, sources := listMirrors(&settings), listMetaSources(&settings); !slices.Equal(mirrors, settings.Mirrors[1:]) || !slices.Equal(sources, settings.MetaSources[2:]) {
+		t.Errorf("expected only the last source of each kind, actual %+v and %+v", mirrors, sources)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/wire/protocol"
@@ -171,6 +172,14 @@ func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig) er
 		if config.IsCloneSource = used[index].IsCloneSource; mirror.IsCapChange(config) {
 			config.URL = used[index].URL
 		}
+	}
+	if httpclient.HasHiddenPath(config.URL) {
+		known := slices.Concat(used, settings.Mirrors)
+		index := findMirror(known, name)
+		if index < 0 {
+			return fmt.Errorf("%s has a hidden path and is not a mirror of this node; give the full URL", name)
+		}
+		config.URL, config.IsCloneSource = known[index].URL, known[index].IsCloneSource
 	}
 	settings.SetMirrors = append(withoutMirror(settings.SetMirrors, name), config)
 	settings.RemovedMirrors = withoutName(settings.RemovedMirrors, name)

@@ -162,6 +162,11 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	case l.tip.wasPolled && doubt != "":
 		add(protocol.PartyTrust, cmp.Or(l.tip.advanceTime, l.tip.answerTime), doubt)
 	}
+	if l.network != nil && l.tip.err == nil {
+		for _, failure := range l.network.client.ListFailures(now) {
+			add(protocol.PartyTrust, failure.Since, failure.Err.Error())
+		}
+	}
 	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options, len(l.machine.GetState().Record.Members)) {
 		add(protocol.PartyCluster, l.startTime, message)
 	}

@@ -1,4 +1,4 @@
-# Open: A key in the path of a mirror, meta or clone URL is hidden only if it looks like one
+# A key in the path of a mirror, meta or clone URL was hidden only if it looked like one
 
 ## Found by
 
@@ -6,20 +6,24 @@ A model acting as an independent tester.
 
 ## Symptom
 
-A key in the path of a mirror, meta or clone URL is hidden only if it looks like one.
+A key of lower-case letters appeared in status.
 
 ## Cause
 
-Those paths are shown unless an element has the shape of a key.
+A path element was hidden by its length, capitals and digits.
 
 ## Fix
 
-Open. No fix has been tried.
+Every element is replaced by a hash, except `archive`, which is a node's own route, and the paths of `history.stellar.org`. Errors of net/http and a proxy's messages pass the redaction of network URLs, and the error for an invalid URL omits its path.
+A meta source keeps the hashes in its name, or two lakes on one host would share it.
+
+One hash of the whole path would be shorter, but the names that earlier versions stored for removed sources could not be converted to it.
 
 ## Test
 
-`operator/known_key_in_mirror_path.py` runs as an expected failure.
+`TestKeyInThePathAppearsInNoErrorOrStatistic`, `TestMirrorIsRemovedAndRestoredByItsHiddenName`, `TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion`.
+`TestNameHidesAKeyInThePath`, `TestNormalizeURL` and the test of cloned provenance expected visible elements, and now expect none.
 
 ## Cost
 
-None.
+The names of HTTP sources with a path change in status and metrics. A short key can be guessed from its hash. Paths of S3 and file URLs are still shown.

@@ -1,4 +1,4 @@
-# Open: Status does not name an unusable second endpoint
+# Status did not name an unusable second endpoint
 
 ## Found by
 
@@ -6,19 +6,19 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Status does not name an unusable second endpoint.
+An endpoint that was dead or of another chain gave no error while another answered.
 
 ## Cause
 
-A poll reports an error only if every endpoint fails.
+A poll reported an error only if every endpoint failed.
 
 ## Fix
 
-Open. No fix has been tried.
+Each endpoint keeps the failure of its last poll, and status lists one that has lasted for 10 s.
 
 ## Test
 
-`stalls/unusable_second_endpoint_is_silent.py` runs as an expected failure.
+`TestLastingFailureOfASecondEndpointIsListed`.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: Of two network URLs that differ only in their query, only the first supplies meta to chunks
+# Of two network URLs that differed only in their query, only the first supplied meta to chunks
 
 ## Found by
 
@@ -6,19 +6,19 @@ A model acting as an independent tester.
 
 ## Symptom
 
-Of two network URLs that differ only in their query, only the first supplies meta to chunks.
+With a revoked first key, the sync halted at protocol 26.
 
 ## Cause
 
-The members of the pool are named without the query.
+The pool names its members without credentials, and drops a duplicate name.
 
 ## Fix
 
-Open. No fix has been tried.
+An endpoint joins the pool under a hash of its whole URL. Its requests never used that name.
 
 ## Test
 
-`answers/second_network_key_unused_for_meta.py` runs as an expected failure.
+`TestNetworkURLsThatDifferInTheirQueryAreBothAsked`.
 
 ## Cost
 

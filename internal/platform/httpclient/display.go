@@ -4,24 +4,38 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
-	"unicode"
 )
 
-// HiddenKeyPrefix starts each path element of GetDisplayURL that replaces a key.
-const HiddenKeyPrefix = "***"
+const (
+	// HiddenKeyPrefix starts each hidden path element of GetDisplayURL.
+	HiddenKeyPrefix = "***"
+	// publicArchiveHost serves the archives of the Stellar Development Foundation, which have no keys.
+	publicArchiveHost = "history.stellar.org"
+	// nodeArchiveElement ends the URL of the archive that a node serves.
+	nodeArchiveElement = "archive"
+)
 
-// GetDisplayURL returns address as status, logs and errors show it: without user information, query, fragment or keys in its path.
+// hiddenElementPattern matches a hidden path element. Stored names of meta sources may lack the hash.
+var hiddenElementPattern = regexp.MustCompile(`^\*\*\*([0-9a-f]{8})?$`)
+
+// GetDisplayURL returns address as status, logs and errors show it: without user information, query
+// or fragment, and with a hash in place of each path element, since any of them may be a key.
 func GetDisplayURL(address *url.URL) string {
 	elements := strings.Split(address.EscapedPath(), "/")
 	for index, element := range elements {
-		if mayBeKey(element) { // The hash distinguishes URLs that differ only here.
+		isPublic := address.Host == publicArchiveHost || element == "" || element == nodeArchiveElement
+		if !isPublic && !hiddenElementPattern.MatchString(element) {
 			hash := sha256.Sum256([]byte(element))
 			elements[index] = fmt.Sprintf("%s%x", HiddenKeyPrefix, hash[:4])
 		}
 	}
 	return GetOrigin(address) + strings.Join(elements, "/")
 }
+
+// HasHiddenPath reports whether the URL text has a path element that GetDisplayURL has replaced, so that it cannot be requested.
+func HasHiddenPath(text string) bool { return strings.Contains(text, "/"+HiddenKeyPrefix) }
 
 // GetDisplayName returns the GetDisplayURL of name if that is an HTTP URL, and otherwise name. It is idempotent.
 func GetDisplayName(name string) string {
@@ -35,20 +49,29 @@ func GetDisplayName(name string) string {
 	return GetDisplayURL(address)
 }
 
-// HideKeys returns text, which may quote address, without the query of address and the keys in its path.
-func HideKeys(text string, address *url.URL) string {
-	if address.RawQuery != "" {
-		text = strings.ReplaceAll(text, address.RawQuery, HiddenKeyPrefix)
+// RedactInvalidURL removes whatever may be a credential from text that is not a usable URL.
+func RedactInvalidURL(text string) string {
+	scheme, rest, found := strings.Cut(text, "://")
+	if found {
+		scheme += "://"
+	} else {
+		scheme, rest = "", text
 	}
-	for element := range strings.SplitSeq(address.EscapedPath(), "/") {
-		if mayBeKey(element) {
-			text = strings.ReplaceAll(text, element, HiddenKeyPrefix)
-		}
+	queryIndex, userEnd := strings.Index(rest, "?"), strings.LastIndex(rest, "@")
+	if end := strings.IndexAny(rest, "/?"); end >= 0 && end < userEnd {
+		return scheme + HiddenKeyPrefix
 	}
-	return text
+	if queryIndex >= 0 {
+		rest = rest[:queryIndex]
+	}
+	if userEnd >= 0 {
+		rest = HiddenKeyPrefix + rest[userEnd:]
+	}
+	if host, path, _ := strings.Cut(rest, "/"); path != "" && scheme != "file://" {
+		rest = host + "/" + HiddenKeyPrefix
+	}
+	return scheme + rest
 }
 
-// mayBeKey reports whether a path element may be the API key of a provider. The directories of an archive or a lake are short or lower-case words.
-func mayBeKey(element string) bool {
-	return len(element) >= 8 && strings.ContainsFunc(element, unicode.IsUpper) || len(element) >= 16 && strings.ContainsFunc(element, unicode.IsDigit)
-}
+// HideKeys is HideAllButOrigin.
+func HideKeys(text string, address *url.URL) string { return HideAllButOrigin(text, address) }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
@@ -34,16 +33,7 @@ const LayoutHint = "expected the directory with " + sep54.ConfigPath + ", or #le
 // GetName returns the name of a meta source in status and errors, which has no credentials. It is empty for an invalid URL.
 func GetName(url string) string {
 	name, _ := mirror.NormalizeURL(url)
-	if !isHTTP(name) {
-		return name
-	}
-	elements := strings.Split(name, "/")
-	for index := 3; index < len(elements); index++ { // after the scheme and the host
-		if strings.HasPrefix(elements[index], httpclient.HiddenKeyPrefix) {
-			elements[index] = httpclient.HiddenKeyPrefix
-		}
-	}
-	return strings.Join(elements, "/")
+	return name
 }
 
 func isHTTP(name string) bool { return strings.HasPrefix(name, "http") }

@@ -3,6 +3,7 @@ package datalake
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -81,21 +82,24 @@ func NewSource(passphrase string) *Source {
 
 // Configure replaces the settings. It is not safe for concurrent use with itself. On error nothing changes.
 func (s *Source) Configure(settings Settings) error {
-	configs := slices.Clone(settings.Sources)
+	configs, networkURLs := slices.Clone(settings.Sources), map[string]*url.URL{}
 	for _, networkURL := range settings.NetworkURLs {
-		if _, err := mirror.NormalizeURL(networkURL); err == nil { // A follower can use an endpoint that is no valid mirror URL.
-			configs = append(configs, protocol.MirrorConfig{URL: networkURL, MaxConcurrency: 2})
+		isSource := slices.ContainsFunc(settings.Sources, func(config protocol.MirrorConfig) bool { return config.URL == networkURL })
+		if parsed, err := url.Parse(networkURL); err == nil && !isSource {
+			// The pool takes URLs that differ only in credentials for one mirror. It sends no request to this one.
+			poolURL := fmt.Sprintf("%s/%x", httpclient.GetOrigin(parsed), sha256.Sum256([]byte(networkURL)))
+			configs, networkURLs[poolURL] = append(configs, protocol.MirrorConfig{URL: poolURL, MaxConcurrency: 2}), parsed
 		}
 	}
 	previous, members := *s.members.Load(), memberSet{}
-	for index, config := range configs {
+	for _, config := range configs {
 		name, err := mirror.NormalizeURL(config.URL)
 		if err != nil {
 			return err
 		}
-		added := &member{config: config, name: GetName(config.URL), isNetwork: index >= len(settings.Sources)}
-		if parsed, err := url.Parse(config.URL); err == nil && added.isNetwork {
-			added.name = httpclient.GetOrigin(parsed)
+		added := &member{config: config, name: name}
+		if address := networkURLs[config.URL]; address != nil {
+			added.config.URL, added.name, added.isNetwork = address.String(), httpclient.GetOrigin(address), true
 		}
 		if known := previous[name]; known != nil && withoutCaps(known.config) == withoutCaps(config) && known.isNetwork == added.isNetwork {
 			added = known

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -236,18 +237,32 @@ func TestStellarRPCIsASourceAndTheNetworkFillsTheEnd(t *testing.T) {
 }
 
 func TestNameHidesAKeyInThePath(t *testing.T) {
-	for path, expected := range map[string]string{
-		"/v2/Xq3-kT9_bW2mZr7LpC4aV":             "/v2/***",
-		"/v2/XqvkTnbWemZrsLpCdaVhGyuJoiPxRwEf":  "/v2/***",
-		"/0123456789abcdef/rpc":                 "/***/rpc",
-		"/v1/aGVsbG8.d29ybGQ=":                  "/v1/***",
-		"/aws-public-blockchain/v1.1/ledgers/":  "/aws-public-blockchain/v1.1/ledgers",
-		"/123e4567-e89b-42d3-a456-426614174000": "/***",
+	expected, names := regexp.MustCompile(`^https://host(/\*\*\*[0-9a-f]{8})+$`), map[string]bool{}
+	for _, path := range []string{
+		"/v2/Xq3-kT9_bW2mZr7LpC4aV", "/v2/XqvkTnbWemZrsLpCdaVhGyuJoiPxRwEf", "/0123456789abcdef/rpc", "/v1/aGVsbG8.d29ybGQ=",
+		"/123e4567-e89b-42d3-a456-426614174000", "/keyofletters/", "/k1", "/***key", "/a%20key",
 	} {
-		if actual := datalake.GetName("https://user:password@host" + path + "?key=1"); actual != "https://host"+expected {
-			t.Errorf("name of %s: expected the path %s, actual %s", path, expected, actual)
+		actual := datalake.GetName("https://user:password@host" + path + "?key=1")
+		if !expected.MatchString(actual) || names[actual] || datalake.GetName(actual) != actual {
+			t.Errorf("name of %s: expected a distinct and stable match of %s, actual %s", path, expected, actual)
 		}
+		names[actual] = true
 	}
+}
+
+func TestNetworkURLsThatDifferInTheirQueryAreBothAsked(t *testing.T) {
+	t.Parallel()
+	served, err := network.Open(t.Context(), network.Options{Directory: generatortest.GenerateFrom(t, parameters).Directory, PublishDirectory: t.TempDir()})
+	requireNoError(t, err)
+	defer served.Close()
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.RawQuery == "key=valid" {
+			served.ServeHTTP(writer, request)
+		} else {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	requireNoError(t, fetchAll(t, openSource(t, []string{url + "?key=revoked", url + "?key=valid"})))
 }
 
 // A repair searches the sources' copies for the stitched digest, which it cannot find if they alternate within a checkpoint.

@@ -14,7 +14,7 @@ import (
 // location is a parsed mirror URL. It is immutable.
 type location struct {
 	name      string   // the URL without credentials
-	address   string   // set for an HTTP mirror; name with the keys of its path
+	address   string   // set for an HTTP mirror; name with the actual path
 	directory string   // set for a local mirror
 	base      *url.URL // set for an HTTP or S3 mirror; without user information
 	user      *url.Userinfo
@@ -23,7 +23,7 @@ type location struct {
 
 // NormalizeURL validates a mirror URL or path and returns the name under which
 // the mirror appears in statistics and errors: an absolute URL without user
-// information, query, trailing slash or keys in its path. A name is its own name.
+// information, query or trailing slash, and with its HTTP path hidden. A name is its own name.
 // The error contains no credentials.
 func NormalizeURL(text string) (string, error) {
 	location, err := parseLocation(text)
@@ -33,10 +33,11 @@ func NormalizeURL(text string) (string, error) {
 	return location.name, nil
 }
 
-// IsName reports whether text is a result of NormalizeURL, apart from trailing slashes, and so has no credentials or options.
+// IsName reports whether text only identifies a mirror: it is a result of NormalizeURL, or that with the actual path, apart from trailing slashes.
 func IsName(text string) bool {
-	name, err := NormalizeURL(text)
-	return err == nil && strings.EqualFold(strings.TrimRight(text, "/"), strings.TrimRight(name, "/"))
+	location, err := parseLocation(text)
+	text = strings.TrimRight(text, "/")
+	return err == nil && (strings.EqualFold(text, strings.TrimRight(location.name, "/")) || strings.EqualFold(text, location.address))
 }
 
 func parseLocation(text string) (*location, error) {
@@ -47,7 +48,7 @@ func parseLocation(text string) (*location, error) {
 	}
 	location, err := parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("mirror URL %.200q: %w", redactInvalidURL(text), err)
+		return nil, fmt.Errorf("mirror URL %.200q: %w", httpclient.RedactInvalidURL(text), err)
 	}
 	return location, nil
 }
@@ -95,32 +96,15 @@ func parseURL(text string) (*location, error) {
 	return &location{name: httpclient.GetDisplayURL(parsed), address: httpclient.GetOrigin(parsed) + parsed.EscapedPath(), base: parsed, user: user}, nil
 }
 
-// redactInvalidURL removes whatever may be a credential from text that did not parse.
-func redactInvalidURL(text string) string {
-	scheme, rest, found := strings.Cut(text, "://")
-	if found {
-		scheme += "://"
-	} else {
-		scheme, rest = "", text
-	}
-	queryIndex, userEnd := strings.Index(rest, "?"), strings.LastIndex(rest, "@")
-	if queryIndex >= 0 && queryIndex < userEnd {
-		return scheme + "***"
-	}
-	if queryIndex >= 0 {
-		rest = rest[:queryIndex]
-	}
-	if userEnd >= 0 {
-		rest = "***" + rest[userEnd:]
-	}
-	return scheme + rest
-}
-
 // describeError returns the text of err without the credentials of l.
 func (l *location) describeError(err error) string {
 	text := err.Error()
 	if l.base != nil {
-		text = httpclient.HideKeys(text, l.base)
+		for _, secret := range []string{l.base.RawQuery, l.base.EscapedPath() + "/"} { // A reply with the status 200 may quote the request.
+			if len(secret) > 1 {
+				text = strings.ReplaceAll(text, secret, httpclient.HiddenKeyPrefix)
+			}
+		}
 	}
 	return sanitizeReason(text)
 }

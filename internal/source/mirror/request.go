@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -78,11 +77,8 @@ func (l *location) openFile(ctx context.Context, client *http.Client, request fi
 	if refusal, isRefused := errors.AsType[*objectstore.ReplyError](err); isRefused {
 		return nil, convertRefusal(refusal, request)
 	}
-	if urlErr, ok := errors.AsType[*url.Error](err); ok {
-		err = urlErr.Err // The outer error quotes the query.
-	}
 	if err != nil {
-		return nil, err
+		return nil, httpclient.RedactError(err, l.base)
 	}
 	if err := checkReply(reply, request); err != nil {
 		if reply.ContentLength >= 0 && reply.ContentLength <= maxErrorBodyBytes {

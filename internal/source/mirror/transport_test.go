@@ -241,7 +241,11 @@ func TestCredentialsStayWithTheMirror(t *testing.T) {
 
 func TestNormalizeURL(t *testing.T) {
 	for text, expected := range map[string]string{
-		"https://user:secret@host/a/b//?token=secret": "https://host/a/b",
+		"https://user:secret@host/a/b//?token=secret": "https://host/***ca978112/***3e23e816",
+		"https://history.stellar.org/prd/core-live":   "https://history.stellar.org/prd/core-live",
+		"htp://host/secret":                           "",
+		"http://host:port/secret":                     "",
+		"http://host/a@secret":                        "",
 		" HTTP://host:80/\r\n":                        "http://host:80",
 		"file:///srv/my%20archive/":                   "file:///srv/my%20archive",
 		"/srv/my archive/":                            "file:///srv/my%20archive",
@@ -280,5 +284,20 @@ func TestErrorPageIsNamedAsSuch(t *testing.T) {
 	failure := requireNoGoodCopy(t, newTestBucket(t, 1<<10).fetch(t, pool), protocol.AnswerInvalid)
 	if reason := failure.Answers[0].Reason; !strings.Contains(reason, "HTML") {
 		t.Errorf("expected a reason that names HTML, actual %q", reason)
+	}
+}
+
+func TestKeyInThePathAppearsInNoErrorOrStatistic(t *testing.T) {
+	t.Parallel()
+	config := newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Location", "http://host:port/login?key=secret")
+		writer.WriteHeader(http.StatusFound)
+	}) + "/secret")
+	config.TransientTimeout = time.Millisecond
+	pool := newPool(t, config)
+	err := newTestBucket(t, 100).fetch(t, pool)
+	requireNoGoodCopy(t, err, protocol.AnswerTransient)
+	if text := fmt.Sprint(err, pool.GetStats()); strings.Contains(text, "secret") {
+		t.Errorf("the key appears in %s", text)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	lateAnswerTimeout = 10 * time.Second
 	// passphraseRetryInterval separates the requests for the passphrase to an endpoint that refuses them.
 	passphraseRetryInterval = time.Minute
+	// maxPassphraseFailures is the number of failures of getNetwork, while another method answers, after which it counts as not offered.
+	maxPassphraseFailures = 8
 	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
 	rateLimitMemory     = time.Minute
 	limitedPollInterval = 3 * time.Second
@@ -139,12 +141,11 @@ func (e *MixedNetworksError) Error() string {
 
 // GetLatestAnchor returns the newest ledger of any endpoint. The answer of a slow endpoint counts in the next call.
 func (c *Client) GetLatestAnchor(ctx context.Context) (chain.Anchor, error) {
-	anchors, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (chain.Anchor, error) {
-		if err := c.checkNetwork(ctx, e); err != nil {
-			return chain.Anchor{}, err
+	anchors, err := callAll(ctx, c, func(ctx context.Context, e *endpoint) (anchor chain.Anchor, err error) {
+		if err = c.checkNetwork(ctx, e); err == nil {
+			anchor, err = e.getLatestAnchor(ctx)
 		}
-		anchor, err := e.getLatestAnchor(ctx)
-		if err == nil {
+		if e.recordPoll(err); err == nil {
 			e.unreadAnchor.Store(&anchor)
 		}
 		return anchor, err
@@ -186,16 +187,22 @@ func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
 		return nil
 	}
 	passphrase, err := e.getPassphrase(ctx)
-	if isAlone && err != nil && ctx.Err() == nil && !errors.Is(err, errRateLimited) {
-		if isRefusal(err) || e.failsOnlyGetNetwork.Load() {
+	for ; isAlone && err != nil && ctx.Err() == nil && !errors.Is(err, errRateLimited); passphrase, err = e.getPassphrase(ctx) {
+		// A gateway may give any HTTP status for every method, during an outage.
+		if _, isStatus := errors.AsType[statusError](err); isRefusal(err) && !isStatus || e.failsOnlyGetNetwork.Load() {
 			e.passphraseRefusalTime.Store(new(time.Now()))
 			return nil
 		}
-		if _, err := e.getLatestAnchor(ctx); err != nil {
-			return err
+		// The runs of requests double, so that a load balancer with some failing servers cannot fail only those.
+		if count := e.passphraseFailureCount.Add(1); count&(count-1) == 0 {
+			if _, err := e.getLatestAnchor(ctx); err != nil {
+				if ctx.Err() == nil && !errors.Is(err, errRateLimited) {
+					e.passphraseFailureCount.Store(0)
+				}
+				return err
+			}
+			e.failsOnlyGetNetwork.Store(count >= maxPassphraseFailures)
 		}
-		e.failsOnlyGetNetwork.Store(true)
-		return c.checkNetwork(ctx, e) // An outage of every method may just have ended.
 	}
 	if err != nil {
 		return err

@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +56,11 @@ type endpoint struct {
 	pageSizer        pageSizer
 	// passphraseRefusalTime is when the endpoint last refused getNetwork, or nil.
 	passphraseRefusalTime atomic.Pointer[time.Time]
-	// failsOnlyGetNetwork is true once another method has answered directly after a failure of getNetwork.
+	// passphraseFailureCount counts the failures of getNetwork since another method last failed too.
+	passphraseFailureCount atomic.Int32
+	// pollFailure is set while GetLatestAnchor gets no usable answer.
+	pollFailure atomic.Pointer[Failure]
+	// failsOnlyGetNetwork is true once another method has answered throughout maxPassphraseFailures.
 	failsOnlyGetNetwork atomic.Bool
 	// unreadAnchor is a newest ledger that GetLatestAnchor has not considered yet, or nil.
 	unreadAnchor atomic.Pointer[chain.Anchor]
@@ -115,31 +117,11 @@ func isRefusal(err error) bool {
 
 // redactText returns the start of text, which the server has influenced, without the secrets of the URL.
 func (c *endpoint) redactText(text string) string {
-	if limit := 16 * maxMessageCharacters; len(text) > limit { // The cut must leave no part of a word.
-		text = strings.TrimRightFunc(text[:limit], func(character rune) bool { return character != ' ' })
-	}
 	return httpclient.HideAllButOrigin(text, c.address)
 }
 
-// redactedError has the identity of its cause, but another message.
-type redactedError struct {
-	cause   error
-	message string
-}
-
-func (e *redactedError) Error() string        { return e.message }
-func (e *redactedError) Is(target error) bool { return errors.Is(e.cause, target) }
-
 // redactError is redactText for an error of net/http or of the decoder.
-func (c *endpoint) redactError(err error) error {
-	if wrapper, ok := errors.AsType[*url.Error](err); ok {
-		err = wrapper.Err // the wrapper quotes the URL
-	}
-	if _, isLocal := errors.AsType[*net.OpError](err); isLocal {
-		return err
-	}
-	return &redactedError{err, c.redactText(err.Error())}
-}
+func (c *endpoint) redactError(err error) error { return httpclient.RedactError(err, c.address) }
 
 // callMethod decodes the result of a JSON-RPC 2.0 call into result. It sends no request before the time that
 // Retry-After states, and waits for that time only if it is near and no other endpoint can answer sooner.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/testutil"
 )
 
 func newClientOf(t *testing.T, handlers ...http.Handler) *Client {
@@ -203,4 +205,45 @@ func TestLateAnswerCountsInTheNextPoll(t *testing.T) {
 		}
 	}
 	t.Fatal("expected ledger 100 of the slow endpoint, actual 60")
+}
+
+func TestFlappingEndpointDoesNotSkipThePassphraseCheck(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	for _, status := range []int{http.StatusBadGateway, http.StatusNotFound} {
+		for _, pattern := range []string{"FS", "FFS", "FSFFS", "FFFS"} { // F fails, and S succeeds.
+			var requestCount atomic.Int32
+			client := newClientOf(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if pattern[int(requestCount.Add(1)-1)%len(pattern)] == 'F' {
+					writer.WriteHeader(status)
+				} else {
+					live.ServeHTTP(writer, request)
+				}
+			}))
+			client.RequirePassphrase("another network")
+			for range 8 {
+				if anchor, err := client.GetLatestAnchor(t.Context()); err == nil {
+					t.Fatalf("status %d in the pattern %s: expected an error, actual %v", status, pattern, anchor)
+				}
+			}
+		}
+	}
+}
+
+func TestLastingFailureOfASecondEndpointIsListed(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	var isRepaired atomic.Bool
+	client := newClientOf(t, live, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isRepaired.Load() {
+			live.ServeHTTP(writer, request)
+		} else {
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	for _, expected := range []int{1, 0} {
+		testutil.WaitUntil(t, fmt.Sprint(expected, " failures are listed"), func() bool {
+			_, err := client.GetLatestAnchor(t.Context())
+			return err == nil && len(client.ListFailures(time.Now().Add(staleTimeout))) == expected
+		})
+		isRepaired.Store(true)
+	}
 }

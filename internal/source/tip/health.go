@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/creachadair/jrpc2"
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -57,4 +58,32 @@ func (c *endpoint) checkHealth(ctx context.Context) (chain.Sequence, error) {
 	// A ledger that was read before the reply may be from when the endpoint still lagged.
 	anchor, err := c.getLatestAnchor(ctx)
 	return anchor.Ledger, err
+}
+
+// Failure is why an endpoint has given GetLatestAnchor no usable answer since Since.
+type Failure struct {
+	Err   error
+	Since time.Time
+}
+
+// ListFailures returns the endpoints' failures that have lasted for staleTimeout at now.
+func (c *Client) ListFailures(now time.Time) (failures []Failure) {
+	for _, e := range c.endpoints {
+		if failure := e.pollFailure.Load(); failure != nil && now.Sub(failure.Since) >= staleTimeout {
+			failures = append(failures, *failure)
+		}
+	}
+	return failures
+}
+
+func (c *endpoint) recordPoll(err error) {
+	if err == nil {
+		c.pollFailure.Store(nil)
+		return
+	}
+	failure := &Failure{err, time.Now()}
+	if previous := c.pollFailure.Load(); previous != nil {
+		failure.Since = previous.Since
+	}
+	c.pollFailure.Store(failure)
 }

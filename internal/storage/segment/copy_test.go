@@ -40,8 +40,8 @@ func TestReceiptHidesAKeyThatTheSegmentRecorded(t *testing.T) {
 	ledgers := chain.Range{First: 1, Last: 63}
 	original := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}).OpenSegment(t, ledgers)
 	for stored, expected := range map[string]string{
-		"https://node.example/v1/SecretKey123": "https://node.example/v1/***badd4461",
-		"https://node.example/v1/***badd4461":  "https://node.example/v1/***badd4461",
+		"https://node.example/v1/SecretKey123": "https://node.example/***3bfc2695/***badd4461",
+		"https://node.example/v1/***badd4461":  "https://node.example/***3bfc2695/***badd4461",
 		"http://node.example:8000":             "http://node.example:8000",
 		"s3://backups/StellarPublic":           "s3://backups/StellarPublic",
 		"/backups/StellarPublic":               "/backups/StellarPublic",
