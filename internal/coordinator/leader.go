@@ -268,6 +268,7 @@ func (l *leader) scheduleWorkers(now time.Time) error {
 	if err := l.updateClone(now, heldThrough); err != nil {
 		return err
 	}
+	l.workers.reviseEstimate(l.survey)
 	l.workers.scheduler.SetCloning(l.clone.isActive)
 	l.workers.schedule(now, heldThrough, l.prefix.stitcher)
 	return nil

@@ -107,3 +107,12 @@ func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 		t.Errorf("expected only the last source of each kind, actual %+v and %+v", mirrors, sources)
 	}
 }
+
+func TestCountersOfAnEarlierVersionContinueUnderTheHiddenName(t *testing.T) {
+	const url = "https://a.example/keyofletters"
+	var use mirrorUse
+	use.restoreStats([]protocol.MirrorStats{{URL: url, Requests: 7}}, nil)
+	if actual := use.listStatus([]protocol.MirrorConfig{{URL: url}})[0]; actual.Requests != 7 || actual.URL == url {
+		t.Errorf("expected 7 requests under a hidden name, actual %+v", actual)
+	}
+}

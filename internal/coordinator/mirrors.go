@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -119,6 +120,7 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 	u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
 	maps.Copy(u.last, last)
 	for _, stats := range totals {
+		stats.URL = httpclient.GetDisplayName(stats.URL) // An earlier version hid fewer path elements.
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
 		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched}
 	}

@@ -43,7 +43,8 @@ type surveyor struct {
 	done     chan struct{}
 	estimate scheduler.Estimate
 	// samples holds the last header of each file that a mirror served, in ascending order.
-	samples []*headerSample
+	samples   []*headerSample
+	snapshots []scheduler.SnapshotSample
 	// unsupported is set if a header has a protocol that the engine cannot replay.
 	unsupported error
 	// intervalError is set if the mirrors have checkpoints of another length.
@@ -101,19 +102,30 @@ func (s *surveyor) sampleHeaders(ctx context.Context) {
 	}
 	samples := s.fetchSamples(ctx, checkpoints)
 	s.applySamples(samples)
-	var snapshots []scheduler.SnapshotSample
 	var sizing sync.WaitGroup
 	firstEstimate := s.estimate
 	if len(s.options.CloneSources) == 0 { // a clone loads few snapshots, and should leave the mirrors alone
-		sizing.Go(func() { snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
+		sizing.Go(func() { s.snapshots = s.sampleSnapshots(ctx, firstEstimate, highest.LastCheckpoint()) })
 	}
 	// Where the load is high, several chunks lie between two evenly spaced samples.
 	if chunkCount := min(s.options.Workers, maxSamples); chunkCount >= minRefinedChunks && sampleCount == maxSamples {
 		s.applySamples(append(samples, s.fetchSamples(ctx, s.estimate.DivideWork(highest.LastCheckpoint(), chunkCount))...))
 	}
 	sizing.Wait()
-	s.estimate = s.estimate.WithSnapshots(snapshots, s.findShallowRange()).WithSpills()
-	slog.Debug("chain surveyed", "header_count", len(samples), "snapshots", snapshots)
+	s.estimate = s.buildEstimate(s.samples)
+	slog.Debug("chain surveyed", "header_count", len(samples), "snapshots", s.snapshots)
+}
+
+func (s *surveyor) buildEstimate(samples []*headerSample) scheduler.Estimate {
+	return scheduler.NewEstimate(listLoadSamples(samples)).WithSnapshots(s.snapshots, s.findShallowRange()).WithSpills()
+}
+
+// listUnrefutedSamples returns the samples that anchors prove or do not cover.
+func (s *surveyor) listUnrefutedSamples(anchors *trust.Anchors) []*headerSample {
+	return slices.DeleteFunc(slices.Clone(s.samples), func(sample *headerSample) bool {
+		hash, isKnown := anchors.GetHash(sample.Sequence)
+		return isKnown && hash != sample.hash
+	})
 }
 
 // fetchSamples returns the last header of most of checkpoints, in any order.

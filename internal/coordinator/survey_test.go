@@ -23,3 +23,18 @@ func TestAnchorsOfTheCatalogVerifyTheSamplesOfASurvey(t *testing.T) {
 		t.Errorf("verified checkpoint: expected 127, actual %d", actual)
 	}
 }
+
+func TestRefutedSampleLeavesTheEstimate(t *testing.T) {
+	var survey surveyor
+	survey.applySamples([]*headerSample{
+		{Header: archive.Header{Sequence: 63, Version: 19, BaseFee: 100, FeePool: 1e17}, hash: chain.Hash{2}},
+		{Header: archive.Header{Sequence: 127, Version: 19, BaseFee: 100, FeePool: 100_000}, hash: chain.Hash{1}},
+	})
+	workers := newWorkerSet(&hub{}, &prefix{anchors: new(trust.Anchors)}, 0, 0)
+	workers.startScheduling(survey.estimate, 0)
+	requireNoError(t, workers.prefix.anchors.Add(chain.Anchor{Ledger: 63, Hash: chain.Hash{1}}))
+	workers.reviseEstimate(&survey)
+	if actual := workers.estimate.GetWorkThrough(127); actual < 1000 || actual > 1200 {
+		t.Errorf("work: expected 1000 operations and the cost of 127 ledgers, actual %g", actual)
+	}
+}

@@ -42,6 +42,8 @@ type workerSet struct {
 
 	isScheduling bool
 	estimate     scheduler.Estimate
+	// refutedSampleCount is the number of the survey's samples that estimate omits.
+	refutedSampleCount int
 	// verifiedCheckpoint is the highest checkpoint that a mirror has published.
 	verifiedCheckpoint chain.Sequence
 	// cloneResults waits for the next step. clonedBytes is what the workers have fetched from clone sources.
@@ -178,6 +180,15 @@ func (s *workerSet) isAdopting(now time.Time, isColdStart bool) bool {
 func (s *workerSet) startScheduling(estimate scheduler.Estimate, verifiedCheckpoint chain.Sequence) {
 	s.scheduler.SetEstimate(estimate)
 	s.estimate, s.verifiedCheckpoint, s.isScheduling = estimate, max(s.verifiedCheckpoint, verifiedCheckpoint), true
+}
+
+// reviseEstimate removes the samples of survey that the anchors have refuted from the estimate.
+func (s *workerSet) reviseEstimate(survey *surveyor) {
+	samples := survey.listUnrefutedSamples(s.prefix.anchors)
+	if count := len(survey.samples) - len(samples); count != s.refutedSampleCount {
+		s.estimate, s.refutedSampleCount = survey.buildEstimate(samples), count
+		s.scheduler.SetEstimate(s.estimate)
+	}
 }
 
 // schedule queues the scheduler's leases. It leases no ledger up to heldThrough.

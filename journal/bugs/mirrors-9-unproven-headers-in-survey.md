@@ -14,11 +14,11 @@ The prediction was listed for the life of the process.
 
 ## Fix
 
-It is listed only until the watermark reaches its ledger. The estimate of the work still uses unproven samples.
+It is listed only until the watermark reaches its ledger. False fee pools in such headers also skewed the estimate of the work, which is now computed again without each sample that the walk refutes.
 
 ## Test
 
-`TestPredictedHaltEndsWhenTheWatermarkPassesIt`.
+`TestPredictedHaltEndsWhenTheWatermarkPassesIt`, `TestRefutedSampleLeavesTheEstimate`.
 
 ## Cost
 

@@ -72,6 +72,3 @@ func RedactInvalidURL(text string) string {
 	}
 	return scheme + rest
 }
-
-// HideKeys is HideAllButOrigin.
-func HideKeys(text string, address *url.URL) string { return HideAllButOrigin(text, address) }

@@ -53,11 +53,7 @@ type Client struct {
 func New(nodeURL, token string) (*Client, error) {
 	baseURL, err := url.Parse(nodeURL)
 	if err != nil || (baseURL.Scheme != "http" && baseURL.Scheme != "https") || baseURL.Host == "" || baseURL.RawQuery != "" || baseURL.Fragment != "" {
-		withoutCredentials := nodeURL[strings.LastIndex(nodeURL, "@")+1:]
-		if err == nil {
-			withoutCredentials = httpclient.HideKeys(withoutCredentials, baseURL)
-		}
-		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", withoutCredentials)
+		return nil, fmt.Errorf("node URL is %.200q, expected http://HOST:PORT or https://HOST:PORT", httpclient.RedactInvalidURL(nodeURL))
 	}
 	transport := httpclient.NewTransport()
 	transport.ReadBufferSize = 64 << 10
@@ -101,7 +97,7 @@ var errTruncatedJSON = errors.New("it is truncated")
 func (c *Client) readStatusError(response *http.Response) *StatusError {
 	failure := &StatusError{StatusCode: response.StatusCode}
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body need not be JSON.
-	failure.Message = httpclient.HideKeys(failure.Message, c.baseURL)
+	failure.Message = httpclient.HideAllButOrigin(failure.Message, c.baseURL)
 	return failure
 }
 
@@ -135,7 +131,8 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 			deadline = time.Now().Add(c.RetryTimeout)
 		}
 		if !isTransient || !time.Now().Before(deadline) {
-			return fmt.Errorf("%s %s: %w", method, httpclient.HideKeys(target.Redacted(), c.baseURL), err)
+			route := url.URL{Path: "/" + strings.TrimPrefix(path, "/"), RawQuery: query}
+			return fmt.Errorf("%s %s%s: %w", method, strings.TrimRight(httpclient.GetDisplayURL(c.baseURL), "/"), &route, err)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return ctx.Err()
@@ -163,7 +160,7 @@ func (c *Client) attemptRequest(ctx context.Context, method, target string, cont
 	c.setHeaders(request)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return true, errors.Unwrap(err) // without url.Error's copy of the URL
+		return true, httpclient.RedactError(err, c.baseURL)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {

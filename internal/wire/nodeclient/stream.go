@@ -2,7 +2,6 @@ package nodeclient
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -29,7 +28,7 @@ func (c *Client) Open(ctx context.Context, method, path string) (body io.ReadClo
 	c.setHeaders(request)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, 0, errors.Unwrap(err) // without url.Error's copy of the URL
+		return nil, 0, httpclient.RedactError(err, c.baseURL)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
