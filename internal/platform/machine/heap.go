@@ -21,8 +21,15 @@ const preparedHeapDivisor = 8
 // live heap and much garbage. Unlike a higher GOGC, it does not multiply a large
 // heap. See journal/other-commands.md.
 func AddHeapHeadroom() (release func()) {
-	ballast := make([]byte, getHeadroomBytes()) // never touched, so not resident
+	ballast := allocateBallast(getHeadroomBytes())
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// allocateBallast returns heap memory that is not resident.
+func allocateBallast(sizeBytes int64) []byte {
+	ballast := make([]byte, sizeBytes)
+	ReleasePages(ballast) // The runtime clears a whole allocation if it reuses any page.
+	return ballast
 }
 
 func getHeadroomBytes() int64 { return min(GetMemoryBytes()/headroomDivisor, maxHeadroomBytes) }
