@@ -59,3 +59,18 @@ func TestChangesThatWouldStopTheWatermarkAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	upload(listReceipts(0, 0), stores[0], stores[1])
+	upload(listReceipts(1, testSegmentCount-1), stores[1], stores[2])
+	n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
+	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
+	stopStores(stores...)
+	stores[0].isInventoryStuck = true
+	delete(stores[1].receipts, testSegmentSize.Range(0))
+	delete(stores[2].receipts, testSegmentSize.Range(0))
+	n.restart("")
+	startStores(stores...)
+	n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
+}

@@ -153,7 +153,7 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 func (s *storeSet) isSettled(now time.Time) bool {
 	age, isComplete := now.Sub(s.startTime), true
 	for name, store := range s.members {
-		if s.getSession(name) == nil {
+		if session := s.getSession(name); session == nil || store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
 			isComplete = false
 		} else if s.hasIdentity() && store.Condition != inventory.Connected && (age < unknownStoreGrace || !s.prefix.unavailable.IsEmpty()) {
 			return false // its inventory is on the way

@@ -49,8 +49,8 @@ func (s *server) openFound(isNewDirectory bool) error {
 		}
 	}
 	found, err := clonesource.OpenDirectory(s.ctx, filepath.Join(s.options.Directory, segmentstore.FoundDirectoryName))
-	if err != nil {
-		return err
+	if s.ctx.Err() == nil {
+		s.reportDiskError(err) // found has the files that could be listed
 	}
 	if len(found.ListReceipts()) > 0 && s.found.Load() == nil {
 		s.logger.Info("found segments that are not part of the node; they are used once they are proven", "count", len(found.ListReceipts()))

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/reader"
 )
@@ -51,4 +53,48 @@ func TestSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
 			t.Errorf("expected a checked segment, actual %+v", result)
 		}
 	})
+}
+
+func TestStitchedMetaIsReadWithinTheMemoryBudget(t *testing.T) {
+	t.Parallel()
+	source, options := newChain(t, 1), newMemoryOptions("store")
+	options.RequestMemoryBytes, options.CacheBytes = 6<<20, 1
+	s := newCluster(t).startStore(options)
+	s.uploadRanges(source, segmentSize.Range(0))
+	s.stitch(source, segmentSize.Range(0))
+	requireBoundedReads(t, s, func() {
+		if records, err := s.cluster.client.FetchStitchedMeta(t.Context(), listStores(s), segmentSize.Range(0)); err != nil || len(records) != 63 {
+			t.Errorf("expected 63 records, actual %d and error %v", len(records), err)
+		}
+	})
+}
+
+func TestAbandonedDerivationOfAFileStops(t *testing.T) {
+	t.Parallel()
+	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	s.options.FS.(*memfs.FS).SetFault(func(_, path string) error {
+		if strings.HasSuffix(path, ".segment") {
+			cancel()
+		}
+		return nil
+	})
+	_, err := s.reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryTransactions, Checkpoint: 63}, reader.AccessRandom)
+	requireError(t, err, context.Canceled)
+}
+
+func TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
+	t.Parallel()
+	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 63, MaxTransactions: 500, BucketBytes: 2000})
+	s := startStitchedStore(t, source, segmentSize.Range(0))
+	requireLedger(t, s, source, 1)
+	estimatedBytes, totalBytes := s.reader.GetLargestLedgerBytes(), int64(0)
+	for ledger, err := range s.reader.ReadAllLedgers(t.Context(), segmentSize.Range(0)) {
+		requireNoError(t, err)
+		totalBytes += ledger.GetMemoryBytes()
+	}
+	if meanBytes := totalBytes / 63; estimatedBytes < meanBytes/2 {
+		t.Fatalf("expected an estimate near the mean of %d bytes, actual %d", meanBytes, estimatedBytes)
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
@@ -75,7 +76,7 @@ type Options struct {
 	FS vfs.FS
 
 	CacheBytes          int64 // of decompressed ledgers in memory
-	RequestMemoryBytes  int64 // of the reads of other stores, and separately of deep checks
+	RequestMemoryBytes  int64 // of the reads of other stores, and separately of deep checks and of workers' reads of meta
 	BucketCacheBytes    int64 // of the buckets that workers query or load, on disk
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
@@ -122,6 +123,8 @@ type server struct {
 	problemCount atomic.Uint64
 	replicaCount atomic.Int32 // 0 until the first settings
 	copies       *copyQueue
+	// metaMemory is not the budget of peers, since a request for stitched meta reads from them.
+	metaMemory *admission.Budget
 	// relayedSources holds the clonesource.Source of each URL that a worker has asked for.
 	relayedSources sync.Map
 	cloneHandler   http.Handler
@@ -211,7 +214,8 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
 		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), receivedCommand: wait.NewSignal(), copies: newCopyQueue(),
-		cores: coreslot.NewPool(machine.GetCoreCount()), credits: creditPool{capacityBytes: creditBytesPerCore * int64(machine.GetCoreCount())},
+		metaMemory: admission.NewBudget(options.RequestMemoryBytes),
+		cores:      coreslot.NewPool(machine.GetCoreCount()), credits: creditPool{capacityBytes: creditBytesPerCore * int64(machine.GetCoreCount())},
 	}
 	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
 	if err != nil {

@@ -10,17 +10,19 @@ Four clients that timed out and retried an archive file took the store that held
 
 ## Cause
 
-Reads for peers had no admission, so every abandoned call derived its file at once.
+Reads for peers had no admission, so every abandoned call derived its file at once, and to its end.
+
+With only an admission, the script measured 531 MiB in one run and 788 MiB in another. The first guess was the encoding of replies after their grant had ended. But an idle store also showed 58 or 315 MiB: the difference is the size of the heap's ballast, which the runtime clears, and so makes resident, if its allocation reuses a page.
 
 ## Fix
 
-Reads of files, ledgers and balances for peers wait for a budget of the size of `query_memory_mb`, and an abandoned call leaves the queue. It is not the clients' budget, in which two stores would wait for each other. A derivation that has started still runs to its end, within its grant.
+Reads of files, ledgers and balances for peers wait for a budget of the size of `query_memory_mb`, and hold it until the reply is sent. It is not the clients' budget, in which two stores would wait for each other. An abandoned call leaves the queue, or stops deriving its file.
+
+The pages of the ballast are released after its allocation. An idle store had about 260 MiB after 6 of 80 starts before, and after none of 80 since.
 
 ## Test
 
-`TestFilesAreDerivedForPeersWithinTheMemoryBudget`.
-
-The fix is partial: the script measured 531 MiB in one run and 788 MiB in another, against its limit of 640 and 1,606 before.
+`TestFilesAreDerivedForPeersWithinTheMemoryBudget`, `TestAbandonedDerivationOfAFileStops`, `TestBallastIsNotResidentAfterEarlierAllocations`, and `access/peer_read_memory.py`, which measured 339 and 356 MiB against its limit of 640.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,12 +69,13 @@ func (r *run) String() string {
 // a merge that was interrupted before it deleted them.
 // It returns the runs that have no parity file.
 func (x *Index) openFiles() (unprotected []*run, _ error) {
-	if err := x.options.FS.MkdirAll(x.options.Directory); err != nil {
-		return nil, err
-	}
+	creationError := x.options.FS.MkdirAll(x.options.Directory)
 	names, err := x.options.FS.List(x.options.Directory)
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(creationError, err); err != nil {
+		if _, isUnreadable := vfs.FindUnreadablePath(err); !isUnreadable {
+			return nil, err
+		}
+		x.reportDamage(fmt.Errorf("the index is being rebuilt: %w", err))
 	}
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {

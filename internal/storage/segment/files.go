@@ -2,6 +2,8 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -77,12 +79,17 @@ func (r *Reader) findFile(file archive.File) (*fileRow, error) {
 
 // OpenFile returns a file, or ErrNotFound.
 func (r *Reader) OpenFile(file archive.File) (File, error) {
+	return r.OpenFileContext(context.Background(), file)
+}
+
+// OpenFileContext is OpenFile, but stops deriving a transactions or results file when ctx ends.
+func (r *Reader) OpenFileContext(ctx context.Context, file archive.File) (File, error) {
 	row, err := r.findFile(file)
 	var content []byte
 	switch {
 	case err != nil:
 	case row.isDerived():
-		content, err = r.deriveFile(file)
+		content, err = r.deriveFile(ctx, file)
 	case row.kind == kindLedgerBucket:
 		content, err = r.deriveLedgerBucket(row)
 	case row.kind > kindBucket:
@@ -97,7 +104,7 @@ func (r *Reader) OpenFile(file archive.File) (File, error) {
 }
 
 // deriveFile returns the gzip file of a checkpoint's transactions or results.
-func (r *Reader) deriveFile(file archive.File) ([]byte, error) {
+func (r *Reader) deriveFile(ctx context.Context, file archive.File) ([]byte, error) {
 	var content bytes.Buffer
 	compressor := archive.NewCompressor(&content)
 	arena := arenaPool.Get().(*blockArena)
@@ -105,7 +112,9 @@ func (r *Reader) deriveFile(file archive.File) ([]byte, error) {
 	var err error
 	for ledger, readError := range arena.readLedgers(r, file.Checkpoint.CheckpointRange(), true) {
 		compressor.WriteRecord(archive.GetRecord(&ledger, file.Category))
-		err = readError
+		if err = cmp.Or(readError, ctx.Err()); err != nil {
+			break
+		}
 	}
 	_ = compressor.Close() // a bytes.Buffer does not fail
 	return content.Bytes(), err

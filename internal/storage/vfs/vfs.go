@@ -65,6 +65,14 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// IgnoreReadOnly returns nil if err reports a read-only file system, and otherwise err.
+func IgnoreReadOnly(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
+}
+
 // FindUnreadablePath returns the path of the file whose operation has failed with err, whatever the errno. It returns
 // false for an absent file, and for an error of the process that says nothing about the file: no descriptor, no memory, or ErrBlocked.
 func FindUnreadablePath(err error) (path string, isUnreadable bool) {

@@ -65,8 +65,13 @@ func (r *Reader) ClearCache() {
 }
 
 // GetLargestLedgerBytes returns the memory of the largest ledger that was read, and a generous guess before the first.
+// The first reads may be of small ledgers, so the result is at least what the store's densest segment suggests, up to that guess.
 func (r *Reader) GetLargestLedgerBytes() int64 {
-	return cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes)
+	var expectedBytes int64
+	if local := r.local.Load(); local != nil {
+		expectedBytes = min(local.segments.GetMaxBytesPerLedger()*compressionRatio, assumedLedgerBytes)
+	}
+	return max(cmp.Or(r.cache.largestLedgerBytes.Load(), assumedLedgerBytes), cmp.Or(expectedBytes, assumedLedgerBytes))
 }
 
 func (c *ledgerCache) recordSize(ledger *Ledger) {

@@ -48,7 +48,7 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	if request.KeepsDamage {
 		read = e.segments.PeekFile
 	}
-	err := read(request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
+	err := read(e.ctx, request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
 		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
 			return nil
 		}

@@ -161,9 +161,12 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 			if err != nil {
 				return nil, err
 			}
-			defer grant.Release()
+			defer func() { context.AfterFunc(ctx, grant.Release) }() // ctx ends once the reply is encoded and sent.
 		}
 		result := o.callLocal(ctx, r, local, request.Request)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		if result.err != nil && !errors.Is(result.err, segmentstore.ErrNotHeld) {
 			return nil, result.err
 		}

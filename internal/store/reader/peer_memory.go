@@ -14,7 +14,7 @@ const (
 func (r *Reader) estimatePeerBytes(request any) int64 {
 	switch request := request.(type) {
 	case *readLedgersRequest:
-		return 2 * int64(request.TargetBytes)
+		return 2*int64(request.TargetBytes) + r.GetLargestLedgerBytes() // The last ledger may exceed TargetBytes.
 	case *readBalancesRequest:
 		return r.GetLargestLedgerBytes()
 	case *readFileRequest:

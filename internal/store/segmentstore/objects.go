@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -76,7 +77,7 @@ func (s *Store) loadObjects() error {
 		}
 	}
 	// A process that was killed may have renamed files without syncing the directory.
-	return errors.Join(err, s.options.FS.SyncDirectory(s.getObjectPath("")))
+	return errors.Join(err, vfs.IgnoreReadOnly(s.options.FS.SyncDirectory(s.getObjectPath(""))))
 }
 
 // setSize records an object, or with size 0 its removal. It requires the mutex.
@@ -145,9 +146,9 @@ func (s *Store) requireObjects(source *segment.Reader) error {
 
 // ReadFile is ReadInScope for a file of the segment that contains checkpoint. It opens the object of a
 // bucket that has one, so file.External is set only for a merge. A damaged object is damage of its segment.
-func (s *Store) ReadFile(scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
+func (s *Store) ReadFile(ctx context.Context, scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
 	return s.ReadInScope(scope, checkpoint, func(source *segment.Reader) error {
-		file, err := source.OpenFile(name)
+		file, err := source.OpenFileContext(ctx, name)
 		if err != nil {
 			return err
 		}

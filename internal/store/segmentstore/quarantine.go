@@ -112,7 +112,7 @@ func (s *Store) quarantine(held *entry, cause error) error {
 	return damage
 }
 
-func (s *Store) loadQuarantine() error {
+func (s *Store) loadQuarantine() {
 	s.suspects.failingSince, s.suspects.quarantined = map[*entry]time.Time{}, map[string]*quarantinedFile{}
 	names, err := s.options.FS.List(s.getQuarantinePath(""))
 	for _, name := range names {
@@ -120,10 +120,9 @@ func (s *Store) loadQuarantine() error {
 			s.suspects.quarantined[name] = &quarantinedFile{entry: parsed, since: time.Now()}
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.reportProblem(nil, fmt.Errorf("quarantined segments are not checked again: %w", err))
 	}
-	return err
 }
 
 func (s *Store) isQuarantined(sequence chain.Sequence) bool {

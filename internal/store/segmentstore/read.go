@@ -59,13 +59,13 @@ func (s *Store) ReadInScope(scope Scope, sequence chain.Sequence, read func(*seg
 }
 
 // PeekFile is ReadFile for a file other than a bucket. It returns ErrNotHeld for a damaged segment, and leaves that in place.
-func (s *Store) PeekFile(scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
+func (s *Store) PeekFile(ctx context.Context, scope Scope, checkpoint chain.Sequence, name archive.File, read func(file segment.File) error) error {
 	held := s.findInScope(scope, checkpoint, func(ledgers chain.Range) bool { return ledgers.Contains(checkpoint) })
 	if held == nil {
 		return ErrNotHeld
 	}
 	err := s.readUncached(held, func(opened *handle) error {
-		file, err := opened.reader.OpenFile(name)
+		file, err := opened.reader.OpenFileContext(ctx, name)
 		if err != nil {
 			return err
 		}

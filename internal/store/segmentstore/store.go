@@ -125,6 +125,8 @@ type Store struct {
 	// hasNewFound and hasNewForeign are true if a file has moved to that directory since TakeHasNewFound or ReportForeign.
 	hasNewFound, hasNewForeign atomic.Bool
 
+	maxBytesPerLedger atomic.Int64
+
 	mayHaveOldFormat atomic.Bool
 	unconvertedCount atomic.Int64
 	conversionBytes  atomic.Int64 // of the segments that are being converted
@@ -154,7 +156,8 @@ func Open(options Options) (*Store, error) {
 	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
 	ids, err := s.loadEntries()
 	if err == nil {
-		err = errors.Join(s.loadQuarantine(), s.loadObjects())
+		s.loadQuarantine()
+		err = s.loadObjects()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open segments in %s: %w", s.segmentDirectory, err)
@@ -204,7 +207,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 		return nil, err
 	}
 	// A process that was killed may have renamed files without syncing the directory.
-	if err := s.directorySync.wait(); err != nil {
+	if err := s.directorySync.wait(); vfs.IgnoreReadOnly(err) != nil {
 		return nil, err
 	}
 	names, err := s.options.FS.List(s.segmentDirectory)
@@ -219,7 +222,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 			_ = s.options.FS.Remove(filepath.Join(s.segmentDirectory, name)) // otherwise the next Open tries again
 		}
 	}
-	if files, err = s.removeForeignDuplicates(files); err != nil {
+	if files, err = s.removeForeignDuplicates(files); vfs.IgnoreReadOnly(err) != nil {
 		return nil, err
 	}
 	s.loadReceived(files)
@@ -233,7 +236,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 			if held := s.findExact(file.id.Range); held == nil {
 				s.insertEntry(file)
 				ids = append(ids, file.id)
-			} else if err := s.moveFile(s.getPath(file), s.getDuplicatePath(held, file)); err != nil {
+			} else if err := s.moveFile(s.getPath(file), s.getDuplicatePath(held, file)); vfs.IgnoreReadOnly(err) != nil {
 				return nil, err
 			}
 		}
@@ -367,7 +370,13 @@ func (s *Store) insertEntry(added *entry) {
 	s.entries[key] = slices.Insert(s.entries[key], insertionIndex, added)
 	s.segmentCount++
 	s.storedBytes += added.sizeBytes
+	if ledgers := added.id.Range; s.options.Identity.SegmentSize.IsFull(ledgers) { // One bucket can dominate a short segment.
+		s.maxBytesPerLedger.Store(max(s.maxBytesPerLedger.Load(), added.sizeBytes/int64(ledgers.Count())))
+	}
 }
+
+// GetMaxBytesPerLedger returns the highest file size for each ledger among the full segments since Open, or 0.
+func (s *Store) GetMaxBytesPerLedger() int64 { return s.maxBytesPerLedger.Load() }
 
 // find returns the longest segment in the aligned range of sequence that matches, or nil.
 func (s *Store) find(sequence chain.Sequence, matches func(chain.Range) bool) *entry {

@@ -134,8 +134,8 @@ func OpenRecordFile(fileSystem vfs.FS, directory string) (*RecordFile, error) {
 		restrictMode(f.getPath())
 		// The last process may have written this state without a successful sync.
 		// A failed sync marks the pages clean, so they must be written again. A
-		// full copy-on-write file system refuses that, and the store must still start.
-		if err := errors.Join(f.write(state), fileSystem.SyncDirectory(directory)); err != nil && !vfs.IsDiskFull(err) {
+		// read-only or full copy-on-write file system refuses that, and the store must still start.
+		if err := errors.Join(f.write(state), fileSystem.SyncDirectory(directory)); vfs.IgnoreReadOnly(err) != nil && !vfs.IsDiskFull(err) {
 			return nil, fmt.Errorf("sync record: %w", err)
 		}
 	}

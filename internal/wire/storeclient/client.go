@@ -15,7 +15,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"net/textproto"
 	"strings"
 	"time"
 
@@ -109,13 +108,17 @@ func New(credentials *transport.Credentials) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// startStallTimer returns the context of one request, for which each informational response is progress.
+// startStallTimer returns the context of one request, for which each received byte is progress.
 func (c *Client) startStallTimer(ctx context.Context) (context.Context, *httpclient.StallTimer) {
 	ctx, stall := httpclient.StartStallTimer(ctx, c.StallTimeout)
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		stall.Reset()
-		activity.Note(ctx)
-		return nil
+	noteProgress := activity.GetObserver(ctx)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		transport.SetReadObserver(info.Conn, func() {
+			if ctx.Err() == nil { // The connection outlives the request.
+				stall.Reset()
+				noteProgress()
+			}
+		})
 	}}), stall
 }
 

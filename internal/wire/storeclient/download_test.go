@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -63,4 +64,43 @@ func TestInterruptedDownload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowListener sends 100 bytes at a time, so that a TLS record of 16 KiB takes over 3 s.
+type slowListener struct{ net.Listener }
+
+type slowConnection struct{ net.Conn }
+
+func (l slowListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return slowConnection{connection}, err
+}
+
+func (c slowConnection) Write(data []byte) (int, error) {
+	if len(data) < 16<<10 { // the handshake
+		return c.Conn.Write(data)
+	}
+	for packet := range slices.Chunk(data, 100) {
+		if _, err := c.Conn.Write(packet); err != nil {
+			return 0, err
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return len(data), nil
+}
+
+func TestPartOfATLSRecordIsProgress(t *testing.T) {
+	t.Parallel()
+	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
+	segmenttest.RequireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	segmenttest.RequireNoError(t, err)
+	handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(make([]byte, 24<<10)) })
+	go func() { _ = transport.Serve(t.Context(), slowListener{listener}, credentials, handler) }()
+	client := storeclient.New(credentials)
+	defer client.Close()
+	segmenttest.RequireNoError(t, client.FetchSegment(t.Context(), listener.Addr().String(), chain.Range{First: 1, Last: 63}, func(content io.Reader, _ int64) error {
+		_, err := io.Copy(io.Discard, content)
+		return err
+	}))
 }

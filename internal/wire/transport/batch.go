@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 )
 
 // crypto/tls writes each record of 16 KiB with a system call of its own, which the kernel
@@ -25,6 +26,24 @@ type batchingConn struct {
 	net.Conn
 	mutex   sync.Mutex
 	pending []byte // not nil during a batch
+	// readObserver, if set, is called whenever bytes arrive.
+	readObserver atomic.Pointer[func()]
+}
+
+func (c *batchingConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if observer := c.readObserver.Load(); observer != nil && byteCount > 0 {
+		(*observer)()
+	}
+	return byteCount, err
+}
+
+// SetReadObserver makes conn, a connection of NewBulkClient, call observer whenever bytes arrive.
+// TLS yields nothing until a record is complete, which takes seconds on a slow or shared link.
+func SetReadObserver(conn net.Conn, observer func()) {
+	if bulk, isBulk := conn.(bulkConn); isBulk {
+		bulk.NetConn().(*batchingConn).readObserver.Store(&observer)
+	}
 }
 
 // Write does not block during a batch, so neither does the alert that closes a stalled connection.

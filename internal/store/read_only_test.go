@@ -1,0 +1,45 @@
+package store_test
+
+import (
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"ledgersync/internal/storage/vfs/memfs"
+)
+
+func TestStoreStartsOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	source := newChain(t, 1)
+	s := startStitchedStore(t, source, segmentSize.Range(0))
+	s.stop()
+	s.writeSegmentFile("segments", newOtherChain(t, 1), segmentSize.Range(0))
+	requireNoError(t, s.options.FS.MkdirAll("/store/objects"))
+	s.options.FS.(*memfs.FS).SetFault(func(operation, _ string) error {
+		if slices.Contains([]string{"write", "sync", "rename", "remove"}, operation) {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	requireLedger(t, s.cluster.startStore(s.options), source, 30)
+}
+
+func TestStoreStartsWithAnUnreadableAuxiliaryDirectory(t *testing.T) {
+	t.Parallel()
+	source := newChain(t, 1)
+	for _, name := range []string{"index", "quarantine"} {
+		s := startStitchedStore(t, source, segmentSize.Range(0))
+		s.stop()
+		s.options.FS.(*memfs.FS).SetFault(func(operation, path string) error {
+			if operation == "list" && filepath.Base(path) == name {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s = s.cluster.startStore(s.options)
+		s.waitForDiskProblem("/store/" + name)
+		_, err := s.reader.FindTransaction(t.Context(), findFirstTransaction(t, source, 2).Hash)
+		requireNoError(t, err)
+	}
+}
