@@ -168,7 +168,10 @@ func (m *member) runServers(ctx context.Context) error {
 		m.storedIndex.Store(max(s.etcd.AppliedIndex(), 1))
 		m.server.Store(nil)
 		crash := s.stop()
-		mode = modeResume
+		if mode = modeResume; crash != nil && isLogRolledBack(crash) {
+			s.cutPeers()
+			crash, err = nil, fmt.Errorf("%w: %w", errMustRejoin, crash)
+		}
 		switch {
 		case crash != nil:
 			return m.handleCrash(crash)

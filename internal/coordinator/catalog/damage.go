@@ -56,6 +56,10 @@ func (m *member) handleLoadError(err error) error {
 	return m.discardDirectory()
 }
 
+// isLogRolledBack reports whether crash is raft's response to a leader that has committed entries which this member once acknowledged and now lacks.
+// The crashed server produces no further entries, so a new one can run beside it once the directory is discarded.
+func isLogRolledBack(crash error) bool { return strings.Contains(crash.Error(), "tocommit(") }
+
 // handleCrash returns the error that ends the process, since the goroutines of a crashed server cannot be stopped.
 func (m *member) handleCrash(crash error) error {
 	m.directory.recordFailure(crash.Error())

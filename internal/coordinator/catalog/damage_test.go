@@ -5,8 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -70,4 +72,27 @@ func TestOnlyFailuresOfTheDirectoryAreCounted(t *testing.T) {
 			t.Errorf("%v: expected an error and the count %d, actual %v and %d", cause, expected, err, m.directory.getStartCount())
 		}
 	}
+}
+
+// The member cannot probe its peers, so it resumes its old directory. etcd reaches the leader at the stored address.
+func TestOldLogThatMeetsItsLeaderIsDiscardedWithoutAnExit(t *testing.T) {
+	c, leader := startCluster(t, 3)
+	index := (leader.index + 1) % 3
+	time.Sleep(electionTimeout) // the copy must not overlap a write of the database
+	restore := c.copyDirectory(index)
+	for range 20 {
+		leader = c.saveValue(leader, "second")
+	}
+	c.stopMember(index)
+	restore()
+	options := c.options[index]
+	options.Peers = slices.Clone(options.Peers)
+	for _, other := range []int{(index + 1) % 3, (index + 2) % 3} {
+		options.Peers[other].Name += "-renamed"
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), electionWait)
+	defer cancel()
+	requireNoError(t, Run(ctx, options, func(context.Context, *Term) error { return nil }))
+	c.startMember(index)
+	c.waitForAllVoters()
 }

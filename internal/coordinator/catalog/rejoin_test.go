@@ -75,9 +75,7 @@ func TestReformKeepsEntriesWithoutAKnownCommit(t *testing.T) {
 	c, leader := startCluster(t, 3)
 	for leader = c.saveValue(leader, "first"); ; leader = c.saveValue(c.waitForLeader(), "first") {
 		etcd := leader.server.etcd
-		for _, peer := range etcd.Cluster().Members() {
-			etcd.CutPeer(peer.ID)
-		}
+		leader.server.cutPeers()
 		_ = leader.Save(t.Context(), Entry{Key: "key", Value: []byte("second")})
 		if c.hasLogged(leader.index, "second") {
 			break

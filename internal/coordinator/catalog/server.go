@@ -197,6 +197,13 @@ func (s *server) stop() error {
 	}
 }
 
+// cutPeers ends the traffic of a server that cannot be stopped.
+func (s *server) cutPeers() {
+	for _, other := range s.etcd.Cluster().Members() {
+		s.etcd.CutPeer(other.ID)
+	}
+}
+
 func (s *server) isRaftLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
 // waitForNewLeader waits for an election or for timeout, and reports whether ctx is still active.
