@@ -240,7 +240,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), Cores: s.cores, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
-		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests, PeerMemoryBytes: options.RequestMemoryBytes,
+		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests, Record: s.record, PeerMemoryBytes: options.RequestMemoryBytes,
 		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory,
 	})
 	// These let the store serve stitched data before it reaches a leader.
