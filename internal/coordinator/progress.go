@@ -15,12 +15,17 @@ import (
 // progressInterval is how often the progress is measured.
 const progressInterval = 200 * time.Millisecond
 
+// maxMeasurementGap is the time between two measurements above which the process counts as paused.
+const maxMeasurementGap = 5 * progressInterval
+
 // progressMeter derives the rate and the time left from measurements of the sync. The zero value has measured nothing.
 type progressMeter struct {
 	protocol.Progress
 	measureTime time.Time
-	history     progressHistory
-	previous    *measurement
+	// rateTime is when the byte rates were updated. The next update waits for nextRateTime.
+	rateTime, nextRateTime time.Time
+	history                progressHistory
+	previous               *measurement
 	// inputEstimate is set in background, once isSizingInput is true, if the mirrors state their sizes.
 	inputEstimate atomic.Pointer[scheduler.Estimate]
 	isSizingInput bool
@@ -43,14 +48,31 @@ type measurement struct {
 
 func (m *progressMeter) isDue(now time.Time) bool { return now.Sub(m.measureTime) >= progressInterval }
 
+// measureRates updates the byte rates. What was fetched during a pause of this process, or between two leaderships,
+// is reported only afterwards. So such a gap and the following rateWindow are one interval.
+func (l *leader) measureRates(now time.Time) {
+	m := &l.progress
+	gap := now.Sub(m.measureTime)
+	if gap <= 0 {
+		return
+	}
+	l.limit.decay(gap)
+	isNewNode := m.measureTime.IsZero() && l.mirrorUse.sumBytes() == 0
+	if gap > maxMeasurementGap && !isNewNode && m.rateTime.Equal(m.measureTime) {
+		m.nextRateTime = now.Add(rateWindow)
+	}
+	if m.measureTime = now; now.Before(m.nextRateTime) {
+		return
+	}
+	elapsed := now.Sub(m.rateTime)
+	l.mirrorUse.updateRates(elapsed, min(1, elapsed.Seconds()/rateWindow.Seconds()))
+	l.measureClone(elapsed)
+	m.rateTime = now
+}
+
 func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	m, workers := &l.progress, l.workers
-	if elapsed := now.Sub(m.measureTime); elapsed > 0 {
-		l.mirrorUse.updateRates(elapsed, min(1, elapsed.Seconds()/rateWindow.Seconds()))
-		l.limit.decay(elapsed)
-		l.measureClone(elapsed)
-	}
-	m.measureTime = now
+	l.measureRates(now)
 	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
 	if !workers.isScheduling {
 		return
@@ -121,4 +143,13 @@ func (m *progressMeter) addMeasurement(current *measurement) {
 		}
 	}
 	m.history.addStep(step, step.work > 0 || step.mirrorBytes > 0 && !current.isOutage || !current.hasWork)
+}
+
+// getCommittedFraction is countCommitted for the share of the work. A new leader has the watermark before it has measured the stores' inventories.
+func (l *leader) getCommittedFraction(target chain.Sequence) float64 {
+	if !l.prefix.unavailable.IsEmpty() {
+		return l.progress.Fraction
+	}
+	estimate := &l.workers.estimate
+	return max(l.progress.Fraction, estimate.GetWorkThrough(min(l.reported.Ledger, target))/max(estimate.GetWorkThrough(target), 1))
 }

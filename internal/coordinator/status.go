@@ -115,7 +115,7 @@ func (l *leader) buildStatus() *protocol.Status {
 	}
 	status.Errors, status.ResolvedErrors = l.listProblems(now, mirrors)
 	progress := &status.Progress
-	progress.LedgersCommitted = l.countCommitted()
+	progress.LedgersCommitted, progress.Fraction = l.countCommitted(), l.getCommittedFraction(target)
 	progress.LedgersAnchored, progress.Transactions = l.prefix.anchors.CountLedgers(), l.prefix.stitcher.CountTransactions()
 	progress.Leases, progress.Splits, progress.LeasesLost, progress.SegmentsRedone = counters.Leases, counters.Splits, counters.LeasesLost, counters.SegmentsRedone
 	progress.SegmentsUnderReplicated = l.prefix.table.CountUnderReplicated()

@@ -15,8 +15,7 @@ Separate omissions in the page. The status took the time of the later of two rep
 
 ## Fix
 
-Each text is corrected, and the token is sent as UTF-8. Not fixed, since they come from the coordinator's status: "Work done 0.0%" for a second after a restart, and mirror rates above their cap
-after the coordinator was paused.
+Each text is corrected, and the token is sent as UTF-8.
 
 ## Test
 

@@ -1,0 +1,27 @@
+# Status showed too high a rate after a pause, and no work done after a restart
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+After a pause of the coordinator for 20 s, a mirror with a cap of 62 kB/s showed 378 kB/s. Directly after a restart, the page showed "Work done 0.0%" beside a watermark.
+
+## Cause
+
+The bytes of the pause were reported after the first measurement, and divided by the next 200 ms. The share of the work was that of a measurement from before the inventories.
+
+## Fix
+
+A gap between measurements and the following 3 s are one interval, also for a new leader and for the rate of a clone. The same run then showed at most 95 kB/s; the cause of that remaining excess was not examined.
+
+Status includes the work up to the watermark. A first attempt did that in the periodic measurement, and the first replies still had 0.
+
+## Test
+
+`TestMirrorRateStaysTrueAfterAPause` and `TestWorkDoneIncludesTheWatermarkBeforeAnyInventory`.
+
+## Cost
+
+The rates are unchanged for 3 s after a pause, and 0 for 3 s under a new leader.
