@@ -268,7 +268,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 		report.Record = new(s.record.GetState().Record)
 	}
 	report.DigestCount, report.Waits = s.digests.GetCount(), s.metrics.waits.getWaits()
-	report.Problems, report.Conflicts = s.problems.getRecent(), s.problems.takeConflicts()
+	report.Problems, report.Conflicts = s.listProblems(), s.problems.takeConflicts()
 	if time.Since(s.sentMirrorsAt) >= reportInterval {
 		if stats := s.mirrors.getStats(); !reflect.DeepEqual(stats, s.sentMirrors) {
 			report.Mirrors, s.sentMirrors = stats, stats

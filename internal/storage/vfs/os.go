@@ -57,7 +57,7 @@ func (f *osFile) Size() (int64, error) {
 
 // Prefetch starts reading a range of file into the page cache, where the file system supports that.
 func Prefetch(file io.ReaderAt, offset, sizeBytes int64) {
-	if opened, isOSFile := file.(*osFile); isOSFile {
+	if opened, isOSFile := findOSFile(file); isOSFile {
 		adviseRead(opened.file, offset, sizeBytes)
 	}
 }
@@ -65,7 +65,7 @@ func Prefetch(file io.ReaderAt, offset, sizeBytes int64) {
 // DisableReadahead makes reads of file fetch only the pages that they ask for,
 // where the file system supports that. It suits a file that is read at random offsets.
 func DisableReadahead(file File) {
-	if opened, isOSFile := file.(*osFile); isOSFile {
+	if opened, isOSFile := findOSFile(file); isOSFile {
 		adviseRandomAccess(opened.file)
 	}
 }

@@ -27,6 +27,7 @@ var ErrBlocked = errors.New("disk is blocked")
 // only slow, and the timeout doubles, so that some retry succeeds.
 type Watchdog struct {
 	FS
+	reads readTracker
 
 	mutex         sync.Mutex
 	timeout       time.Duration // zero: disabled

@@ -46,3 +46,38 @@ func TestWatchdogFailsOnABlockedDiskAndAdaptsToASlowOne(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchdogFindsOneBlockedReadAmongOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, isResumed := memfs.New(), make(chan struct{})
+		if err := errors.Join(vfs.WriteFile(fileSystem, "/good", []byte{1}), vfs.WriteFile(fileSystem, "/blocked", []byte{1})); err != nil {
+			t.Fatal(err)
+		}
+		fileSystem.SetFault(func(operation, path string) error {
+			if operation == "read" && path == "/blocked" {
+				<-isResumed
+			}
+			return nil
+		})
+		watchdog := vfs.NewWatchdog(fileSystem)
+		watchdog.SetTimeout(time.Second, func() bool { return true })
+		requirePolls := func(count int, interval time.Duration, expected bool) {
+			t.Helper()
+			var actual bool
+			for range count {
+				_, _ = vfs.ReadFile(watchdog, "/good")
+				time.Sleep(interval)
+				_, actual = watchdog.GetBlockedReadTime()
+			}
+			if actual != expected {
+				t.Errorf("after %d polls at intervals of %v: expected isBlocked=%v", count, interval, expected)
+			}
+		}
+		requirePolls(10, time.Second, false)
+		go func() { _, _ = vfs.ReadFile(watchdog, "/blocked") }()
+		requirePolls(2, time.Hour, false) // as after a pause of the process
+		requirePolls(10, time.Second, true)
+		close(isResumed)
+		requirePolls(1, time.Second, false)
+	})
+}
