@@ -16,12 +16,14 @@ The pool balanced each batch between the lakes. Only one digest for each checkpo
 
 The source that serves a checkpoint's first batch is preferred for the others, so the load is balanced by checkpoint.
 
-This is partial. Failover and hedges still change the source, and segments that an earlier release mixed stay as they are. Closing that needs a fingerprint of each ledger outside its segment, which is a change of the format and was not built.
+If failovers or hedges still change the source more than once, the rest of the checkpoint is fetched again from each source that stood in, and the result with the fewest changes is kept.
+
+This is partial. The source still alternates if every source is flaky, or if ledgers are fetched one at a time after rejections, and segments that an earlier release mixed stay as they are. Closing that needs a fingerprint of each ledger outside its segment, which is a change of the format and was not built.
 
 ## Test
 
-`TestCheckpointComesFromOneSource` fails without the fix. `mixed_sources_block_repair.py` and its control pass.
+`TestCheckpointComesFromOneSource` and `TestFailoverOfEverySecondBatchLeavesOneChangeOfSource` fail without the fix. `mixed_sources_block_repair.py` and its control pass.
 
 ## Cost
 
-A checkpoint of several batches takes one more round trip; not measured.
+A checkpoint of several batches takes one more round trip, and one that was mixed is downloaded up to once more for each source; not measured.

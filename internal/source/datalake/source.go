@@ -173,6 +173,9 @@ func (s *Source) GetMeta(ctx context.Context, ledgers []chain.Ledger) error {
 		}
 	}
 	err := s.fillLedgers(ctx, ledgers, largest, "", nil)
+	if err == nil {
+		s.reduceSourceChanges(ctx, ledgers, largest)
+	}
 	failure, isFailure := errors.AsType[*mirror.NoGoodCopyError](err)
 	if hasSources, _ := s.HasSources(); isFailure && !hasSources && failure.IsMissing() && !mirror.IsTransientFailure(err) {
 		missing := &ledgers[max(0, slices.IndexFunc(ledgers, func(ledger chain.Ledger) bool { return ledger.Meta == nil }))]
