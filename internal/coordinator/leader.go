@@ -161,6 +161,9 @@ func (l *leader) updateNodeSettings() (err error) {
 		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(record.Watermark.Ledger))
 	}
 	if (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
+		if err := checkSettingsSize(&l.nodeSettings, &record.Settings); err != nil {
+			return newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)
+		}
 		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)

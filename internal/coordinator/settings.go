@@ -93,6 +93,7 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 
 // changeSettings returns settings after the change of request. storeCount is the number of stores that can hold a replica.
 func changeSettings(settings protocol.NodeSettings, request *protocol.AdminRequest, storeCount int) (_ protocol.NodeSettings, err error) {
+	previous := settings
 	switch {
 	case request.SetMirror != nil && restoreMetaSource(&settings, request.SetMirror.URL):
 		err = checkRestoredMetaSource(&settings, *request.SetMirror)
@@ -104,10 +105,20 @@ func changeSettings(settings protocol.NodeSettings, request *protocol.AdminReque
 	case request.ChangeSettings != nil:
 		err = applyChange(&settings, *request.ChangeSettings, storeCount)
 	}
-	if encoded, _ := json.Marshal(settings); err == nil && len(encoded) > maxSettingsBytes {
-		err = fmt.Errorf("the settings would take %d bytes, and the limit is %d", len(encoded), maxSettingsBytes)
+	return settings, cmp.Or(err, checkSettingsSize(&settings, &previous))
+}
+
+// checkSettingsSize returns an error if settings exceeds maxSettingsBytes and has longer sources than
+// previous. An earlier release stored larger settings, which can still be used and reduced.
+func checkSettingsSize(settings, previous *protocol.NodeSettings) error {
+	measureSources := func(s *protocol.NodeSettings) int {
+		encoded, _ := json.Marshal(slices.Concat(s.Mirrors, s.SetMirrors, s.MetaSources))
+		return len(encoded) + len(strings.Join(s.NetworkURLs, ""))
 	}
-	return settings, err
+	if encoded, _ := json.Marshal(settings); len(encoded) > maxSettingsBytes && measureSources(settings) > measureSources(previous) {
+		return fmt.Errorf("the settings would take %d bytes, and the limit is %d", len(encoded), maxSettingsBytes)
+	}
+	return nil
 }
 
 func applyChange(settings *protocol.NodeSettings, change protocol.SettingsChange, storeCount int) error {

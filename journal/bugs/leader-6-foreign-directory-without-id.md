@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-At the first start after the upgrade, a directory that commit 3652da2 wrote for a longer fork left a false watermark. Later, that of a shorter fork joined, and its files moved to `foreign/`. By reading, a member whose record an earlier release had rewritten without the ID was refused as another node.
+At the first start after the upgrade, a directory that commit 3652da2 wrote for a longer fork left a false watermark. Later, that of a shorter fork joined, and its files moved to `foreign/`. After a rollback to that commit, which removes the ID from a record, and a second upgrade, a member was refused as another node.
 
 ## Cause
 
@@ -22,7 +22,7 @@ Records are merged by descending epoch, so those of a rollback count.
 
 ## Test
 
-`TestRecordsWithoutANodeID`, `TestShorterForkWithoutANodeIDIsRefused`, and `storage/foreign_directory_without_id.py`, also with `--at-upgrade`.
+`TestRecordsWithoutANodeID`, `TestShorterForkWithoutANodeIDIsRefused`, `storage/foreign_directory_without_id.py`, also with `--at-upgrade`, and `storage/rollback_makes_member_foreign.py`, also with `--one-store`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Persisting only the refusal would not have covered a first start. The ports are 
 
 ## Test
 
-`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, and `storage/foreign_directory_served_without_leader.py`.
+`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, `TestWatermarkIsNotWrittenToAnUnadmittedDirectory`, and `storage/foreign_directory_served_without_leader.py`.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model acting as an independent tester, by reading.
+A model, by reading.
 
 ## Symptom
 

@@ -22,6 +22,9 @@ type reportedWriter struct {
 // acceptWatermark records a watermark before a client receives it, so that its ledgers are served after a restart without a leader.
 func (r *Reader) acceptWatermark(ledger chain.Sequence) {
 	r.RaiseReportedLedger(ledger)
+	if r.local.Load() == nil {
+		return // The directory may be another node's.
+	}
 	ledger = min(ledger, r.GetReportedLedger())
 	for record, w := r.options.Record, &r.reportedWriter; record != nil && record.GetState().Reported < ledger; {
 		w.mutex.Lock()

@@ -20,6 +20,7 @@ func TestWatermarkIsOnDiskBeforeAClientReceivesIt(t *testing.T) {
 			return record
 		}
 		r := &Reader{options: Options{Record: openRecord()}}
+		r.local.Store(new(localStore))
 		r.acceptWatermark(70)
 		if actual := openRecord().GetState().Reported; actual != 70 {
 			t.Fatalf("reported ledger after a restart: expected 70, actual %d", actual)
