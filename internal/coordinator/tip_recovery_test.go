@@ -2,14 +2,17 @@ package coordinator
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
 )
 
 // fakeEndpoint is a Stellar RPC server for the ledgers of listReceipts.
@@ -69,6 +72,43 @@ func TestNoEndpointEndsAColdStart(t *testing.T) {
 			upload(listReceipts(1, 1), stores[:2]...)
 			n.requireUnavailable(0, "2 of 3 have connected")
 			stores[2].start()
+			n.requireWatermark(127)
+		})
+	}
+}
+
+// The connected majority is at the highest trusted hash, which the absent stores have passed.
+func TestOutdatedStoresAtTheTargetDoNotEndAColdStart(t *testing.T) {
+	for _, name := range []string{"rolled back", "drained"} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 3)
+			outdated := stores[:2]
+			upload(listReceipts(0, 0), stores...)
+			for _, store := range stores {
+				testutil.WaitUntil(t, "the store has the watermark", func() bool { return store.getRecord().Watermark.Ledger == 63 })
+			}
+			oldRecord := stores[0].getRecord()
+			current := stores
+			if name == "drained" {
+				stopStores(outdated...)
+				current = []*fakeStore{stores[2], n.startStore("store-d"), n.startStore("store-e")}
+				n.waitForStatus("the new stores wait", func(status *protocol.Status) bool { return len(status.Stores) == 5 && status.Stores[2].Segments == 1 })
+				requireNoError(t, errors.Join(n.drainStore("store-a"), n.drainStore("store-b")))
+			}
+			upload(listReceipts(1, 1), current...)
+			n.waitForWatermark(127)
+
+			stopStores(current...)
+			for _, store := range outdated {
+				store.wipeDisk()
+				store.record = oldRecord
+			}
+			upload(listReceipts(0, 0), outdated...)
+			n.options.TrustedHashes = n.options.TrustedHashes[:1]
+			n.wipeCatalog()
+			startStores(outdated...)
+			n.requireUnavailable(quietDuration, "2 of 3 have connected, not [store-c]")
+			startStores(slices.DeleteFunc(slices.Clone(current), func(store *fakeStore) bool { return slices.Contains(outdated, store) })...)
 			n.requireWatermark(127)
 		})
 	}

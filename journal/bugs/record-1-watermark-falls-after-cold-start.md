@@ -22,6 +22,8 @@ With only a count, a first start and a lost catalog with new stores give the lea
 
 `TestNoEndpointEndsAColdStart`, `TestNewStoreDoesNotCountInPlaceOfAMember` (whose case with only a count is an expected failure), and the recovery model, which with names lets any store connect at any time and restores any catalog. `k4_drained_stores_return.py` is adapted: its drains consent to the loss of last copies, and it passes if the drained stores report nothing. `k4_catalog_between_drain_and_replacement.py`, `k5_reform_beside_running.py` and `reform_then_return.py` drain the store that their cold start now waits for.
 
+The shortcuts were put back one at a time. A majority with an endpoint fails `TestNoEndpointEndsAColdStart`, and a saved count of drained stores fails `TestEmptyMajorityWaitsForTheIntactStoreOrItsDrain`. A majority at the trusted hash passed both, so `TestOutdatedStoresAtTheTargetDoNotEndAColdStart` was added, which fails with it.
+
 ## Cost
 
 A cold start with a dead store neither reports nor syncs until a drain, which must be repeated at each cold start until the configuration is updated.

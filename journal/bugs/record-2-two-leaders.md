@@ -18,7 +18,7 @@ A majority of the stores confirms each read, in a second session that touches no
 
 ## Test
 
-`TestLeaderWithACatalogQuorumIsFencedByTheStores`.
+`TestLeaderWithACatalogQuorumIsFencedByTheStores` fails without the fence, and without the leader ID.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Coordinators tell each other which stores poll them for a leader, and the leader
 
 ## Test
 
-`TestLeaderThatTheStoresCannotReachHandsOver`.
+`TestLeaderThatTheStoresCannotReachHandsOver` fails without the fix.
 
 ## Cost
 

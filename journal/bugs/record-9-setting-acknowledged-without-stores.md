@@ -18,7 +18,7 @@ Settings need the majority. A drain that the stores cannot persist yet says so. 
 
 ## Test
 
-`TestSettingIsRefusedWithoutAMajorityOfTheStores`.
+`TestSettingIsRefusedWithoutAMajorityOfTheStores` fails without the fix.
 
 ## Cost
 
