@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -92,10 +91,12 @@ func TestOutdatedStoresAtTheTargetDoNotEndAColdStart(t *testing.T) {
 			if name == "drained" {
 				stopStores(outdated...)
 				current = []*fakeStore{stores[2], n.startStore("store-d"), n.startStore("store-e")}
-				n.waitForStatus("the new stores wait", func(status *protocol.Status) bool { return len(status.Stores) == 5 && status.Stores[2].Segments == 1 })
-				requireNoError(t, errors.Join(n.drainStore("store-a"), n.drainStore("store-b")))
+				n.waitForStatus("the new stores wait", func(status *protocol.Status) bool { return len(status.Stores) == 5 })
+				for _, store := range outdated { // The copy on store-c may have been deleted as a surplus one.
+					requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
+				}
 			}
-			upload(listReceipts(1, 1), current...)
+			upload(listReceipts(0, 1), current...)
 			n.waitForWatermark(127)
 
 			stopStores(current...)

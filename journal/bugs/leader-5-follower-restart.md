@@ -16,6 +16,8 @@ A restarted voter may have been rolled back, and may elect a coordinator that la
 
 A running process cannot have been rolled back. A store's hello states whether its process has accepted a record, and a leader confirms its term before each store session, so such a record is no older than any that the store has acknowledged. The cold start ends once a quorum of such stores is heard, no heard record is newer than the catalog, and a running coordinator has seen a recovered leader (`Machine.isCatalogCurrent`).
 
+The unheard store may hold uncommitted settings or members with higher versions, which would replace acknowledged ones on its return. A second model found that by reading. The leader therefore skips 2^20 versions (`TestUncommittedChangesOfAnUnheardStoreReplaceNoLaterOne`). Ordering by epoch would not do, since the lost leadership may have the same or a higher one. The versions can still collide if the rollback erased a leadership that had itself skipped them.
+
 Rejected:
 
 - A majority that confirms this process's last leadership, as suggested. The restarted coordinator can win the election, and a rolled-back store would confirm too.

@@ -16,9 +16,11 @@ A connected store that no record names was assumed to replace a drained one, so 
 
 A drain of a store that the record already lists as drained lowers the count by itself. As before, it lapses when a further store connects, and it can now be repeated then. Counting any second drain that way was rejected, since a retried request would make the statement.
 
+Seed 15655 showed a second cause. The repeated drain of a connected store discarded its record. If that was the only one, the leader forgot the node, and waited or formed a new one. Such a record now counts unless it conflicts with another.
+
 ## Test
 
-Both seeds passed with the unchanged model. `TestRepeatedDrainCountsBesideANewStore` fails without the fix.
+Seeds 610 and 989 passed with the unchanged model. `TestRepeatedDrainCountsBesideANewStore` and `TestRepeatedDrainKeepsTheOnlyRecord` fail without the fixes.
 
 ## Cost
 

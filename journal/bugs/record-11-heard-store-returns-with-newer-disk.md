@@ -22,11 +22,11 @@ The model changed as follows:
 |---|---|
 | No newer disk after a store was heard | Removed |
 | One member hears of every drain, and no unnamed non-member is drained | Removed with names or a members file. With neither, these are [non-members that pass for the node](k3-count-without-members-file.md) |
-| Spare stores with a count | Restored. With a members file they connect at any time. Without it an outdated one follows the members, as in commit 3652da2 |
+| Spare stores with a count | Restored. With a members file they connect at any time. Without it an outdated one follows the members, as in commit 3652da2. So does a drained store that returns empty: seed 20030 had `stores` empty non-members connect first |
 | The liveness phase wiped each `Foreign` store | It wipes only disks with another ID than the reported node's. A wrong `Foreign` role fails, as does a new ID while a disk of the node remains |
 | Members file, and [cold starts with a running coordinator](leader-5-follower-restart.md) | Three new modes |
 | The members whose disks count as copies | Those of the saved record. Seed 3332 had counted a spare whose admission was never saved |
-| Steps in a history | 560 instead of 480. The longer wait had left two modes at 985 and 994 reports, of the required 1,000 |
+| Steps in a history | 600 instead of 480. The longer wait had left two modes at 985 and 994 reports, of the required 1,000 |
 
 ## Test
 

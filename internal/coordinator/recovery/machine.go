@@ -188,8 +188,12 @@ func (m *Machine) MarkSaved(state State) { m.saved = state.Record }
 // Step makes the transitions that the events since the last call allow.
 func (m *Machine) Step() {
 	if !m.isRecovered {
-		if m.hasConflict || !m.GetAbsence().IsEmpty() && !m.isCatalogCurrent() {
+		hasAbsence := !m.GetAbsence().IsEmpty()
+		if m.hasConflict || hasAbsence && !m.isCatalogCurrent() {
 			return
+		}
+		if hasAbsence {
+			m.skipUncommittedVersions()
 		}
 		m.finishRecovery()
 	}
@@ -206,6 +210,17 @@ func (m *Machine) isCatalogCurrent() bool {
 	}
 	current := slices.DeleteFunc(m.ListHeard(), func(name string) bool { return !m.disks[name].IsCurrent || !m.wasHeard(name) })
 	return m.isQuorum(current) && reflect.DeepEqual(m.state, m.stored)
+}
+
+// skipUncommittedVersions orders the state after any uncommitted change that an unheard store holds.
+func (m *Machine) skipUncommittedVersions() {
+	const maxUncommittedCount = 1 << 20
+	own := &m.state.Record
+	for _, version := range []*uint64{&own.MembershipVersion, &own.Settings.Revision} {
+		if *version > 0 { // 0 marks a record of format 1
+			*version += maxUncommittedCount
+		}
+	}
 }
 
 // ForgetKnownMembers empties Config.KnownMembers. It requires that the machine is not recovered.

@@ -15,7 +15,7 @@ import (
 
 var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model")
 
-const modelStepCount = 560
+const modelStepCount = 600
 
 type modelStore struct {
 	name string
@@ -136,7 +136,8 @@ func (w *world) isOutdatedSpare(store *modelStore) bool {
 // mayStandInForMember reports whether a leader with only a count would count store in place of a member.
 func (w *world) mayStandInForMember(store *modelStore) bool {
 	isUnheardMember := func(other *modelStore) bool { return !w.isSpare(other) && !w.machine.wasHeard(other.name) }
-	return w.hasOnlyCount() && !w.machine.IsRecovered() && w.isOutdatedSpare(store) && slices.ContainsFunc(w.listLiveStores(), isUnheardMember)
+	omitsMember := w.isOutdatedSpare(store) || store.isRetired && store.disk.Epoch == 0
+	return w.hasOnlyCount() && !w.machine.IsRecovered() && omitsMember && slices.ContainsFunc(w.listLiveStores(), isUnheardMember)
 }
 
 func (w *world) connect(store *modelStore) {

@@ -31,8 +31,11 @@ func (m *Machine) rebuildState() {
 
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(m.disks)), func(name string) bool { return m.IsForeign(m.disks[name]) })
 	voters := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return slices.Contains(m.gone, name) || !m.named[name] && !m.config.admits(name)
+		return slices.Contains(m.gone, name) && !hasMember(m.sessions, name) || !m.named[name] && !m.config.admits(name)
 	})
+	if !m.areCompatible(voters) { // A drained store that is connected may hold the only record, but causes no conflict.
+		voters = slices.DeleteFunc(voters, func(name string) bool { return slices.Contains(m.gone, name) })
+	}
 	if !m.areCompatible(voters) { // An operator resolves a conflict by stopping one side.
 		voters = slices.DeleteFunc(voters, func(name string) bool { return !hasMember(m.sessions, name) })
 	}

@@ -103,3 +103,33 @@ func TestRepeatedDrainCountsBesideANewStore(t *testing.T) {
 		t.Fatalf("expected a recovery, actual absence %+v and error %v", m.GetAbsence(), err)
 	}
 }
+
+// Only store c and the lost part of the catalog had received the changes.
+func TestUncommittedChangesOfAnUnheardStoreReplaceNoLaterOne(t *testing.T) {
+	record := newTestRecord("a", "b", "c")
+	record.Settings.Revision = 1
+	m := New(State{record}, Config{StoreCount: 3, HasWitness: true}, true)
+	for _, member := range record.Members[:2] {
+		m.Connect(member, Disk{Record: record, IsCurrent: true})
+	}
+	m.Step()
+	m.SetSettings(protocol.NodeSettings{Replicas: 2})
+	record.Settings, record.Draining, record.MembershipVersion = protocol.NodeSettings{Revision: 3, Replicas: 1}, []string{"a"}, 3
+	m.Connect(record.Members[2], Disk{Record: record})
+	if actual := m.GetState().Record; actual.Settings.Replicas != 2 || len(actual.Draining) > 0 {
+		t.Fatalf("expected 2 replicas and no drain, actual %d and %v", actual.Settings.Replicas, actual.Draining)
+	}
+}
+
+func TestRepeatedDrainKeepsTheOnlyRecord(t *testing.T) {
+	record := newTestRecord("a")
+	record.Drained, record.Watermark.Ledger = []string{"b"}, 63
+	m := New(State{}, Config{StoreCount: 2}, true)
+	m.Connect(record.Members[0], Disk{})
+	m.Connect(protocol.Member{Name: "b"}, Disk{Record: record})
+	err := m.Drain("b", 1, nil)
+	m.Connect(record.Members[0], Disk{}) // Each session rebuilds the state.
+	if m.Step(); err != nil || !m.IsRecovered() || m.GetFloor() != 63 {
+		t.Fatalf("expected a recovery at ledger 63, actual %s and error %v", describeRecord(m.GetState().Record), err)
+	}
+}
