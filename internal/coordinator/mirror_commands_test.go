@@ -116,3 +116,15 @@ func TestCountersOfAnEarlierVersionContinueUnderTheHiddenName(t *testing.T) {
 		t.Errorf("expected 7 requests under a hidden name, actual %+v", actual)
 	}
 }
+
+func TestLastMirrorIsNotRemovedAsAMetaSource(t *testing.T) {
+	sources := []protocol.MirrorConfig{{URL: "https://a.example/export"}, {URL: "https://b.example/export"}}
+	settings, err := changeSettings(protocol.NodeSettings{Mirrors: sources, MetaSources: sources}, &protocol.AdminRequest{RemoveMirror: sources[0].URL}, 1)
+	requireNoError(t, err)
+	if !slices.Equal(sources[1:], listMirrors(&settings)) || !slices.Equal(sources[1:], listMetaSources(&settings)) {
+		t.Errorf("expected only the second source of each kind, actual %+v", settings)
+	}
+	if _, err = changeSettings(settings, &protocol.AdminRequest{RemoveMirror: sources[1].URL}, 1); err == nil {
+		t.Error("expected a refusal for the only mirror")
+	}
+}

@@ -99,9 +99,9 @@ func changeSettings(settings protocol.NodeSettings, request *protocol.AdminReque
 		err = checkRestoredMetaSource(&settings, *request.SetMirror)
 	case request.SetMirror != nil:
 		err = setMirror(&settings, *request.SetMirror)
-	case request.RemoveMirror != "" && removeMetaSource(&settings, request.RemoveMirror):
+	case request.RemoveMirror != "" && findMirror(listMirrors(&settings), request.RemoveMirror) < 0 && removeMetaSource(&settings, request.RemoveMirror):
 	case request.RemoveMirror != "":
-		err = removeMirror(&settings, request.RemoveMirror)
+		err = removeMirror(&settings, request.RemoveMirror) // This also removes a meta source with the same URL.
 	case request.ChangeSettings != nil:
 		err = applyChange(&settings, *request.ChangeSettings, storeCount)
 	}

@@ -177,6 +177,10 @@ func (m *member) discoverLayout(ctx context.Context, endpoint mirror.Endpoint, p
 	if err != nil {
 		return nil, err
 	}
+	if m.isNetwork { // It is known to be Stellar RPC, and need not offer getNetwork.
+		client.RequirePassphrase(passphrase)
+		return &layout{endpoint: client}, nil
+	}
 	actual, err := client.GetPassphrase(ctx)
 	switch {
 	case err == nil:
@@ -225,6 +229,8 @@ func requestPage(ctx context.Context, endpoint *tip.Client, ledgers chain.Range)
 	records, err := endpoint.GetRawMeta(ctx, ledgers.First, min(ledgers.Count(), pageLedgers))
 	if outside, isOutside := errors.AsType[*tip.OutOfWindowError](err); isOutside && outside.Cause == nil {
 		err = mirror.NewMissingError(fmt.Sprintf("missing (the endpoint has ledgers %s)", outside.Window))
+	} else if _, isMixed := errors.AsType[*tip.MixedNetworksError](err); isMixed {
+		err = mirror.NewMissingError(err.Error())
 	} else if errors.Is(err, tip.ErrOverloaded) {
 		err = mirror.NewOverloadError(err.Error())
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -263,6 +264,19 @@ func TestNetworkURLsThatDifferInTheirQueryAreBothAsked(t *testing.T) {
 		}
 	}))
 	requireNoError(t, fetchAll(t, openSource(t, []string{url + "?key=revoked", url + "?key=valid"})))
+}
+
+func TestNetworkWithoutGetNetworkSuppliesMeta(t *testing.T) {
+	t.Parallel()
+	served, err := network.Open(t.Context(), network.Options{Directory: generatortest.GenerateFrom(t, parameters).Directory, PublishDirectory: t.TempDir()})
+	requireNoError(t, err)
+	defer served.Close()
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte("getNetwork"), []byte("getUnknown"))))
+		served.ServeHTTP(writer, request)
+	}))
+	requireNoError(t, fetchAll(t, openSource(t, []string{url})))
 }
 
 // A repair searches the sources' copies for the stitched digest, which it cannot find if they alternate within a checkpoint.

@@ -23,10 +23,6 @@ const (
 	slowAnswerTimeout = 500 * time.Millisecond
 	// lateAnswerTimeout is how long the calls to those others then continue in the background.
 	lateAnswerTimeout = 10 * time.Second
-	// passphraseRetryInterval separates the requests for the passphrase to an endpoint that refuses them.
-	passphraseRetryInterval = time.Minute
-	// maxPassphraseFailures is the number of failures of getNetwork, while another method answers, after which it counts as not offered.
-	maxPassphraseFailures = 8
 	// For rateLimitMemory after every endpoint has refused a request for its rate, polls are limitedPollInterval apart.
 	rateLimitMemory     = time.Minute
 	limitedPollInterval = 3 * time.Second
@@ -178,40 +174,6 @@ func (c *Client) GetAnchor(ctx context.Context, ledger chain.Sequence) (chain.An
 // transactions, matches its header's hashes, and links to the one before it.
 func (c *Client) GetLedgers(ctx context.Context, first chain.Sequence, limit int) ([]chain.Ledger, error) {
 	return callPreferred(ctx, c, func(ctx context.Context, e *endpoint) ([]chain.Ledger, error) { return e.getLedgers(ctx, first, limit) })
-}
-
-// checkNetwork returns an error unless e has the passphrase of the network. The only endpoint need not offer getNetwork.
-func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
-	isAlone := len(c.endpoints) == 1
-	if refused := e.passphraseRefusalTime.Load(); isAlone && (c.passphrase.Load() == nil || refused != nil && time.Since(*refused) < passphraseRetryInterval) {
-		return nil
-	}
-	passphrase, err := e.getPassphrase(ctx)
-	for ; isAlone && err != nil && ctx.Err() == nil && !errors.Is(err, errRateLimited); passphrase, err = e.getPassphrase(ctx) {
-		// A gateway may give any HTTP status for every method, during an outage.
-		if _, isStatus := errors.AsType[statusError](err); isRefusal(err) && !isStatus || e.failsOnlyGetNetwork.Load() {
-			e.passphraseRefusalTime.Store(new(time.Now()))
-			return nil
-		}
-		// The runs of requests double, so that a load balancer with some failing servers cannot fail only those.
-		if count := e.passphraseFailureCount.Add(1); count&(count-1) == 0 {
-			if _, err := e.getLatestAnchor(ctx); err != nil {
-				if ctx.Err() == nil && !errors.Is(err, errRateLimited) {
-					e.passphraseFailureCount.Store(0)
-				}
-				return err
-			}
-			e.failsOnlyGetNetwork.Store(count >= maxPassphraseFailures)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	c.passphrase.CompareAndSwap(nil, &passphrase)
-	if expected := *c.passphrase.Load(); passphrase != expected {
-		return &MixedNetworksError{e.name, passphrase, expected}
-	}
-	return nil
 }
 
 // selectEndpoint returns the index of the endpoint to call first.

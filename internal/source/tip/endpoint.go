@@ -54,8 +54,8 @@ type endpoint struct {
 	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
 	largeReplyAnchor atomic.Pointer[chain.Anchor]
 	pageSizer        pageSizer
-	// passphraseRefusalTime is when the endpoint last refused getNetwork, or nil.
-	passphraseRefusalTime atomic.Pointer[time.Time]
+	// hashCheck is nil unless the endpoint has failed to offer getNetwork.
+	hashCheck atomic.Pointer[hashCheck]
 	// passphraseFailureCount counts the failures of getNetwork since another method last failed too.
 	passphraseFailureCount atomic.Int32
 	// pollFailure is set while GetLatestAnchor gets no usable answer.

@@ -247,3 +247,30 @@ func TestLastingFailureOfASecondEndpointIsListed(t *testing.T) {
 		isRepaired.Store(true)
 	}
 }
+
+func TestEndpointWithoutGetNetworkIsUsedUnlessASiblingContradictsIt(t *testing.T) {
+	live := openNetwork(t, 100, 100)
+	restricted := overrideMethod(live, rpc.GetNetworkMethodName, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"error":{"code":-32601,"message":"method not found"}}`)
+	})
+	down := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
+	newOtherChain := func(latest int) http.HandlerFunc {
+		return func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"result":{"id":%q,"sequence":%d,"oldestLedger":%[2]d,"latestLedger":%[2]d}}`, strings.Repeat("1", 64), latest)
+		}
+	}
+	for name, test := range map[string]struct {
+		first, second http.Handler
+		isUsed        bool
+	}{
+		"beside a complete endpoint": {restricted, live, true},
+		"beside another without it":  {restricted, restricted, true},
+		"beside one that is down":    {restricted, down, true},
+		"another chain below":        {newOtherChain(90), live, false},
+		"another chain far above":    {newOtherChain(9000), live, false},
+	} {
+		client := newClientOf(t, test.first, test.second)
+		err := client.checkNetwork(t.Context(), client.endpoints[0])
+		requireEqual(t, fmt.Sprint(name, ": ", err), test.isUsed, err == nil)
+	}
+}

@@ -1,0 +1,135 @@
+package tip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+const (
+	// passphraseRetryInterval separates the checks of an endpoint that does not offer getNetwork.
+	passphraseRetryInterval = time.Minute
+	// maxPassphraseFailures is the number of failures of getNetwork, while another method answers, after which it counts as not offered.
+	maxPassphraseFailures = 8
+	// siblingTimeout bounds the wait for the newest ledger of another endpoint in a comparison.
+	siblingTimeout = 2 * time.Second
+)
+
+// hashCheck is the comparison of an endpoint without getNetwork with its siblings. It is immutable.
+type hashCheck struct {
+	expiryTime time.Time
+	// hasAgreed is true once a sibling has had the same hash. Otherwise err is the last disagreement, or nil.
+	hasAgreed bool
+	err       error
+}
+
+// checkNetwork returns an error unless e has the passphrase of the network, or offers none and no other endpoint contradicts it.
+func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
+	if len(c.endpoints) == 1 && c.passphrase.Load() == nil {
+		return nil
+	}
+	if last := e.hashCheck.Load(); last != nil && time.Now().Before(last.expiryTime) {
+		return last.err
+	}
+	passphrase, err := e.findPassphrase(ctx)
+	if err != nil {
+		return err
+	}
+	if passphrase == "" {
+		return c.compareWithSiblings(ctx, e)
+	}
+	c.passphrase.CompareAndSwap(nil, &passphrase)
+	if expected := *c.passphrase.Load(); passphrase != expected {
+		return &MixedNetworksError{e.name, passphrase, expected}
+	}
+	return nil
+}
+
+// findPassphrase is getPassphrase, but returns "" if the endpoint does not offer getNetwork.
+func (c *endpoint) findPassphrase(ctx context.Context) (string, error) {
+	for {
+		passphrase, err := c.getPassphrase(ctx)
+		if err == nil || ctx.Err() != nil || errors.Is(err, errRateLimited) {
+			return passphrase, err
+		}
+		// A gateway may give any HTTP status for every method, during an outage.
+		if _, isStatus := errors.AsType[statusError](err); isRefusal(err) && !isStatus || c.failsOnlyGetNetwork.Load() {
+			return "", nil
+		}
+		// The runs of requests double, so that a load balancer with some failing servers cannot fail only those.
+		if count := c.passphraseFailureCount.Add(1); count&(count-1) == 0 || count > maxPassphraseFailures {
+			if _, err := c.getLatestAnchor(ctx); err != nil {
+				if ctx.Err() == nil && !errors.Is(err, errRateLimited) {
+					c.passphraseFailureCount.Store(0)
+				}
+				return "", err
+			}
+			if count >= maxPassphraseFailures {
+				c.failsOnlyGetNetwork.Store(true)
+			}
+		}
+	}
+}
+
+// compareWithSiblings renews e.hashCheck and returns its error. If no sibling answers, the last result stands.
+func (c *Client) compareWithSiblings(ctx context.Context, e *endpoint) error {
+	var check hashCheck
+	if last := e.hashCheck.Load(); last != nil {
+		check = *last
+	}
+	for _, sibling := range c.endpoints {
+		if sibling == e || check.hasAgreed {
+			continue
+		}
+		siblingLatest, isUsable := c.getSiblingLatest(ctx, sibling)
+		if !isUsable {
+			continue
+		}
+		latest, err := e.getLatestAnchor(ctx)
+		if err != nil {
+			return err
+		}
+		isEqual, err := e.compareHashes(ctx, latest, sibling, siblingLatest)
+		if _, isOutside := errors.AsType[*OutOfWindowError](err); err != nil && !isOutside {
+			continue
+		}
+		if check.hasAgreed, check.err = isEqual, nil; !isEqual {
+			check.err = fmt.Errorf("network %s may be another chain: it does not offer getNetwork, and has no ledger hash in common with %s", e.name, sibling.name)
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if check.expiryTime = time.Now().Add(passphraseRetryInterval); check.err != nil {
+		check.expiryTime = time.Now().Add(staleTimeout)
+	}
+	e.hashCheck.Store(&check)
+	return check.err
+}
+
+// getSiblingLatest returns the newest ledger of sibling, and false if it does not answer or has another passphrase.
+func (c *Client) getSiblingLatest(ctx context.Context, sibling *endpoint) (latest chain.Anchor, isUsable bool) {
+	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
+	defer cancel()
+	latest, err := sibling.getLatestAnchor(ctx)
+	if err != nil {
+		return latest, false
+	}
+	passphrase, _ := sibling.getPassphrase(ctx) // It may not offer the method either.
+	expected := c.passphrase.Load()
+	return latest, passphrase == "" || expected == nil || passphrase == *expected
+}
+
+// compareHashes reports whether c and sibling agree on the newest ledger that both have closed.
+func (c *endpoint) compareHashes(ctx context.Context, latest chain.Anchor, sibling *endpoint, siblingLatest chain.Anchor) (isEqual bool, err error) {
+	switch {
+	case latest.Ledger > siblingLatest.Ledger:
+		latest, err = c.getAnchor(ctx, siblingLatest.Ledger)
+	case latest.Ledger < siblingLatest.Ledger:
+		siblingLatest, err = sibling.getAnchor(ctx, latest.Ledger)
+	}
+	return err == nil && latest == siblingLatest, err
+}
