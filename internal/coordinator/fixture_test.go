@@ -263,6 +263,7 @@ type fakeStore struct {
 	marks    map[chain.SegmentID]bool
 	digests  []chain.Hash
 	foreign  []chain.Range
+	peers    *protocol.PeerReport
 	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
 	isRecordStuck     bool
 	hasAcceptedRecord bool // since the last start
@@ -341,6 +342,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 		s.update(func() {
 			report, s.pending = s.pending, protocol.StoreReport{}
 			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
+			report.Peers, report.HasRecordFailure = s.peers, s.unpublished != nil
 			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
 		})
 		err = send(&report)

@@ -36,8 +36,10 @@ type storeSession struct {
 	// pending collects the requests for the next command.
 	pending protocol.StoreCommand
 
-	waits                protocol.StoreWaits // as last reported
-	isInventoryRequested bool
+	waits                            protocol.StoreWaits  // as last reported
+	peers                            *protocol.PeerReport // likewise
+	hasBlockedRead, hasRecordFailure bool                 // likewise
+	isInventoryRequested             bool
 	// recordedStart is the InventoryRequest.DigestsFrom of the session.
 	recordedStart int
 	// recorded, held and changes collect the inventory until it is complete.
@@ -166,6 +168,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		set.limit.addStoreWaits(s.waits, report.Waits)
 	}
 	s.reportTime, s.waits = now, report.Waits
+	s.peers, s.hasBlockedRead, s.hasRecordFailure = cmp.Or(report.Peers, s.peers), report.HasBlockedRead, report.HasRecordFailure
 	if report.Record != nil {
 		set.machine.Acknowledge(s.address.Name, *report.Record)
 	}
@@ -181,6 +184,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	set.problems.addEnded(s.problems, report.Problems)
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
 	store.isDiskBlocked, store.hasWriteFailure = report.DiskBlocked, report.HasWriteFailure
+	store.HasFailingDisk = report.DiskBlocked || report.HasWriteFailure || report.HasRecordFailure
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)
 	set.prefix.ledgerReads.applyAnswers(report.Ledgers)
@@ -235,7 +239,7 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	s.pending = protocol.StoreCommand{}
 	if s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Foreign {
 		if set.machine.HasConflict() {
-			return &protocol.StoreCommand{IsOtherNode: true, Waiting: set.describeWait()}
+			return &protocol.StoreCommand{IsDisputed: true, Waiting: set.describeWait()}
 		}
 		return &protocol.StoreCommand{IsOtherNode: true, Waiting: set.describeForeign(s.address.Name)}
 	}

@@ -116,8 +116,14 @@ func (s *storeSet) updateRoles(now time.Time) {
 // updateMembers marks a store that stays away as lost, and removes a drained one.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
 	for name, store := range s.members {
-		if session := s.getSession(name); session != nil && store.HasMarks(s.reported) {
-			session.wake.Notify()
+		if session := s.getSession(name); session != nil {
+			s.prefix.table.SetInaccessible(store.Store, session.isInaccessible())
+			if store.HasMarks(s.reported) {
+				session.wake.Notify()
+			}
+			if session.hasRecordFailure {
+				s.machine.ExcludeFromQuorums(name)
+			}
 		}
 		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > absenceDelay {
 			s.prefix.table.MarkOverdue(store.Store)

@@ -52,16 +52,17 @@ func (s *server) describeDirectory() (hello *protocol.StoreHello, segmentBytes u
 func (s *server) applyAdmission(command *protocol.StoreCommand) error {
 	switch {
 	case command.IsOtherNode:
-		s.reader.SetForeign(true)
+		s.isRefused = true
 		s.reportDiskError(s.admission.RevokeAdmission(s.record.GetState().Record.NodeID))
 	case command.Settings != nil:
 		if err := s.acceptIdentity(command.Settings.Identity, command.NodeID); err != nil {
 			return err
 		}
-		s.reader.SetForeign(false)
+		s.isRefused = false
 		s.reportDiskError(s.admission.RecordAdmission(command.NodeID))
 	}
-	if command.IsOtherNode || s.segments.Load() != nil {
+	s.reader.SetForeign(s.isRefused || command.IsDisputed)
+	if s.reader.CheckNode() != nil || s.segments.Load() != nil {
 		s.receivedCommand.Notify()
 	}
 	return nil

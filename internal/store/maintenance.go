@@ -27,6 +27,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
+	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
 		if count := segments.ConvertSegments(s.ctx); count > 0 {
 			s.logger.Info("segments converted to the present format", "count", count, "remaining", segments.CountUnconverted())

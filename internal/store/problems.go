@@ -75,13 +75,13 @@ func (s *server) reportDiskError(err error) {
 }
 
 // listProblems returns the recent problems, and a blocked read for as long as it lasts.
-func (s *server) listProblems() []protocol.Problem {
-	problems := s.problems.getRecent()
+func (s *server) listProblems() (problems []protocol.Problem, hasBlockedRead bool) {
+	problems = s.problems.getRecent()
 	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched {
 		if since, isBlocked := watchdog.GetBlockedReadTime(); isBlocked {
 			message := "the disk of " + s.options.Directory + " does not respond to a read"
-			return append(problems, protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: since})
+			return append(problems, protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: since}), true
 		}
 	}
-	return problems
+	return problems, false
 }

@@ -24,6 +24,7 @@ const reportInterval = protocol.HeartbeatInterval * 4 / 5
 type session struct {
 	*server
 	inventoryRequests chan protocol.InventoryRequest
+	hasRecordFailure  atomic.Bool
 	isRecordDue       atomic.Bool
 	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
 	rowChecks         rowCheckResults
@@ -37,6 +38,7 @@ type session struct {
 	// Used only by sendReports.
 	sentMirrors   []protocol.MirrorStats
 	sentMirrorsAt time.Time
+	sentPeers     *protocol.PeerReport
 	// initialSegmentBytes is reported until the segments are open, since the leader derives the store's timeout from it.
 	initialSegmentBytes uint64
 }
@@ -141,7 +143,8 @@ func (s *session) publish(record *protocol.Record) error {
 	if s.unpublished == nil {
 		return nil
 	}
-	switch err := s.record.Update(s.unpublished, s.reader.GetReportedLedger()); {
+	err := s.record.Update(s.unpublished, s.reader.GetReportedLedger())
+	switch s.hasRecordFailure.Store(err != nil); {
 	case errors.Is(err, statefile.ErrStaleEpoch):
 		return err
 	case err != nil:
@@ -268,7 +271,12 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 		report.Record = new(s.record.GetState().Record)
 	}
 	report.DigestCount, report.Waits = s.digests.GetCount(), s.metrics.waits.getWaits()
-	report.Problems, report.Conflicts = s.listProblems(), s.problems.takeConflicts()
+	report.Problems, report.HasBlockedRead = s.listProblems()
+	report.Conflicts, report.HasRecordFailure = s.problems.takeConflicts(), s.hasRecordFailure.Load()
+	peers, peerProblems := s.reader.DescribePeers()
+	if report.Problems = append(report.Problems, peerProblems...); !reflect.DeepEqual(peers, s.sentPeers) {
+		report.Peers, s.sentPeers = peers, peers
+	}
 	if time.Since(s.sentMirrorsAt) >= reportInterval {
 		if stats := s.mirrors.getStats(); !reflect.DeepEqual(stats, s.sentMirrors) {
 			report.Mirrors, s.sentMirrors = stats, stats

@@ -135,6 +135,7 @@ type server struct {
 	replicatedLedger atomic.Uint32
 
 	admission *statefile.AdmissionFile          // used only by applyCommand
+	isRefused bool                              // likewise; true from a refusal until an admission
 	identity  atomic.Pointer[protocol.Identity] // nil while the directory has none
 	// segments is nil until this or an earlier run has been admitted to the node; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]

@@ -6,7 +6,7 @@ A model acting as an independent tester, by reading.
 
 ## Symptom
 
-If a connected store never finished its inventory, and some range had no other copy, a new leader scheduled no work. Shown in a Go test only.
+If a connected store never finished its inventory, and some range had no other copy, a new leader scheduled no work.
 
 ## Cause
 
@@ -18,7 +18,7 @@ The wait ends with the store's timeout, as for a disconnected store.
 
 ## Test
 
-`TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout`.
+`TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout`, and `stalls/blocked_inventory_stops_leader.py`.
 
 ## Cost
 

@@ -36,12 +36,12 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 		totalCount += store.fullCount
 	}
 	share := totalCount / max(1, len(t.stores))
-	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.fullCount >= share {
+	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.isInaccessible || b.receiver.fullCount >= share {
 		b.receiver, b.moves = nil, nil
 	}
 	for _, store := range t.stores {
 		// Uploads spread unevenly too, and a small difference is not worth its traffic.
-		isCandidate := store.hasSpace() && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
+		isCandidate := store.hasSpace() && !store.isInaccessible && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
 		if isCandidate && (b.receiver == nil || store.failures.countRecent(now) < b.receiver.failures.countRecent(now)) {
 			b.receiver, b.moves = store, nil
 		}

@@ -3,6 +3,7 @@ package inventory
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -59,9 +60,15 @@ func (s *Store) isVerifying(ledgers chain.Range) bool {
 
 // selectKeepers returns the connected holders that are not draining, in the order in which they keep their copy:
 // those that verify it or have done so, and then those with the fewest full segments.
+// Those with a failing disk follow, and inaccessible ones are last.
 func (s *Segment) selectKeepers() []*Store {
 	getRank := func(store *Store) int {
-		if store.isVerifying(s.Range) || slices.Contains(s.verifiers, store) {
+		switch {
+		case store.isInaccessible:
+			return math.MaxInt
+		case store.HasFailingDisk:
+			return math.MaxInt - 1
+		case store.isVerifying(s.Range) || slices.Contains(s.verifiers, store):
 			return -1
 		}
 		return store.fullCount
@@ -134,11 +141,11 @@ func (p *planner) deleteSuperseded(index int) (waiting []*Segment) {
 
 // deleteSurplus deletes the copies beyond the replicas. It returns false while those are being verified.
 func (p *planner) deleteSurplus(segment *Segment) bool {
-	surplus := segment.selectKeepers()[p.replicas:]
-	if !p.verifyCopies(p.replicas, segment) {
+	keepers := segment.selectKeepers()
+	if keepers[p.replicas-1].isInaccessible || !p.verifyCopies(p.replicas, segment) {
 		return false
 	}
-	for _, store := range surplus {
+	for _, store := range keepers[p.replicas:] {
 		p.DeleteCopy(store, segment.Range)
 	}
 	return true
@@ -153,7 +160,8 @@ func (p *planner) releaseDrained(index int) bool {
 	if replicated, _ := p.GetCoverage(index, Replicated); replicated < existing {
 		return true
 	}
-	if !p.verifyCopies(1, p.FindChain(index, Replicated)...) {
+	kept := p.FindChain(index, Replicated)
+	if slices.ContainsFunc(kept, func(segment *Segment) bool { return segment.selectKeepers()[0].isInaccessible }) || !p.verifyCopies(1, kept...) {
 		return false
 	}
 	p.drainsToVerify.Remove(uint32(index))

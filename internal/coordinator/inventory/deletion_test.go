@@ -50,3 +50,26 @@ func TestDrainedStoreStaysUntilAnotherCopyIsVerified(t *testing.T) {
 		t.Fatalf("dispensable before the verification: %v; after: %v", before, table.IsDispensable(stores[0]))
 	}
 }
+
+func TestInaccessibleStoreTakesOverNoCopy(t *testing.T) {
+	table, stores := newTestTable(2)
+	table.SetReplicas(1)
+	for index := range 32 {
+		addCopies(table, table.size.Range(index), stores[0])
+	}
+	addCopies(table, fullRange, stores[1])
+	table.SetInaccessible(stores[1], true)
+	requireActions(t, table.PlanMoves(laterTime, table.size.Range(31).Last))
+	requireActions(t, planVerified(table, laterTime, 0), "delete 256..511 store-1")
+
+	table.SetUsage(stores[0], true, false)
+	for index := range 32 {
+		addCopies(table, table.size.Range(index), stores[1])
+	}
+	for _, isInaccessible := range []bool{true, false} {
+		table.SetInaccessible(stores[1], isInaccessible)
+		if planVerified(table, laterTime, 0); table.IsDispensable(stores[0]) == isInaccessible {
+			t.Fatalf("isInaccessible and IsDispensable are both %v", isInaccessible)
+		}
+	}
+}

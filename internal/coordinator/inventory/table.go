@@ -38,6 +38,8 @@ type Store struct {
 	SegmentCount int
 	// StoredBytes and FreeBytes are as last reported. The caller sets them.
 	StoredBytes, FreeBytes uint64
+	// HasFailingDisk is true while its writes fail or block. The caller sets it.
+	HasFailingDisk bool
 
 	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
 	copies map[chain.Range]time.Time
@@ -50,6 +52,8 @@ type Store struct {
 	failures copyFailures
 	// isOverdue is true for an Absent store whose unstitched segments are no longer awaited.
 	isOverdue bool
+	// isInaccessible is that of SetInaccessible.
+	isInaccessible bool
 }
 
 // Segment is one range that at least one store holds.
@@ -169,6 +173,12 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 		store.Draining, store.DiskFull = draining, diskFull
 		t.markAll()
 	}
+}
+
+// SetInaccessible sets whether clients of the other stores cannot read the segments of a connected store.
+// No segment then moves to it, and no surplus or drained copy is given up in favor of one of its copies.
+func (t *Table) SetInaccessible(store *Store, isInaccessible bool) {
+	store.isInaccessible = isInaccessible
 }
 
 // ListStores returns the members as other processes see them.

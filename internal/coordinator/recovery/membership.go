@@ -55,6 +55,11 @@ func (m *Machine) ListStores() []protocol.Member {
 			members = append(members, member)
 		}
 	}
+	for _, store := range m.connected {
+		if m.isExcluded(store.Name) {
+			members = append(members, store)
+		}
+	}
 	joining, _ := m.listCandidates()
 	return sortMembers(m.updateAddresses(append(members, joining...)))
 }
@@ -75,7 +80,7 @@ func (m *Machine) listMembers() []protocol.Member {
 func (m *Machine) listCandidates() (joining, waiting []protocol.Member) {
 	record := &m.state.Record
 	candidates := slices.DeleteFunc(slices.Clone(m.connected), func(store protocol.Member) bool {
-		return hasMember(record.Members, store.Name) || hasMember(record.PreviousMembers, store.Name) || m.isDrained(store.Name)
+		return hasMember(record.Members, store.Name) || hasMember(record.PreviousMembers, store.Name) || m.isDrained(store.Name) || m.isExcluded(store.Name)
 	})
 	memberCount := max(len(m.listMembers()), len(record.PreviousMembers))
 	for _, store := range candidates {
@@ -225,7 +230,7 @@ func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 		return fmt.Errorf("the stores %v are of different nodes; stop those of the other node first", listNames(m.sessions))
 	case m.isDrained(name) && !isAwaited, isConnected && slices.Contains(record.Draining, name):
 		return nil
-	case !hasMember(record.Members, name) && !hasMember(record.PreviousMembers, name) && !isAwaited:
+	case !hasMember(record.Members, name) && !hasMember(record.PreviousMembers, name) && !isAwaited && !m.isExcluded(name):
 		return fmt.Errorf("store %q is not a member; the members are %v", name, listNames(record.Members))
 	case !isConnected && remainingCount < replicaCount, isConnected && len(remaining) < replicaCount:
 		return fmt.Errorf("draining store %s would leave %d stores for %d replicas; add a store first", name, len(remaining), replicaCount)
@@ -273,7 +278,9 @@ func (m *Machine) CancelDrain(name string) error {
 func (m *Machine) RemoveDrainingStore(name string) {
 	record := &m.state.Record
 	remaining := withoutMember(record.Members, name)
-	if m.isRecovered && slices.Contains(record.Draining, name) && len(record.PreviousMembers) == 0 && m.isMajorityConnected(record.Members) && m.isMajorityConnected(remaining) {
+	if m.isRecovered && m.isExcluded(name) {
+		m.removeGoneStore(name)
+	} else if m.isRecovered && slices.Contains(record.Draining, name) && len(record.PreviousMembers) == 0 && m.isMajorityConnected(record.Members) && m.isMajorityConnected(remaining) {
 		m.startChange(remaining)
 	}
 }

@@ -232,6 +232,13 @@ func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.run("write", func() (int, error) { return f.File.WriteAt(data, offset) })
 }
 
+// ReadAt is watched too, since a file is read back before it is published. An abandoned read must not write to buffer.
+func (f *watchedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	private := make([]byte, len(buffer))
+	byteCount, err := f.run("read", func() (int, error) { return f.File.ReadAt(private, offset) })
+	return copy(buffer, private[:byteCount]), err
+}
+
 func (f *watchedFile) Sync() error {
 	_, err := f.run("sync", func() (int, error) { return 0, f.File.Sync() })
 	return err

@@ -68,6 +68,12 @@ type StoreReport struct {
 	StoredBytes uint64
 	DiskFull    bool // the store refuses uploads
 	DiskBlocked bool // it does so because the disk does not respond
+	// HasBlockedRead is true while a read of the disk does not return.
+	HasBlockedRead bool
+	// HasRecordFailure is true while the last StoreCommand.Publish cannot be written.
+	HasRecordFailure bool
+	// Peers is in the first message, and sent again when it changes.
+	Peers *PeerReport
 	// HasWriteFailure is true from a failed write until one succeeds. The store still attempts uploads and copies.
 	HasWriteFailure bool
 	Mirrors         []MirrorStats // of read-through fetches; sent when changed
@@ -88,6 +94,9 @@ type StoreReport struct {
 	// CheckedRows answers StoreCommand.CheckRows, as far as the store could check them.
 	CheckedRows []RowCheck `json:",omitempty"`
 }
+
+// PeerReport lists the other stores whose internal endpoint has answered a store.
+type PeerReport struct{ Reached []Member }
 
 // RunningDigest is the running digest of one ledger of a segment.
 type RunningDigest struct {
@@ -166,6 +175,8 @@ type StoreCommand struct {
 	Waiting string
 	// IsOtherNode is true if the store's directory is of another node. It then receives only Waiting, and serves no data.
 	IsOtherNode bool
+	// IsDisputed has the same effect, but only for as long as stores of several nodes are connected and no catalog selects one.
+	IsDisputed bool
 }
 
 // InventoryRequest asks a store for all its segments.

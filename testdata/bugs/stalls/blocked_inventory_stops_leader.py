@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""W8, D4: a new leader neither reports nor repairs while one store's inventory is blocked and one segment has no other copy.
+
+Three stores and two replicas follow the tip. The reads of one store block, one of its segments loses its other copy,
+and the coordinator restarts. --no-trigger makes the reads fail with EIO instead of blocking. Requires strace.
+"""
+from common import *
+
+TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 35))
+
+
+def inject_read_fault(process_id: int, is_blocking: bool) -> subprocess.Popen:
+    fault = "delay_enter=900s" if is_blocking else "error=EIO"
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process_id), "-e", "trace=pread64", "-e", f"inject=pread64:{fault}"], stderr=subprocess.DEVNULL)
+
+    def is_attached() -> bool:
+        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
+
+    require_value(wait_until(is_attached, 10), "strace attaches")
+    return tracer
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, worker_count=1, close_interval="1s", init_flags=["--segment-ledgers", 64, "--store-timeout", "3s"])
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    advance_watermark(cluster, 2)
+    name = max(cluster.directory.glob("s?/segments/*.segment"), key=lambda path: path.name[11:21]).parts[-3]
+    segment_name = min((cluster.directory / name).glob("segments/*.segment")).name
+    other_copy = next(path for path in cluster.directory.glob(f"s?/segments/{segment_name}") if path.parts[-3] != name)
+    other_name = other_copy.parts[-3]
+    cluster.kill_nodes("c0", other_name)
+    cluster.processes["strace"] = inject_read_fault(cluster.processes[name].pid, is_triggered)
+    other_copy.unlink()
+    cluster.start_nodes("c0", other_name)
+    is_repaired = cluster.wait_for_status(lambda status: not status["unavailable_ranges"], TIMEOUT_SECONDS, other_name)
+    log_message(f"blocked store {name}:", summarize_status(cluster.query_store(other_name, "/v1/status")[1]))
+    return not is_repaired
+
+
+run_script(main)

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""W9, W8: one of three stores has a disk whose reads block. The watermark stops at the tip, and status lists no error.
+
+--no-trigger makes the reads fail with EIO instead of blocking. Requires strace.
+"""
+from common import *
+
+TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 35))
+
+
+def inject_read_fault(process_id: int, is_blocking: bool) -> subprocess.Popen:
+    fault = "delay_enter=900s" if is_blocking else "error=EIO"
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process_id), "-e", "trace=pread64", "-e", f"inject=pread64:{fault}"], stderr=subprocess.DEVNULL)
+
+    def is_attached() -> bool:
+        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
+
+    require_value(wait_until(is_attached, 10), "strace attaches")
+    return tracer
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, close_interval=os.environ.get("CLOSE_INTERVAL", "300ms"), init_flags=["--segment-ledgers", 64])
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    advance_watermark(cluster, 2)
+    name = max(cluster.directory.glob("s?/segments/*.segment"), key=lambda path: path.name[11:21]).parts[-3]
+    cluster.processes["strace"] = inject_read_fault(cluster.processes[name].pid, is_triggered)
+    healthy_stores = [other for other in cluster.stores if other != name]
+    watermark, advance_time, longest_stall, deadline = 0, time.time(), 0.0, time.time() + TIMEOUT_SECONDS
+    while time.time() < deadline:
+        status = require_value(cluster.get_status(*healthy_stores), "a healthy store reports the status")
+        longest_stall = max(longest_stall, time.time() - advance_time)
+        if status["watermark"] > watermark:
+            watermark, advance_time = status["watermark"], time.time()
+        time.sleep(0.5)
+    log_message(f"longest stall {longest_stall:.0f} s; tip {cluster.get_tip()}:", summarize_status(status))
+    return longest_stall > 25
+
+
+run_script(main)

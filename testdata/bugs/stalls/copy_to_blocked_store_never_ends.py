@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""G1, W9: a copy to a store whose disk reads block never fails, so no healthy store receives that segment.
+
+Four stores and two replicas. The reads of s1 block, and s3 is drained. With --lost, s3 is killed instead.
+--no-trigger makes the reads fail with EIO instead of blocking. Requires strace.
+"""
+from common import *
+
+TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 30))
+
+
+def inject_read_fault(process_id: int, is_blocking: bool) -> subprocess.Popen:
+    fault = "delay_enter=900s" if is_blocking else "error=EIO"
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process_id), "-e", "trace=pread64", "-e", f"inject=pread64:{fault}"], stderr=subprocess.DEVNULL)
+
+    def is_attached() -> bool:
+        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
+
+    require_value(wait_until(is_attached, 10), "strace attaches")
+    return tracer
+
+
+def count_unrepaired(cluster: Cluster, segment_names: set[str]) -> int:
+    return sum(sum((cluster.directory / store / "segments" / name).exists() for store in ("s0", "s1", "s2")) < 2 for name in segment_names)
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=4, worker_count=1, init_flags=["--segment-ledgers", 64, "--store-timeout", "3s"])
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    held = {store: {path.name for path in (cluster.directory / store).glob("segments/*.segment")} for store in ("s1", "s3")}
+    segment_names = held["s3"] - held["s1"]  # Each has a healthy source and a healthy target.
+    cluster.processes["strace"] = inject_read_fault(cluster.processes["s1"].pid, is_triggered)
+    if "--lost" in sys.argv:
+        cluster.kill_nodes("s3")
+    else:
+        cluster.run_checked("store", "drain", "s3", "--config", cluster.config_path)
+    is_repaired = wait_until(lambda: count_unrepaired(cluster, segment_names) == 0, TIMEOUT_SECONDS)
+    log_message(f"{count_unrepaired(cluster, segment_names)} of {len(segment_names)} segments were not copied:", summarize_status(cluster.get_status("s0")))
+    return not is_repaired
+
+
+run_script(main)
