@@ -8,12 +8,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
@@ -83,7 +85,8 @@ type writer struct {
 	isLocked      bool         // no other run can write to Output
 	isRelayed     atomic.Bool
 	checks        *Checker
-	provenance    []chain.Provenance // of the node
+	checkSlots    *semaphore.Weighted // A check holds the ledgers of a segment in memory, unlike an upload by a store.
+	provenance    []chain.Provenance  // of the node
 
 	mutex     sync.Mutex
 	summary   Summary
@@ -91,8 +94,8 @@ type writer struct {
 	fullSizes []int64       // of the full segment of each finished range, or 0
 	short     []chain.Range // short segments of the finished ranges
 	objects   []string      // IDs of the objects of the finished ranges
-	// sourceErrors holds, by aligned range, the failure of a check of what the node has supplied.
-	sourceErrors []error
+	// checkErrors holds, by aligned range, the failure of a check that the run could not repair.
+	checkErrors []error
 }
 
 // Run extends the backup in options.Output to the node's watermark. After an
@@ -122,7 +125,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
 	w.manifest.Identity, w.fullSizes, w.isLocked = status.Identity, make([]int64, len(w.isDone)), isDirectory
 	w.checks, w.provenance = NewChecker(clonesource.NewBackup(w.Output), status.Identity, end.Ledger, w.node), status.Provenance
-	w.sourceErrors = make([]error, len(w.isDone))
+	w.checkErrors, w.checkSlots = make([]error, len(w.isDone)), semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	if err := w.fetchDigests(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -153,7 +156,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	if err := w.deleteUnused(ctx); err != nil && w.Warn != nil {
 		w.Warn(fmt.Sprintf("the backup is complete, but unused files remain: %v", err))
 	}
-	return w.summary, cmp.Or(w.sourceErrors...)
+	return w.summary, cmp.Or(w.checkErrors...)
 }
 
 func getIncompleteReason(status *protocol.Status) string {

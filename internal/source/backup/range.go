@@ -74,65 +74,23 @@ func (w *writer) keepOrWriteSegments(ctx context.Context, aligned chain.Range, l
 	segments, err = collectSegments(aligned, last, func(remaining chain.Range) (Upload, error) { return w.findKept(ctx, remaining, aligned) })
 	wasPresent := err == nil
 	if wasPresent && !w.SkipsCheck {
-		err = w.checkSegments(ctx, segments)
+		if err = w.checkWithRetries(ctx, segments); !needsReplacement(err) {
+			w.recordCheckError(aligned, "the files of ledgers %s were kept, but their check failed: %w", err)
+			return segments, true, ctx.Err()
+		}
 	}
-	if !IsDamage(err) {
+	if !needsReplacement(err) {
 		return segments, true, err
 	}
 	if segments, err = w.writeSegments(ctx, aligned, last); err != nil || !wasPresent && !w.hasUnprovenMerges(aligned) {
 		return segments, false, err
 	}
-	// The node's copy may have the same defect. That must not keep the later ranges out of the backup.
-	if err = w.checkSegments(ctx, segments); IsDamage(err) {
-		w.sourceErrors[w.size.Index(last)] = fmt.Errorf("the backup is written, but its new copy of the node's ledgers %s fails verification; replace the node with a clone of it: %w", aligned, err)
-		return segments, false, nil
+	if err = w.checkWithRetries(ctx, segments); IsDamage(err) {
+		w.recordCheckError(aligned, "its new copy of the node's ledgers %s fails verification; replace the node with a clone of it: %w", err)
+	} else {
+		w.recordCheckError(aligned, "its new files of ledgers %s could not be checked: %w", err)
 	}
-	return segments, false, err
-}
-
-// hasUnprovenMerges reports whether an earlier release has cloned any of ledgers to the node without proving their pending merges.
-func (w *writer) hasUnprovenMerges(ledgers chain.Range) bool {
-	return slices.ContainsFunc(w.provenance, func(run chain.Provenance) bool {
-		return run.PendingMergesProvenBy == chain.ProofTrustedFromSource && run.Range.First <= ledgers.Last && ledgers.First <= run.Range.Last
-	})
-}
-
-// selectedFiles is a backup whose segments are selected by a list instead of the manifest.
-type selectedFiles struct {
-	*clonesource.Backup
-	segments []Upload
-}
-
-func (f selectedFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
-	index := slices.IndexFunc(f.segments, func(stored Upload) bool { return stored.Range.First == ledgers.First })
-	if index < 0 {
-		return nil, 0, fs.ErrNotExist
-	}
-	return f.Get(ctx, clonesource.GetSegmentKey(f.segments[index].Range), 0)
-}
-
-// checkSegments rereads the segments of an aligned range and the files beside them, as verify does, and compares them with the node.
-func (w *writer) checkSegments(ctx context.Context, stored []Upload) error {
-	ledgers := chain.Range{First: stored[0].Range.First, Last: stored[len(stored)-1].Range.Last}
-	segments, err := clonesource.FetchSegments(ctx, selectedFiles{clonesource.NewBackup(w.Output), stored}, ledgers, os.TempDir())
-	if err != nil {
-		return err
-	}
-	defer segments.Close()
-	content := w.checks.NewContentChecker(segments)
-	if err := content.CheckContent(ctx); err != nil {
-		return err
-	}
-	for index, held := range segments {
-		if err := w.compareSegment(ctx, held.Reader, stored[index].Range); err != nil {
-			return err
-		}
-		if err := w.checks.CheckCompanionFiles(ctx, held); err != nil {
-			return err
-		}
-	}
-	_, err = content.CheckPendingMerges(ctx)
-	return err
+	return segments, false, ctx.Err()
 }
 
 // writeSegments writes adjacent segments from the start of aligned that include last.

@@ -2,11 +2,19 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"ledgersync/internal/command/verify"
 	"ledgersync/internal/sim/generator/generatortest"
@@ -103,4 +111,49 @@ func TestForgedPendingMergeIsFoundAndRepaired(t *testing.T) {
 	if summary, err := runBackup(t, startNode(t, source, ends...), store); !strings.Contains(fmt.Sprint(err), "false pending merge") || summary.LedgersDone != last {
 		t.Errorf("expected %d ledgers and a false pending merge, actual %+v and error %v", last, summary, err)
 	}
+}
+
+// failingStore fails each Get of key with err, until that file is replaced.
+type failingStore struct {
+	memoryStore
+	key      string
+	original []byte
+	err      error
+}
+
+func (s failingStore) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, int64, error) {
+	if key == s.key && &s.copyObjects()[key][0] == &s.original[0] {
+		return nil, 0, s.err
+	}
+	return s.memoryStore.Get(ctx, key, offset)
+}
+
+func TestUnreadableSegmentKeepsNoLaterLedgerOut(t *testing.T) {
+	source, key := newChain(t, 1), clonesource.GetSegmentKey(chain.Range{First: 64, Last: 127})
+	for failure, isRepaired := range map[error]bool{&fs.PathError{Op: "read", Path: key, Err: syscall.EIO}: true, errors.New("InvalidObjectState"): false} {
+		store := newMemoryStore(nil)
+		requireBackup(t, startNode(t, source, 63, 127), store)
+		summary, err := runBackup(t, startNode(t, source, 63, 127, 191), failingStore{store, key, store.objects[key], failure})
+		if (err == nil) != isRepaired {
+			t.Errorf("%v: expected isRepaired=%v, actual error %v", failure, isRepaired, err)
+		}
+		requireIntact(t, store, summary)
+	}
+}
+
+func TestChecksOfKeptSegmentsAreLimitedToTheCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	node, store := startNode(t, newChain(t, 1), 63, 127, 191), newMemoryStore(nil)
+	requireBackup(t, node, store)
+	var checkCount atomic.Int32
+	_, err := backup.Run(t.Context(), node, backup.Options{Concurrency: 8, Output: observedStore{store, func(key string) {
+		if ledgers, isSegment := clonesource.ParseSegmentKey(key); isSegment && ledgers.First > 1 {
+			if checkCount.Add(1) > 1 {
+				t.Error("two checks run on one core")
+			}
+			time.Sleep(20 * time.Millisecond)
+			checkCount.Add(-1)
+		}
+	}}})
+	requireNoError(t, err)
 }
