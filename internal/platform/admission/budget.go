@@ -12,8 +12,7 @@ import (
 const (
 	// slowReaderDelay is the time that a reply must have spent waiting for its client to count as slowly read.
 	slowReaderDelay = 500 * time.Millisecond
-	// preemptionDelay is how long a request waits before it aborts a reply that alone holds over half of the capacity,
-	// and of which one write lasts slowReaderDelay. Faster clients would otherwise abort each other by their retries.
+	// preemptionDelay is how long a request waits before it aborts a reply that alone holds over half of the capacity, if that seems stalled.
 	preemptionDelay = 2 * time.Second
 )
 
@@ -52,13 +51,15 @@ type Grant struct {
 	waitStart time.Time
 
 	// The fields below are guarded by the budget's mutex.
-	element     *list.Element // in waiting, then in admitted
-	isAdmitted  bool
-	isAborted   bool
-	isReleased  bool
-	sizeBytes   int64
-	blockedTime time.Duration // in finished writes
-	writeStart  time.Time     // zero between writes
+	element    *list.Element // in waiting, then in admitted
+	isAdmitted bool
+	isAborted  bool
+	isReleased bool
+	// hasPreempted is true if another reply was aborted for it.
+	hasPreempted bool
+	sizeBytes    int64
+	blockedTime  time.Duration // in finished writes
+	writeStart   time.Time     // zero between writes
 }
 
 // Acquire waits until sizeBytes fit or ctx ends. The budget may call abort, which
@@ -233,14 +234,33 @@ func (b *Budget) abortSlowReaders() bool {
 		switch {
 		case slowBytes+g.sizeBytes <= b.capacityBytes/2:
 			slowBytes += g.sizeBytes
-		case mayExemptOne && g.sizeBytes > b.capacityBytes/2 && (!mayPreempt || now.Sub(g.writeStart) < slowReaderDelay):
+		case mayExemptOne && g.sizeBytes > b.capacityBytes/2 && (!mayPreempt || !g.seemsStalled(now)):
 			mayExemptOne = false
 		default:
 			g.isAborted = true
 			g.abort()
+			if g.sizeBytes > b.capacityBytes/2 {
+				b.protectOldestWaiters()
+			}
 		}
 	}
 	return true
+}
+
+// seemsStalled reports whether the client of g, which is writing, may have stopped reading. One that has received data that it had
+// made the reply wait for is only slow. So may be one that has replaced another: slow clients that retry would abort each other forever.
+// Only the connection's write timeout ends those.
+func (g *Grant) seemsStalled(now time.Time) bool {
+	return now.Sub(g.writeStart) >= slowReaderDelay && g.blockedTime < slowReaderDelay && !g.hasPreempted
+}
+
+func (b *Budget) protectOldestWaiters() {
+	if oldest := b.waiting.Front(); oldest != nil {
+		oldest.Value.(*Grant).hasPreempted = true
+	}
+	if oldest := b.growing.Front(); oldest != nil {
+		oldest.Value.(*growth).grant.hasPreempted = true
+	}
 }
 
 // Resize states the memory that the request holds now. It never waits: the memory exists already.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ledgersync/internal/platform/wait"
 )
 
 func acquireWithTimeout(t *testing.T, budget *Budget, sizeBytes int64, abort func()) *Grant {
@@ -156,4 +158,38 @@ func TestOversizedReaderThatKeepsReadingIsNotPreempted(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+func TestOversizedDownloadsThatRetryFinishAtAnyRate(t *testing.T) {
+	for _, writeDuration := range []time.Duration{520 * time.Millisecond, 3 * time.Second, 29 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			budget, deadline := NewBudget(100), time.Now().Add(time.Hour)
+			attemptDownload := func() (isComplete bool) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				grant := acquireWithTimeout(t, budget, 1000, cancel)
+				if grant == nil {
+					return false
+				}
+				defer grant.Release()
+				for range 20 {
+					grant.TimeWrite(func() { wait.Sleep(ctx, writeDuration) })
+				}
+				return !grant.IsAborted()
+			}
+			var clients sync.WaitGroup
+			for range 3 {
+				clients.Go(func() {
+					for ; !attemptDownload(); time.Sleep(time.Second) {
+						if time.Now().After(deadline) {
+							t.Errorf("%v for each write: a download has not finished", writeDuration)
+							return
+						}
+					}
+				})
+			}
+			clients.Wait()
+			time.Sleep(time.Second)
+		})
+	}
 }
