@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stellar/go-stellar-sdk/keypair"
 	"github.com/stellar/go-stellar-sdk/txnbuild"
@@ -123,6 +124,13 @@ func TestPageListsEveryMovementAndRefusesAReversedRange(t *testing.T) {
 	requireEqual(t, expected, actual)
 	submitSearch(page, "from", "1970-01-01T00:01:00Z", "to", "1970-01-01T00:00:59Z")
 	page.Require(`document.querySelector(".results").innerText.includes("after its end")`)
+	submitSearch(page, "from", "latest", "to", "5")
+	page.Require(`document.querySelector(".results").innerText.includes("after its end")`)
+
+	// The cursor is from a time when the watermark was 20, and so below To.
+	submitSearch(page, "from", "", "to", time.Unix(node.getCloseTime(t, 40), 0).UTC().Format(time.RFC3339))
+	page.Require(`(openLookup({...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), pages: "20-15-0"}), true)`)
+	page.WaitForText(".results", "These pages end at ledger 20")
 }
 
 func TestPageTakesANonASCIITokenOnANodeWithoutMeta(t *testing.T) {

@@ -48,8 +48,9 @@ async function listStatementAssets(account, range) {
  * @param {Lookup} search
  */
 async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", from = "", to, at }) {
-  const { ledger, time, notes } = await resolveLedger(to || at);
-  const start = /^latest$/i.test(from) ? { from: String(ledger) } : isLedgerNumber(from) ? { from: from.replaceAll(",", "") } : { from_time: from };
+  const latest = /^latest$/i.test(from) ? await resolveLedger(at) : undefined;
+  const { ledger, time, notes } = latest && !to ? latest : await resolveLedger(to || at);
+  const start = latest ? { from: String(latest.ledger) } : isLedgerNumber(from) ? { from: from.replaceAll(",", "") } : { from_time: from };
   // Only by its times can the node tell a reversed range from one in which no ledger closed.
   const range = { ...start, ...(time ? { to_time: time } : { to: String(ledger) }) };
   return {
@@ -65,7 +66,9 @@ async function resolveSearch(account, { memo, muxed_id: muxedID, asset = "", fro
 async function describeMovements(account, lookup) {
   const { path, filters, ledger, notes } = await resolveSearch(account, lookup);
   // A cursor has the end of its statement, which the watermark may have passed since.
-  const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "" } : filters, lookup);
+  const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
+  const cursorEnd = lookup.pages ? Number.parseInt(lookup.pages) : ledger;
+  const endNotes = cursorEnd < ledger ? [createElement("p", "colored warning", `These pages end at ledger ${formatCount(cursorEnd)}, which was the latest when the search began.`)] : [];
   const trimmedMemo = lookup.memo?.trim();
   const hint = lookup.memo === trimmedMemo ? [] : [" The memo starts or ends with white space. ", createLink("Search without it", { ...lookup, memo: trimmedMemo })];
   const list = items.length === 0 ? createElement("p", "colored warning", ...(lookup.pages ? ["No more."] : [`No match up to ledger ${formatCount(ledger)}.`, ...hint]))
@@ -76,7 +79,7 @@ async function describeMovements(account, lookup) {
     ]));
   return [
     createElement("h3", "", "Movements, oldest first. ", createLink("Show the transactions", { q: account, at: lookup.at })),
-    ...(lookup.to ? notes : []), ...addPageLinks(list, lookup, nextCursor),
+    ...(endNotes.length > 0 && (lookup.to || lookup.at) ? endNotes : lookup.to ? notes : []), ...addPageLinks(list, lookup, nextCursor),
   ];
 }
 
