@@ -111,20 +111,19 @@ func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, lay
 		return false, err
 	}
 	// A manifest of another layout would hide the objects of a lake that has none.
-	var object *ownership.LakeObject
-	if isNew {
-		if object, err = ownership.FindLakeObject(ctx, e.output); err != nil {
-			return false, err
-		} else if object != nil {
-			existing.LedgersPerBatch, existing.BatchesPerPartition = object.LedgersPerBatch, object.BatchesPerPartition
-		}
+	object, err := ownership.FindLakeObject(ctx, e.output)
+	if err != nil {
+		return false, err
+	} else if isNew && object != nil {
+		existing.LedgersPerBatch, existing.BatchesPerPartition = object.LedgersPerBatch, object.BatchesPerPartition
 	}
 	e.config = sep54.NewConfig(passphrase, cmp.Or(layout.LedgersPerBatch, existing.LedgersPerBatch), cmp.Or(layout.BatchesPerPartition, existing.BatchesPerPartition))
 	if (!isNew || object != nil) && (e.config.LedgersPerBatch != existing.LedgersPerBatch || e.config.BatchesPerPartition != existing.BatchesPerPartition) {
 		return false, fmt.Errorf("it holds a lake with --ledgers-per-batch %d and --batches-per-partition %d", existing.LedgersPerBatch, existing.BatchesPerPartition)
 	}
+	// A reader keeps the first style of paths that it finds.
 	if err = e.config.Validate(); err == nil && object != nil && e.config.GetPath(object.First) != object.Key {
-		err = fmt.Errorf("it holds a lake without %s whose object %s has a nonstandard path, expected %s; give a new location", sep54.ConfigPath, object.Key, e.config.GetPath(object.First))
+		err = fmt.Errorf("it holds a lake whose object %s has a nonstandard path, expected %s; give a new location", object.Key, e.config.GetPath(object.First))
 	}
 	return isNew, err
 }

@@ -184,6 +184,23 @@ func TestLakeExportKeepsTheLayoutOfALakeWithoutAManifest(t *testing.T) {
 	}
 }
 
+func TestLakeExportRefusesTheOlderPathsOfALakeWithAManifest(t *testing.T) {
+	source, original := newChain(t, 1, 63), t.TempDir()
+	requireNoError(t, runLakeExport(t, source, original))
+	for _, renamePath := range []func(string) string{filepath.Base, strings.NewReplacer(".zst", ".zstd").Replace} {
+		directory := t.TempDir()
+		for path, content := range readDirectory(t, original) {
+			path = filepath.Join(directory, renamePath(path))
+			requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			requireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+		expected, err := readDirectory(t, directory), runLakeExport(t, source, directory)
+		if err == nil || !strings.Contains(err.Error(), "nonstandard path") || !maps.EqualFunc(readDirectory(t, directory), expected, bytes.Equal) {
+			t.Errorf("expected a refusal and no change, actual error %v", err)
+		}
+	}
+}
+
 func TestExportToS3ExcludesAnotherChainBeforeItsFirstFile(t *testing.T) {
 	server := s3test.Start(t)
 	server.SetEnvironment(t)
