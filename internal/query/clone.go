@@ -3,8 +3,6 @@ package query
 import (
 	"context"
 	"net/http"
-
-	"ledgersync/internal/source/clonesource"
 )
 
 // costOfFileTransfer is that of the buffers with which a store sends or relays a stored file.
@@ -12,11 +10,11 @@ var costOfFileTransfer = memoryCost{sizeBytes: 512 << 10}
 
 // cloneParameters holds the query parameters of each route of Options.CloneHandler.
 var cloneParameters = map[string][]string{
-	clonesource.ManifestPath: nil,
-	clonesource.DigestsPath:  {"from", "to"},
-	clonesource.SegmentsPath: {"from", "to", clonesource.LocalParameter},
-	clonesource.ObjectsPath:  {"id", "offset", clonesource.LocalParameter},
-	clonesource.BackupPath:   {"from", "to", "location", clonesource.LocalParameter},
+	"/v1/clone/manifest": nil,
+	"/v1/clone/digests":  {"from", "to"},
+	"/v1/clone/segments": {"from", "to", "local"},
+	"/v1/clone/objects":  {"id", "offset", "local"},
+	"/v1/clone/backup":   {"from", "to", "location", "local"},
 }
 
 // addCloneRoutes puts Options.CloneHandler behind the token and the memory budget.
@@ -31,8 +29,8 @@ func (h *Handler) addCloneRoutes() {
 				return err
 			}
 			// A store takes the presence of the parameter as true.
-			if value := parameters.Get(clonesource.LocalParameter); value != "" && value != "true" {
-				return newArgumentError("%s is %.40q, expected true or no such parameter", clonesource.LocalParameter, value)
+			if value := parameters.Get("local"); value != "" && value != "true" {
+				return newArgumentError("local is %.40q, expected true or no such parameter", value)
 			}
 		}
 		h.options.CloneHandler.ServeHTTP(writer, request)
