@@ -1,7 +1,10 @@
 package campaign
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
+	"math"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -59,5 +62,21 @@ func TestNamedScenariosAreValid(t *testing.T) {
 		if _, err := scenario.ReadFile(path); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// A seed in a bug report or in CI must keep its scenario. New faults belong in a new kind.
+func TestMixedSeedsKeepTheirScenarios(t *testing.T) {
+	const expected = "7651b6e2e922771242eb7eb9c4105df61f0d69a19444d6e0b4ab0f0b052aa210"
+	digest := sha256.New()
+	for index := range uint32(5000) {
+		for _, seed := range []uint32{index, math.MaxUint32 - index*858_993} {
+			if err := json.NewEncoder(digest).Encode(DrawScenario(seed)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if actual := hex.EncodeToString(digest.Sum(nil)); actual != expected {
+		t.Errorf("SHA-256 of the scenarios of 10000 seeds: expected %s, actual %s", expected, actual)
 	}
 }
