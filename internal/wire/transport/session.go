@@ -40,6 +40,7 @@ type SessionHandler[Report, Command any] struct {
 	// SendReports sends the hello and then reports, until ctx ends or send fails.
 	SendReports func(ctx context.Context, send func(*Report) error) error
 	// ApplyCommand handles each message of the leader in order. An error ends the session.
+	// It must not wait for SendReports, which may have returned while messages are still buffered.
 	ApplyCommand func(ctx context.Context, command *Command) error
 }
 
