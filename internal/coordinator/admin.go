@@ -12,8 +12,11 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// commitTimeout is shorter than the timeout of a command, which would not name the cause.
+const commitTimeout = 8 * time.Second
+
 // administer applies request, and returns once the catalog and a majority of the stores have the change.
-// A drain is how an operator restores that majority, so its reply states if the stores lack the change.
+// Its reply states if they lack it after commitTimeout, or at once for a drain, by which an operator restores that majority.
 func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminReply, error) {
 	isMembershipChange := request.DrainStore != "" || request.CancelDrain != ""
 	err := l.term.Confirm(ctx)
@@ -91,6 +94,8 @@ func (l *leader) buildAdminReply(drainedName string, isMembershipChange bool) *p
 	case l.machine.IsCommitted():
 	case isMembershipChange && !l.machine.HasConnectedMajority():
 		reply.Pending = l.stores.describeAbsence()
+	case time.Since(l.committedTime) > commitTimeout: // A command repeats its request sooner than that.
+		reply.Pending = "waiting for a majority of the stores to write their record. Repair the disks that status names, or stop and drain their stores"
 	default:
 		return nil
 	}

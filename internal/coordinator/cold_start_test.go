@@ -207,3 +207,13 @@ func TestColdStartNamesTheHaltWhileItWaits(t *testing.T) {
 	n.restart("")
 	n.requireUnavailable(0, "halted before this cold start: "+halt.Message)
 }
+
+func TestHalfOfTheStoresDoNotConfirmASingleCoordinator(t *testing.T) {
+	n, stores := newTestNode(t, 2)
+	n.options.IsSupervised = false
+	n.restart("")
+	n.waitForWatermark(0)
+	stopStores(stores[1])
+	n.requireUnavailable(0, "[store-b] are not connected")
+	n.requireUnavailable(0, "Progress: 0.0%")
+}

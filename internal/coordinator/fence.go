@@ -17,6 +17,8 @@ type fence struct {
 	sessions map[*confirmSession]struct{}
 	// answered uses the hub's mutex.
 	answered *sync.Cond
+	// confirmedMemberIDs holds the catalog's members before the last confirmation of runMemberConfirmations.
+	confirmedMemberIDs []uint64
 }
 
 func newFence(h *hub) *fence {

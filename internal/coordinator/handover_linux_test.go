@@ -15,9 +15,9 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-// newReplicatedNode returns a node at watermark 63 with three coordinators, which are named by their addresses, and three stores.
-func newReplicatedNode(t *testing.T) (n *testNode, stores []*fakeStore, addresses []string) {
-	n, stores = newTestNode(t, 3)
+// newReplicatedNode returns a node at watermark 63 with three coordinators, which are named by their addresses, and storeCount stores.
+func newReplicatedNode(t *testing.T, storeCount int) (n *testNode, stores []*fakeStore, addresses []string) {
+	n, stores = newTestNode(t, storeCount)
 	stopStores(stores...)
 	requireNoError(t, n.stop())
 	var listeners []*net.TCPListener
@@ -52,7 +52,7 @@ func (n *testNode) setAddresses(addresses []string) {
 }
 
 func TestLeaderThatTheStoresCannotReachHandsOver(t *testing.T) {
-	n, stores, addresses := newReplicatedNode(t)
+	n, stores, addresses := newReplicatedNode(t, 3)
 	leader := n.waitForWatermark(63).Leader
 	stopStores(stores...)
 	n.setAddresses(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == leader }))
@@ -65,7 +65,7 @@ func TestLeaderThatTheStoresCannotReachHandsOver(t *testing.T) {
 func TestLeaderWithACatalogQuorumIsFencedByTheStores(t *testing.T) {
 	for _, epochIncrement := range []uint64{0, 100} {
 		t.Run(fmt.Sprint("epoch + ", epochIncrement), func(t *testing.T) {
-			n, stores, _ := newReplicatedNode(t)
+			n, stores, _ := newReplicatedNode(t, 3)
 			for _, store := range stores[:2] {
 				store.update(func() { store.isRecordStuck = true })
 			}
@@ -86,7 +86,7 @@ func TestLeaderWithACatalogQuorumIsFencedByTheStores(t *testing.T) {
 }
 
 func TestEveryCoordinatorWritesItsMembersFile(t *testing.T) {
-	n, _, _ := newReplicatedNode(t)
+	n, _, _ := newReplicatedNode(t, 3)
 	waitForNames := func(expected ...string) {
 		for _, replica := range n.replicas {
 			file := membersFile{path: replica.options.MembersPath}
@@ -101,7 +101,7 @@ func TestEveryCoordinatorWritesItsMembersFile(t *testing.T) {
 func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
 	for name, restartsLeader := range map[string]bool{"follower": false, "leader": true} {
 		t.Run(name, func(t *testing.T) {
-			n, stores, addresses := newReplicatedNode(t)
+			n, stores, addresses := newReplicatedNode(t, 3)
 			for _, replica := range n.replicas {
 				testutil.WaitUntil(t, "the coordinator has seen the leader and votes", func() bool {
 					file := membersFile{path: replica.options.MembersPath}
@@ -125,4 +125,28 @@ func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
 			n.waitForWatermark(127)
 		})
 	}
+}
+
+// The stopped coordinator may have re-formed the catalog with the stopped store, and have drained the other.
+func TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft(t *testing.T) {
+	n, stores, addresses := newReplicatedNode(t, 2)
+	var status *protocol.Status
+	// A coordinator may join, or be elected, just before the store stops.
+	testutil.WaitUntil(t, "one store and three coordinators confirm the leader", func() bool {
+		n.requireWatermark(63)
+		stopStores(stores[1])
+		var err error
+		if status, err = n.getStatus(testTimeout); err != nil {
+			stores[1].start()
+		}
+		return err == nil
+	})
+	follower := n.replicas[(slices.Index(addresses, status.Leader)+1)%3]
+	requireNoError(t, follower.stop())
+	_, err := n.getStatus(2 * reportableWait)
+	requireErrorText(t, err, "")
+	follower.wipeCatalog()
+	n.requireUnavailable(2*reportableWait, "[store-b] are not connected")
+	stores[1].start()
+	n.waitForWatermark(63)
 }

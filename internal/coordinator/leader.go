@@ -51,6 +51,8 @@ type leader struct {
 	reportable   chan struct{}
 	// isWorking is true once the leader has given the stores time to connect.
 	isWorking bool
+	// committedTime is the last step at which the stores had persisted the members and the settings, or the first step.
+	committedTime time.Time
 
 	clone     cloneState
 	condition condition
@@ -104,6 +106,7 @@ func (l *leader) run() error {
 	defer l.background.Wait()
 	l.background.Go(func() { l.end(l.saveCatalog()) })
 	l.background.Go(l.runHandovers)
+	l.background.Go(l.runMemberConfirmations)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	surveyDone := l.survey.done
@@ -137,6 +140,9 @@ func (l *leader) step(now time.Time) error {
 	}
 	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
 	l.isWorking = l.isWorking || l.stores.isSettled(now)
+	if l.machine.IsCommitted() || l.committedTime.IsZero() {
+		l.committedTime = now
+	}
 	l.updateReported()
 	l.updateSettings()
 	if l.isWorking && l.hasIdentity() {

@@ -32,7 +32,14 @@ func TestDrainedStoreLeavesAfterItsSegmentsAreCopied(t *testing.T) {
 		t.Fatalf("expected a refusal, actual %v", err)
 	}
 	testutil.WaitUntil(t, "the catalog has the new membership", func() bool { return len(stores[1].getRecord().Members) == 2 })
+	n.waitForMembers(stores[2], "store-b", "store-c")
 	n.restart("")
+	if status := n.requireWatermark(255); len(status.Stores) != 2 {
+		t.Fatalf("expected 2 stores after the restart, actual %+v", status.Stores)
+	}
+	stopStores(stores[1]) // After a restart, its disk could be a copy from before a replacement joined.
+	n.restart("")
+	stores[1].start()
 	n.requireUnavailable(0, "drain it again or lower --stores")
 	n.options.Stores = 2
 	n.restart("")

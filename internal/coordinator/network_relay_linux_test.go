@@ -8,7 +8,7 @@ import (
 )
 
 func TestLeaderReachesTheNetworkThroughAnotherCoordinator(t *testing.T) {
-	n, _, _ := newReplicatedNode(t)
+	n, _, _ := newReplicatedNode(t, 3)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Via") == "" { // The request is the leader's own.
 			panic(http.ErrAbortHandler)

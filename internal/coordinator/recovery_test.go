@@ -103,7 +103,9 @@ func TestEmptyMajorityWaitsForTheIntactStoreOrItsDrain(t *testing.T) {
 			requireErrorText(t, n.drainStore("store-c"), "last copies of every ledger")
 			requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: "store-c", DiscardsLastCopies: true}))
 			n.requireWatermark(0)
-			n.restart("") // This catalog could be a copy from before a replacement joined.
+			stopStores(stores[:2]...)
+			n.restart("") // These disks could be copies from before a replacement joined.
+			startStores(stores[:2]...)
 			n.requireUnavailable(0, "2 of 3 have connected")
 			requireNoError(t, n.drainStore("store-c"))
 			n.requireWatermark(0)

@@ -36,7 +36,7 @@ func (l *leader) awaitLinearizable(ctx context.Context) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isConfirmed := l.options.IsSupervised && len(l.options.Catalog.Peers) <= 1 || l.fence.awaitAnswers(waitContext, l.machine.IsConfirmed)
+	isConfirmed := l.confirmLeadership(waitContext)
 	if l.ctx.Err() != nil {
 		return errNotLeader
 	}

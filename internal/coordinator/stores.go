@@ -177,7 +177,7 @@ func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReport
 	if isReportable {
 		s.blameLostSegments(now)
 	}
-	s.prefix.table.KeepSurplus(!isReportable)
+	s.prefix.table.KeepSurplus(!isReportable || !s.machine.IsCommitted())
 	s.prefix.table.SetUploading(uploads)
 	actions := s.prefix.table.Plan(now, s.prefix.floor.Ledger)
 	if isReportable && isIdle {

@@ -21,7 +21,7 @@ The model changed as follows:
 | Part | Now |
 |---|---|
 | No newer disk after a store was heard | Removed |
-| One member hears of every drain, and no unnamed non-member is drained | Removed with names or a members file. With neither, these are [non-members that pass for the node](k3-count-without-members-file.md) |
+| One member hears of every drain, and no unnamed non-member is drained | Removed with names or a members file. With neither, these are [non-members that pass for the node](k3-count-without-members-file.md). There the second now also covers a store that never joined: in seeds 22459 and 49578 such drains beside empty stores used up the count. The command refuses them without `--discard-last-copies` |
 | Spare stores with a count | Restored. With a members file they connect at any time. Without it an outdated one follows the members, as in commit 3652da2. So does a drained store that returns empty: seed 20030 had `stores` empty non-members connect first |
 | The liveness phase wiped each `Foreign` store | It wipes only disks with another ID than the reported node's. A wrong `Foreign` role fails, as does a new ID while a disk of the node remains |
 | Members file, and [cold starts with a running coordinator](leader-5-follower-restart.md) | Three new modes |

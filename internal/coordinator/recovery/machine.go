@@ -122,16 +122,26 @@ func (m *Machine) isSupersededBy(other protocol.Leadership) bool {
 }
 
 // IsConfirmed reports whether the leaderships that the stores have persisted, by store name,
-// exclude that another leader had reported a higher watermark before they were read.
+// exclude that another leader had reported a higher watermark before they were read, unless it has drained those stores.
 func (m *Machine) IsConfirmed(persisted map[string]protocol.Leadership) bool {
-	var confirming []string
+	return m.intersectsEveryQuorum(m.listConfirming(persisted))
+}
+
+// IsConfirmedByMajority is IsConfirmed, and also excludes a leader that has drained half of the members.
+func (m *Machine) IsConfirmedByMajority(persisted map[string]protocol.Leadership) bool {
+	return m.isQuorum(m.listConfirming(persisted))
+}
+
+func (m *Machine) listConfirming(persisted map[string]protocol.Leadership) (confirming []string) {
+	if _, isReportable := m.GetReported(); !isReportable {
+		return nil
+	}
 	for name, leadership := range persisted {
 		if leadership.NodeID == m.state.Record.NodeID && !m.isSupersededBy(leadership) {
 			confirming = append(confirming, name)
 		}
 	}
-	_, isReportable := m.GetReported()
-	return isReportable && m.intersectsEveryQuorum(confirming)
+	return confirming
 }
 
 // merge adopts each part of record that is newer than that of the state, and reports whether there was one.
@@ -204,12 +214,11 @@ func (m *Machine) Step() {
 // isCatalogCurrent reports whether a quorum of stores that cannot have been rolled back knows nothing newer than the
 // catalog. One of them has acknowledged each reported watermark and each change of the members, except a drain of that
 // whole quorum. The witness excludes that such drained stores confirm a catalog that was restored on every coordinator.
+// Without one, every member must be such a store, and only stores without a name may be absent.
 func (m *Machine) isCatalogCurrent() bool {
-	if !m.config.HasWitness {
-		return false
-	}
 	current := slices.DeleteFunc(m.ListHeard(), func(name string) bool { return !m.disks[name].IsCurrent || !m.wasHeard(name) })
-	return m.isQuorum(current) && reflect.DeepEqual(m.state, m.stored)
+	hasEveryMember := len(m.GetAbsence().Names) == 0 && m.hasMembers(current, func(memberCount int) int { return memberCount })
+	return (hasEveryMember || m.config.HasWitness && m.isQuorum(current)) && reflect.DeepEqual(m.state, m.stored)
 }
 
 // skipUncommittedVersions orders the state after any uncommitted change that an unheard store holds.

@@ -205,7 +205,8 @@ func (w *world) drain(store *modelStore) {
 	if w.returnsRetired && w.hasOnlyCount() && (store == witness || !w.machine.IsRecovered() || !witness.isConnected || !hasMember(witness.disk.Members, witness.name)) {
 		return
 	}
-	if w.hasOnlyCount() && (store.isRetired || w.isSpare(store)) && !w.machine.named[store.name] {
+	isNonMember := store.isRetired || len(w.reportedMembers) > 0 && !hasMember(w.reportedMembers, store.name)
+	if w.hasOnlyCount() && isNonMember && !w.machine.named[store.name] {
 		return // the leader waits for another store, so the statement would be false
 	}
 	if err := w.machine.Drain(store.name, 1, nil); err != nil || hasMember(w.machine.connected, store.name) {

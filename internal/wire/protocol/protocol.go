@@ -139,7 +139,7 @@ type AdminRequest struct {
 type AdminReply struct {
 	// IsRemoved is true if the store of DrainStore has left, and false while its segments are copied.
 	IsRemoved bool
-	// Pending, unless it is empty, is why the stores have not persisted a change of the membership.
+	// Pending, unless it is empty, is why the stores have not persisted the change.
 	Pending string
 }
 
