@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"ledgersync/internal/engine"
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
@@ -39,15 +37,13 @@ func mergeMetaSources(stored, configured []protocol.MirrorConfig) []protocol.Mir
 // listMetaSources returns the meta sources that no command has removed.
 func listMetaSources(settings *protocol.NodeSettings) []protocol.MirrorConfig {
 	return slices.DeleteFunc(slices.Clone(settings.MetaSources), func(config protocol.MirrorConfig) bool {
-		return slices.ContainsFunc(settings.RemovedMirrors, func(removed string) bool { return isRemovalOf(removed, datalake.GetName(config.URL)) })
+		return slices.ContainsFunc(settings.RemovedMirrors, func(removed string) bool { return isRemovalOf(removed, config.URL) })
 	})
 }
 
-// isRemovalOf reports whether removed, an element of RemovedMirrors, is the meta source name. An earlier version stored hidden path elements without their hash.
-func isRemovalOf(removed, name string) bool {
-	return slices.EqualFunc(strings.Split(datalake.GetName(removed), "/"), strings.Split(name, "/"), func(stored, element string) bool {
-		return stored == element || stored == httpclient.HiddenKeyPrefix && strings.HasPrefix(element, stored)
-	})
+// isRemovalOf reports whether removed, an element of RemovedMirrors, names the meta source url.
+func isRemovalOf(removed, url string) bool {
+	return datalake.GetName(removed) == datalake.GetName(url) || removed == mirror.GetLegacyName(url)
 }
 
 func isMetaSource(settings *protocol.NodeSettings, name string) bool {
@@ -57,11 +53,12 @@ func isMetaSource(settings *protocol.NodeSettings, name string) bool {
 // restoreMetaSource undoes the removal of the meta source url, and reports whether url is only that and no mirror.
 func restoreMetaSource(settings *protocol.NodeSettings, url string) bool {
 	name := datalake.GetName(url)
-	isKnown := isMetaSource(settings, name)
-	if isKnown {
-		settings.RemovedMirrors = slices.DeleteFunc(slices.Clone(settings.RemovedMirrors), func(removed string) bool { return isRemovalOf(removed, name) })
+	for _, config := range settings.MetaSources {
+		if datalake.GetName(config.URL) == name {
+			settings.RemovedMirrors = slices.DeleteFunc(slices.Clone(settings.RemovedMirrors), func(removed string) bool { return isRemovalOf(removed, config.URL) })
+		}
 	}
-	return isKnown && findMirror(slices.Concat(settings.Mirrors, settings.SetMirrors), url) < 0
+	return isMetaSource(settings, name) && findMirror(slices.Concat(settings.Mirrors, settings.SetMirrors), url) < 0
 }
 
 // checkRestoredMetaSource refuses caps or credentials in requested that its meta source lacks, since only the configuration changes those.

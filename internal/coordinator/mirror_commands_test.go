@@ -108,6 +108,20 @@ func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 	}
 }
 
+func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
+	settings := protocol.NodeSettings{
+		MetaSources:    []protocol.MirrorConfig{{URL: "https://user:secret@b.example/OldLedgers/?key=Secret/Value"}, {URL: "https://b.example/ledgers"}, {URL: "https://b.example/V2"}},
+		RemovedMirrors: []string{"https://b.example/***"},
+	}
+	restored, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &settings.MetaSources[1]}, 1)
+	requireNoError(t, err)
+	for _, actual := range [][]protocol.MirrorConfig{listMetaSources(&settings), listMetaSources(&restored)} {
+		if expected := settings.MetaSources[1:]; !slices.Equal(expected, actual) {
+			t.Errorf("expected %+v, actual %+v", expected, actual)
+		}
+	}
+}
+
 func TestCountersOfAnEarlierVersionContinueUnderTheHiddenName(t *testing.T) {
 	const url = "https://a.example/keyofletters"
 	var use mirrorUse
