@@ -22,6 +22,7 @@ func (s *clusterSelector) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	s.membership.AddFlags(flags)
 	flags.StringVar(&s.dataDirectory, "data", "", "data `directory` of a running sync command, in place of the addresses and the secret")
+	config.MarkPaths(flags, "data")
 	command.PreRun = func(*cobra.Command, []string) { // before the configuration is applied
 		s.hasDataFlag, s.hasAddressFlag = flags.Changed("data"), flags.Changed("coordinator-addresses")
 	}

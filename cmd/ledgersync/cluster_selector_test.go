@@ -50,3 +50,9 @@ func TestDataFlagOverridesTheConfiguredCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestConfiguredDataIsRelativeToTheFile(t *testing.T) {
+	t.Parallel()
+	path := writeTestFile(t, "ledgersync.toml", "data = 'node'\n")
+	startCommand(t, "store", "drain", "--config", path, "store-2").requireExit(t, exitUsage, filepath.Join(filepath.Dir(path), "node")+" is not the data directory")
+}

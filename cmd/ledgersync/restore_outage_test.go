@@ -1,13 +1,16 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestRestoreWaitsForTheSegmentSizeOfItsBackup(t *testing.T) {
@@ -35,4 +38,19 @@ func TestRestoreWaitsForTheSegmentSizeOfItsBackup(t *testing.T) {
 	if actual := restored.waitForLedger(t, 255).Identity.SegmentSize; actual != 128 {
 		t.Errorf("segment size: expected 128, actual %d", actual)
 	}
+}
+
+func TestBackupBelowTheFirstCheckpointIsRestored(t *testing.T) {
+	t.Parallel()
+	generated, backup := generatortest.Generate(t, 63, 1), t.TempDir()
+	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generated.ArchiveDirectory}}})
+	requireNoError(t, err)
+	defer pool.Close()
+	ledgers, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: 63})
+	requireNoError(t, err)
+	anchor := fmt.Sprintf("%d:%s", ledgers[39].Sequence, ledgers[39].Hash)
+	source := startNode(t, "", "--mirror", generated.ArchiveDirectory, "--trusted-hash", anchor)
+	source.waitForLedger(t, 40)
+	startCommand(t, "backup", "--node", source.url, "--output", backup).requireExit(t, exitSuccess)
+	startNode(t, "", "--clone-from", backup, "--trusted-hash", anchor).waitForLedger(t, 40)
 }

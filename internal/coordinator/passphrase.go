@@ -207,6 +207,13 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 		}
 		isDefinite = isDefinite && isDefiniteAnswer(root.Err)
 	}
+	for _, source := range f.prover.cloneSources { // One that ends before the first checkpoint has no state file.
+		manifestContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
+		manifest, err := source.GetManifest(manifestContext)
+		if cancel(); err == nil && matches(manifest.Identity.Passphrase) {
+			return manifest.Identity.Passphrase, true
+		}
+	}
 	return "", isDefinite
 }
 

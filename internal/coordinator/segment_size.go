@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/wait"
@@ -48,15 +50,17 @@ type backupSizeSearch struct {
 	result chan chain.SegmentSize
 	// deadline is zero until the passphrase is known, whose search has its own timeout.
 	deadline time.Time
+	// failure names the backup that failed last, and its error.
+	failure atomic.Pointer[string]
 }
 
-// updateSegmentSize ends the assumption once no store has a size. A node whose only mirrors are backups
-// also waits for theirs, since it can clone no segments of another size, nor replay any without meta.
+// updateSegmentSize ends the assumption once no store has a size. A node that restores without a mirror also waits
+// for that of a clone source, since it can clone no segments of another size, nor replay a backup's without meta.
 func (l *leader) updateSegmentSize(now time.Time) {
 	if !l.isSegmentSizeAssumed || !l.machine.IsRecovered() {
 		return
 	}
-	if cmp.Or(l.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !areAllBackups(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
+	if cmp.Or(l.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
 		l.isSegmentSizeAssumed = false
 		return
 	}
@@ -64,7 +68,7 @@ func (l *leader) updateSegmentSize(now time.Time) {
 	if search.result == nil {
 		search.result = make(chan chain.SegmentSize, 1)
 		l.background.Go(func() {
-			if size := fetchSegmentSize(l.ctx, l.options.CloneSources); l.ctx.Err() == nil {
+			if size := search.fetchSegmentSize(l.ctx, l.options.CloneSources); l.ctx.Err() == nil {
 				search.result <- size
 				l.wakeStep.Notify()
 			}
@@ -83,8 +87,16 @@ func (l *leader) updateSegmentSize(now time.Time) {
 	}
 }
 
-// fetchSegmentSize returns the segment size of the first of urls that gives a manifest, or 0 once each has definitely failed or ctx has ended.
-func fetchSegmentSize(ctx context.Context, urls []string) chain.SegmentSize {
+// isRestoreWithoutMirror reports whether every one of mirrors is a clone source, and one is a backup.
+func isRestoreWithoutMirror(mirrors []protocol.MirrorConfig) bool {
+	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool {
+		return config.IsCloneSource && clonesource.IsNodeURL(config.URL)
+	})
+	return len(others) > 0 && areAllBackups(others)
+}
+
+// fetchSegmentSize returns the segment size of the first of urls that gives a manifest, or 0 once ctx has ended. A damaged manifest may be repaired.
+func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) chain.SegmentSize {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sizes := make([]chain.SegmentSize, len(urls))
@@ -101,8 +113,11 @@ func fetchSegmentSize(ctx context.Context, urls []string) chain.SegmentSize {
 					sizes[index] = manifest.Identity.SegmentSize
 					cancel()
 				}
-				if ctx.Err() != nil || errors.Is(err, clonesource.ErrWrongData) {
+				if ctx.Err() != nil {
 					return
+				}
+				if !clonesource.IsNodeURL(url) {
+					s.failure.Store(new(fmt.Sprintf("clone source %s: %v", source, err)))
 				}
 				if failureCount == 1 {
 					slog.Warn("waiting for the segment size of a clone source", "source", source.String(), "error", err)

@@ -59,6 +59,8 @@ func (l *leader) describeWait() string {
 		cause += ". Also, " + err.Error()
 	} else if l.finder != nil {
 		cause = "looking for the network passphrase"
+	} else if failure := l.backupSizeSearch.failure.Load(); failure != nil && l.isSegmentSizeAssumed {
+		cause = "waiting for the segment size of " + *failure
 	} else if halt := l.condition.getHalt(0); halt != nil {
 		cause += ". Also, the sync is halted: " + halt.Message
 	}

@@ -72,6 +72,24 @@ func checkCloneSource(ctx context.Context, url string, identity protocol.Identit
 	return identity.SegmentSize, nil
 }
 
+// probeSource is probeMirror, but accepts a clone source that ends before the first checkpoint, and so has no header file.
+func (o *Options) probeSource(ctx context.Context, mirror protocol.MirrorConfig) probe {
+	result := probeMirror(ctx, mirror)
+	if !mirror.IsCloneSource || !result.isPermanent {
+		return result
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for _, url := range o.CloneSources {
+		if source, err := clonesource.Open(url); err == nil && source.GetArchiveURL() == mirror.URL {
+			if manifest, err := source.GetManifest(ctx); err == nil && manifest.End.Ledger > 0 && manifest.End.Ledger.LastCheckpoint() == 0 {
+				return probe{name: result.name}
+			}
+		}
+	}
+	return result
+}
+
 // checkClonedAnchor compares anchor with the segments of the clone sources, which hold
 // the ledgers after their last header file. problem is set if every source with that ledger differs.
 func (o *Options) checkClonedAnchor(ctx context.Context, anchor chain.Anchor) (problem string, isHeld bool) {

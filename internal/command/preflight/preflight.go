@@ -99,7 +99,7 @@ func RunAll(ctx context.Context, options Options) error {
 func startChecks(ctx context.Context, options Options, background *sync.WaitGroup) error {
 	probes := make(chan probe, len(options.Mirrors))
 	for _, config := range options.Mirrors {
-		go func() { probes <- probeMirror(ctx, config) }()
+		go func() { probes <- options.probeSource(ctx, config) }()
 	}
 	deadline := time.After(startTimeout + time.Second)
 	var target chain.Sequence

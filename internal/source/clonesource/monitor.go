@@ -19,6 +19,8 @@ import (
 const (
 	minPollInterval = 250 * time.Millisecond
 	pollInterval    = 5 * time.Second
+	// maxDigestRetryDelay separates the reads of running digests that do not yield the content digest.
+	maxDigestRetryDelay = 20 * time.Second
 	// syncingPollInterval is that of a source whose watermark the node waits for.
 	syncingPollInterval = 500 * time.Millisecond
 	// idleTimeout is how long a syncing source may show no progress before the node no longer waits for it.
@@ -120,7 +122,9 @@ func isDefinite(err error) bool {
 func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 	var anchor chain.Anchor
 	var inputEnd chain.Sequence
-	var digestError error // a definite one, which a repetition would not change
+	var digestError error // a definite one, which stands until digestRetryTime
+	var digestRetryTime time.Time
+	var digestFailureCount int
 	var progress syncProgress
 	for interval := minPollInterval; ; interval = min(2*interval, pollInterval) {
 		if node, isNode := source.Source.(*Node); isNode && !source.isDiscovered {
@@ -135,12 +139,16 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 				inputEnd, sizeError = manifest.End.Ledger, manifest.CheckIdentity(m.options.Identity)
 			}
 		}
+		if time.Now().After(digestRetryTime) && m.GetView().Digests == nil { // The source may have been repaired.
+			digestError = nil
+		}
 		var digests []chain.Hash
 		if err != nil {
 			manifest = nil
 		} else if err = digestError; err == nil && !source.isDiscovered && m.GetView().Digests == nil {
 			if digests, err = m.fetchDigests(ctx, source, manifest); errors.Is(err, ErrWrongData) {
-				digestError = err
+				digestFailureCount++
+				digestError, digestRetryTime = err, time.Now().Add(wait.ComputeBackoff(minPollInterval, maxDigestRetryDelay, digestFailureCount))
 			}
 		}
 		if sizeError != nil { // Replay still needs the digests.

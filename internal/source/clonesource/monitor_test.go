@@ -6,9 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
@@ -46,4 +48,29 @@ func TestMonitorFindsTheOtherStoresOfANode(t *testing.T) {
 	if found := view.Sources[1]; !strings.HasSuffix(found.URL, manifest.Stores[1]) || found.Name != servers[0].URL || view.End != 1000 || view.IsUndecided || len(view.Failures) > 0 {
 		t.Errorf("expected the second store under the name of the first, and no failure of the third; actual %+v", view)
 	}
+}
+
+func TestMonitorReadsWrongDigestsAgain(t *testing.T) {
+	identity, running := protocol.Identity{Engine: engine.NameReplay, Passphrase: "test", SegmentSize: 256}, chain.Hash{2}
+	var requestCount atomic.Uint32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var reply any = &Manifest{Identity: identity, End: Point{Ledger: 63}}
+		if request.URL.Path == DigestsPath {
+			reply = &DigestsReply{RunningDigests: []chain.Hash{{byte(min(requestCount.Add(1), 2))}}}
+		}
+		_ = json.NewEncoder(writer).Encode(reply)
+	}))
+	defer server.Close()
+	var background sync.WaitGroup
+	defer background.Wait()
+	expected := chain.Anchor{Ledger: 63, Hash: chain.ComputeContentDigest(chain.Hash{}, running)}
+	monitor, err := StartMonitor(t.Context(), &background, MonitorOptions{URLs: []string{server.URL}, Identity: identity, ContentDigest: expected, Notify: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer monitor.Stop()
+	testutil.WaitUntil(t, "the repaired digests are accepted", func() bool {
+		view := monitor.GetView()
+		return view.Digests != nil && len(view.Failures) == 0
+	})
 }

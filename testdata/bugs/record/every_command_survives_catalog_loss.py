@@ -29,6 +29,8 @@ def main(is_triggered):
         cluster.send_signal(signal.SIGSTOP, "s4")
         require_value(cluster.run_admin(*command).returncode == 0, "the command succeeds")
         cluster.kill_nodes()
+        if command == ["store", "drain", "s4"]:  # The manual requires this after a removal.
+            cluster.extra_flags["c"] = ["--stores", 4]
         if is_triggered:
             cluster.wipe_disks(*cluster.coordinators)
         cluster.start_nodes(*cluster.coordinators, "s4")

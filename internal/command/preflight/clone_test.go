@@ -1,0 +1,25 @@
+package preflight
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestBackupBelowTheFirstCheckpointIsUsable(t *testing.T) {
+	directory := t.TempDir()
+	manifest, err := json.Marshal(&clonesource.Manifest{Identity: protocol.Identity{SegmentSize: 256}, End: clonesource.Point{Ledger: 40}})
+	if err := errors.Join(err, os.WriteFile(filepath.Join(directory, clonesource.ManifestKey), manifest, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	url := "file://" + directory
+	options := Options{Mirrors: []protocol.MirrorConfig{{URL: url, IsCloneSource: true}}, CloneSources: []string{url}, Warn: func(string) {}}
+	if err := Run(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+}
