@@ -37,3 +37,21 @@ func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreServesASegmentWithoutTheKeyOfItsSource(t *testing.T) {
+	t.Parallel()
+	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), segmentSize.Range(0)
+	c := newCluster(t)
+	s, client := c.startStores(1)[0], transport.NewBulkClient(c.credentials)
+	defer client.CloseIdleConnections()
+	requireNoError(t, s.upload(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)))
+	s.stitch(source, ledgers)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+s.Address+clonesource.FormatRangeQuery(clonesource.SegmentsPath, ledgers), nil)
+	requireNoError(t, err)
+	reply, err := client.Do(request)
+	requireNoError(t, err)
+	defer reply.Body.Close()
+	if actual, err := io.ReadAll(reply.Body); err != nil || !bytes.Equal(source.WriteClonedSegment(t, ledgers, segmenttest.RedactedSourceURL), actual) {
+		t.Errorf("expected the segment with a redacted source, actual status %d with %d bytes, error %v", reply.StatusCode, len(actual), err)
+	}
+}

@@ -16,10 +16,12 @@ import (
 	"ledgersync/internal/storage/vfs"
 )
 
-// needsReplacement reports whether err is damage, or a bad sector of a file of the backup.
+var errUnredactedSource = errors.New("a segment has the path of its source's URL, which may contain a key")
+
+// needsReplacement reports whether err is damage, errUnredactedSource, or a bad sector of a file of the backup.
 func needsReplacement(err error) bool {
 	path, isUnreadable := vfs.FindUnreadablePath(err)
-	return IsDamage(err) || isUnreadable && errors.Is(err, syscall.EIO) && !strings.HasSuffix(path, vfs.TemporarySuffix)
+	return IsDamage(err) || errors.Is(err, errUnredactedSource) || isUnreadable && errors.Is(err, syscall.EIO) && !strings.HasSuffix(path, vfs.TemporarySuffix)
 }
 
 // recordCheckError makes the run fail at its end, unless err is nil. A failed check must not keep the later ranges out of the backup.
@@ -74,7 +76,9 @@ func (w *writer) checkSegments(ctx context.Context, stored []Upload) error {
 			return err
 		}
 	}
-	_, err = content.CheckPendingMerges(ctx)
+	if _, err = content.CheckPendingMerges(ctx); err == nil && slices.ContainsFunc(segments, (*clonesource.Segment).HasUnredactedSource) {
+		return errUnredactedSource
+	}
 	return err
 }
 

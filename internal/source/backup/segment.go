@@ -47,7 +47,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		return upload, err
 	}
 	defer clonesource.Segments{held}.Close()
-	upload.Range, upload.segmentBytes = held.GetRange(), held.File.Size()
+	upload.Range = held.GetRange()
 	put := func(key string, write func(io.Writer) error) error {
 		return output.Put(ctx, key, func(file io.Writer) error { return write(countingWriter{file, &upload.BytesWritten}) })
 	}
@@ -77,8 +77,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		}
 	}
 	err = put(clonesource.GetSegmentKey(upload.Range), func(file io.Writer) error {
-		_, _, err := segment.CopyValidated(file, io.NewSectionReader(held.File, 0, held.File.Size()))
-		return err
+		return held.CopyRedacted(file, func(sizeBytes int64) { upload.segmentBytes = sizeBytes })
 	})
 	return upload, err
 }

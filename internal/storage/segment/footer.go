@@ -8,7 +8,6 @@ import (
 
 	"github.com/minio/minlz"
 
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -142,9 +141,6 @@ func parseProvenance(stored []byte, ledgers chain.Range) (provenance []chain.Pro
 	}
 	if err != nil {
 		return nil, newCorruptionError("read provenance: %w", err)
-	}
-	for index := range provenance { // An earlier version recorded the keys in a source's path.
-		provenance[index].ClonedFrom = httpclient.GetDisplayName(provenance[index].ClonedFrom)
 	}
 	return provenance, nil
 }

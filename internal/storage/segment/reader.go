@@ -20,6 +20,8 @@ type Reader struct {
 	pages  pageReader
 	footer footer
 	info   Info
+
+	hasUnredactedSource bool
 }
 
 // Open reads the last page of a segment file, and earlier ones only as far as they hold provenance.
@@ -54,6 +56,7 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	if r.info.Receipt.Provenance, err = parseProvenance(stored, r.info.Receipt.Range); err != nil {
 		return nil, err
 	}
+	r.hasUnredactedSource = redactSources(r.info.Receipt.Provenance)
 	return r, nil
 }
 

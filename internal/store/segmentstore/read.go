@@ -96,34 +96,26 @@ func (e *entry) describeFile() SegmentFile {
 	return SegmentFile{Range: e.id.Range, Digest: e.id.Digest, SizeBytes: e.sizeBytes}
 }
 
-// WriteSegment writes the file of the segment of exactly ledgers to output,
+// WriteSegment writes the redacted file of the segment of exactly ledgers to output,
 // and calls start with its size first. It stops at the first damaged page.
 func (s *Store) WriteSegment(ledgers chain.Range, output io.Writer, start func(sizeBytes int64)) error {
 	held := s.findExact(ledgers)
 	if held == nil {
 		return ErrNotHeld
 	}
-	return s.handleReadError(held, s.readUncached(held, func(opened *handle) error {
-		start(opened.sizeBytes)
-		return opened.copyValidated(output)
-	}))
+	return s.handleReadError(held, s.readUncached(held, func(opened *handle) error { return opened.reader.CopyRedacted(output, start) }))
 }
 
 // validate reopens a segment and its objects, and copies them to sink while it verifies every checksum.
 func (s *Store) validate(held *entry, sink io.Writer) (receipt *chain.Receipt, err error) {
 	err = s.readUncached(held, func(opened *handle) error {
 		receipt = &opened.reader.Info().Receipt
-		if err := opened.copyValidated(sink); err != nil {
+		if _, _, err := segment.CopyValidated(sink, io.NewSectionReader(opened.file, 0, opened.sizeBytes)); err != nil {
 			return err
 		}
 		return s.readObjects(opened.reader, func(id segment.ObjectID, object io.Reader) error { return segment.CopyObjectPages(sink, object, id, 0) })
 	})
 	return receipt, s.handleReadError(held, err)
-}
-
-func (h *handle) copyValidated(output io.Writer) error {
-	_, _, err := segment.CopyValidated(output, io.NewSectionReader(h.file, 0, h.sizeBytes))
-	return err
 }
 
 // checkContent recomputes every hash of a segment and of its objects.
