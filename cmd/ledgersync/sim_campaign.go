@@ -23,6 +23,7 @@ const maxCampaignSeeds = 100_000
 func newSimCampaignCommand() *cobra.Command {
 	var options campaign.Options
 	var seeds string
+	var kinds []string
 	command := &cobra.Command{
 		Use:   "campaign [--seeds A-B] [FILE...]",
 		Short: "Run random scenarios and scenario files in parallel",
@@ -34,7 +35,7 @@ It exits 0 only if every run passed.`,
 		Example: `  ledgersync sim campaign --seeds 1-200 --parallel 16 --output campaign
   ledgersync sim campaign scenarios/faults/*.json`,
 		RunE: func(command *cobra.Command, paths []string) (err error) {
-			if options.Scenarios, err = collectScenarios(seeds, paths); err != nil {
+			if options.Scenarios, err = collectScenarios(seeds, kinds, paths); err != nil {
 				return newUsageError("%w", err)
 			}
 			return runSimCampaign(command, options)
@@ -42,12 +43,13 @@ It exits 0 only if every run passed.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&seeds, "seeds", "", "comma-separated seeds and `ranges` of seeds, such as 1-200,512")
+	flags.StringSliceVar(&kinds, "kinds", []string{campaign.KindMixed}, "comma-separated `kinds` of scenario to draw from each seed: "+strings.Join(campaign.ListKinds(), ", "))
 	flags.IntVar(&options.Parallelism, "parallel", max(1, runtime.GOMAXPROCS(0)/2), "`count` of scenarios that run at once")
 	flags.StringVar(&options.Directory, "output", "", "new or empty `directory` for each run's scenario and report, and the logs of failed runs (default: a temporary one, kept only after a failure)")
 	return command
 }
 
-func collectScenarios(seeds string, paths []string) ([]*scenario.Scenario, error) {
+func collectScenarios(seeds string, kinds, paths []string) ([]*scenario.Scenario, error) {
 	var scenarios []*scenario.Scenario
 	for _, path := range paths {
 		description, err := scenario.ReadFile(path)
@@ -68,7 +70,13 @@ func collectScenarios(seeds string, paths []string) ([]*scenario.Scenario, error
 			return nil, fmt.Errorf("--seeds has %.60q, expected N or A-B with A <= B, and at most %d seeds in all", text, maxCampaignSeeds)
 		}
 		for seed := first; seed <= last; seed++ {
-			scenarios = append(scenarios, campaign.DrawScenario(uint32(seed)))
+			for _, kind := range kinds {
+				description, err := campaign.DrawScenarioOfKind(kind, uint32(seed))
+				if err != nil {
+					return nil, fmt.Errorf("--kinds: %w", err)
+				}
+				scenarios = append(scenarios, description)
+			}
 		}
 	}
 	names := map[string]bool{}

@@ -24,16 +24,12 @@ type drawer struct {
 // DrawScenario returns the scenario of seed. Its faults are within the limits of
 // docs/guarantees.md, and every file but those of no_good_copy has a good copy.
 func DrawScenario(seed uint32) *scenario.Scenario {
-	d := &drawer{Rand: rand.New(rand.NewPCG(uint64(seed), 0x6c65646765727379)), maxProgress: 1}
-	d.Name, d.Expected.Outcome = "seed-"+strconv.FormatUint(uint64(seed), 10), scenario.OutcomeSynced
-	d.drawChain(int64(seed))
-	d.drawCluster()
-	d.drawMirrors()
+	d := newDrawer("seed-"+strconv.FormatUint(uint64(seed), 10), seed, 0x6c65646765727379)
 	if d.drawChance(0.12) {
 		d.drawHalt()
 	}
 	d.drawProcessFaults()
-	d.Queries = &scenario.Queries{PerSecond: choose(d, 30.0, 60, 120), Zipf: 1.2}
+	d.drawQueries()
 	// These come last, so that the rest of a seed's scenario does not depend on them.
 	d.drawLake()
 	d.drawRemoteLevel()
@@ -112,6 +108,10 @@ func (d *drawer) drawMirrors() {
 	}
 }
 
+func (d *drawer) drawQueries() {
+	d.Queries = &scenario.Queries{PerSecond: choose(d, 30.0, 60, 120), Zipf: 1.2}
+}
+
 // drawLake makes execution fail at some ledgers, which are then closed from the mirrors' lakes.
 // A scenario that must halt has none, since a lake would supply the ledgers of the bad file.
 func (d *drawer) drawLake() {
@@ -138,11 +138,7 @@ func (d *drawer) drawProcessFaults() {
 	}
 	diskRole := choose(d, scenario.RoleCoordinator, scenario.RoleStore)
 	for range 2 + d.IntN(5) {
-		fault := scenario.ProcessFault{
-			AtProgress: d.drawFloat(0.05, d.maxProgress), Role: choose(d, roles...), Count: 1,
-			Action:               choose(d, scenario.ActionKill, scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition),
-			DurationMilliseconds: new(choose(d, 0, 300, 1000, 2500, 5000, 8000)),
-		}
+		fault := d.drawTemporaryFault(roles)
 		if (fault.Role == diskRole || fault.Role == scenario.RoleWorker) && d.drawChance(0.5) {
 			fault.Action = choose(d, scenario.ActionWipeDisk, scenario.ActionRestoreOldDisk)
 		}
@@ -158,6 +154,14 @@ func (d *drawer) drawProcessFaults() {
 	d.drawStage()
 	d.drawPermanentFault()
 	d.drawFileFault()
+}
+
+func (d *drawer) drawTemporaryFault(roles []string) scenario.ProcessFault {
+	return scenario.ProcessFault{
+		AtProgress: d.drawFloat(0.05, d.maxProgress), Role: choose(d, roles...), Count: 1,
+		Action:               choose(d, scenario.ActionKill, scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition),
+		DurationMilliseconds: new(choose(d, 0, 300, 1000, 2500, 5000, 8000)),
+	}
 }
 
 // drawStage delays the first fault, before which no other can finish the sync, or the last one.

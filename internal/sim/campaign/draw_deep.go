@@ -14,13 +14,7 @@ func (d *drawer) drawRemoteLevel() {
 	if d.Cluster.Engine != engine.NameReplay || !d.drawChance(0.62) {
 		return
 	}
-	d.Cluster.RemoteLevel = bucketlist.MinDeepLevel
-	// Protocol 12 then starts at a sixth of the chain, and a longer chain still has a deep merge with shadows.
-	upgrades := d.Chain.Upgrades
-	d.Chain.Upgrades = nil
-	for _, upgrade := range upgrades {
-		d.Chain.Upgrades = append(d.Chain.Upgrades, scenario.Upgrade{math.Round(300*upgrade[0]) / 1000, upgrade[1]})
-	}
+	d.setRemoteLevel()
 	if d.NoGoodCopy != nil {
 		return
 	}
@@ -35,5 +29,15 @@ func (d *drawer) drawRemoteLevel() {
 	file := scenario.NoGoodCopy{Category: choose(d, scenario.CategoryDeepState, scenario.CategoryDeepBucket), At: d.drawFloat(0.3, 0.8)}
 	if d.drawChance(0.6) && d.GetNoGoodCopyCheckpoint(file) <= d.Chain.Ledgers {
 		d.NoGoodCopy = []scenario.NoGoodCopy{file}
+	}
+}
+
+func (d *drawer) setRemoteLevel() {
+	d.Cluster.RemoteLevel = bucketlist.MinDeepLevel
+	// Protocol 12 then starts at a sixth of the chain, and a longer chain still has a deep merge with shadows.
+	upgrades := d.Chain.Upgrades
+	d.Chain.Upgrades = nil
+	for _, upgrade := range upgrades {
+		d.Chain.Upgrades = append(d.Chain.Upgrades, scenario.Upgrade{math.Round(300*upgrade[0]) / 1000, upgrade[1]})
 	}
 }

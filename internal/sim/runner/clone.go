@@ -33,6 +33,8 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+const backupBucketName = "backup"
+
 // cloneSource is the node or backup that a scenario's cluster clones, and the link to it.
 type cloneSource struct {
 	*scenario.Clone
@@ -47,6 +49,7 @@ type cloneSource struct {
 	sentCount     int
 	isFired       []bool       // for each fault
 	cutCount      atomic.Int32 // of the partitions that are active
+	throttleCount atomic.Int32 // of the active faults with scenario.ActionThrottle
 	repairs       sync.WaitGroup
 }
 
@@ -92,6 +95,7 @@ func (r *run) startCloneSource(ctx context.Context) (_ *cloneSource, err error) 
 		s.stop()
 		return nil, fmt.Errorf("prepare the clone's source: %w", err)
 	}
+	s.countSegments(0)
 	return s, nil
 }
 
@@ -123,7 +127,7 @@ func (s *cloneSource) waitUntilSynced(stallTimeout time.Duration) error {
 func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
 	s.settings.ContentDigest = fmt.Sprintf("%d:%s", s.status.Watermark, s.status.ContentDigest)
 	stores := s.node.ListProcesses(cluster.RoleStore)
-	if s.From == scenario.CloneFromBackup {
+	if s.From != scenario.CloneFromNode {
 		client, err := nodeclient.New("http://"+stores[0].QueryAddress, "")
 		if err != nil {
 			return err
@@ -134,15 +138,21 @@ func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
 			return err
 		}
 		cluster.StopProcesses(s.node.Processes, 0)
+		if s.From == scenario.CloneFromS3 {
+			linkURL, err := s.serveLink(s.newBucketHandler(backupDirectory))
+			if err != nil {
+				return err
+			}
+			s.settings.Sources = []string{"s3://" + backupBucketName + "?anonymous=true&region=us-east-1&endpoint=" + linkURL}
+		}
 		return s.damageSegments(backupDirectory)
 	}
 	for _, store := range stores {
-		listener, err := endpoint.Listen("127.0.0.1:0")
+		linkURL, err := s.serveLink(s.newStoreProxy(store.QueryAddress))
 		if err != nil {
 			return err
 		}
-		go endpoint.Serve(s.ctx, listener, nil, s.newLink(store.QueryAddress)) //nolint:errcheck // a failure fails the clone
-		s.settings.Sources = append(s.settings.Sources, "http://"+listener.Addr().String())
+		s.settings.Sources = append(s.settings.Sources, linkURL)
 	}
 	return s.damageSegments(nodeDirectory)
 }
@@ -167,35 +177,75 @@ func (s *cloneSource) damageSegments(directory string) error {
 	})
 }
 
-// newLink returns a proxy of a source store that delays segments, fires the faults, and answers nothing during a partition.
-func (s *cloneSource) newLink(address string) http.Handler {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
-	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.StatusCode == http.StatusOK && response.Request.URL.Path == clonesource.SegmentsPath {
-			wait.Sleep(response.Request.Context(), time.Duration(s.SegmentDelayMilliseconds)*time.Millisecond)
-			s.countSegment()
-		}
-		return nil
+// serveLink serves source on a loopback port, one segment at a time and nothing during a partition. It returns the URL.
+func (s *cloneSource) serveLink(source http.Handler) (string, error) {
+	listener, err := endpoint.Listen("127.0.0.1:0")
+	if err != nil {
+		return "", err
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == clonesource.SegmentsPath {
+	link := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isSegmentRequest(request) {
 			s.transferMutex.Lock()
 			defer s.transferMutex.Unlock()
 		}
 		for s.isCut() && wait.Sleep(request.Context(), 10*time.Millisecond) {
 		}
-		proxy.ServeHTTP(writer, request)
+		source.ServeHTTP(writer, request)
 	})
+	go endpoint.Serve(s.ctx, listener, nil, link) //nolint:errcheck // a failure fails the clone
+	return "http://" + listener.Addr().String(), nil
+}
+
+func isSegmentRequest(request *http.Request) bool {
+	return request.URL.Path == clonesource.SegmentsPath || request.Method == http.MethodGet && filepath.Ext(request.URL.Path) == segmentstore.FileSuffix
+}
+
+// newStoreProxy returns a proxy of the source store at address.
+func (s *cloneSource) newStoreProxy(address string) http.Handler {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.StatusCode == http.StatusOK {
+			s.delaySegment(response.Request)
+		}
+		return nil
+	}
+	return proxy
+}
+
+// newBucketHandler serves directory as the S3 bucket backupBucketName, with the permission to read but not to list.
+func (s *cloneSource) newBucketHandler(directory string) http.Handler {
+	var requestedPaths sync.Map // A restore may read one segment with several requests.
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case s.throttleCount.Load() > 0:
+			http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+		case request.URL.Query().Has("list-type"):
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		default:
+			if _, isRepeated := requestedPaths.LoadOrStore(request.Method+request.URL.Path, true); !isRepeated {
+				s.delaySegment(request)
+			}
+			http.StripPrefix("/"+backupBucketName, http.FileServer(http.Dir(directory))).ServeHTTP(writer, request)
+		}
+	})
+}
+
+// delaySegment delays and counts request if it is for a segment.
+func (s *cloneSource) delaySegment(request *http.Request) {
+	if isSegmentRequest(request) {
+		wait.Sleep(request.Context(), time.Duration(s.SegmentDelayMilliseconds)*time.Millisecond)
+		s.countSegments(1)
+	}
 }
 
 func (s *cloneSource) isCut() bool { return s.cutCount.Load() > 0 }
 
-// countSegment fires the faults that are due.
-func (s *cloneSource) countSegment() {
+// countSegments adds count to the sent segments, and fires the faults that are due.
+func (s *cloneSource) countSegments(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sentCount++
+	s.sentCount += count
 	for index, fault := range s.Faults {
 		if s.isFired[index] || fault.Action == scenario.ActionDamage || s.ctx.Err() != nil ||
 			float64(s.sentCount) < fault.At*float64(s.status.Identity.SegmentSize.Index(s.status.Watermark)) {
@@ -214,8 +264,8 @@ func (s *cloneSource) countSegment() {
 }
 
 func (s *cloneSource) setFault(action string, isActive bool) {
-	if action == scenario.ActionPartition {
-		s.cutCount.Add(map[bool]int32{true: 1, false: -1}[isActive])
+	if counter := map[string]*atomic.Int32{scenario.ActionPartition: &s.cutCount, scenario.ActionThrottle: &s.throttleCount}[action]; counter != nil {
+		counter.Add(map[bool]int32{true: 1, false: -1}[isActive])
 		return
 	}
 	for _, store := range s.node.ListProcesses(cluster.RoleStore) {

@@ -190,7 +190,7 @@ func (f *plannedFault) observeBlame(status *protocol.Status) {
 	}
 	f.unblamedNames = slices.DeleteFunc(f.unblamedNames, func(name string) bool {
 		return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
-			return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker || problem.Source == name) &&
+			return problem.Party == protocol.PartyLocalDisk && (f.Role == scenario.RoleWorker && !f.IsIOError() || problem.Source == name) &&
 				strings.Contains(problem.Message, f.flippedPaths[name])
 		})
 	})
@@ -249,6 +249,6 @@ func (i *injector) listFlippedBuckets(fault *plannedFault) []string {
 // isAwaitingBlame reports whether the scrub may still find a damaged file.
 func (i *injector) isAwaitingBlame() bool {
 	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
-		return (len(fault.unblamedNames) > 0 || len(i.listFlippedBuckets(fault)) > 0) && fault.File != "" && time.Since(fault.firedAt) < blameTimeout
+		return (len(fault.unblamedNames) > 0 || len(i.listFlippedBuckets(fault)) > 0) && (fault.File != "" || fault.IsIOError()) && time.Since(fault.firedAt) < blameTimeout
 	})
 }

@@ -3,12 +3,18 @@ package runner
 import (
 	"context"
 	"encoding/binary"
+	"io/fs"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -26,8 +32,30 @@ type Emulation struct {
 	// FailureFraction is the share of ledgers whose input is corrupted, so that execution fails there as by a defect.
 	FailureFraction float64
 
+	// hasIOError makes every chunk fail with errInjectedIO.
+	hasIOError atomic.Bool
+
 	mutex     sync.Mutex
 	busyUntil time.Time
+}
+
+// The signals that start and stop scenario.ActionFailChunks in a worker.
+const (
+	startChunkErrorsSignal = syscall.SIGUSR1
+	stopChunkErrorsSignal  = syscall.SIGUSR2
+)
+
+var errInjectedIO = &fs.PathError{Op: "read", Path: scenario.ActionFailChunks, Err: syscall.EIO}
+
+// HandleSignals makes this process react to the signals of scenario.ActionFailChunks until it ends.
+func (e *Emulation) HandleSignals() {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, startChunkErrorsSignal, stopChunkErrorsSignal)
+	go func() {
+		for received := range signals {
+			e.hasIOError.Store(received == startChunkErrorsSignal)
+		}
+	}()
 }
 
 // WrapEngine implements worker.Options.WrapEngine.
@@ -93,6 +121,9 @@ type emulatedSession struct {
 // Advance counts the real replay as part of the delay.
 func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
 	start, emulation := time.Now(), s.owner.emulation
+	if emulation.hasIOError.Load() {
+		return chain.Batch{}, errInjectedIO
+	}
 	batch, err := s.Session.Advance(ctx, emulation.injectFailures(input), horizon)
 	var delay time.Duration
 	for _, ledger := range batch.Ledgers {

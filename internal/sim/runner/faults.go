@@ -42,6 +42,7 @@ type plannedFault struct {
 	// earlierRetryCount those that the workers had repeated when a fault of scenario.StageLookup fired.
 	lookupCounts      map[*cluster.Process]int64
 	earlierRetryCount int64
+	ioErrorStops      []func() // one for each target that startIOErrors has affected
 	report            FiredFault
 }
 
@@ -57,6 +58,8 @@ type injector struct {
 	progress float64         // the highest so far
 	// affected maps each process that has not returned from a fault to that fault.
 	affected map[*cluster.Process]*plannedFault
+	// outages holds the coordinators that may not yet vote again after a fault.
+	outages map[*cluster.Process]coordinatorOutage
 	// lastEventAt is when a fault last fired or ended.
 	lastEventAt time.Time
 }
@@ -77,6 +80,7 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 	if observation.Invoked.Before(i.lastEventAt) || observation.State == protocol.StateStarting {
 		return nil
 	}
+	i.endOutages(observation.Coordinators, observation.Invoked)
 	i.progress = max(i.progress, observation.Progress.Fraction)
 	if observation.State == protocol.StateSynced {
 		i.progress = 1
@@ -128,10 +132,10 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 			if lease.Kind == protocol.LeaseFollow {
 				followerName = worker.Name
 			}
-			if lease.Kind == protocol.LeaseReplay && fault.Stage == scenario.StageCommit && isBeforeCommit(status, lease) {
+			if isChunk(lease) && fault.Stage == scenario.StageCommit && isBeforeCommit(status, lease) {
 				priorities[worker.Name] += int(status.Target)
 			}
-			if lease.Kind == protocol.LeaseReplay {
+			if isChunk(lease) {
 				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
 			}
 		}
@@ -195,10 +199,10 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 			other.report.Overlapped = true
 		}
 	}
-	if fault.File != "" && (fault.DurationMilliseconds == nil || *fault.DurationMilliseconds == 0) {
-		fault.returnedAt = fault.firedAt // the process keeps running
-	} else if !slices.Contains([]string{scenario.ActionPause, scenario.ActionPartition, scenario.ActionFillDisk}, fault.Action) {
+	if fault.IsKilling() {
 		cluster.StopProcesses(targets, 0)
+	} else if fault.File != "" {
+		fault.returnedAt = fault.firedAt // the process keeps running
 	}
 	if fault.Stage != "" {
 		defer i.partitioner.releaseStage()
@@ -217,6 +221,8 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 			i.partitioner.setDirection(target, cmp.Or(fault.Direction, scenario.DirectionBoth))
 		case scenario.ActionFillDisk:
 			fault.unblamedNames, err = append(fault.unblamedNames, target.Name), fillDisks(target)
+		case scenario.ActionFailWrites, scenario.ActionFailReads, scenario.ActionFailChunks:
+			err = fault.startIOErrors(target)
 		case scenario.ActionFlipBit, scenario.ActionDeleteFile:
 			err = fault.damageFiles(target, status)
 		case scenario.ActionWipeDisk:
@@ -230,6 +236,7 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 			return err
 		}
 	}
+	i.recordOutages(fault, i.cluster.ListProcesses(cluster.RoleCoordinator))
 	i.lastEventAt = time.Now()
 	i.printf("%5.1fs  %s %v at %.0f%%", fault.report.Seconds, fault.Action, fault.report.Targets, 100*i.progress)
 	return nil
@@ -255,6 +262,8 @@ func (i *injector) endExpiredFaults() {
 				i.partitioner.setDirection(target, "")
 			case scenario.ActionFillDisk:
 				freeDisks(target)
+			case scenario.ActionFailWrites, scenario.ActionFailReads, scenario.ActionFailChunks:
+				fault.stopIOErrors()
 			default:
 				target.Start()
 			}
@@ -275,6 +284,12 @@ func (f *plannedFault) isRecovering() bool {
 	}
 	return f.returnedAt.IsZero() || !f.hasLeaderResumed && slices.Contains(f.report.Targets, f.before.Leader) ||
 		!f.haveWorkersResumed && f.File == "" && len(listReplayLeases(f.before, f.report.Targets)) > 0
+}
+
+// isExpectedToServe reports whether process must be connected and, if it is a store, serve its segments.
+func (i *injector) isExpectedToServe(process *cluster.Process) bool {
+	fault := i.affected[process]
+	return fault == nil || fault.Action == scenario.ActionFailWrites
 }
 
 // isQuietSince reports whether no fault has fired or ended since moment, and none will end.
@@ -318,7 +333,7 @@ func isCommittedOrLeased(status *protocol.Status, ledger chain.Sequence) bool {
 	return hasRange(status, protocol.RangeStitched, ledgers) || hasRange(status, protocol.RangeCommitted, ledgers) ||
 		slices.ContainsFunc(status.Workers, func(worker protocol.WorkerStatus) bool {
 			return slices.ContainsFunc(worker.Leases, func(lease protocol.LeaseStatus) bool {
-				return lease.Kind == protocol.LeaseReplay && lease.Range.Contains(ledger)
+				return isChunk(lease) && lease.Range.Contains(ledger)
 			})
 		})
 }
@@ -341,11 +356,16 @@ func (i *injector) countDataQueries(history []*checker.Operation) {
 	fault.report.DataQueries, fault.report.FailedDataQueries = checker.CountDataQueries(history, fault.firedAt, end, []string{"http://" + fault.targets[0].QueryAddress})
 }
 
+// isChunk reports whether lease produces the segments of a bounded range, by replay or from a clone source.
+func isChunk(lease protocol.LeaseStatus) bool {
+	return lease.Kind == protocol.LeaseReplay || lease.Kind == protocol.LeaseClone
+}
+
 func listReplayLeases(status *protocol.Status, workerNames []string) []protocol.LeaseStatus {
 	var leases []protocol.LeaseStatus
 	for _, worker := range status.Workers {
 		for _, lease := range worker.Leases {
-			if lease.Kind == protocol.LeaseReplay && slices.Contains(workerNames, worker.Name) {
+			if isChunk(lease) && slices.Contains(workerNames, worker.Name) {
 				leases = append(leases, lease)
 			}
 		}

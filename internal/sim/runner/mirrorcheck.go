@@ -21,6 +21,7 @@ const minExpectedFaults = 20
 // checkMirrorFaults lists the mirror faults that fired and reports the planned ones that did not.
 func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 	var noGoodCopyCount int64
+	isClone := r.Scenario.Clone != nil // which may need no file of a mirror
 	for index, description := range r.Scenario.Mirrors {
 		name, counters := fmt.Sprintf("mirror-%d", index), allCounters[index]
 		noGoodCopyCount += counters.Faults[mirrorserver.CounterNoGoodCopy]
@@ -31,7 +32,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 			fraction := description.Faults[kind]
 			switch {
 			case fraction == 0 || counters.Faults[kind] > 0:
-			case counters.Requests == 0 || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
+			case counters.Requests == 0 && !isClone || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
 				r.report.addViolation(checker.ViolationFaultNotFired, "%s of %s, with the fraction %v, affected none of %d requests", kind, name, fraction, counters.Requests)
 			default:
 				r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(kind))
@@ -40,7 +41,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 		if description.ForkFrom != nil {
 			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: "fork_from", Role: "mirror", Targets: []string{name}, Count: counters.Requests})
 		}
-		if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 {
+		if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 && !isClone {
 			r.report.addViolation(checker.ViolationFaultNotFired, "no request reached %s during its outages", name)
 		}
 	}
@@ -53,6 +54,9 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 // correctly, and a mirror whose many wrong files status does not name.
 func (r *run) checkBlame(status *protocol.Status, allCounters []mirrorserver.Counters) {
 	r.checkEngineFailures(status)
+	if !r.Scenario.UsesMirrors() {
+		return
+	}
 	for index, description := range r.Scenario.Mirrors {
 		url := r.environment.mirrors.urls[index]
 		statusIndex := slices.IndexFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool { return strings.TrimSuffix(mirror.URL, "/") == url })

@@ -134,13 +134,16 @@ func (p *partitioner) waitUntilOpen(l *link, towardOwner bool) bool {
 		if len(directions) == 0 {
 			return true
 		}
-		sender, receiver := l.owner, p.identifyCaller(l, changedAt)
+		caller := p.identifyCaller(l, changedAt)
+		isBlocked := directions[l.owner] == scenario.DirectionAccepted || directions[caller] == scenario.DirectionDialed ||
+			directions[caller] == scenario.DirectionStores && l.owner.Role == cluster.RoleStore
+		sender, receiver := l.owner, caller
 		if towardOwner {
 			sender, receiver = receiver, sender
 		}
 		cannotSend := directions[sender] == scenario.DirectionBoth || directions[sender] == scenario.DirectionOutbound
 		cannotReceive := directions[receiver] == scenario.DirectionBoth || directions[receiver] == scenario.DirectionInbound
-		if sender == receiver || !cannotSend && !cannotReceive {
+		if sender == receiver || !isBlocked && !cannotSend && !cannotReceive {
 			return true
 		}
 		select {

@@ -13,6 +13,8 @@ import (
 func TestPartitionHoldsTheBytesOfItsDirection(t *testing.T) {
 	for direction, expected := range map[string]struct{ towardOwner, fromOwner bool }{
 		scenario.DirectionBoth:     {},
+		scenario.DirectionAccepted: {},
+		scenario.DirectionDialed:   {towardOwner: true, fromOwner: true},
 		scenario.DirectionInbound:  {fromOwner: true},
 		scenario.DirectionOutbound: {towardOwner: true},
 	} {

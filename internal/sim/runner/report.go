@@ -83,8 +83,10 @@ type ProcessFaultResult struct {
 	ReassignmentSeconds float64 `json:"reassignment_seconds,omitempty"`
 	// FailoverSeconds is the time until a new leadership answered, if the leader was a target.
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
-	// BlameSeconds is the time until status blamed the local disk for a full disk or a damaged file.
+	// BlameSeconds is the time until status blamed the local disk for a full or failing disk or a damaged file.
 	BlameSeconds float64 `json:"blame_seconds,omitempty"`
+	// DrainedStores lists the targets that were drained because a cold start waited for them.
+	DrainedStores []string `json:"drained_stores,omitempty"`
 	// LookupRetries counts the lookups that workers repeated after a fault of the stage lookup, up to the next one.
 	LookupRetries int64 `json:"lookup_retries,omitempty"`
 	// DataQueries counts the queries of stitched data that other stores received while one

@@ -63,7 +63,9 @@ type run struct {
 	source      *cloneSource // nil unless the scenario is a clone
 	// redoneCount is that of the last status. It falls when the catalog is lost.
 	redoneCount int
-	repairedAt  time.Time // zero until a mirror is repaired
+	// waitCause is why the leader has withheld its status since the last one, or "".
+	waitCause  string
+	repairedAt time.Time // zero until a mirror is repaired
 }
 
 // Run runs a scenario. The run passed if the report has no violations. An
@@ -128,9 +130,16 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	spec.Node.Engine, spec.Node.SegmentLedgers = cmp.Or(r.Node.Engine, counts.Engine), cmp.Or(r.Node.SegmentLedgers, counts.SegmentLedgers)
 	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
 	spec.Node.RemoteLevel = cmp.Or(r.Node.RemoteLevel, counts.RemoteLevel)
-	spec.Node.Mirrors = r.environment.mirrors.urls
+	if r.Scenario.UsesMirrors() {
+		spec.Node.Mirrors = r.environment.mirrors.urls
+	} else if r.source != nil { // The source itself needs the segment size.
+		spec.Node.SegmentLedgers = 0
+	}
 	if networkURL := r.environment.reference.NetworkURL; networkURL != "" {
 		spec.Node.NetworkURLs = []string{networkURL}
+	}
+	if slices.ContainsFunc(r.Scenario.ProcessFaults, func(fault scenario.ProcessFault) bool { return fault.Action == scenario.ActionFailChunks }) {
+		spec.WorkerCommand = []string{"sim", "worker"}
 	}
 	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
 		r.report.Figures = "emulated"
@@ -152,7 +161,10 @@ func (r *run) runCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.injector = &injector{workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults), affected: map[*cluster.Process]*plannedFault{}}
+	r.injector = &injector{
+		workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults),
+		affected: map[*cluster.Process]*plannedFault{}, outages: map[*cluster.Process]coordinatorOutage{},
+	}
 	if slices.ContainsFunc(r.Scenario.ProcessFaults, needsProxies) {
 		if r.injector.partitioner, err = newPartitioner(ctx); err != nil {
 			return err
@@ -170,6 +182,9 @@ func (r *run) runCluster(ctx context.Context) error {
 	unmount, err := mountSmallDisks(r.cluster, r.Scenario.ProcessFaults)
 	defer unmount()
 	defer r.cluster.Stop()
+	for _, fault := range r.injector.faults {
+		defer fault.stopIOErrors()
+	}
 	if err != nil {
 		return err
 	}
@@ -208,11 +223,11 @@ func (r *run) runCluster(ctx context.Context) error {
 	return nil
 }
 
-// listEndpoints returns the query URLs of the stores that no fault affects.
+// listEndpoints returns the query URLs of the stores that must serve their data.
 func (r *run) listEndpoints() []string {
 	var endpoints []string
 	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
-		if r.injector.affected[store] == nil {
+		if r.injector.isExpectedToServe(store) {
 			endpoints = append(endpoints, "http://"+store.QueryAddress)
 		}
 	}
@@ -255,7 +270,11 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 		r.checkHalt(status)
 	}
 	if expected := r.Scenario.Expected.Outcome; outcome != expected {
-		report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, describeStatus(status))
+		description := describeStatus(status)
+		if r.waitCause != "" {
+			description = "status is withheld: " + r.waitCause + "; " + description
+		}
+		report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, description)
 	}
 	return nil
 }

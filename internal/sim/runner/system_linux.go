@@ -50,3 +50,15 @@ func findSocket(ports portPair) (string, error) {
 	}
 	return fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(reply[unix.NLMSG_HDRLEN+replyInodeOffset:])), nil
 }
+
+// injectWriteErrors makes each write of process pid to a regular file, its log included, fail with EFBIG until stop is called.
+func injectWriteErrors(pid int) (stop func(), err error) {
+	var original unix.Rlimit
+	if err = unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &original); err == nil {
+		err = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: original.Max}, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("set RLIMIT_FSIZE of process %d to 0: %w", pid, err)
+	}
+	return func() { _ = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &original, nil) }, nil // fails only if the process has ended
+}

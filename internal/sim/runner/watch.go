@@ -70,8 +70,8 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			return "", nil, ctx.Err()
 		case <-faultTicks:
 			r.injector.endExpiredFaults()
-		case cause := <-r.cluster.Waits():
-			r.injector.drainLostStores(ctx, cause)
+		case r.waitCause = <-r.cluster.Waits():
+			r.injector.drainLostStores(ctx, r.waitCause)
 		case <-memoryTicks:
 			r.sampleMemory()
 			if idleSince := time.Now().Add(-r.StallTimeout); w.activeAt.Before(idleSince) && r.injector.isQuietSince(idleSince) {
@@ -124,7 +124,7 @@ func (r *run) startNetwork(ctx context.Context) (stop func() error) {
 // applyStatus returns the outcome, or "" while the run continues.
 func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	status := observation.Status
-	w.latest = status
+	w.latest, w.waitCause = status, ""
 	w.recorder.RecordLeaderStatus(observation.Invoked, status)
 	w.report.SegmentsRedone += max(0, status.Progress.SegmentsRedone-w.redoneCount)
 	w.redoneCount = status.Progress.SegmentsRedone
@@ -192,7 +192,7 @@ func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 	}
 	isStoreLost := false
 	for _, process := range w.cluster.Processes {
-		if w.injector.affected[process] != nil {
+		if !w.injector.isExpectedToServe(process) {
 			isStoreLost = isStoreLost || process.Role == cluster.RoleStore
 		} else if process.Role != cluster.RoleCoordinator && !connected[process.Name] {
 			return false

@@ -153,6 +153,9 @@ const (
 	ActionWipeDisk       = "wipe_disk"
 	ActionRestoreOldDisk = "restore_old_disk"
 	ActionFillDisk       = "fill_disk"
+	ActionFailWrites     = "fail_writes"
+	ActionFailReads      = "fail_reads"
+	ActionFailChunks     = "fail_chunks"
 	ActionFlipBit        = "flip_bit"
 	ActionDeleteFile     = "delete_file"
 )
@@ -186,6 +189,9 @@ const (
 	DirectionBoth     = "both"
 	DirectionInbound  = "inbound"
 	DirectionOutbound = "outbound"
+	DirectionAccepted = "accepted" // the connections that other processes open
+	DirectionDialed   = "dialed"   // the connections that the affected processes open
+	DirectionStores   = "stores"   // those of them that go to a store
 )
 
 // ProcessFault is a fault of Count processes of one role.
@@ -208,6 +214,24 @@ func (f *ProcessFault) UnmarshalJSON(data []byte) error {
 	type plain ProcessFault
 	*f = ProcessFault{Count: 1}
 	return decodeStrictly(data, (*plain)(f))
+}
+
+// IsIOError reports whether f makes the writes, reads or chunks of running processes fail.
+func (f *ProcessFault) IsIOError() bool {
+	return f.Action == ActionFailWrites || f.Action == ActionFailReads || f.Action == ActionFailChunks
+}
+
+// IsKilling reports whether the processes of f are stopped for its duration.
+func (f *ProcessFault) IsKilling() bool {
+	if f.File != "" {
+		return f.DurationMilliseconds != nil && *f.DurationMilliseconds > 0
+	}
+	return f.Action == ActionKill || f.Action == ActionWipeDisk || f.Action == ActionRestoreOldDisk
+}
+
+// IsDisconnecting reports whether f ends the session of a store or worker with the leader.
+func (f *ProcessFault) IsDisconnecting() bool {
+	return f.IsKilling() || f.Action == ActionPause || f.Action == ActionPartition && f.Direction != DirectionAccepted && f.Direction != DirectionStores
 }
 
 // Queries is the client load.

@@ -116,10 +116,10 @@ func (c *Chain) Validate() error {
 
 func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkRange(v, prefix+"at_progress", f.AtProgress, 0, 1)
-	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionFillDisk, ActionFlipBit, ActionDeleteFile)
+	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile)
 	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll)
 	if f.Direction != "" {
-		checkChoice(v, prefix+"direction", f.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
+		checkChoice(v, prefix+"direction", f.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionAccepted, DirectionDialed, DirectionStores)
 		if f.Action != ActionPartition {
 			v.fail("%sdirection=%q applies only to the action %q, not to %q", prefix, f.Direction, ActionPartition, f.Action)
 		}
@@ -128,9 +128,14 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff, StageLookup)
 	}
 	isFileAction := f.Action == ActionFlipBit || f.Action == ActionDeleteFile
-	if isFileAction {
+	switch {
+	case isFileAction, f.Action == ActionFailWrites:
 		checkChoice(v, prefix+"role", f.Role, RoleStore, RoleWorker)
-	} else if f.Action == ActionFillDisk {
+	case f.Action == ActionFailReads:
+		checkChoice(v, prefix+"role", f.Role, RoleStore)
+	case f.Action == ActionFailChunks:
+		checkChoice(v, prefix+"role", f.Role, RoleWorker)
+	case f.Action == ActionFillDisk:
 		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker)
 	}
 	switch {
