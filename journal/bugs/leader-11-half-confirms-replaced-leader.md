@@ -22,7 +22,7 @@ It stays possible if all three coordinators are replaced at other addresses whil
 
 ## Test
 
-`TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft` and `TestHalfOfTheStoresDoNotConfirmASingleCoordinator` fail without the fix. `half_of_the_stores_confirm_old_leader.py` and `one_of_two_stores_stops_queries.py` pass.
+`TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft` and `TestHalfOfTheStoresDoNotConfirmASingleCoordinator` fail without the fix. `half_of_the_stores_confirm_old_leader.py` and `one_of_two_stores_stops_queries.py` pass. `verify_counts_one_store_twice.py` needs status with one of two stores, and is adapted to run three coordinators.
 
 ## Cost
 

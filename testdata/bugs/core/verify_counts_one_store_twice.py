@@ -7,9 +7,10 @@ from common import *
 
 
 def main(is_triggered: bool) -> bool:
-    cluster = Cluster(coordinator_count=1, store_count=2, worker_count=1)
+    cluster = Cluster(coordinator_count=3, store_count=2, worker_count=1)
     cluster.start_nodes()
     cluster.wait_until_synced()
+    time.sleep(4)  # every coordinator has joined by then, as status with one of two stores requires
     cluster.kill_nodes("s0", "s1")
     cluster.wipe_disks("s1")
     if is_triggered:
