@@ -8,20 +8,17 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
-	"syscall"
 
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/storage/vfs"
 )
 
 var errUnredactedSource = errors.New("a segment has the path of its source's URL, which may contain a key")
 
 // needsReplacement reports whether err is damage, errUnredactedSource, or a bad sector of a file of the backup.
 func needsReplacement(err error) bool {
-	path, isUnreadable := vfs.FindUnreadablePath(err)
-	return IsDamage(err) || errors.Is(err, errUnredactedSource) || isUnreadable && errors.Is(err, syscall.EIO) && !strings.HasSuffix(path, vfs.TemporarySuffix)
+	return IsDamage(err) || errors.Is(err, errUnredactedSource) || objectstore.IsBadSector(err)
 }
 
 // recordCheckError makes the run fail at its end, unless err is nil. A failed check must not keep the later ranges out of the backup.

@@ -141,6 +141,30 @@ func TestUnreadableSegmentKeepsNoLaterLedgerOut(t *testing.T) {
 	}
 }
 
+func TestBadSectorInAnyKeptFileIsRepaired(t *testing.T) {
+	for _, test := range []struct {
+		source    *segmenttest.Chain
+		keyPrefix string
+	}{
+		{newChain(t, 1), ""},
+		{segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 70, BucketBytes: 33 << 20}), clonesource.ObjectDirectory},
+	} {
+		node, original := startNode(t, test.source, 63, 70), newMemoryStore(nil)
+		_, err := runBackup(t, node, original)
+		requireNoError(t, err)
+		for key, content := range deletePrefixes(original.copyObjects(), clonesource.ManifestKey, "versions") {
+			if !strings.HasPrefix(key, test.keyPrefix) {
+				continue
+			}
+			store := failingStore{newMemoryStore(original.objects), key, content, &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}}
+			_, err := runBackup(t, node, store)
+			if _, _, readError := store.Get(t.Context(), key, 0); err != nil || readError != nil || !bytes.Equal(content, store.objects[key]) {
+				t.Errorf("%s: expected a readable replacement, actual errors %v and %v", key, err, readError)
+			}
+		}
+	}
+}
+
 func TestChecksOfKeptSegmentsAreLimitedToTheCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	node, store := startNode(t, newChain(t, 1), 63, 127, 191), newMemoryStore(nil)

@@ -57,7 +57,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 	}
 	for _, id := range objects {
 		upload.Objects = append(upload.Objects, id.String())
-		if err = checkObject(ctx, output, id); IsDamage(err) {
+		if err = checkObject(ctx, output, id); needsReplacement(err) {
 			err = put(clonesource.GetObjectKey(id), func(file io.Writer) error { return copyObject(ctx, files, id, file) })
 		}
 		if err != nil {
@@ -68,7 +68,7 @@ func WriteSegment(ctx context.Context, files clonesource.Files, ledgers chain.Ra
 		if file == stateFile { // A valid one may be that of an archive, whose pending merges must stay those of its buckets.
 			if err := CheckStateFile(ctx, output, held.Reader); err == nil {
 				continue
-			} else if !IsDamage(err) {
+			} else if !needsReplacement(err) {
 				return upload, err
 			}
 		}

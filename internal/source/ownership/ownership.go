@@ -118,7 +118,9 @@ func (c *checker) checkHeaderFiles(ctx context.Context) error {
 	for _, checkpoint := range slices.Backward(checkpoints) {
 		key := archive.GetCheckpointPath(archive.CategoryLedger, checkpoint)
 		compressed, err := objectstore.ReadIfPresent(ctx, c.output, key, archive.MaxStateBytes)
-		if err != nil {
+		if objectstore.IsBadSector(err) && c.hasMatch {
+			continue
+		} else if err != nil {
 			return err
 		}
 		content := archive.NewDecompressor(bytes.NewReader(compressed))
