@@ -1,9 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"ledgersync/internal/platform/activity"
@@ -19,6 +22,8 @@ const (
 	// The rate of a transfer is measured over intervals that double from minRateInterval to maxRateInterval.
 	minRateInterval = 2 * minHedgeDelay
 	maxRateInterval = 5 * time.Second
+	// maxBurstBytes bounds the start of a reply that a probe excludes from the rate of a mirror.
+	maxBurstBytes = 64 << 20
 )
 
 // errTooSlow ends a transfer that another mirror is expected to finish sooner.
@@ -37,6 +42,18 @@ func (f *fetch) probeMirror(ctx context.Context, m *mirror, requestedBytes int64
 	request := &fetch{Request: Request{File: f.File, IsOptional: true, IsUnproven: true}, pool: f.pool, path: f.path, object: f.object, only: m, probe: &result}
 	_, err := request.run(activity.WithObserver(ctx, func() {}))
 	return result, err
+}
+
+// finishProbe discards the requested bytes that follow the prefix of t.
+func (f *fetch) finishProbe(t *transfer) error {
+	if remainingBytes := f.probe.requestedBytes - int64(len(t.prefix)); remainingBytes > 0 && t.err == nil {
+		go f.superviseStream(t)
+		if _, _ = io.CopyN(io.Discard, t, remainingBytes); t.hasFailed() {
+			return t.err
+		}
+	}
+	f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, t.progress.receivedBytes
+	return nil
 }
 
 // readWithFailover is readContent for a transfer that continues beyond its prefix. It may return errTooSlow.
@@ -89,15 +106,25 @@ func (f *fetch) findFasterMirror(t *transfer, secondsPerByte float64) *mirror {
 			candidates = append(candidates, m)
 		}
 	}
+	abandonedBytes := maps.Clone(f.abandonedBytes)
 	f.pool.mutex.Unlock()
+	slices.SortStableFunc(candidates, func(a, b *mirror) int { return cmp.Compare(abandonedBytes[a], abandonedBytes[b]) })
 	for _, m := range candidates {
+		// A mirror that has lost this file may be fast only at the start of each reply, so only the later bytes count.
+		burstBytes := min(abandonedBytes[m], maxBurstBytes)
+		requestedBytes := burstBytes + max(burstBytes, prefixBytes)
 		start, before := time.Now(), t.getProgress().countFileBytes()
-		result, err := f.probeMirror(t.ctx, m, prefixBytes)
+		result, err := f.probeMirror(t.ctx, m, requestedBytes)
 		seconds := time.Since(start).Seconds()
 		if receivedBytes := t.getProgress().countFileBytes() - before; receivedBytes > 2*blockBytes { // t may have recovered.
 			secondsPerByte = min(secondsPerByte, seconds/float64(receivedBytes))
 		}
-		if err == nil && isFaster(result.fileBytes, func(sizeBytes float64) float64 { return seconds * max(1, sizeBytes/float64(result.receivedBytes)) }) {
+		if err == nil && isFaster(result.fileBytes, func(sizeBytes float64) float64 {
+			if result.receivedBytes < requestedBytes { // That was the whole file.
+				return seconds * max(1, sizeBytes/float64(result.receivedBytes))
+			}
+			return seconds * max(1, sizeBytes/float64(requestedBytes-burstBytes))
+		}) {
 			return m
 		}
 	}
@@ -121,7 +148,10 @@ func (f *fetch) abandonTransfer(t *transfer) {
 	t.mirror.recordTransientError(t.request.path, errTooSlow.Error())
 	f.pool.hedging.duplicateBytes += t.getProgress().countFileBytes()
 	f.preferred = t.successor
-	f.failoverCount++
+	if f.failoverCount++; f.abandonedBytes == nil {
+		f.abandonedBytes = map[*mirror]int64{}
+	}
+	f.abandonedBytes[t.mirror] = t.getProgress().countFileBytes()
 	delete(f.answers, t.successor)
 	f.removeTransfer(t)
 }

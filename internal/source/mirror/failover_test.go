@@ -63,3 +63,17 @@ func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
 	}
 	requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
 }
+
+func TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix(t *testing.T) {
+	t.Parallel()
+	bucket := newTestBucket(t, 7<<19)
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del("Range")
+		bucket.serve(slowWriter{writer, new(atomic.Int64), 3 << 19}, request)
+	}
+	pool := newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))
+	requireNoError(t, bucket.fetch(t, pool))
+	if stats := pool.GetStats(); stats[0].TransientErrors+stats[1].TransientErrors > 1 {
+		t.Errorf("expected at most one failover, actual %+v", stats)
+	}
+}

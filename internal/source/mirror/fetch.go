@@ -57,6 +57,8 @@ type fetch struct {
 	granted        *mirror // reserved for f while it was queued
 	failoverCount  int
 	preferred      *mirror // the successor of the last failover, until it is asked
+	// abandonedBytes holds how much of the file each mirror had sent at its last failover.
+	abandonedBytes map[*mirror]int64
 	// statedSizes holds the size of each mirror's file of a bucket, and postponedCopies the copies that were abandoned for their size.
 	statedSizes     map[*mirror]int64
 	postponedCopies map[*mirror]postponedCopy
@@ -204,8 +206,7 @@ func (f *fetch) verifyTransfer(t *transfer) error {
 	case t.hasFailed():
 		return t.err
 	case f.probe != nil:
-		f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, int64(len(t.prefix))
-		return nil
+		return f.finishProbe(t)
 	case f.piece != nil:
 		f.piece.content, f.piece.source = t.prefix, t.mirror
 		return nil
