@@ -62,6 +62,7 @@ It exits 1 and names each existing object whose meta contradicts the node's.`,
 	node.register(command)
 	command.Flags().StringVar(&options.Directory, "output", "", "`location` of the archive: a directory or s3://BUCKET/PREFIX")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "`number` of files in flight (default: twice the cores, at most 64)")
+	command.Flags().BoolVar(&options.AcceptsClearedMerges, "accept-cleared-merges", false, "write state files without the pending merges that a node with --engine none lacks")
 	command.Flags().StringVar(&format.name, "format", formatArchive, "`format`: archive, or data-lake for SEP-54")
 	command.Flags().Uint32Var(&format.layout.LedgersPerBatch, "ledgers-per-batch", 0, "`number` of ledgers in an object of a new data lake (default 1)")
 	command.Flags().Uint32Var(&format.layout.BatchesPerPartition, "batches-per-partition", 0, "`number` of objects in a directory of a new data lake (default 64000)")

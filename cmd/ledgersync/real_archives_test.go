@@ -43,7 +43,12 @@ func TestRealArchivesAreServedWithIdenticalXDR(t *testing.T) {
 					"--engine", engineName, "--segment-ledgers", "64", "--trusted-hash", fmt.Sprintf("%d:%s", reference.Range.Last, reference.LastHash))
 				node.waitForOutput(t, fmt.Sprint("Synced to ledger ", reference.Range.Last))
 				output := t.TempDir()
-				startCommand(t, "export", "--node", node.waitForOutput(t, endpointMarker), "--output", output).requireExit(t, exitSuccess)
+				arguments := []string{"export", "--node", node.waitForOutput(t, endpointMarker), "--output", output}
+				if reference.Name == "pubnet-genesis" && engineName == engine.NameNone {
+					startCommand(t, arguments...).requireExit(t, exitFailure, "--accept-cleared-merges")
+					arguments = append(arguments, "--accept-cleared-merges")
+				}
+				startCommand(t, arguments...).requireExit(t, exitSuccess)
 				if err := node.Process.Signal(os.Interrupt); err != nil {
 					t.Fatal(err)
 				}

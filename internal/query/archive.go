@@ -84,11 +84,7 @@ func (h *Handler) checkPendingMerges(ctx context.Context, request *http.Request,
 	if request.Header.Get(archive.AcceptClearedMergesHeader) == "true" {
 		return false, nil
 	}
-	// An archive names only the merges with shadows. Protocols only rise, so the merge with the oldest input decides.
-	var oldestInput chain.Sequence
-	for level := archive.LevelCount - 1; oldestInput == 0 && level > 0; level-- {
-		oldestInput = bucketlist.GetPendingInputLedger(level, file.Checkpoint)
-	}
+	oldestInput := bucketlist.GetOldestPendingInputLedger(file.Checkpoint) // An archive names only the merges with shadows.
 	hasShadows, err := h.shadows.HasShadows(oldestInput, func(chain.Sequence) ([]chain.Ledger, error) {
 		ledger, err := h.readLedger(ctx, oldestInput)
 		if err != nil {

@@ -15,7 +15,7 @@ That engine computes no merges, and clears the mirrors' claims because no hash c
 ## Fix
 
 `/archive/` refuses the file with `invalid_argument`, like any other query that the engine cannot answer. The protocol of the oldest pending merge's input decides, so stored segments need no change.
-A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do, so an export from such a node still has the cleared files.
+A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do; [`export` applies the rule itself](a-l-22-export-omits-pending-merges.md).
 
 | Way to serve the true file | Why not |
 |---|---|

@@ -95,6 +95,34 @@ func TestExportWithoutAnEngineKeepsPendingMerges(t *testing.T) {
 	requireArchive(t, directory, source.WriteArchive(t))
 }
 
+func TestExportWritesClearedMergesOnlyOnRequest(t *testing.T) {
+	source := segmenttest.ReplayChain(t, generatortest.GenerateFrom(t, generatortest.NewPublicParameters(2111, 0.1)), 127)
+	complete, status := source.WriteArchive(t), source.NewStatus(127)
+	for _, checkpoint := range []chain.Sequence{63, 127} {
+		source.EditState(t, checkpoint, func(state *archive.State) {
+			for level := range state.Levels {
+				state.Levels[level].Next = archive.Next{}
+			}
+		})
+	}
+	status.Identity.Engine = engine.NameNone
+	client, paths := source.StartNode(t, status, serveFiles(source.WriteArchive(t))), slices.Collect(maps.Keys(complete))
+	empty, partial, whole := t.TempDir(), writeDirectory(t, complete, paths...), writeDirectory(t, complete, paths...)
+	requireNoError(t, os.Remove(filepath.Join(partial, archive.GetCheckpointPath(archive.CategoryHistory, 127))))
+	for _, directory := range []string{empty, partial} {
+		expected := readDirectory(t, directory)
+		_, err := export.Run(t.Context(), client, export.Options{Directory: directory})
+		if err == nil || !strings.Contains(err.Error(), "--accept-cleared-merges") || !maps.EqualFunc(expected, readDirectory(t, directory), bytes.Equal) {
+			t.Errorf("expected a refusal that keeps the %d files, actual error %v", len(expected), err)
+		}
+	}
+	for _, options := range []export.Options{{Directory: whole}, {Directory: empty, AcceptsClearedMerges: true}} {
+		_, err := export.Run(t.Context(), client, options)
+		requireNoError(t, err)
+	}
+	requireArchive(t, whole, complete)
+}
+
 func TestLakeExportComparesTheMetaOfExistingObjects(t *testing.T) {
 	source, directory := segmenttest.ReplayChain(t, generatortest.Generate(t, 127, 1), 127), t.TempDir()
 	ledgers, path := source.GetLedgers(lakeConfig.GetBatchRange(100)), lakeConfig.GetPath(100)

@@ -22,6 +22,7 @@ import (
 	"ledgersync/internal/source/ownership"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
@@ -43,6 +44,8 @@ type Options struct {
 	Directory string
 	// Concurrency is the number of files in flight. The default suits the machine.
 	Concurrency int
+	// AcceptsClearedMerges permits state files without the pending merges that a node with the engine none lacks.
+	AcceptsClearedMerges bool
 	// Progress, if not nil, receives the totals after each checkpoint. Calls do not overlap.
 	Progress func(Summary)
 }
@@ -68,6 +71,7 @@ type exporter struct {
 	inFlight singleflight.Group
 	// hasPendingMerges is false if the node's state files omit them.
 	hasPendingMerges bool
+	shadows          segment.ShadowCache
 	// mergeOutputs holds, by hash, a func() error that exports the output of a pending merge once.
 	mergeOutputs sync.Map
 
@@ -119,6 +123,9 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	defer release()
 	if e.summary.HasTrustedHashes, err = e.checkTrustedHashes(ctx, status.Watermark, root); err != nil {
 		return Summary{}, fmt.Errorf("%s in %s: %w", TrustedHashesName, options.Directory, err)
+	}
+	if err := e.checkFirstState(ctx); err != nil {
+		return Summary{}, err
 	}
 	if err = e.exportGroups(ctx, last); err == nil {
 		err = e.publishRoot(ctx, root, last)

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net/http"
-	"sync"
 
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/wire/nodeclient"
 )
 
 const archivePrefix = "/archive/"
@@ -72,28 +69,6 @@ func (e *exporter) saveState(ctx context.Context, checkpoint *chain.Ledger, stat
 		e.countWritten(len(content))
 	}
 	return err
-}
-
-// keepPendingMerges returns the file existing if it is valid and has pending merges whose outputs are available, or else content.
-func (e *exporter) keepPendingMerges(ctx context.Context, checkpoint *chain.Ledger, state *archive.State, content, existing []byte) ([]byte, error) {
-	kept, _ := archive.VerifyState(existing, checkpoint)
-	if kept == nil || kept.Levels == state.Levels {
-		return content, nil
-	}
-	for _, hash := range kept.ListNewBuckets(state) {
-		exportOnce, _ := e.mergeOutputs.LoadOrStore(hash, sync.OnceValue(func() error { return e.exportBuckets(ctx, []chain.Hash{hash}) }))
-		err := exportOnce.(func() error)()
-		if failure, isAnswer := errors.AsType[*nodeclient.StatusError](err); isAnswer && failure.StatusCode == http.StatusNotFound {
-			return content, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	if kept.NetworkPassphrase != "" && kept.NetworkPassphrase != state.NetworkPassphrase {
-		kept.NetworkPassphrase = state.NetworkPassphrase
-		return kept.Encode(), nil
-	}
-	return existing, nil
 }
 
 // errorRecorder tells a failed read from invalid content. A file that cannot be read may be intact, so it must not be replaced.

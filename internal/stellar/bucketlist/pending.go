@@ -44,6 +44,15 @@ func GetPendingInputLedger(level int, ledger chain.Sequence) chain.Sequence {
 	return ledger - ledger%interval - 1 - 2*(interval-2)/3
 }
 
+// GetOldestPendingInputLedger returns the GetPendingInputLedger of the deepest merge that is pending after
+// ledger, or 0. Protocols only rise, so its protocol decides whether any pending merge has shadows.
+func GetOldestPendingInputLedger(ledger chain.Sequence) (oldestInput chain.Sequence) {
+	for level := LevelCount - 1; oldestInput == 0 && level > 0; level-- {
+		oldestInput = GetPendingInputLedger(level, ledger)
+	}
+	return oldestInput
+}
+
 // ListHistoryCheckpoints returns, in ascending order, the checkpoints with the ledgers before
 // ledgers whose protocols decide whether a merge that is pending within ledgers has shadows.
 func ListHistoryCheckpoints(ledgers chain.Range) (checkpoints []chain.Sequence) {
