@@ -29,8 +29,8 @@ const (
 
 var (
 	// costOfRows is that of maxParallelReads ledgers and maxRowCount rows or accounts.
-	costOfRows      = memoryCost{ledgerCount: maxParallelReads + 2, sizeBytes: 16 << 20}
-	costOfBulkReads = memoryCost{ledgerCount: maxBulkReads + 2, sizeBytes: costOfRows.sizeBytes}
+	costOfRows      = memoryCost{ledgerCount: 2, parallelReadCount: maxParallelReads, sizeBytes: 16 << 20}
+	costOfBulkReads = memoryCost{ledgerCount: 2, parallelReadCount: maxBulkReads, sizeBytes: costOfRows.sizeBytes}
 )
 
 func (h *Handler) addAuditRoutes() {

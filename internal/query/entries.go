@@ -139,7 +139,7 @@ func (h *Handler) readVersions(ctx context.Context, newest map[index.Key]chain.S
 	var mutex sync.Mutex
 	versions := make([]entryVersion, 0, len(newest))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCount)
+	group.SetLimit(limitParallelReads(ctx, parallelCount))
 	for batch := range slices.Chunk(selections, min(1+len(selections)/parallelCount, readBatchSize)) {
 		group.Go(func() error {
 			if err := cmp.Or(ctx.Err(), reserveMemory(ctx, 0)); err != nil {

@@ -106,9 +106,10 @@ type Handler struct {
 func NewHandler(backend Backend, options Options) *Handler {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, defaultRequestTimeout)
 	options.MaxPageBytes = cmp.Or(options.MaxPageBytes, defaultMaxPageBytes)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())
 	h := &Handler{
 		backend: backend, options: options, mux: http.NewServeMux(),
-		memory:       admission.NewBudget(cmp.Or(options.MemoryBytes, GetDefaultMemoryBytes())),
+		memory:       admission.NewBudget(options.MemoryBytes),
 		statusMemory: admission.NewBudget(statusMemoryBytes), bodyMemory: admission.NewBudget(bodyMemoryBytes),
 	}
 	h.handleJSON("GET /v1/status", costOfStatus, h.getStatus)

@@ -248,7 +248,7 @@ func mapLedgers[Result any](ctx context.Context, sequences iter.Seq2[chain.Seque
 				}
 				done <- current
 			})
-			for len(pending) > 0 && len(pending) >= min(getWindow(), maxParallelReads) {
+			for len(pending) > 0 && len(pending) >= min(getWindow(), limitParallelReads(ctx, maxParallelReads)) {
 				if !yieldOldest() {
 					return
 				}

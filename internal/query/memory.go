@@ -37,7 +37,9 @@ func GetDefaultMemoryBytes() int64 {
 type memoryCost struct {
 	// ledgerCount is the number of ledgers, or of values of their size, that it holds at once.
 	ledgerCount int64
-	sizeBytes   int64
+	// parallelReadCount is the number of further ledgers that it reads concurrently.
+	parallelReadCount int64
+	sizeBytes         int64
 }
 
 var (
@@ -47,7 +49,7 @@ var (
 	// costOfScan is that of reading consecutive ledgers, one at a time.
 	costOfScan = memoryCost{ledgerCount: 2, sizeBytes: 2 * scanBatchBytes}
 	// costOfParallelReads is that of maxParallelReads ledgers and a page.
-	costOfParallelReads = memoryCost{ledgerCount: maxParallelReads + 2}
+	costOfParallelReads = memoryCost{ledgerCount: 2, parallelReadCount: maxParallelReads}
 )
 
 // replyWriter is the response of an admitted request. The budget may abort it if it is read slowly.
@@ -69,7 +71,7 @@ type replyWriterKey struct{}
 func (h *Handler) computeBytes(cost memoryCost) int64 {
 	sizeBytes := requestBytes + cost.sizeBytes
 	if cost.ledgerCount > 0 {
-		sizeBytes += cost.ledgerCount * h.backend.GetLargestLedgerBytes()
+		sizeBytes += (cost.ledgerCount + cost.parallelReadCount) * h.backend.GetLargestLedgerBytes()
 	}
 	return sizeBytes
 }
@@ -79,6 +81,10 @@ func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, 
 	budget := h.memory
 	if cost == costOfStatus {
 		budget = h.statusMemory
+	}
+	// A request that takes more than a quarter of the budget would exclude others.
+	for cost.parallelReadCount > 1 && h.computeBytes(cost) > h.options.MemoryBytes/4 {
+		cost.parallelReadCount--
 	}
 	grant, err := budget.Acquire(ctx, h.computeBytes(cost), func() { setWriteDeadline(writer, time.Now()) })
 	if err != nil {
@@ -96,6 +102,14 @@ func (w *replyWriter) bindContext(ctx context.Context) context.Context {
 // that must advance on a slow store: each of its reads is bounded, and it ends its page after a time of its own.
 func removeTimeout(ctx context.Context, request *http.Request) context.Context {
 	return context.WithValue(request.Context(), replyWriterKey{}, ctx.Value(replyWriterKey{}))
+}
+
+// limitParallelReads returns count, or the fewer concurrent reads that the request of ctx was admitted for.
+func limitParallelReads(ctx context.Context, count int) int {
+	if w, isAdmitted := ctx.Value(replyWriterKey{}).(*replyWriter); isAdmitted && w.cost.parallelReadCount > 0 {
+		return min(count, int(w.cost.parallelReadCount))
+	}
+	return count
 }
 
 // reserveMemory waits until the request of ctx holds pageBytes beside its cost, which rises when the store reads a larger ledger.

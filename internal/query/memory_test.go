@@ -70,3 +70,43 @@ func TestHistoryRequestsStayWithinTheBudgetWhenLedgersExceedTheirEstimate(t *tes
 		t.Errorf("expected the 1 to 16 reads of one request at once, actual %d", backend.maximum.Load())
 	}
 }
+
+// blockingBackend states that its ledgers are large, and blocks the first ReadLedger until release is closed.
+type blockingBackend struct {
+	query.Backend
+	isBlocked atomic.Bool
+	release   chan struct{}
+}
+
+func (b *blockingBackend) GetLargestLedgerBytes() int64 { return 10 << 20 }
+
+func (b *blockingBackend) ReadLedger(ctx context.Context, sequence chain.Sequence) (*reader.Ledger, error) {
+	if !b.isBlocked.Swap(true) {
+		<-b.release
+	}
+	return b.Backend.ReadLedger(ctx, sequence)
+}
+
+func TestOneRequestForLargeLedgersExcludesNoAccountQuery(t *testing.T) {
+	t.Parallel()
+	backend := &blockingBackend{release: make(chan struct{})}
+	node := startNode(t, nodeOptions{Options: query.Options{MemoryBytes: 128 << 20}, wrapBackend: func(inner query.Backend) query.Backend {
+		backend.Backend = inner
+		return backend
+	}})
+	path := "/v1/accounts/" + node.getRootAddress()
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer close(backend.release)
+	clients.Go(func() {
+		if response, err := node.client.Get(node.url + path + "/transactions?limit=1"); err == nil {
+			response.Body.Close()
+		}
+	})
+	testutil.WaitUntil(t, "the first request reads a ledger", backend.isBlocked.Load)
+	for _, suffix := range []string{"", "/transactions?limit=20", "/statement?limit=20"} {
+		if response := node.sendRequest(http.MethodGet, path+suffix, ""); response.statusCode != http.StatusOK {
+			t.Fatalf("%s: expected status 200, actual %d: %s", path+suffix, response.statusCode, response.body)
+		}
+	}
+}

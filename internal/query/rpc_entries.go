@@ -61,7 +61,7 @@ func (h *Handler) getRPCLedgerEntries(ctx context.Context, request *rpc.GetLedge
 
 	entries, liveUntil := make([][]byte, len(ledgerKeys)), make([]*uint32, len(ledgerKeys))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelReads)
+	group.SetLimit(limitParallelReads(ctx, maxParallelReads))
 	for keyIndex, ledgerKey := range ledgerKeys {
 		group.Go(func() (err error) {
 			entries[keyIndex], liveUntil[keyIndex], err = h.findEntryWithTTL(ctx, ledgerKey, watermark.Ledger)
