@@ -99,6 +99,8 @@ type server struct {
 	resetsAnchors bool
 	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
 	storedSegmentSize chain.SegmentSize
+	// workerHandoverCount is the number of handovers for workers since this coordinator last led one. Only leaderships use it.
+	workerHandoverCount int
 
 	polling     pollingStores
 	membersFile membersFile
@@ -178,11 +180,11 @@ func (s *server) getLeader() (*leader, <-chan struct{}) {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(ctx context.Context, storeName string) error {
+	transport.HandleAwaitLeadership(mux, func(ctx context.Context, clientName string) error {
 		l, elected := s.getLeader()
-		if l == nil && storeName != "" {
-			s.polling.addRequests(storeName, 1)
-			defer time.AfterFunc(pollGap, func() { s.polling.addRequests(storeName, -1) })
+		if l == nil && clientName != "" {
+			s.polling.addRequests(clientName, 1)
+			defer time.AfterFunc(pollGap, func() { s.polling.addRequests(clientName, -1) })
 		}
 		select {
 		case <-elected:

@@ -292,7 +292,7 @@ func (s *fakeStore) start() {
 	credentials, addresses := s.node.options.Credentials, s.node.addresses
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
 		client := transport.NewLeaderClient(credentials, addresses)
-		client.StoreName = s.hello.Name
+		client.ClientName = s.hello.Name
 		defer client.Close()
 		var confirmations sync.WaitGroup
 		defer confirmations.Wait()

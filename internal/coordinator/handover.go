@@ -8,16 +8,21 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
 )
 
 const (
 	// handoverDelay is how long a store must be silent, and then how long another coordinator must be the better leader.
 	handoverDelay = time.Second
+	// A handover for workers may go to a coordinator that the stores cannot reach, which returns the leadership.
+	// That interrupts queries, so the delay before each further one is four times as long.
+	minWorkerHandoverDelay = 2 * time.Second
+	maxWorkerHandoverDelay = 10 * time.Minute
 	// pollGap outlasts the time between two polls of a store that looks for a leader.
 	pollGap = 300 * time.Millisecond
 )
 
-// pollingStores counts, by store name, the requests that wait for this coordinator to lead. It is safe for concurrent use.
+// pollingStores counts, by transport.LeaderClient.ClientName, the requests that wait for this coordinator to lead. It is safe for concurrent use.
 type pollingStores struct {
 	mutex  sync.Mutex
 	counts map[string]int
@@ -37,22 +42,53 @@ func (p *pollingStores) listNames() []string {
 	return slices.Sorted(maps.Keys(p.counts))
 }
 
-// runHandovers transfers the leadership when stores that this leader needs reach only another
-// coordinator. Stores that are down reach none, so their absence causes no election.
+// runHandovers transfers the leadership when stores or workers that this leader needs reach only
+// another coordinator. Those that are down reach none, so their absence causes no election.
 func (l *leader) runHandovers() {
-	var elapsed time.Duration
+	var storeWait, workerWait time.Duration
 	for wait.Sleep(l.ctx, protocol.HeartbeatInterval) {
-		successor := l.selectSuccessor(time.Now())
-		if elapsed += protocol.HeartbeatInterval; successor == "" {
-			elapsed = 0
-		} else if elapsed > handoverDelay {
-			elapsed = 0
-			l.logger.Warn("transferring the leadership to a coordinator that the missing stores reach", "successor", successor)
-			if err := l.term.Transfer(l.ctx, successor); err != nil && l.ctx.Err() == nil {
-				l.logger.Warn("the transfer of the leadership failed", "error", err)
-			}
+		l.transferAfterDelay(l.selectSuccessor(time.Now()), "stores", &storeWait, handoverDelay)
+		delay := min(minWorkerHandoverDelay<<min(2*l.workerHandoverCount, 16), maxWorkerHandoverDelay)
+		if l.transferAfterDelay(l.selectSuccessorForWorkers(), "workers", &workerWait, delay) {
+			l.workerHandoverCount++
 		}
 	}
+}
+
+// transferAfterDelay adds one heartbeat to elapsed while there is a successor, and attempts the transfer once that exceeds delay.
+func (l *leader) transferAfterDelay(successor, role string, elapsed *time.Duration, delay time.Duration) (isAttempted bool) {
+	if *elapsed += protocol.HeartbeatInterval; successor == "" || l.ctx.Err() != nil {
+		*elapsed = 0
+	}
+	if *elapsed <= delay {
+		return false
+	}
+	*elapsed = 0
+	l.logger.Warn("transferring the leadership to a coordinator that the missing "+role+" reach", "successor", successor)
+	if err := l.term.Transfer(l.ctx, successor); err != nil && l.ctx.Err() == nil {
+		l.logger.Warn("the transfer of the leadership failed", "error", err)
+	}
+	return true
+}
+
+// selectSuccessorForWorkers returns a coordinator that workers poll while this leader has none, or "". Handovers try each in turn.
+func (l *leader) selectSuccessorForWorkers() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.workers.sessions) > 0 {
+		l.workerHandoverCount = 0
+		return ""
+	}
+	var names []string
+	for _, peer := range l.term.ListPeers() {
+		if peer.HasAnswered && slices.Contains(peer.Clients, transport.WorkerClientName) {
+			names = append(names, peer.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return names[l.workerHandoverCount%len(names)]
 }
 
 // selectSuccessor returns the coordinator that the most silent stores poll, if they would let a leader work, or "".
@@ -67,7 +103,9 @@ func (l *leader) selectSuccessor(now time.Time) (successor string) {
 	}
 	bestCount := 0
 	for _, peer := range l.term.ListPeers() {
-		silent := slices.DeleteFunc(slices.Clone(peer.Clients), func(name string) bool { return slices.Contains(responsive, name) })
+		silent := slices.DeleteFunc(slices.Clone(peer.Clients), func(name string) bool {
+			return name == transport.WorkerClientName || slices.Contains(responsive, name)
+		})
 		if len(silent) > bestCount && l.machine.NeedsStores(responsive, silent) {
 			successor, bestCount = peer.Name, len(silent)
 		}

@@ -61,6 +61,16 @@ func TestLeaderThatTheStoresCannotReachHandsOver(t *testing.T) {
 	n.waitForWatermark(127)
 }
 
+func TestLeaderThatNoWorkerReachesHandsOver(t *testing.T) {
+	n, _, addresses := newReplicatedNode(t, 3)
+	leader := n.waitForWatermark(63).Leader
+	client := transport.NewLeaderClient(n.options.Credentials, slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == leader }))
+	client.ClientName = transport.WorkerClientName
+	t.Cleanup(client.Close)
+	(&testNode{T: t, client: client}).startWorker("worker", nil)
+	n.waitForStatus("the leader has the worker", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
+}
+
 // The stores persist what the leader of a re-formed catalog would send, and their sessions with the first leader stay open.
 func TestLeaderWithACatalogQuorumIsFencedByTheStores(t *testing.T) {
 	for _, epochIncrement := range []uint64{0, 100} {

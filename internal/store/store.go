@@ -180,7 +180,7 @@ func run(ctx context.Context, options Options) error {
 	defer lock.Close()
 	leader := transport.NewLeaderClient(options.Credentials, options.Coordinators)
 	defer leader.Close()
-	leader.StoreName = options.Name
+	leader.ClientName = options.Name
 
 	watchdog := vfs.NewWatchdog(options.FS)
 	options.FS = watchdog

@@ -22,20 +22,23 @@ const (
 	successorDelay = 600 * time.Millisecond
 )
 
-type awaitRequest struct{ StoreName string }
+// WorkerClientName is the LeaderClient.ClientName of every worker. No flag can give a store this name.
+const WorkerClientName = "\x00worker"
+
+type awaitRequest struct{ ClientName string }
 
 // HandleAwaitLeadership registers the procedure by which clients find the
-// leader. await returns nil as soon as this coordinator leads. storeName is empty unless a store asks.
-func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context, storeName string) error) {
+// leader. await returns nil as soon as this coordinator leads. clientName is empty unless a store or a worker asks.
+func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context, clientName string) error) {
 	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, request *awaitRequest) (*struct{}, error) {
-		return &struct{}{}, await(ctx, request.StoreName)
+		return &struct{}{}, await(ctx, request.ClientName)
 	})
 }
 
 // LeaderClient reaches whichever coordinator leads. It is safe for concurrent use.
 type LeaderClient struct {
-	// StoreName is set by a store, before the first use.
-	StoreName string
+	// ClientName is the name of a store, or WorkerClientName. It is set before the first use.
+	ClientName string
 
 	client     *http.Client // for sessions and long polls
 	callClient *http.Client // HTTP/1.1, where a timeout closes a dead connection
@@ -77,7 +80,7 @@ func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string) (
 		go func() {
 			for delay := retryInterval / 4; pollContext.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
 				attemptContext, cancelAttempt := context.WithTimeout(pollContext, awaitTimeout)
-				_, err := Call[awaitRequest, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &awaitRequest{c.StoreName})
+				_, err := Call[awaitRequest, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &awaitRequest{c.ClientName})
 				if err == nil {
 					found <- &c.addresses[index]
 					cancelAttempt()
