@@ -101,7 +101,7 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		leader := transport.NewLeaderClient(credentials, membership.CoordinatorAddresses)
 		defer leader.Close()
 		if request.SetMirror != nil {
-			if err := checkAddedMirror(command, leader, *request.SetMirror); err != nil {
+			if err := checkAddedMirror(command, leader, &request); err != nil {
 				return err
 			}
 		}

@@ -18,8 +18,9 @@ import (
 
 // checkAddedMirror probes a URL that the node of leader does not have yet. A
 // node that has not started has no status, and then only its trusted hashes are compared.
-func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, config protocol.MirrorConfig) error {
-	if command.Flag("no-check").Changed {
+func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, request *protocol.AdminRequest) error {
+	config := *request.SetMirror
+	if request.IsUnchecked = command.Flag("no-check").Value.String() == "true"; request.IsUnchecked {
 		return nil
 	}
 	var node preflight.RunningNode
@@ -45,7 +46,7 @@ func checkAddedMirror(command *cobra.Command, leader *transport.LeaderClient, co
 		}
 	}
 	if err := preflight.CheckAddedMirror(command.Context(), config, node); err != nil {
-		return fmt.Errorf("%s; it was not added (--no-check adds a mirror that this machine cannot reach)", statustext.Sanitize(err.Error()))
+		return fmt.Errorf("%s; it was not added (--no-check adds a mirror that this machine cannot reach, and never removes stored credentials)", statustext.Sanitize(err.Error()))
 	}
 	return nil
 }

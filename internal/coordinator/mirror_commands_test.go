@@ -84,6 +84,15 @@ func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 	}
 }
 
+func TestAddingANameWithoutAProbeKeepsTheCredentials(t *testing.T) {
+	expected := []protocol.MirrorConfig{{URL: "https://user:secret@a.example/archive"}}
+	request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://a.example/archive"}, IsUnchecked: true}
+	settings, err := changeSettings(protocol.NodeSettings{Mirrors: expected}, request, 1)
+	if actual := listMirrors(&settings); err != nil || !slices.Equal(expected, actual) {
+		t.Errorf("expected %+v, actual %+v and error %v", expected, actual, err)
+	}
+}
+
 func TestMirrorIsRemovedAndRestoredByItsHiddenName(t *testing.T) {
 	expected := []protocol.MirrorConfig{{URL: "https://a.example/first"}, {URL: "https://a.example/second"}}
 	name := getMirrorName(expected[1].URL)

@@ -98,7 +98,7 @@ func changeSettings(settings protocol.NodeSettings, request *protocol.AdminReque
 	case request.SetMirror != nil && restoreMetaSource(&settings, request.SetMirror.URL):
 		err = checkRestoredMetaSource(&settings, *request.SetMirror)
 	case request.SetMirror != nil:
-		err = setMirror(&settings, *request.SetMirror)
+		err = setMirror(&settings, *request.SetMirror, request.IsUnchecked)
 	case request.RemoveMirror != "" && findMirror(listMirrors(&settings), request.RemoveMirror) < 0 && removeMetaSource(&settings, request.RemoveMirror):
 	case request.RemoveMirror != "":
 		err = removeMirror(&settings, request.RemoveMirror) // This also removes a meta source with the same URL.
@@ -173,14 +173,14 @@ func getMirrorName(url string) string {
 	return name
 }
 
-func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig) error {
+func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig, isUnchecked bool) error {
 	name, err := mirror.NormalizeURL(config.URL)
 	if err != nil {
 		return err
 	}
 	used := listMirrors(settings)
 	if index := findMirror(used, name); index >= 0 && mirror.IsName(config.URL) {
-		if config.IsCloneSource = used[index].IsCloneSource; mirror.IsCapChange(config) {
+		if config.IsCloneSource = used[index].IsCloneSource; isUnchecked || mirror.IsCapChange(config) {
 			config.URL = used[index].URL
 		}
 	}

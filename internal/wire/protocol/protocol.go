@@ -133,6 +133,8 @@ type AdminRequest struct {
 	ChangeSettings *SettingsChange
 	// DiscardsLastCopies permits the DrainStore of a disconnected store that may hold the last copies of reported ledgers.
 	DiscardsLastCopies bool
+	// IsUnchecked is true if SetMirror was not probed. A URL without credentials then keeps those of a mirror in use.
+	IsUnchecked bool
 }
 
 // AdminReply is the outcome of an AdminRequest.
