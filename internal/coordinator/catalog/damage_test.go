@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +15,8 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 )
 
 func TestLockedFileKeepsTheCatalog(t *testing.T) {
@@ -50,6 +54,46 @@ func TestKillsDuringTheStartKeepTheCatalog(t *testing.T) {
 	}
 	c.startAll()
 	c.requireValue("first")
+}
+
+// etcd treats a zeroed sector as the torn end of the log, and drops every later entry.
+func TestLogThatEndsBeforeTheDatabaseIsDiscarded(t *testing.T) {
+	t.Parallel()
+	const sectorBytes = 512
+	zeroSector := func(index int64) func(*os.File) error {
+		return func(log *os.File) error {
+			_, err := log.WriteAt(make([]byte, sectorBytes), index*sectorBytes)
+			return err
+		}
+	}
+	for name, test := range map[string]struct {
+		damage   func(log *os.File) error
+		expected string
+	}{
+		"first sector":  {zeroSector(0), ""},
+		"middle sector": {zeroSector(2), ""},
+		"truncated":     {func(log *os.File) error { return log.Truncate(2 * sectorBytes) }, ""},
+		"torn last write": {func(log *os.File) error {
+			decoder := wal.NewDecoder(fileutil.NewFileReader(log))
+			for decoder.Decode(&walpb.Record{}) == nil {
+			}
+			_, err := log.WriteAt(binary.LittleEndian.AppendUint64(nil, 2*sectorBytes), decoder.LastOffset())
+			return err
+		}, "second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := startCluster(t, 1)
+			for range 30 {
+				leader = c.saveValue(leader, "second")
+			}
+			c.stopAll()
+			log, err := os.OpenFile(getLogPath(directory(c.options[0].Directory).getDataPath()), os.O_RDWR, 0)
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(test.damage(log), log.Close()))
+			c.startAll()
+			c.saveValue(c.requireValue(test.expected), "third")
+		})
+	}
 }
 
 func TestOnlyFailuresOfTheDirectoryAreCounted(t *testing.T) {

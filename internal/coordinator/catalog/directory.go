@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"ledgersync/internal/wire/transport"
 )
@@ -108,7 +111,7 @@ func (d directory) readAppliedIndex() (index uint64, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("read the database: %v", value)
+			err = fmt.Errorf("read the database and the log: %v", value)
 		}
 	}()
 	database, err := bolt.Open(datadir.ToBackendFileName(d.getDataPath()), 0o600, &bolt.Options{ReadOnly: true, Timeout: probeTimeout})
@@ -126,7 +129,34 @@ func (d directory) readAppliedIndex() (index uint64, err error) {
 			return bucket.ForEach(func(_, _ []byte) error { return nil })
 		})
 	})
+	if err == nil {
+		err = d.checkLogEnd(index)
+	}
 	return max(index, 1), err
+}
+
+// checkLogEnd returns an error if the readable log ends before appliedIndex. etcd would drop the
+// rest as a torn write, reuse its indexes, and skip the new entries as already applied.
+func (d directory) checkLogEnd(appliedIndex uint64) error {
+	path := datadir.ToWALDir(d.getDataPath())
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), path)
+	if err != nil || len(snapshots) == 0 {
+		return fmt.Errorf("read the log: %w", cmp.Or(err, wal.ErrSnapshotNotFound))
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), path, snapshot)
+	if err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	if err != nil {
+		return fmt.Errorf("read the log: %w", err)
+	}
+	if lastIndex := snapshot.GetIndex() + uint64(len(entries)); lastIndex < appliedIndex {
+		return fmt.Errorf("the log ends at index %d, but the database has applied index %d", lastIndex, appliedIndex)
+	}
+	return nil
 }
 
 // inspectDirectory sets storedIndex, and discards a damaged directory.
