@@ -74,7 +74,7 @@ func (l *leader) updateCondition(now time.Time) {
 	}
 	input.blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.blocks...)
 	input.isUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
-	search := l.finder.getSearch()
+	search := l.getIdentityFailure()
 	if search.block != nil {
 		input.blocks, input.verifiedCheckpoint = []scheduler.Block{*search.block}, search.block.File.VerifiedCheckpoint
 	}

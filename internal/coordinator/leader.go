@@ -243,8 +243,8 @@ func (l *leader) updateWatermark(now time.Time) error {
 
 func (l *leader) updateReported() {
 	reported, isReportable := l.machine.GetReported()
-	// Without a passphrase, status is held back until it can name the cause.
-	isReportable = isReportable && l.isWorking && (l.hasIdentity() || l.finder.getSearch().err != nil)
+	// Without an identity, status is held back until it can name the cause.
+	isReportable = isReportable && l.isWorking && (l.hasIdentity() || l.getIdentityFailure().err != nil)
 	if isReportable && reported != l.reported {
 		l.reported = reported
 		l.stores.setReported(reported.Ledger)

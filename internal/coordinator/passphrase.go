@@ -31,14 +31,9 @@ var publicPassphrases = []string{network.PublicNetworkPassphrase, network.TestNe
 // passphraseSearch is the outcome of the latest attempt.
 type passphraseSearch struct {
 	passphrase string
-	// err is why there is no passphrase. Attempts have failed since since.
-	err   error
-	party protocol.Party
-	since time.Time
+	identityFailure
 	// isFinal is true if only a change of the configuration can end err.
 	isFinal bool
-	// block is set if a header file has no good copy.
-	block *scheduler.Block
 }
 
 // passphraseFinder finds the passphrase of a new node. It is safe for concurrent use.
@@ -94,7 +89,7 @@ func (f *passphraseFinder) runAttempt(ctx context.Context) bool {
 	settings, previous := f.settings, f.search
 	f.prover.storeAddresses = f.storeAddresses
 	f.mutex.Unlock()
-	search := passphraseSearch{since: cmp.Or(previous.since, time.Now())}
+	search := passphraseSearch{identityFailure: identityFailure{since: cmp.Or(previous.since, time.Now())}}
 	var verifiedCheckpoint chain.Sequence
 	if isClosed(f.survey.done) {
 		verifiedCheckpoint = f.survey.findVerifiedCheckpoint(&f.survey.anchors)
@@ -147,10 +142,13 @@ func (f *passphraseFinder) askSources(ctx context.Context, settings *protocol.No
 		}
 		return
 	}
-	var isDefinite bool
-	if search.passphrase, isDefinite = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
-		search.isFinal = isDefinite && !isNetworkDown || isExpired
+	var outages []protocol.MirrorAnswer
+	if search.passphrase, outages = f.findCandidate(ctx, proof.matches); search.passphrase == "" {
+		search.isFinal = len(outages) == 0 && !isNetworkDown
 		search.err = fmt.Errorf("no mirror's state file names the passphrase that ledger %d of the trusted chain was closed with; set --network-passphrase", proof.ledger)
+		if isExpired {
+			search.setRootFileBlock(archive.RootStatePath, outages)
+		}
 	}
 }
 
@@ -173,10 +171,10 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 	return "", tipError != nil, err
 }
 
-// findCandidate returns the passphrase that matches accepts, or "" and whether every mirror has answered.
-func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passphrase string) bool) (passphrase string, isDefinite bool) {
+// findCandidate returns the passphrase that matches accepts, or "" and the answers that were not definite.
+func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passphrase string) bool) (passphrase string, outages []protocol.MirrorAnswer) {
 	if index := slices.IndexFunc(publicPassphrases, matches); index >= 0 {
-		return publicPassphrases[index], true
+		return publicPassphrases[index], nil
 	}
 	stateContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
@@ -196,29 +194,41 @@ func (f *passphraseFinder) findCandidate(ctx context.Context, matches func(passp
 		return nil
 	})
 	if err == nil {
-		return passphrase, true
+		return passphrase, nil
 	}
 	rootContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	isDefinite = isDefiniteAnswer(err)
+	outages = listTransientAnswers("the mirrors", err)
 	for _, root := range f.survey.pool.GetRootStates(rootContext, false) {
 		if root.State != nil && matches(root.State.NetworkPassphrase) {
-			return root.State.NetworkPassphrase, true
+			return root.State.NetworkPassphrase, nil
 		}
-		isDefinite = isDefinite && isDefiniteAnswer(root.Err)
+		outages = append(outages, listTransientAnswers(root.URL, root.Err)...)
 	}
 	for _, source := range f.prover.cloneSources { // One that ends before the first checkpoint has no state file.
 		manifestContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 		manifest, err := source.GetManifest(manifestContext)
 		if cancel(); err == nil && matches(manifest.Identity.Passphrase) {
-			return manifest.Identity.Passphrase, true
+			return manifest.Identity.Passphrase, nil
+		}
+		if err != nil && classifyManifestError(err) == protocol.AnswerTransient {
+			outages = append(outages, listTransientAnswers(source.String(), err)...)
 		}
 	}
-	return "", isDefinite
+	return "", slices.Compact(outages)
+}
+
+// listTransientAnswers returns the transient answers in err. An error without answers counts as one of url.
+func listTransientAnswers(url string, err error) []protocol.MirrorAnswer {
+	if err == nil {
+		return nil
+	}
+	failure, hasAnswers := errors.AsType[*mirror.NoGoodCopyError](err)
+	if !hasAnswers {
+		return []protocol.MirrorAnswer{{URL: url, Kind: protocol.AnswerTransient, Reason: err.Error()}}
+	}
+	return slices.DeleteFunc(slices.Clone(failure.Failure.Answers), func(answer protocol.MirrorAnswer) bool { return answer.Kind != protocol.AnswerTransient })
 }
 
 // isDefiniteAnswer reports whether err is nil, or says that no mirror has a good copy and none failed transiently.
-func isDefiniteAnswer(err error) bool {
-	failure, isAnswered := errors.AsType[*mirror.NoGoodCopyError](err)
-	return err == nil || isAnswered && !failure.Failure.HasAnswer(protocol.AnswerTransient)
-}
+func isDefiniteAnswer(err error) bool { return len(listTransientAnswers("", err)) == 0 }

@@ -8,11 +8,13 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -80,4 +82,26 @@ func TestPassphraseSearchHonorsRetryAfter(t *testing.T) {
 	if count := requestCount.Load(); count != 1 {
 		t.Fatalf("requests: expected 1, actual %d", count)
 	}
+}
+
+func TestThrottledStateFilesHaltThePassphraseSearch(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 1023, 1)
+	var isAvailable atomic.Bool
+	finder := newTestFinder(t, source, func(writer http.ResponseWriter, request *http.Request) {
+		if filepath.Ext(request.URL.Path) == ".json" && !isAvailable.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
+	})
+	finder.search.since = time.Now().Add(-finder.settings.TransientTimeout)
+	finder.runAttempt(t.Context())
+	if search := finder.getSearch(); search.isFinal || search.block == nil || !search.block.File.HasAnswer(protocol.AnswerTransient) {
+		t.Fatalf("expected a halt with a transient answer and isFinal=false, actual %+v", search)
+	}
+	isAvailable.Store(true)
+	testutil.WaitUntil(t, "the search finds the passphrase", func() bool {
+		return finder.runAttempt(t.Context()) && finder.getSearch().passphrase == source.Manifest.Passphrase
+	})
 }

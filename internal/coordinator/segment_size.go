@@ -5,14 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -48,10 +49,55 @@ func (h *hub) confirmSegmentSize(stored chain.SegmentSize) error {
 // backupSizeSearch is the wait of a new node for the segment size of its backups.
 type backupSizeSearch struct {
 	result chan chain.SegmentSize
-	// deadline is zero until the passphrase is known, whose search has its own timeout.
-	deadline time.Time
-	// failure names the backup that failed last, and its error.
-	failure atomic.Pointer[string]
+	// startTime is zero until the search starts.
+	startTime time.Time
+
+	mutex sync.Mutex
+	// answers has the latest failure of each source.
+	answers   []protocol.MirrorAnswer
+	hasFailed bool
+}
+
+// getFailure returns why no source has stated its size. It has a block once every answer is definite, or after transientTimeout.
+func (s *backupSizeSearch) getFailure(transientTimeout time.Duration) identityFailure {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.answers) == 0 || !s.hasFailed && time.Since(s.startTime) < reportableWait {
+		return identityFailure{}
+	}
+	file := protocol.FileFailure{Path: clonesource.ManifestKey, Answers: slices.Clone(s.answers)}
+	failure := identityFailure{
+		err: fmt.Errorf("the segment size is not known: %w", &mirror.NoGoodCopyError{Failure: file}), party: protocol.PartyMirror, since: s.startTime,
+	}
+	if !file.HasAnswer(protocol.AnswerTransient) || time.Since(s.startTime) >= transientTimeout {
+		failure.setRootFileBlock(file.Path, file.Answers)
+	}
+	return failure
+}
+
+// addSource returns the index of a new answer for the source with url.
+func (s *backupSizeSearch) addSource(url string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answers = append(s.answers, protocol.MirrorAnswer{URL: url, Kind: protocol.AnswerTransient, Reason: "no reply"})
+	return len(s.answers) - 1
+}
+
+// recordFailure makes err the answer at index.
+func (s *backupSizeSearch) recordFailure(index int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answers[index].Kind, s.answers[index].Reason, s.hasFailed = classifyManifestError(err), err.Error(), true
+}
+
+func classifyManifestError(err error) protocol.AnswerKind {
+	switch {
+	case errors.Is(err, clonesource.ErrWrongData):
+		return protocol.AnswerInvalid
+	case errors.Is(err, fs.ErrNotExist):
+		return protocol.AnswerMissing
+	}
+	return protocol.AnswerTransient
 }
 
 // updateSegmentSize ends the assumption once no store has a size. A node that restores without a mirror also waits
@@ -66,7 +112,7 @@ func (l *leader) updateSegmentSize(now time.Time) {
 	}
 	search := &l.backupSizeSearch
 	if search.result == nil {
-		search.result = make(chan chain.SegmentSize, 1)
+		search.result, search.startTime = make(chan chain.SegmentSize, 1), now
 		l.background.Go(func() {
 			if size := search.fetchSegmentSize(l.ctx, l.options.CloneSources); l.ctx.Err() == nil {
 				search.result <- size
@@ -74,16 +120,10 @@ func (l *leader) updateSegmentSize(now time.Time) {
 			}
 		})
 	}
-	if l.identity.Passphrase != "" && search.deadline.IsZero() {
-		search.deadline = now.Add(l.nodeSettings.TransientTimeout)
-	}
 	select {
 	case size := <-search.result:
 		_ = l.confirmSegmentSize(cmp.Or(size, l.identity.SegmentSize)) // A mismatch has ended the leadership.
 	default:
-		if !search.deadline.IsZero() && now.After(search.deadline) {
-			l.end(&ConfigurationError{errors.New("no --clone-from has stated its segment size within --transient-timeout; start again once one answers, or set --segment-ledgers")})
-		}
 	}
 }
 
@@ -106,6 +146,7 @@ func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) 
 		if err != nil { // The clone monitor reports an invalid URL.
 			continue
 		}
+		answerIndex := s.addSource(source.String())
 		group.Go(func() {
 			for failureCount := 1; ; failureCount++ {
 				manifest, err := source.GetManifest(ctx)
@@ -116,9 +157,7 @@ func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) 
 				if ctx.Err() != nil {
 					return
 				}
-				if !clonesource.IsNodeURL(url) {
-					s.failure.Store(new(fmt.Sprintf("clone source %s: %v", source, err)))
-				}
+				s.recordFailure(answerIndex, err)
 				if failureCount == 1 {
 					slog.Warn("waiting for the segment size of a clone source", "source", source.String(), "error", err)
 				}

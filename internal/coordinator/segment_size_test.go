@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/wire/protocol"
@@ -53,15 +54,35 @@ func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 			for _, url := range n.options.CloneSources {
 				n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: url, IsCloneSource: true})
 			}
+			n.options.TransientTimeout = quietDuration
 			stores[0].wipeDisk()
 			n.restart(t.TempDir())
 			stores[0].start()
-			n.requireUnavailable(quietDuration, clonesource.ManifestKey)
+			halt := n.waitForStatus("the sync halts", func(status *protocol.Status) bool { return status.Halt != nil && status.Halt.Settled }).Halt
+			if halt.File.Path != clonesource.ManifestKey || len(halt.File.Answers) != len(n.options.CloneSources) {
+				t.Fatalf("expected a halt at %s with the answer of each source, actual %+v", clonesource.ManifestKey, halt.File)
+			}
 			manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity})
 			requireNoError(t, errors.Join(err, os.WriteFile(manifestPath, manifest, 0o600)))
-			if actual := n.waitForWatermark(0).Identity.SegmentSize; actual != testSegmentSize {
+			status := n.waitForStatus("the halt ends", func(status *protocol.Status) bool { return status.Halt == nil })
+			if actual := status.Identity.SegmentSize; actual != testSegmentSize {
 				t.Fatalf("segment size: expected %d, actual %d", testSegmentSize, actual)
 			}
 		})
+	}
+}
+
+func TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout(t *testing.T) {
+	for err, isDefinite := range map[error]bool{nil: false, os.ErrDeadlineExceeded: false, os.ErrNotExist: true, clonesource.ErrWrongData: true} {
+		search := backupSizeSearch{startTime: time.Now().Add(-time.Minute)}
+		if index := search.addSource("s3://backup"); err != nil {
+			search.recordFailure(index, err)
+		}
+		if failure := search.getFailure(time.Hour); failure.err == nil || (failure.block != nil) != isDefinite {
+			t.Errorf("error %v before the timeout: expected a failure with block=%t, actual %+v", err, isDefinite, failure)
+		}
+		if search.getFailure(time.Second).block == nil {
+			t.Errorf("error %v after the timeout: expected a block, actual none", err)
+		}
 	}
 }

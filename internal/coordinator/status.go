@@ -55,12 +55,10 @@ func (l *leader) describeWait() string {
 		return l.describeColdStart()
 	}
 	cause := l.stores.describeWait()
-	if err := l.finder.getSearch().err; err != nil {
+	if err := l.getIdentityFailure().err; err != nil {
 		cause += ". Also, " + err.Error()
 	} else if l.finder != nil {
 		cause = "looking for the network passphrase"
-	} else if failure := l.backupSizeSearch.failure.Load(); failure != nil && l.isSegmentSizeAssumed {
-		cause = "waiting for the segment size of " + *failure
 	} else if halt := l.condition.getHalt(0); halt != nil {
 		cause += ". Also, the sync is halted: " + halt.Message
 	}
@@ -150,7 +148,7 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	if outage := l.findMirrorOutage(now, mirrors); outage != nil && (l.condition.hasWork || len(l.condition.dueBlocks) > 0) {
 		present = append(present, *outage)
 	}
-	if search := l.finder.getSearch(); search.err != nil && search.block == nil {
+	if search := l.getIdentityFailure(); search.err != nil && search.block == nil {
 		add(search.party, search.since, search.err.Error())
 	}
 	if l.survey.predictsHalt(l.reported.Ledger) && len(listMetaSources(&l.nodeSettings)) == 0 {

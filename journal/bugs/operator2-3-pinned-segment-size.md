@@ -16,10 +16,14 @@ A damaged manifest ended the wait for the size, and any source node disabled it.
 
 A new node with a backup and no mirror waits until a source states its size. It reads a damaged manifest again. A node with only source nodes still does not wait, since it can replay from their archives.
 
+The first fix ended the wait with exit code 2 after `transient_timeout`, on which systemd does not restart. Review found that, and the same exit in the search for the passphrase
+when only the state files were throttled. Both are now halts that name the file and each source's answer, and that end when a source answers.
+
 ## Test
 
-`TestRestoreWaitsForTheRepairOfItsManifest`, `restore/damaged_manifest_pins_segment_size.py` and `restore/stopped_node_pins_segment_size.py`.
+`TestRestoreWaitsForTheRepairOfItsManifest`, `TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout`, `TestThrottledStateFilesHaltThePassphraseSearch`,
+`restore/damaged_manifest_pins_segment_size.py` and `restore/stopped_node_pins_segment_size.py`.
 
 ## Cost
 
-During the wait, status is 503 with the backup's error. The restore exits 2 after `transient_timeout`.
+During the wait, status shows the default segment size. A node that needs `--network-passphrase` and has a dead mirror halts with that advice instead of exiting.
