@@ -91,7 +91,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 			store = &member{Store: s.prefix.table.AddStore(address), absentSince: now}
 			s.members[address.Name] = store
 		}
-		store.Address = address.Address
+		store.Address = cmp.Or(address.Address, store.Address)
 		s.prefix.table.SetUsage(store.Store, slices.Contains(draining, address.Name), store.DiskFull)
 	}
 	if len(s.members) > len(listed) {

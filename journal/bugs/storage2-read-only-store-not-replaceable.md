@@ -14,7 +14,7 @@ A change of the members needs a majority of the old ones, which is both. Only th
 
 ## Fix
 
-A store reports that it cannot write its record. If it is draining, and the others are no quorum without it, it leaves the members as a gone store does. It stays a source of copies until its segments have all replicas. The model of recovery does not have this transition.
+A store reports that it cannot write its record. If it is draining, and the others are no quorum without it, it leaves the members as a gone store does. It stays a source of copies until its segments have all replicas. [A later fix](leader2-4-excluded-store.md) narrows that rule.
 
 ## Test
 
@@ -22,4 +22,4 @@ A store reports that it cannot write its record. If it is draining, and the othe
 
 ## Cost
 
-If that store disconnects before its drain ends, its last copies are replayed without a timeout.
+Not measured.

@@ -10,12 +10,16 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// SelectStores sets the stores that s runs: the members of record, then those of the previous run with the drained ones last, then new ones.
+// SelectStores sets the stores that s runs: the members and draining stores of record, then those of the previous run with the drained ones last, then new ones.
 func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 	var indexes []int
+	names := slices.Clone(record.Draining)
 	for _, member := range record.Members {
+		names = append(names, member.Name)
+	}
+	for _, name := range names {
 		var index int
-		if _, err := fmt.Sscanf(member.Name, RoleStore+"-%d", &index); err == nil {
+		if _, err := fmt.Sscanf(name, RoleStore+"-%d", &index); err == nil && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -28,3 +28,11 @@ func TestMembersAreSelectedFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainingStoreThatIsNoMemberIsNotOmitted(t *testing.T) {
+	var spec Spec
+	spec.Node.Stores = 1
+	if spec.SelectStores(Layout{Stores: 2}, &protocol.Record{Members: []protocol.Member{{Name: "store-0"}}, Draining: []string{"store-1"}}) == nil {
+		t.Fatal("expected a refusal of --stores 1, actual none")
+	}
+}

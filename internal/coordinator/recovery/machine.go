@@ -271,11 +271,9 @@ func (m *Machine) updateReported() {
 // has persisted with the present epoch, membership and settings.
 func (m *Machine) findMajorityWatermark(members []protocol.Member) (chain.Watermark, bool) {
 	var persisted []chain.Watermark
-	own := &m.state.Record
 	for _, member := range members {
-		record := m.records[member.Name]
-		if record.Epoch == own.Epoch && record.MembershipVersion == own.MembershipVersion && record.Settings.Revision == own.Settings.Revision {
-			persisted = append(persisted, record.Watermark)
+		if m.hasPersistedState(member.Name) {
+			persisted = append(persisted, m.records[member.Name].Watermark)
 		}
 	}
 	majority := getMajority(len(members))
@@ -284,6 +282,12 @@ func (m *Machine) findMajorityWatermark(members []protocol.Member) (chain.Waterm
 	}
 	slices.SortFunc(persisted, func(a, b chain.Watermark) int { return cmp.Compare(b.Ledger, a.Ledger) })
 	return persisted[majority-1], true
+}
+
+// hasPersistedState reports whether the store name has acknowledged the present epoch, membership and settings.
+func (m *Machine) hasPersistedState(name string) bool {
+	own, record := &m.state.Record, m.records[name]
+	return record.Epoch == own.Epoch && record.MembershipVersion == own.MembershipVersion && record.Settings.Revision == own.Settings.Revision
 }
 
 func getMajority(count int) int { return count/2 + 1 }

@@ -47,7 +47,7 @@ func (m *Machine) isDrained(name string) bool {
 	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0)
 }
 
-// ListStores returns the active and the draining stores, by ascending name.
+// ListStores returns the active and the draining stores, by ascending name. A disconnected store has no address after ExcludeFromQuorums.
 func (m *Machine) ListStores() []protocol.Member {
 	members := m.listMembers()
 	for _, member := range m.state.Record.PreviousMembers {
@@ -55,9 +55,9 @@ func (m *Machine) ListStores() []protocol.Member {
 			members = append(members, member)
 		}
 	}
-	for _, store := range m.connected {
-		if m.isExcluded(store.Name) {
-			members = append(members, store)
+	for _, name := range m.state.Record.Draining {
+		if m.isExcluded(name) && !m.isDrained(name) {
+			members = append(members, protocol.Member{Name: name})
 		}
 	}
 	joining, _ := m.listCandidates()
@@ -262,7 +262,11 @@ func (m *Machine) CancelDrain(name string) error {
 	case !m.isRecovered:
 		return fmt.Errorf("the drain of store %s can be cancelled only once the node reports its status", name)
 	case slices.Contains(record.Draining, name), slices.Contains(record.Drained, name):
-		if hasMember(record.PreviousMembers, name) && !hasMember(record.Members, name) {
+		if m.isExcluded(name) {
+			if err := m.cancelExclusion(name); err != nil {
+				return err
+			}
+		} else if hasMember(record.PreviousMembers, name) && !hasMember(record.Members, name) {
 			record.Members, record.PreviousMembers = record.PreviousMembers, record.Members
 		}
 		record.Draining, record.Drained = withoutName(record.Draining, name), withoutName(record.Drained, name)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model")
+var seedCount = flag.Int("model-seeds", 500, "number of random histories of each model, and twice that of one with read-only disks")
 
 const modelStepCount = 600
 
@@ -29,6 +30,10 @@ type modelStore struct {
 	isRetired bool
 	// isCurrent is Disk.IsCurrent.
 	isCurrent bool
+	// isReadOnly fails each write of disk. hasRecordFailure is true if the last write has failed.
+	isReadOnly, hasRecordFailure bool
+	// isGone is true once the operator has drained the store while it was disconnected.
+	isGone bool
 }
 
 // modelMode selects the configuration and the faults.
@@ -41,6 +46,8 @@ type modelMode struct {
 	losesStoreDisks, returnsRetired bool
 	// spareCount is how many more stores may run than the configuration counts.
 	spareCount int
+	// With hasReadOnlyDisks, disks become read-only and writable again.
+	hasReadOnlyDisks bool
 }
 
 // hasOnlyCount reports whether non-members can pass for the node; see journal/bugs/k3-count-without-members-file.md.
@@ -62,6 +69,9 @@ type world struct {
 	isWarm         bool
 	machine        *Machine
 	tip            chain.Sequence
+	// formerMachines holds the replaced leaders that had reported. After --reform, one may still run.
+	formerMachines []*Machine
+	exclusionCount int
 
 	// promised is the highest reported watermark, lowered to the best copy whenever a fault destroys the last one.
 	promised    chain.Sequence
@@ -101,6 +111,9 @@ func (w *world) restartLeader(isColdStart bool) {
 	if w.hasNames {
 		config.StoreNames = w.listConfiguredNames()
 	}
+	if w.machine != nil && w.machine.quorumEpoch > 0 {
+		w.formerMachines = append(w.formerMachines, w.machine)
+	}
 	w.machine, w.unsaved = w.newMachine(w.catalog, config, !w.isWarm), nil
 	for _, store := range w.stores {
 		store.isConnected, store.unacknowledged = false, nil // a record of the former leader may still be written
@@ -119,8 +132,8 @@ func (w *world) listConfiguredNames() (names []string) {
 }
 
 func describeRecord(record protocol.Record) string {
-	return fmt.Sprintf("node %.4s, epoch %d, ledger %d, version %d, members %v, previous %v, drained %v", record.NodeID, record.Epoch, record.Watermark.Ledger,
-		record.MembershipVersion, listNames(record.Members), listNames(record.PreviousMembers), record.Drained)
+	return fmt.Sprintf("node %.4s, epoch %d, ledger %d, version %d, members %v, previous %v, draining %v, drained %v", record.NodeID, record.Epoch, record.Watermark.Ledger,
+		record.MembershipVersion, listNames(record.Members), listNames(record.PreviousMembers), record.Draining, record.Drained)
 }
 
 // isSpare reports whether store runs beside the members of a node that has reported a watermark.
@@ -162,11 +175,13 @@ func (w *world) deliver(store *modelStore) {
 	case store.unacknowledged != nil:
 		w.machine.Acknowledge(store.name, *store.unacknowledged)
 		store.unacknowledged = nil
+	case store.unwritten != nil && store.isReadOnly:
+		store.unwritten, store.hasRecordFailure = nil, true
 	case store.unwritten != nil:
 		if record := *store.unwritten; store.disk.GetLeadership().Admits(record.GetLeadership()) { // as statefile.RecordFile does
 			record.Watermark.Ledger = max(record.Watermark.Ledger, store.disk.Watermark.Ledger)
 			store.history, store.disk = append(store.history, record), record
-			store.isCurrent = true
+			store.isCurrent, store.hasRecordFailure = true, false
 			if store.isConnected {
 				store.unacknowledged = &record
 			}
@@ -213,7 +228,7 @@ func (w *world) drain(store *modelStore) {
 		return
 	}
 	w.logf("%s is declared gone", store.name)
-	store.isRetired, store.isCurrent, store.unwritten = true, false, nil
+	store.isRetired, store.isGone, store.isCurrent, store.unwritten = true, true, false, nil
 	for w.unsaved = nil; ; { // the command returns once the catalog has it
 		if w.save(); w.unsaved == nil {
 			break
@@ -251,9 +266,49 @@ func (w *world) injectFault(store *modelStore) {
 	}
 }
 
+// runReadOnlyStep may change whether the disk of store is writable, drain it if it is read-only, and exclude such stores.
+func (w *world) runReadOnlyStep(store *modelStore) {
+	switch draw := w.random.IntN(100); {
+	case draw < 1, draw < 8 && store.isReadOnly:
+		store.isReadOnly = !store.isReadOnly
+		w.logf("%s is read-only: %t", store.name, store.isReadOnly)
+	case store.isConnected && store.hasRecordFailure:
+		w.drain(store)
+	}
+	for _, other := range w.stores {
+		if !other.isConnected || !other.hasRecordFailure || w.machine.isExcluded(other.name) || w.random.IntN(2) == 0 {
+			continue
+		}
+		if w.machine.ExcludeFromQuorums(other.name); w.machine.isExcluded(other.name) {
+			w.logf("%s is excluded with %s", other.name, describeRecord(w.machine.GetState().Record))
+			w.exclusionCount++
+		}
+	}
+}
+
+// checkFence returns an error if the stores confirm a former leader with a lower watermark.
+func (w *world) checkFence() error {
+	persisted := map[string]protocol.Leadership{}
+	for _, store := range w.stores {
+		if store.isGone || w.losesStoreDisks {
+			return nil // A copy of the epoch is lost.
+		}
+		persisted[store.name] = store.disk.GetLeadership()
+	}
+	for _, former := range w.formerMachines {
+		if reported, _ := former.GetReported(); reported.Ledger < w.promised && former.IsConfirmedByMajority(persisted) {
+			return fmt.Errorf("watermark %d is confirmed after %d for the former leader with %s", reported.Ledger, w.promised, describeRecord(former.GetState().Record))
+		}
+	}
+	return nil
+}
+
 // runStep makes one random transition, and returns an error if the watermark then moves backward.
 func (w *world) runStep() error {
 	store := w.stores[w.random.IntN(len(w.stores))]
+	if w.hasReadOnlyDisks {
+		w.runReadOnlyStep(store)
+	}
 	switch draw := w.random.IntN(100); {
 	case draw < 12:
 		w.injectFault(store)
@@ -315,6 +370,7 @@ func (w *world) check() error {
 		w.logf("reported %d with %s", reported.Ledger, describeRecord(w.machine.GetState().Record))
 		w.promised = reported.Ledger
 		w.reportCount++
+		return w.checkFence()
 	}
 	return nil
 }
@@ -344,6 +400,9 @@ func (w *world) eraseOtherNodes() {
 // heal ends the faults as an operator would, and returns an error unless the tip is then reported.
 func (w *world) heal() error {
 	w.tip++
+	for _, store := range w.stores {
+		store.isReadOnly = false
+	}
 	for range 50 {
 		w.eraseOtherNodes()
 		for _, store := range w.stores {
@@ -403,12 +462,21 @@ var modelModes = map[string]modelMode{
 }
 
 func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
+	modes := maps.Clone(modelModes)
 	for name, mode := range modelModes {
+		mode.hasReadOnlyDisks = true
+		modes["read-only disks, "+name] = mode
+	}
+	for name, mode := range modes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			reportCount := 0
-			seeds := []int{610, 989, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
-			for seed := range *seedCount {
+			reportCount, exclusionCount := 0, 0
+			seeds := []int{351, 610, 632, 989, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
+			historyCount, minReportCount := *seedCount, 2
+			if mode.hasReadOnlyDisks { // They stop the watermark for part of each history.
+				historyCount, minReportCount = *seedCount/2, 1
+			}
+			for seed := range historyCount {
 				seeds = append(seeds, seed)
 			}
 			for _, seed := range seeds {
@@ -416,10 +484,13 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 				if err := w.run(); err != nil {
 					t.Fatalf("seed %d: %v\n%s", seed, err, strings.Join(w.log, "\n"))
 				}
-				reportCount += w.reportCount
+				reportCount, exclusionCount = reportCount+w.reportCount, exclusionCount+w.exclusionCount
 			}
-			if t.Logf("%d reports", reportCount); reportCount < 2**seedCount {
-				t.Fatalf("expected at least 2 reports in a history, actual %d in %d", reportCount, *seedCount)
+			if mode.hasReadOnlyDisks && exclusionCount == 0 {
+				t.Errorf("expected an exclusion in %d histories, actual none", len(seeds))
+			}
+			if t.Logf("%d reports, %d exclusions", reportCount, exclusionCount); reportCount < minReportCount*historyCount {
+				t.Fatalf("expected at least %d reports in a history, actual %d in %d", minReportCount, reportCount, historyCount)
 			}
 		})
 	}
