@@ -84,6 +84,7 @@ func (s *Scheduler) applyProgress(now time.Time, l *lease, progress protocol.Lea
 		}
 	}
 	if progress.Uploaded != l.Uploaded {
+		s.recordSegmentTiming(now, l)
 		l.resultTime, l.isStraggler = now, false
 	}
 	if l.Loading && !progress.Loading {

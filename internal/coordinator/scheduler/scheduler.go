@@ -66,8 +66,9 @@ type worker struct {
 	retainedLedger chain.Sequence
 	cachedLedger   chain.Sequence // where its last chunk ended; it still has the buckets
 	fetchedBytes   uint64         // from all sources, as last reported
-	failureCount   int            // consecutive local errors
-	retryTime      time.Time      // end of its backoff
+	segmentTiming  segmentTiming
+	failureCount   int       // consecutive local errors
+	retryTime      time.Time // end of its backoff
 	// refutedCount is the number of its failures, since it last finished a lease, at which another worker succeeded at once.
 	refutedCount    int
 	lastFailure     string

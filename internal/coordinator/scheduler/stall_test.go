@@ -86,6 +86,22 @@ func TestCopiesBackOffIfEveryWorkerTrickles(t *testing.T) {
 	}
 }
 
+func TestNoLeaseIsCopiedSoonIfOneLinkLimitsEveryWorker(t *testing.T) {
+	h := newHarness(511, 6)
+	h.SetEstimate(NewEstimate([]LoadSample{{Ledger: 511, Operations: 1e4}}))
+	for _, w := range h.workers {
+		w.isTrickling = true
+	}
+	h.runFor(time.Second, 0)
+	expected := h.GetCounters().Leases
+	if h.runFor(4*time.Minute, 0); expected < 2 || h.GetCounters().Leases != expected {
+		t.Fatalf("leases after 4 minutes: expected the first %d, actual %d", expected, h.GetCounters().Leases)
+	}
+	if h.runFor(10*time.Minute, 0); h.GetCounters().Leases == expected {
+		t.Fatal("expected a copy, since an unused worker may have a faster link")
+	}
+}
+
 func TestFalseSnapshotSizeLeavesNoWorkerIdle(t *testing.T) {
 	h := newHarness(4095, 4)
 	estimate := NewEstimate([]LoadSample{{Ledger: 4095, Operations: 1e6}})

@@ -14,9 +14,50 @@ const (
 	// another worker would need, and at least minStragglerTime. Each copy multiplies that time by the factor.
 	stragglerFactor  = 4
 	minStragglerTime = 3 * stallTimeout
+	// sharedLimitFactor multiplies that time while the sources seem to limit every worker, since a copy then only takes bandwidth.
+	sharedLimitFactor = 16
 	// walkSecondsPerFile is the expected time of a header walk for each file.
 	walkSecondsPerFile = 0.01
 )
+
+// segmentTiming is whether the last segment of a worker's chunks was overdue. It is 0 before the first.
+type segmentTiming uint8
+
+const (
+	timingOnTime segmentTiming = iota + 1
+	timingOverdue
+)
+
+func (s *Scheduler) getStragglerSeconds(l *lease) float64 {
+	return max(minStragglerTime.Seconds(), stragglerFactor*s.estimateCopySeconds(l))
+}
+
+func (s *Scheduler) isOverdueChunk(now time.Time, l *lease) bool {
+	return l.Kind == protocol.LeaseReplay && now.Sub(l.resultTime).Seconds() > s.getStragglerSeconds(l)
+}
+
+func (s *Scheduler) recordSegmentTiming(now time.Time, l *lease) {
+	if s.isOverdueChunk(now, l) {
+		l.worker.segmentTiming = timingOverdue
+	} else if l.Kind == protocol.LeaseReplay {
+		l.worker.segmentTiming = timingOnTime
+	}
+}
+
+// isLimitShared reports whether the segments of several workers are overdue, and those of none are on time.
+func (s *Scheduler) isLimitShared(now time.Time) bool {
+	overdueCount := 0
+	for _, w := range s.workers {
+		switch {
+		case !w.connected:
+		case w.segmentTiming == timingOverdue || slices.ContainsFunc(w.leases, func(l *lease) bool { return s.isOverdueChunk(now, l) }):
+			overdueCount++
+		case w.segmentTiming == timingOnTime:
+			return false
+		}
+	}
+	return overdueCount > 1
+}
 
 // markStragglers offers the work of leases that advance too slowly to the workers that have nothing else to do, lowest first.
 func (s *Scheduler) markStragglers(now time.Time) {
@@ -26,10 +67,14 @@ func (s *Scheduler) markStragglers(now time.Time) {
 			return
 		}
 		leases := slices.SortedFunc(s.iterateLeases(kind), func(a, b *lease) int { return cmp.Compare(a.Uploaded, b.Uploaded) })
+		isLimitShared := kind == protocol.LeaseReplay && s.isLimitShared(now)
 		for _, l := range leases {
-			timeoutSeconds, elapsedSeconds := max(minStragglerTime.Seconds(), stragglerFactor*s.estimateCopySeconds(l)), now.Sub(l.resultTime).Seconds()
+			timeoutSeconds, elapsedSeconds := s.getStragglerSeconds(l), now.Sub(l.resultTime).Seconds()
 			if elapsedSeconds <= timeoutSeconds || l.isStraggler || l.Loading && kind == protocol.LeaseReplay && !s.isFetchingSnapshot(l) {
 				continue
+			}
+			if isLimitShared {
+				timeoutSeconds *= sharedLimitFactor
 			}
 			var owners []*worker
 			for _, other := range leases {
