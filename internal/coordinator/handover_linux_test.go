@@ -156,7 +156,7 @@ func TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft(t *testing.T) {
 	_, err := n.getStatus(2 * reportableWait)
 	requireErrorText(t, err, "")
 	follower.wipeCatalog()
-	n.requireUnavailable(2*reportableWait, "[store-b] are not connected")
+	n.requireUnavailable(2*reportableWait, "[store-b]") // in the words of a cold start if the third coordinator had no vote yet
 	stores[1].start()
 	n.waitForWatermark(63)
 }
