@@ -57,6 +57,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 			return newUsageError("--audit-report %s: %w", path, err)
 		}
 	}
+	options.WriteFile = writeOutputFile
 	access, err := options.Spec.Query.LoadAccess()
 	if err != nil {
 		return newUsageError("%w", err)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"time"
 
 	"ledgersync/internal/command/cluster"
@@ -32,6 +31,8 @@ type Options struct {
 	ExitWhenSynced bool
 	// AuditReportPath, if not empty, is the file that receives the audit report when the sync ends.
 	AuditReportPath string
+	// WriteFile replaces AuditReportPath, but only if write succeeds.
+	WriteFile func(path string, write func(io.Writer) error) error
 	// Output receives the summary, and Diagnostics the progress, warnings and errors.
 	Output, Diagnostics io.Writer
 }
@@ -98,17 +99,13 @@ func Run(ctx context.Context, options Options) error {
 	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
 	err = m.run(ctx)
 	if options.AuditReportPath != "" && m.latest != nil {
-		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, options.AuditReportPath))
+		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, &options))
 	}
 	return err
 }
 
-func saveAuditReport(ctx context.Context, processes *cluster.Cluster, path string) error {
-	file, err := os.Create(path)
-	if err == nil {
-		err = errors.Join(processes.WriteAuditReport(ctx, file), file.Close())
-	}
-	if err != nil {
+func saveAuditReport(ctx context.Context, processes *cluster.Cluster, options *Options) error {
+	if err := options.WriteFile(options.AuditReportPath, func(file io.Writer) error { return processes.WriteAuditReport(ctx, file) }); err != nil {
 		return fmt.Errorf("--audit-report: %w", err)
 	}
 	return nil

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgersync/internal/sim/generator/generatortest"
+)
+
+// A write in place would also change the hard link.
+func TestAuditReportReplacesThePreviousFileAtomically(t *testing.T) {
+	t.Parallel()
+	source, path := generatortest.Generate(t, 63, 1), filepath.Join(t.TempDir(), "audit.json")
+	requireNoError(t, os.WriteFile(path, []byte("previous"), 0o600))
+	requireNoError(t, os.Link(path, path+".link"))
+	startCommand(t, listSyncArguments(t.TempDir(), []string{
+		"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--exit-when-synced", "--audit-report", path,
+	})...).requireExit(t, exitSuccess)
+	if previous, report := readTextFile(t, path+".link"), readTextFile(t, path); previous != "previous" || !strings.HasPrefix(report, "{") {
+		t.Errorf("expected the previous file unchanged and a new report, actual %.20q and %.20q", previous, report)
+	}
+}
