@@ -128,7 +128,7 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 			if _, isPath := flag.Annotations[pathAnnotation]; isPath {
 				for index, value := range values {
 					if value != "" && !filepath.IsAbs(value) && objectstore.GetScheme(value) == "" {
-						values[index] = filepath.Join(filepath.Dir(path), value)
+						values[index] = joinPath(filepath.Dir(path), value)
 					}
 				}
 			}
@@ -138,6 +138,14 @@ func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error 
 		}
 	}
 	return nil
+}
+
+// joinPath is filepath.Join, except that a colon in directory does not make the result look like a URL.
+func joinPath(directory, path string) string {
+	if joined := filepath.Join(directory, path); filepath.IsAbs(joined) || !strings.Contains(directory, ":") {
+		return joined
+	}
+	return "./" + filepath.Join(directory, path)
 }
 
 func readDocument(path string) (map[string]any, error) {

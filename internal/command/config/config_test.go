@@ -153,3 +153,18 @@ func TestCreateFilesWritesWhatApplyReads(t *testing.T) {
 		}
 	}
 }
+
+func TestRelativeMirrorOfADirectoryWithAColonIsAPath(t *testing.T) {
+	directory := t.TempDir()
+	t.Chdir(directory)
+	if err := os.Rename(filepath.Dir(writeFile(t, `mirror = ["archive"]`)), "a:b"); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := load(t, filepath.Join("a:b", FileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := ParseMirror(loaded.Mirrors[0]); err != nil || !strings.HasSuffix(actual.URL, "/a:b/archive") {
+		t.Errorf("expected the directory a:b/archive, actual %+v and error %v", actual, err)
+	}
+}
