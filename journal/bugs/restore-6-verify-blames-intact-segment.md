@@ -15,6 +15,7 @@ The manifest's ledger numbers were believed, and every failure to fetch a range 
 ## Fix
 
 A manifest whose end and target give one hash to two ledgers is damaged, so `verify` names it and the next run rewrites it. Ledgers for which it lists no segment are attributed to it too.
+A flipped digit in `short_segments` cannot be told from an absent segment, so that message names both files. The next run repairs either.
 
 ## Test
 

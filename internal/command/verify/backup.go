@@ -132,9 +132,12 @@ func (c *backupChecker) addFailure(ledgers chain.Range, err error) {
 
 func (c *backupChecker) checkRange(ctx context.Context, ledgers chain.Range) error {
 	segments, err := clonesource.FetchSegments(ctx, c.source, ledgers, os.TempDir())
-	if errors.Is(err, clonesource.ErrUnlistedSegment) {
+	switch {
+	case errors.Is(err, clonesource.ErrUnlistedSegment):
 		return fmt.Errorf("%s: %w", clonesource.ManifestKey, err)
-	} else if err != nil {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s is absent, or short_segments in %s is damaged: %w", c.formatSegmentKeys(ledgers), clonesource.ManifestKey, err)
+	case err != nil:
 		return fmt.Errorf("%s: %w", c.formatSegmentKeys(ledgers), err)
 	}
 	defer segments.Close()

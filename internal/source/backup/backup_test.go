@@ -155,6 +155,8 @@ func TestBackupRepairsTheFileThatVerifyNames(t *testing.T) {
 		{clonesource.ManifestKey, "{", "z", false},
 		{clonesource.ManifestKey, "\"end\": {\n    \"ledger\": 130", `"end": {"ledger": 131`, false},
 		{clonesource.ManifestKey, `"ledger": 130`, `"ledger": 131`, false},
+		{clonesource.ManifestKey, `"last": 130`, `"last": 131`, false},
+		{clonesource.ManifestKey, `"first": 128`, `"first": 138`, false},
 		{clonesource.ManifestKey, "Test", "Uest", true},
 		{clonesource.ManifestKey, digest, chain.Hash{1}.String(), true},
 	} {
