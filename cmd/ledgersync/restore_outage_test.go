@@ -40,16 +40,22 @@ func TestRestoreWaitsForTheSegmentSizeOfItsBackup(t *testing.T) {
 	}
 }
 
-func TestBackupBelowTheFirstCheckpointIsRestored(t *testing.T) {
-	t.Parallel()
-	generated, backup := generatortest.Generate(t, 63, 1), t.TempDir()
+// generateAnchoredArchive returns an archive of one checkpoint, and the --trusted-hash of ledger.
+func generateAnchoredArchive(t *testing.T, ledger int) (archiveDirectory, anchor string) {
+	generated := generatortest.Generate(t, 63, 1)
 	pool, err := mirror.NewPool(mirror.Config{Mirrors: []protocol.MirrorConfig{{URL: generated.ArchiveDirectory}}})
 	requireNoError(t, err)
 	defer pool.Close()
 	ledgers, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: 63})
 	requireNoError(t, err)
-	anchor := fmt.Sprintf("%d:%s", ledgers[39].Sequence, ledgers[39].Hash)
-	source := startNode(t, "", "--mirror", generated.ArchiveDirectory, "--trusted-hash", anchor)
+	return generated.ArchiveDirectory, fmt.Sprintf("%d:%s", ledger, ledgers[ledger-1].Hash)
+}
+
+func TestBackupBelowTheFirstCheckpointIsRestored(t *testing.T) {
+	t.Parallel()
+	archiveDirectory, anchor := generateAnchoredArchive(t, 40)
+	backup := t.TempDir()
+	source := startNode(t, "", "--mirror", archiveDirectory, "--trusted-hash", anchor)
 	source.waitForLedger(t, 40)
 	startCommand(t, "backup", "--node", source.url, "--output", backup).requireExit(t, exitSuccess)
 	startNode(t, "", "--clone-from", backup, "--trusted-hash", anchor).waitForLedger(t, 40)

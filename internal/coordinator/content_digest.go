@@ -67,10 +67,10 @@ func (l *leader) checkContentDigest(now time.Time) error {
 }
 
 // checkDigestIsReachable refuses a content digest above every trusted hash, which the node would never compare.
-// The node waits instead if a command has removed the configured network, since another command can restore that.
 func (l *leader) checkDigestIsReachable() error {
-	ledger, end := l.options.ContentDigest.Ledger, max(l.findLastSyncable(l.prefix.anchors.GetHighest()), l.prefix.floor.Ledger)
-	if ledger <= end || !l.machine.IsRecovered() || l.network != nil || len(l.options.NetworkURLs) > 0 {
+	ledger := l.options.ContentDigest.Ledger
+	end, isFinal := l.findFinalTarget()
+	if ledger <= end || !isFinal {
 		return nil
 	}
 	return &ConfigurationError{fmt.Errorf("--content-digest is at ledger %d, but the trusted hashes end the sync at ledger %d; "+

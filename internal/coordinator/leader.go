@@ -233,7 +233,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 	}
 	l.stores.requestLedgerReads(now)
 	l.stores.requestRowChecks(now)
-	if err := l.checkContentDigest(now); err != nil {
+	if err := cmp.Or(l.checkTargetIsSyncable(), l.checkContentDigest(now)); err != nil {
 		return err
 	}
 	l.machine.Advance(l.prefix.floor)
