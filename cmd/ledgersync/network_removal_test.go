@@ -1,6 +1,8 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"ledgersync/internal/wire/protocol"
@@ -17,4 +19,15 @@ func TestNetworkRemovalIsRefusedDuringAnUnfinishedSync(t *testing.T) {
 			t.Errorf("%s at %d of %d: refused: expected %t, actual %v", status.State, status.Watermark, status.Target, isRefused, err)
 		}
 	}
+}
+
+func TestSettingsCommandChecksTheNetworkRemoval(t *testing.T) {
+	t.Parallel()
+	throttled := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
+	t.Cleanup(throttled.Close)
+	_, anchor := generateAnchoredArchive(t, 63)
+	directory := t.TempDir()
+	_, err := startNodeIn(t, directory, "", "--mirror", throttled.URL, "--trusted-hash", anchor).client.GetStatus(t.Context())
+	requireNoError(t, err)
+	startCommand(t, "settings", "set", "--data", directory, "network=none").requireExit(t, exitFailure, "the sync is unfinished")
 }
