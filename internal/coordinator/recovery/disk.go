@@ -71,7 +71,7 @@ func (m *Machine) areCompatible(names []string) bool {
 	var disks []Disk
 	for _, name := range names {
 		disk := m.disks[name]
-		if m.isSupersededByCatalog(&disk.Record) {
+		if m.isSupersededByCatalog(&disk.Record) || slices.ContainsFunc(names, func(other string) bool { return disk.precedesDrain(name, m.disks[other]) }) {
 			disk.Record = protocol.Record{}
 		}
 		if slices.ContainsFunc(disks, func(other Disk) bool { return !disk.isCompatible(other) }) {
@@ -85,8 +85,23 @@ func (m *Machine) areCompatible(names []string) bool {
 // isSupersededByCatalog reports whether record has no ID, and no part that would replace one of the catalog.
 func (m *Machine) isSupersededByCatalog(record *protocol.Record) bool {
 	stored := &m.stored.Record
-	return record.NodeID == "" && (stored.NodeID != "" || record.Epoch < stored.Epoch && record.Watermark.Ledger <= stored.Watermark.Ledger &&
-		record.MembershipVersion <= stored.MembershipVersion && record.Settings.Revision <= stored.Settings.Revision)
+	return record.NodeID == "" && (stored.NodeID != "" || isSupersededRecord(record, stored))
+}
+
+// precedesDrain reports whether d can be the disk of the store name that the node of other has drained. An earlier
+// release sent such a store no more records, so all its addresses may be outdated. Format 1 does not list drained stores.
+func (d Disk) precedesDrain(name string, other Disk) bool {
+	earlier, later := &d.Record, &other.Record
+	isDrained := slices.Contains(later.Drained, name) || later.MembershipVersion == 0 && !hasMember(later.Members, name)
+	_, isDecided := d.compareIdentity(other)
+	return !isDecided && isDrained && earlier.NodeID == "" && isSupersededRecord(earlier, later) &&
+		slices.ContainsFunc(later.Members, func(member protocol.Member) bool { return hasMember(earlier.Members, member.Name) })
+}
+
+// isSupersededRecord reports whether earlier has no part that would replace one of later.
+func isSupersededRecord(earlier, later *protocol.Record) bool {
+	return earlier.Epoch < later.Epoch && earlier.Watermark.Ledger <= later.Watermark.Ledger &&
+		earlier.MembershipVersion <= later.MembershipVersion && earlier.Settings.Revision <= later.Settings.Revision
 }
 
 // precedesUpgrade reports whether earlier can be a record that the node of later had before it received its ID.

@@ -56,3 +56,27 @@ func TestRecordsWithoutANodeID(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreThatAnEarlierReleaseHasDrainedCausesNoConflict(t *testing.T) {
+	for name, test := range map[string]struct {
+		s0                Disk
+		membershipVersion uint64
+		drained           []string
+		expectsConflict   bool
+	}{
+		"format 1":              {s0: newDisk("", 1, 100, "former", 1)},
+		"format 2":              {s0: newDisk("", 1, 100, "former", 1), membershipVersion: 4, drained: []string{"s0"}},
+		"not listed as drained": {s0: newDisk("", 1, 100, "former", 1), membershipVersion: 4, expectsConflict: true},
+		"fork":                  {s0: newDisk("", 1, 100, "former", 2), expectsConflict: true},
+		"higher watermark":      {s0: newDisk("", 1, 300, "former", 1), expectsConflict: true},
+	} {
+		s1 := newDisk("", 2, 200, "own", 1)
+		s1.Record.Members, s1.Record.MembershipVersion, s1.Record.Drained = s1.Record.Members[1:], test.membershipVersion, test.drained
+		m := New(State{}, Config{StoreCount: 2, StoreNames: []string{"s0", "s1"}}, true)
+		m.Connect(protocol.Member{Name: "s0"}, test.s0)
+		m.Connect(protocol.Member{Name: "s1"}, s1)
+		if m.Step(); m.HasConflict() != test.expectsConflict || m.IsRecovered() == test.expectsConflict {
+			t.Errorf("%s: HasConflict is %t, and IsRecovered is %t", name, m.HasConflict(), m.IsRecovered())
+		}
+	}
+}

@@ -365,7 +365,9 @@ func (w *world) check() error {
 			return fmt.Errorf("%s is foreign with %s", store.name, describeRecord(store.disk))
 		}
 	}
-	w.reportedMembers = w.catalog.Record.Members
+	if members := w.catalog.Record.Members; len(members) > 0 { // After the drain of the last member, a spare is still none.
+		w.reportedMembers = members
+	}
 	if reported.Ledger > w.promised {
 		w.logf("reported %d with %s", reported.Ledger, describeRecord(w.machine.GetState().Record))
 		w.promised = reported.Ledger
@@ -471,7 +473,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount, exclusionCount := 0, 0
-			seeds := []int{351, 610, 632, 989, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
+			seeds := []int{351, 610, 632, 989, 4493, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
 			historyCount, minReportCount := *seedCount, 2
 			if mode.hasReadOnlyDisks { // They stop the watermark for part of each history.
 				historyCount, minReportCount = *seedCount/2, 1
