@@ -26,6 +26,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
@@ -76,18 +77,18 @@ func (s *server) flushState() {
 	}
 }
 
-// isReplaced reports whether other stores have just verified all replicas of ledgers.
+// isReplaced reports whether other stores have just verified all replicas of the stitched content of ledgers.
 func (s *server) isReplaced(ledgers chain.Range) bool {
 	return s.hasAllReplicas(ledgers, s.reader.CheckSegments(s.ctx, ledgers).Segments)
 }
 
-// hasAllReplicas reports whether the intact copies among checks hold each of ledgers on enough stores.
+// hasAllReplicas reports whether the intact, stitched copies among checks hold each of ledgers on enough stores.
 func (s *server) hasAllReplicas(ledgers chain.Range, checks []reader.SegmentCheck) bool {
 	replicaCount, holders := int(s.replicaCount.Load()), map[string]bool{}
 	for offset := range ledgers.Count() {
 		clear(holders)
 		for _, check := range checks {
-			if check.Receipt != nil && check.Range.Contains(ledgers.First+chain.Sequence(offset)) {
+			if check.Receipt != nil && check.IsStitched && check.Range.Contains(ledgers.First+chain.Sequence(offset)) {
 				holders[check.Store] = true
 			}
 		}

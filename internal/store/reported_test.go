@@ -28,3 +28,19 @@ func TestStoreLearnsTheReportedLedgerFromAPeer(t *testing.T) {
 		t.Fatal("a store with the record of another leadership has adopted the watermark")
 	}
 }
+
+func TestStoreFetchesMissingDigestsFromAPeer(t *testing.T) {
+	t.Parallel()
+	source, c := newChain(t, 4), newCluster(t)
+	stores := c.startStores(3)
+	stores[0].uploadRanges(source, segmentSize.Range(3))
+	digests := computeDigests(source)
+	for index, own := range [][]chain.Hash{digests[:1], computeDigests(newOtherChain(t, 4)), digests} {
+		stores[index].publish(&protocol.StoreCommand{Digests: own, Reported: 255, Publish: &protocol.Record{Epoch: 2, Watermark: chain.Watermark{Ledger: 255}}})
+	}
+	testutil.WaitUntil(t, "ledger 200 is readable", func() bool {
+		_, err := stores[0].reader.ReadLedger(t.Context(), 200)
+		return err == nil
+	})
+	requireLedger(t, stores[0], source, 200)
+}

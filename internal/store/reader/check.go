@@ -19,6 +19,8 @@ type SegmentCheck struct {
 	Range   chain.Range
 	Receipt *chain.Receipt // nil if the replica is damaged
 	Damage  string         // empty if the replica is intact
+	// IsStitched is true for an intact replica that is marked as stitched.
+	IsStitched bool
 }
 
 // CheckResult is the result of CheckSegments.
@@ -73,7 +75,7 @@ func (r *Reader) VerifyStitched(ctx context.Context, within chain.Range) []Segme
 func (r *Reader) collectChecks(ctx context.Context, request *checkSegmentsRequest) (result CheckResult) {
 	result.Problems = checkSegmentsOperation.broadcast(ctx, r, request, func(store string, reply *checkSegmentsReply) {
 		for _, check := range reply.Checks {
-			result.Segments = append(result.Segments, SegmentCheck{Store: store, Range: check.Range, Receipt: check.Receipt, Damage: check.Damage})
+			result.Segments = append(result.Segments, SegmentCheck{Store: store, Range: check.Range, Receipt: check.Receipt, Damage: check.Damage, IsStitched: check.IsStitched})
 		}
 	})
 	return result

@@ -119,6 +119,7 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	selectHeldAssetsOperation.register(mux, r)
 	checkSegmentsOperation.register(mux, r)
 	checkDerivedOperation.register(mux, r)
+	readDigestsOperation.register(mux, r)
 	probeOperation.register(mux, r)
 }
 

@@ -116,3 +116,24 @@ func TestObjectThatAppearsAfterOpenIsKeptAndUsed(t *testing.T) {
 		t.Fatalf("expected the segment of the %d objects to be accepted, actual %v", len(objects), err)
 	}
 }
+
+func TestQuarantinedSegmentOutlastsAnUnmarkedOneOfOtherContent(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 1})
+	other := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 2, LedgerCount: 63, MaxTransactions: 1})
+	s, err := Open(Options{FS: memfs.New(), Directory: testDirectory, Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64}, ReportProblem: func(protocol.Problem) {}})
+	requireNoError(t, err)
+	defer s.Close()
+	ledgers, isReplaced := source.GetRange(), func(chain.Range) bool { return false }
+	requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, ledgers)), 0))
+	s.MarkStitched(s.ListUnmarked())
+	_ = s.quarantine(s.findExact(ledgers), io.ErrUnexpectedEOF) // The result describes the damage.
+	requireNoError(t, s.Put(bytes.NewReader(other.WriteSegment(t, ledgers)), 0))
+	if s.RecheckSuspects(t.Context(), isReplaced); !s.isQuarantined(1) {
+		t.Fatal("the only copy of the stitched content is deleted")
+	}
+	s.Delete(ledgers)
+	testutil.WaitUntil(t, "the return of the segment", func() bool {
+		s.RecheckSuspects(t.Context(), isReplaced)
+		return len(s.VerifyStitched(t.Context(), ledgers)) == 1
+	})
+}

@@ -170,7 +170,7 @@ func (s *Store) recheckQuarantined(ctx context.Context, file *entry, isReplaced 
 	name, ledgers := file.getName(), file.id.Range
 	path := s.getQuarantinePath(name)
 	err := s.adoptFile(ctx, path, file)
-	if err != nil && s.mayExist(path) && !s.holdsIntactCopy(ledgers) && !isReplaced(ledgers) {
+	if err != nil && s.mayExist(path) && !s.holdsIntactCopy(file.id) && !isReplaced(ledgers) {
 		return
 	}
 	rangeMutex := s.getRangeMutex(ledgers)
@@ -196,8 +196,12 @@ func (s *Store) mayExist(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (s *Store) holdsIntactCopy(ledgers chain.Range) bool {
-	held := s.find(ledgers.First, func(held chain.Range) bool { return held.Covers(ledgers) })
+// holdsIntactCopy reports whether the segment of id, or a stitched one that covers it, is intact. Any other may have rejected content.
+func (s *Store) holdsIntactCopy(id chain.SegmentID) bool {
+	held := s.findExact(id.Range)
+	if held == nil || held.id != id {
+		held = s.findInScope(ScopeStitched, id.Range.First, func(held chain.Range) bool { return held.Covers(id.Range) })
+	}
 	if held == nil {
 		return false
 	}

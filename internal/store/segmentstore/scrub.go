@@ -82,7 +82,7 @@ func (s *Store) VerifyStitched(ctx context.Context, within chain.Range) (checks 
 	for _, held := range entries {
 		if ledgers := held.id.Range; held.isStitched.Load() && ledgers.First <= within.Last && within.First <= ledgers.Last {
 			if receipt, err := s.validate(held, newUnlimitedSink(ctx)); err == nil {
-				checks = append(checks, Check{Range: ledgers, Receipt: receipt})
+				checks = append(checks, Check{Range: ledgers, Receipt: receipt, IsStitched: true})
 			}
 		}
 	}
@@ -132,6 +132,8 @@ type Check struct {
 	Range   chain.Range
 	Receipt *chain.Receipt // nil if the check failed
 	Damage  string         // empty if the segment is intact
+	// IsStitched is true for an intact segment that is marked as stitched.
+	IsStitched bool
 }
 
 // CheckSegments reopens each segment that intersects within, recomputes all its
@@ -156,7 +158,7 @@ func (s *Store) CheckSegments(ctx context.Context, within chain.Range) ([]Check,
 			}))
 			switch damage, isDamaged := errors.AsType[*damageError](err); {
 			case err == nil:
-				checks[i] = Check{Range: held.id.Range, Receipt: receipt}
+				checks[i] = Check{Range: held.id.Range, Receipt: receipt, IsStitched: held.isStitched.Load()}
 			case isDamaged:
 				checks[i] = Check{Range: held.id.Range, Damage: damage.message}
 			case !errors.Is(err, ErrNotHeld):

@@ -113,10 +113,26 @@ func (l *DigestLog) Append(start int, digests []chain.Hash) error {
 	if start < len(l.digests) {
 		l.digests, l.flushedCount = l.digests[:start:start], 0
 	}
+	l.addDigests(digests)
+	return nil
+}
+
+// AppendAfter appends digests, in memory, if the log still ends with last. That of an empty log is zero.
+func (l *DigestLog) AppendAfter(last chain.Hash, digests []chain.Hash) {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	if actual, _ := l.GetDigest(len(l.digests) - 1); actual == last {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.addDigests(digests)
+	}
+}
+
+// addDigests requires both mutexes.
+func (l *DigestLog) addDigests(digests []chain.Hash) {
 	l.digests = append(l.digests, digests...)
 	close(l.changed)
 	l.changed = make(chan struct{})
-	return nil
 }
 
 // Flush writes the digests that the file lacks, without a sync.
