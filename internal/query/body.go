@@ -18,6 +18,8 @@ const (
 	smallBodyBytes = 2 << 10
 	// bodyExpansion is the memory of a body over its size while it is read, and once it is parsed.
 	bodyExpansion = 3
+	// bodyGrowthFactor multiplies the grant of a body of unknown size. With small steps, partial bodies that wait to grow would fill the budget.
+	bodyGrowthFactor = 16
 )
 
 // readBody reads a body of at most maxBytes within bodyMemory, which calls onAbort if it aborts the grant.
@@ -29,18 +31,27 @@ func (h *Handler) readBody(ctx context.Context, writer http.ResponseWriter, requ
 	setReadDeadline(time.Now().Add(h.options.RequestTimeout))
 	source := http.MaxBytesReader(writer, request.Body, maxBytes)
 	if content, err = io.ReadAll(io.LimitReader(source, smallBodyBytes+1)); err == nil && len(content) > smallBodyBytes {
-		if request.ContentLength > 0 {
-			maxBytes = min(maxBytes, request.ContentLength)
-		}
-		grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*maxBytes, func() {
+		reservedBytes := min(maxBytes, max(request.ContentLength, bodyGrowthFactor*smallBodyBytes))
+		grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*reservedBytes, func() {
 			setReadDeadline(time.Now())
 			onAbort()
 		})
 		if err != nil {
 			return nil, nil, newUnavailableError("%v", err)
 		}
-		// The budget aborts a slow sender as it does a slow reader.
-		grant.TimeWrite(func() { content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), source)) })
+		for {
+			// The budget aborts a slow sender as it does a slow reader.
+			grant.TimeWrite(func() {
+				content, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(content), source), reservedBytes+1))
+			})
+			if err != nil || int64(len(content)) <= reservedBytes {
+				break
+			}
+			reservedBytes = min(bodyGrowthFactor*reservedBytes, maxBytes) // Only a body without Content-Length exceeds its grant.
+			if err := grant.Grow(ctx, bodyExpansion*reservedBytes); err != nil {
+				return nil, grant, newUnavailableError("%v", err)
+			}
+		}
 		if grant.IsAborted() {
 			return nil, grant, newUnavailableError("the request body arrived slowly while other requests waited for memory")
 		}

@@ -93,6 +93,28 @@ func TestSlowReadersLoseTheMemoryOfTheirBodies(t *testing.T) {
 	})
 }
 
+func TestSmallBodiesWithoutALengthDoNotAbortEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := query.NewHandler(blockedAuditBackend{}, query.Options{})
+		for range 64 {
+			body, sender := io.Pipe()
+			go func() {
+				_, _ = io.WriteString(sender, strings.Repeat(" ", 12<<10))
+				time.Sleep(2 * time.Second)
+				_, _ = io.WriteString(sender, `{"jsonrpc":"2.0","id":1,"method":"getHealth"}`)
+				_ = sender.Close()
+			}()
+			go func() {
+				reply := httptest.NewRecorder()
+				if handler.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/rpc", body)); !strings.Contains(reply.Body.String(), `"healthy"`) {
+					t.Errorf("getHealth: expected healthy, actual %s", reply.Body)
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestStalledBalanceBodiesHoldNoQueryMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const senderCount = 24

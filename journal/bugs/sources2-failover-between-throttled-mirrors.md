@@ -22,4 +22,4 @@ A mirror that has lost the file is probed for twice the bytes that it had sent, 
 
 ## Cost
 
-Each such mirror still takes the file once, and a longer probe transfers more bytes.
+Each such mirror still takes the file once, and a longer probe transfers more bytes. The tester measured 2 s for 3652da2 with these mocks, but could not reproduce the difference with nginx.
