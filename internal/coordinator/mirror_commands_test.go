@@ -115,6 +115,8 @@ func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 	if mirrors, sources := listMirrors(&settings), listMetaSources(&settings); !slices.Equal(mirrors, settings.Mirrors[1:]) || !slices.Equal(sources, settings.MetaSources[2:]) {
 		t.Errorf("expected only the last source of each kind, actual %+v and %+v", mirrors, sources)
 	}
+	_, err := changeSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
+	requireNoError(t, err)
 }
 
 func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {

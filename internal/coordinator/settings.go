@@ -204,7 +204,7 @@ func removeMirror(settings *protocol.NodeSettings, url string) error {
 	}
 	mirrors := listMirrors(settings)
 	switch remaining := withoutMirror(mirrors, name); {
-	case len(remaining) == len(mirrors) && !slices.Contains(settings.RemovedMirrors, name):
+	case len(remaining) == len(mirrors) && len(withoutName(settings.RemovedMirrors, name)) == len(settings.RemovedMirrors):
 		return fmt.Errorf("%s is not a mirror of this node", name)
 	case len(remaining) == 0:
 		return fmt.Errorf("%s is the only mirror; add another first", name)
