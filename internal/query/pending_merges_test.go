@@ -36,6 +36,9 @@ func TestStateFileIsExactOrRefusedWithoutAnEngine(t *testing.T) {
 		t.Fatal("the chain has no pending merge")
 	}
 	var root struct{ CurrentLedger chain.Sequence }
+	if node.getJSON("/archive/"+archive.RootStatePath, &root); root.CurrentLedger != chain.Sequence(publicWatermark).LastCheckpoint() {
+		t.Errorf("expected the root state file of the last checkpoint, actual %d", root.CurrentLedger)
+	}
 	if startNode(t, nodeOptions{hasNoMeta: true}).getJSON("/archive/"+archive.RootStatePath, &root); root.CurrentLedger != 191 {
 		t.Errorf("a chain without shadows: expected the state file of checkpoint 191, actual %d", root.CurrentLedger)
 	}

@@ -16,6 +16,7 @@ That engine computes no merges, and clears the mirrors' claims because no hash c
 
 `/archive/` refuses the file with `invalid_argument`, like any other query that the engine cannot answer. The protocol of the oldest pending merge's input decides, so stored segments need no change.
 A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do; [`export` applies the rule itself](a-l-22-export-omits-pending-merges.md).
+The root state file was first refused too, which stopped clients that read only headers and transactions. It is now exempt, so it is served without its merges, as in 3652da2 (`restore/engine_none_refuses_root_state.py`).
 
 | Way to serve the true file | Why not |
 |---|---|
