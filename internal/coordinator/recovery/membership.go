@@ -235,7 +235,9 @@ func (m *Machine) Drain(name string, replicaCount int, writeError error) error {
 	case !isConnected && remainingCount < replicaCount, isConnected && len(remaining) < replicaCount:
 		return fmt.Errorf("draining store %s would leave %d stores for %d replicas; add a store first", name, len(remaining), replicaCount)
 	case !isConnected && !m.isRecovered:
-		m.gone, m.unnamedGone = append(withoutName(m.gone, name), name), append(m.unnamedGone, name)
+		if m.gone = append(withoutName(m.gone, name), name); !slices.Contains(absence.Names, name) {
+			m.unnamedGone = append(m.unnamedGone, name)
+		}
 	case !isConnected:
 		m.removeGoneStore(name)
 	case !m.isRecovered:

@@ -473,7 +473,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount, exclusionCount := 0, 0
-			seeds := []int{351, 610, 632, 989, 4493, 5760, 30572, 70304, 107405} // each found a defect of the machine or of the model
+			seeds := []int{351, 610, 632, 989, 4493, 5760, 15655, 18299, 30572, 70304, 107405} // each found a defect of the machine or of the model
 			historyCount, minReportCount := *seedCount, 2
 			if mode.hasReadOnlyDisks { // They stop the watermark for part of each history.
 				historyCount, minReportCount = *seedCount/2, 1

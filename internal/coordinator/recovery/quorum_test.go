@@ -133,3 +133,16 @@ func TestRepeatedDrainKeepsTheOnlyRecord(t *testing.T) {
 		t.Fatalf("expected a recovery at ledger 63, actual %s and error %v", describeRecord(m.GetState().Record), err)
 	}
 }
+
+// Store d replaces the drained store b, so the two must not count in place of store c.
+func TestDrainOfANamedStoreLapsesWithTheOnlyRecord(t *testing.T) {
+	record := newTestRecord("a", "b", "c")
+	m := New(State{}, Config{StoreCount: 3}, true)
+	m.Connect(protocol.Member{Name: "d"}, Disk{})
+	m.Connect(record.Members[0], Disk{Record: record})
+	err := m.Drain("b", 1, nil)
+	m.Connect(record.Members[0], Disk{})
+	if m.Step(); err != nil || m.IsRecovered() {
+		t.Fatalf("expected a wait for store c, actual %s and error %v", describeRecord(m.GetState().Record), err)
+	}
+}
