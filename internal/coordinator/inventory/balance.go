@@ -36,13 +36,15 @@ func (t *Table) PlanMoves(now time.Time, watermark chain.Sequence) (actions []Ac
 		totalCount += store.fullCount
 	}
 	share := totalCount / max(1, len(t.stores))
-	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.isInaccessible || b.receiver.fullCount >= share {
+	// The deletion that follows a verification may take a moved segment from the receiver again.
+	isVerifying := slices.ContainsFunc(t.stores, func(store *Store) bool { return len(store.verifications) > 0 })
+	if b.receiver == nil || !slices.Contains(t.stores, b.receiver) || !b.receiver.hasSpace() || b.receiver.isInaccessible || b.receiver.fullCount >= share && !isVerifying {
 		b.receiver, b.moves = nil, nil
 	}
 	for _, store := range t.stores {
 		// Uploads spread unevenly too, and a small difference is not worth its traffic.
 		isCandidate := store.hasSpace() && !store.isInaccessible && store.fullCount < max(share/4, share-share/4-maxMovesInFlight)
-		if isCandidate && (b.receiver == nil || store.failures.countRecent(now) < b.receiver.failures.countRecent(now)) {
+		if isCandidate && (b.receiver == nil || b.receiver.fullCount >= share || store.failures.countRecent(now) < b.receiver.failures.countRecent(now)) {
 			b.receiver, b.moves = store, nil
 		}
 	}

@@ -80,3 +80,25 @@ func TestShortSegmentsAtTheTipCauseNoMoves(t *testing.T) {
 	}
 	requireActions(t, table.PlanMoves(laterTime, tip.Last-1))
 }
+
+func TestMovesContinueIfASurplusDeletionTakesACopyFromTheAddedStore(t *testing.T) {
+	const segmentCount = 32
+	table, stores := newTestTable(4)
+	for index := range segmentCount {
+		addCopies(table, table.size.Range(index), stores[index%3], stores[(index+1)%3])
+	}
+	added, watermark := stores[3], table.size.Range(segmentCount-1).Last
+	actions := table.PlanMoves(laterTime, watermark)
+	for len(actions) > 0 {
+		for _, action := range actions {
+			addCopies(table, action.Range, added)
+		}
+		table.Plan(laterTime, watermark) // Its verifications stay pending.
+		actions = table.PlanMoves(laterTime, watermark)
+	}
+	table.DeleteCopy(added, table.ListCopies(added)[0])
+	table.DeleteCopy(added, table.ListCopies(added)[0])
+	if len(table.PlanMoves(laterTime, watermark)) == 0 {
+		t.Fatalf("expected a move to the store with %d segments, actual none", added.SegmentCount)
+	}
+}
