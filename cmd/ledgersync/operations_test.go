@@ -190,13 +190,16 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 		})
 		process.terminate(t)
 	}
-	initial := cluster.startStore("initial") // A new node waits for all four.
 	drained, replaced, worker := cluster.startStore("drained"), cluster.startStore("replaced"), cluster.startWorker("worker")
+	testutil.WaitUntilWithin(t, testTimeout, "the leader has heard three stores", func() bool {
+		_, body := fetchURL(t, cluster.url+"/v1/status")
+		return strings.Contains(body, "3 of 4 have connected")
+	})
+	cluster.administer("store", "drain", "--discard-last-copies", "absent") // The node starts with three stores, and grows later.
 	before := cluster.requireSynced(source)
 	worker.terminate(t) // so that segments can only be copied
 	stopReads := startContinuousReads(t, cluster, before.Watermark)
 
-	removeStore("initial", initial)
 	added := cluster.startStore("added")
 	cluster.waitForStatus("the added store has its share", func(status *protocol.Status) bool {
 		store, _ := findStore(status, "added")
