@@ -60,7 +60,7 @@ func NewClient(rawURLs ...string) (*Client, error) {
 		c.endpoints = append(c.endpoints, e)
 	}
 	for _, e := range c.endpoints {
-		e.siblings = c.endpoints
+		e.siblings, e.expectedPassphrase = c.endpoints, &c.passphrase
 	}
 	c.background, c.cancelBackground = context.WithCancel(context.Background())
 	return c, nil

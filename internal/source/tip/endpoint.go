@@ -45,6 +45,8 @@ type endpoint struct {
 	stallTimeout time.Duration
 	// siblings holds every endpoint of the client.
 	siblings []*endpoint
+	// expectedPassphrase is Client.passphrase.
+	expectedPassphrase *atomic.Pointer[string]
 
 	// isFailing is true if the client's last call to the endpoint got no usable answer.
 	isFailing  atomic.Bool
@@ -54,6 +56,8 @@ type endpoint struct {
 	// largeReplyAnchor is the last result of getLatestLedger, if its meta was large.
 	largeReplyAnchor atomic.Pointer[chain.Anchor]
 	pageSizer        pageSizer
+	// mismatch is set if the last passphrase of the endpoint was that of another network.
+	mismatch atomic.Pointer[MixedNetworksError]
 	// hashCheck is nil unless the endpoint has failed to offer getNetwork.
 	hashCheck atomic.Pointer[hashCheck]
 	// passphraseFailureCount counts the failures of getNetwork since another method last failed too.

@@ -59,13 +59,23 @@ func (c *endpoint) getPassphrase(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("network %s %w", c.name, errNoPassphrase)
 	}
 	c.passphrase.Store(&reply.Passphrase)
+	c.passphraseFailureCount.Store(0)
 	return reply.Passphrase, nil
 }
 
-// getLatestAnchor returns the newest ledger. Stellar RPC sends that ledger's
+// getLatestAnchor is fetchLatestAnchor with the check of acceptLatest.
+func (c *endpoint) getLatestAnchor(ctx context.Context) (chain.Anchor, error) {
+	anchor, err := c.fetchLatestAnchor(ctx)
+	if err != nil {
+		return chain.Anchor{}, err
+	}
+	return anchor, c.acceptLatest(ctx, anchor.Ledger)
+}
+
+// fetchLatestAnchor returns the newest ledger. Stellar RPC sends that ledger's
 // whole meta with its hash, so after a large reply the small one of getHealth
 // tells whether there is a newer ledger.
-func (c *endpoint) getLatestAnchor(ctx context.Context) (chain.Anchor, error) {
+func (c *endpoint) fetchLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 	if known := c.largeReplyAnchor.Load(); known != nil {
 		var health struct {
 			Latest chain.Sequence `json:"latestLedger"`
@@ -88,7 +98,6 @@ func (c *endpoint) getLatestAnchor(ctx context.Context) (chain.Anchor, error) {
 		return chain.Anchor{}, fmt.Errorf("network %s reports no latest ledger", c.name)
 	}
 	anchor := chain.Anchor{Ledger: reply.Sequence, Hash: reply.Hash}
-	c.latestSeen.Store(uint32(anchor.Ledger))
 	if len(reply.Meta) >= largeMetaBytes {
 		c.largeReplyAnchor.Store(&anchor)
 	} else {
@@ -187,11 +196,13 @@ func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence
 		err := c.callMethod(ctx, rpc.GetLedgersMethodName, makePageRequest(first, attempt.limit), &reply)
 		if count := min(attempt.limit, len(reply.Ledgers)); err == nil && count > 0 {
 			c.pageSizer.recordSuccess(attempt, count)
-			c.latestSeen.Store(uint32(max(reply.Latest, first+chain.Sequence(count)-1)))
+			if err := c.acceptLatest(ctx, max(reply.Latest, first+chain.Sequence(count)-1)); err != nil {
+				return nil, err
+			}
 			return reply.Ledgers[:count], nil
 		}
 		if err == nil {
-			return nil, cmp.Or(c.checkWindow(first, reply.Oldest, reply.Latest, nil), fmt.Errorf("network %s returned no ledgers from %d", c.name, first))
+			return nil, cmp.Or(c.checkWindow(ctx, first, reply.Oldest, reply.Latest, nil), fmt.Errorf("network %s returned no ledgers from %d", c.name, first))
 		}
 		refusal, isRefused := errors.AsType[*rpcError](err)
 		if !isRefused {
@@ -205,7 +216,7 @@ func getPage[Element any](ctx context.Context, c *endpoint, first chain.Sequence
 			return nil, err
 		}
 		if window := findNumbers(windowPattern, refusal.Message); window != nil {
-			return nil, cmp.Or(c.checkWindow(first, chain.Sequence(window[0]), chain.Sequence(window[1]), nil), err)
+			return nil, cmp.Or(c.checkWindow(ctx, first, chain.Sequence(window[0]), chain.Sequence(window[1]), nil), err)
 		}
 		isLastAttempt := attempt.limit == 1 || refusal.Code == int(jrpc2.InternalError)
 		var outside error
@@ -234,12 +245,14 @@ func findNumbers(pattern *regexp.Regexp, text string) (numbers []int) {
 }
 
 // checkWindow returns an *OutOfWindowError if the window is known and lacks ledger.
-func (c *endpoint) checkWindow(ledger, oldest, latest chain.Sequence, cause error) error {
+func (c *endpoint) checkWindow(ctx context.Context, ledger, oldest, latest chain.Sequence, cause error) error {
 	window := chain.Range{First: oldest, Last: latest}
 	if latest == 0 || window.Contains(ledger) {
 		return nil
 	}
-	c.latestSeen.Store(uint32(latest))
+	if err := c.acceptLatest(ctx, latest); err != nil {
+		return err
+	}
 	return &OutOfWindowError{Ledger: ledger, Window: window, Cause: cause}
 }
 
@@ -253,5 +266,5 @@ func (c *endpoint) inferWindow(ctx context.Context, ledger chain.Sequence, refus
 	if ledger > latest.Ledger || blamesRequest && latest.Oldest < latest.Ledger {
 		err = nil
 	}
-	return c.checkWindow(ledger, latest.Oldest, latest.Ledger, err)
+	return c.checkWindow(ctx, ledger, latest.Oldest, latest.Ledger, err)
 }

@@ -14,6 +14,9 @@ const (
 	passphraseRetryInterval = time.Minute
 	// maxPassphraseFailures is the number of failures of getNetwork, while another method answers, after which it counts as not offered.
 	maxPassphraseFailures = 8
+	// maxLatestStep is the largest change of an endpoint's newest ledger that needs no new check of its passphrase.
+	// The node soon reaches a foreign ledger within that distance, and its hash then refutes it.
+	maxLatestStep = chain.CheckpointLedgers
 	// siblingTimeout bounds the wait for the newest ledger of another endpoint in a comparison.
 	siblingTimeout = 2 * time.Second
 )
@@ -39,12 +42,42 @@ func (c *Client) checkNetwork(ctx context.Context, e *endpoint) error {
 		return err
 	}
 	if passphrase == "" {
+		if mismatch := e.mismatch.Load(); mismatch != nil && e.hashCheck.Load() == nil {
+			return mismatch // Only the right passphrase clears an endpoint that has always offered getNetwork.
+		}
 		return c.compareWithSiblings(ctx, e)
 	}
-	c.passphrase.CompareAndSwap(nil, &passphrase)
-	if expected := *c.passphrase.Load(); passphrase != expected {
-		return &MixedNetworksError{e.name, passphrase, expected}
+	return e.comparePassphrase(passphrase)
+}
+
+// comparePassphrase returns a *MixedNetworksError unless passphrase is that of the network. The endpoint is then asked again at its next use.
+func (c *endpoint) comparePassphrase(passphrase string) error {
+	c.expectedPassphrase.CompareAndSwap(nil, &passphrase)
+	if expected := *c.expectedPassphrase.Load(); passphrase != expected {
+		c.passphrase.Store(nil)
+		mismatch := &MixedNetworksError{c.name, passphrase, expected}
+		c.mismatch.Store(mismatch)
+		return mismatch
 	}
+	c.mismatch.Store(nil)
+	return nil
+}
+
+// acceptLatest records the newest ledger that a reply names. After a step above maxLatestStep, the
+// URL may lead to another network than before, so it first requests the passphrase again.
+func (c *endpoint) acceptLatest(ctx context.Context, latest chain.Sequence) error {
+	previous := chain.Sequence(c.latestSeen.Load())
+	if previous > 0 && max(latest, previous)-min(latest, previous) > maxLatestStep && c.expectedPassphrase.Load() != nil {
+		c.passphrase.Store(nil)
+		passphrase, err := c.findPassphrase(ctx)
+		if passphrase != "" {
+			err = c.comparePassphrase(passphrase)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.latestSeen.Store(uint32(latest))
 	return nil
 }
 
@@ -61,7 +94,7 @@ func (c *endpoint) findPassphrase(ctx context.Context) (string, error) {
 		}
 		// The runs of requests double, so that a load balancer with some failing servers cannot fail only those.
 		if count := c.passphraseFailureCount.Add(1); count&(count-1) == 0 || count > maxPassphraseFailures {
-			if _, err := c.getLatestAnchor(ctx); err != nil {
+			if _, err := c.fetchLatestAnchor(ctx); err != nil {
 				if ctx.Err() == nil && !errors.Is(err, errRateLimited) {
 					c.passphraseFailureCount.Store(0)
 				}
