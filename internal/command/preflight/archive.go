@@ -90,6 +90,9 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 				samples[index], protocolErrors[index] = slices.Clone(ledgers), o.checkProtocols(ledgers, target)
 				err = pool.GetTransactions(ctx, ledgers)
 			}
+			if err == nil && !engine.ComputesState(o.Engine) {
+				err = checkOutputFiles(ctx, pool, ledgers)
+			}
 			if _, isUnknown := errors.AsType[*archive.UnknownProtocolError](err); isUnknown {
 				protocolErrors[index] = err
 			} else if published > 0 || index == 0 || index < len(checkpoints)-1 { // Otherwise the last one may not be due yet.
@@ -111,6 +114,33 @@ func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target ch
 	if engine.ComputesState(o.Engine) && len(o.MetaSources) > 0 {
 		o.checkMetaSamples(ctx, pool, slices.DeleteFunc(samples, func(ledgers []chain.Ledger) bool { return ledgers == nil }), target)
 	}
+}
+
+// checkOutputFiles checks the results and the state file of the checkpoint of ledgers, and
+// the presence of its buckets. An engine that computes no state must fetch them all.
+func checkOutputFiles(ctx context.Context, pool *mirror.Pool, ledgers []chain.Ledger) error {
+	if err := pool.GetResults(ctx, ledgers); err != nil {
+		return err
+	}
+	data, err := pool.GetState(ctx, &ledgers[len(ledgers)-1])
+	if err != nil {
+		return err
+	}
+	state, err := archive.ParseState(data)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, hash := range state.ListBuckets() {
+		group.Go(func() error {
+			_, err := pool.GetSize(ctx, archive.File{Category: archive.CategoryBucket, Bucket: hash})
+			if mirror.IsTransientFailure(err) || ctx.Err() != nil { // GetSize does not retry, but the sync does.
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 func (o *Options) checkProtocols(ledgers []chain.Ledger, target chain.Sequence) error {
