@@ -1,11 +1,14 @@
 package mirror_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"ledgersync/internal/platform/wait"
 )
 
 // slowWriter sends about 250 kB a second once sentBytes has reached fastBytes.
@@ -62,6 +65,28 @@ func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
 		bucket.serve(slowWriter{writer, new(atomic.Int64), 1 << 20}, request)
 	}
 	requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
+}
+
+// A request that starts beside a stalled reply is a probe, and is fast. Every other one stalls after the prefix.
+func TestFailoversEndIfEveryMirrorIsFastOnlyForProbes(t *testing.T) {
+	t.Parallel()
+	const stallOffset, maxTransferCount = 9 << 17, 12
+	bucket := newTestBucket(t, 5<<18)
+	var stalledContext atomic.Pointer[context.Context]
+	var transferCount atomic.Int32
+	serve := func(writer http.ResponseWriter, request *http.Request) {
+		stalled := stalledContext.Swap(nil)
+		_, _ = writer.Write(bucket.file[:stallOffset])
+		if ctx := request.Context(); (stalled == nil || (*stalled).Err() != nil) && transferCount.Add(1) <= maxTransferCount {
+			stalledContext.Store(&ctx)
+			wait.Sleep(ctx, 2400*time.Millisecond)
+		}
+		_, _ = writer.Write(bucket.file[stallOffset:])
+	}
+	requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))))
+	if actual := transferCount.Load(); actual > maxTransferCount {
+		t.Fatalf("transfers: expected at most %d, actual %d", maxTransferCount, actual)
+	}
 }
 
 func TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix(t *testing.T) {
