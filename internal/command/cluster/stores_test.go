@@ -18,6 +18,7 @@ func TestMembersAreSelectedFirst(t *testing.T) {
 		"lowered count": {Layout{Stores: 3}, drained, []int{1, 2}},
 		"raised count":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, drained, []int{1, 2, 3}},
 		"same count":    {Layout{Stores: 3}, drained, []int{0, 1, 2}},
+		"lost layout":   {Layout{}, protocol.Record{Members: drained.Members}, []int{1, 2}},
 		"lost records":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, protocol.Record{}, []int{1, 2}},
 	} {
 		var spec Spec
