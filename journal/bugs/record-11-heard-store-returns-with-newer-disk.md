@@ -16,7 +16,7 @@ A store counted as heard after its session had ended. The recovery model exclude
 
 A cold start ends only while every awaited store is connected. The record of one that has left stays merged.
 
-The stricter model then failed at seed 18299, the only one of 20,000 seeds in each of 8 modes until that mode stopped there. A drain of a named store kept lowering the count after the only record with that name was wiped, so the store and its replacement counted twice. Such a drain now lapses with the name.
+The stricter model then failed at seed 18299. A drain of a named store kept lowering the count after the only record with that name was wiped, so the store and its replacement counted twice. Such a drain now lapses with the name.
 
 The model changed as follows:
 
@@ -32,7 +32,7 @@ The model changed as follows:
 
 ## Test
 
-`TestStoreThatHasDisconnectedIsAwaitedAgain` and `TestDrainOfANamedStoreLapsesWithTheOnlyRecord` fail without the fixes.
+`TestStoreThatHasDisconnectedIsAwaitedAgain` and `TestDrainOfANamedStoreLapsesWithTheOnlyRecord` fail without the fixes. At commit 3450d3c the model passed 160,000 histories: 20,000 in each of its eight modes without read-only disks.
 
 ## Cost
 
