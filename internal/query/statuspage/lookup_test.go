@@ -94,3 +94,16 @@ func TestCloneShowsUnprovenMetaAndAFailingSource(t *testing.T) {
 	page.WaitForText("#alerts", "no clone source answers")
 	page.WaitForText("#hashes", "meta not proven")
 }
+
+func TestMemoLosesOnlyALabelThatThePageWouldPrint(t *testing.T) {
+	t.Parallel()
+	page := browser.Open(t, startFakeNode(t, newLargeStatus()).url+"#q="+feeBumpHash)
+	page.WaitForText("#lookup", "A fee bump")
+	for text, expected := range map[string]string{
+		"order (id)": "order (id)", "order (red, hex)": "order (red, hex)", "order (quoted text)": "order (quoted text)", `"a" (quoted text)`: `"a" (quoted text)`,
+		"42 (id)": "42", "order (id) (text)": "order (id)", `"a " (quoted text)`: "a ", innerHash + " (hash, hex)": innerHash, "0041 (hex)": "\x00A",
+	} {
+		page.Require(fmt.Sprintf("decodeURIComponent(parseMemo(%q)) === %q", text, expected))
+	}
+	page.Require(`getTimeoutMs("v1/accounts/G/statement?memo=1") > 30_000 && getTimeoutMs("v1/status") === 15_000`)
+}

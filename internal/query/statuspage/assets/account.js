@@ -69,6 +69,8 @@ async function describeMovements(account, lookup) {
   const { items, nextCursor } = await fetchPage(path, "movements", lookup.pages ? { ...filters, to: "", to_time: "" } : filters, lookup);
   const cursorEnd = lookup.pages ? Number.parseInt(lookup.pages) : ledger;
   const endNotes = cursorEnd < ledger ? [createElement("p", "colored warning", `These pages end at ledger ${formatCount(cursorEnd)}, which was the latest when the search began.`)] : [];
+  const memoNotes = !lookup.memo || parseMemo(lookup.memo) === encodeURIComponent(lookup.memo) ? []
+    : [createElement("p", "muted", "The label in parentheses is not taken as part of the memo. ", createLink("Search with it", { ...lookup, pages: "", memo: `${lookup.memo} (text)` }))];
   const trimmedMemo = lookup.memo?.trim();
   const hint = lookup.memo === trimmedMemo ? [] : [" The memo starts or ends with white space. ", createLink("Search without it", { ...lookup, memo: trimmedMemo })];
   const list = items.length === 0 ? createElement("p", "colored warning", ...(lookup.pages ? ["No more."] : [`No match up to ledger ${formatCount(ledger)}.`, ...hint]))
@@ -79,7 +81,7 @@ async function describeMovements(account, lookup) {
     ]));
   return [
     createElement("h3", "", "Movements, oldest first. ", createLink("Show the transactions", { q: account, at: lookup.at })),
-    ...(endNotes.length > 0 && (lookup.to || lookup.at) ? endNotes : lookup.to ? notes : []), ...addPageLinks(list, lookup, nextCursor),
+    ...(endNotes.length > 0 && (lookup.to || lookup.at) ? endNotes : lookup.to ? notes : []), ...memoNotes, ...addPageLinks(list, lookup, nextCursor),
   ];
 }
 

@@ -29,7 +29,14 @@
 
 // The token lasts as long as the browser tab.
 const tokenKey = "ledgersync.token";
-const requestTimeoutMs = 15_000;
+
+/**
+ * The node may search 20 s for a page of a statement, after a wait for memory and before a last read of 10 s each.
+ * @param {string} path
+ */
+function getTimeoutMs(path) {
+  return /\/statement(\?|$)/.test(path) ? 45_000 : 15_000;
+}
 
 /** A reply with a status other than 200. */
 class ReplyError extends Error {
@@ -60,7 +67,7 @@ async function sendRequest(path, readBody, signal) {
     throw new ReplyError(response.status, body.message ?? `The server answered with HTTP status ${response.status}.`);
   } catch (error) {
     if (error instanceof ReplyError) throw error;
-    throw new Error(signal?.aborted ? `The node did not answer within ${requestTimeoutMs / 1000} s.`
+    throw new Error(signal?.aborted ? `The node did not answer within ${getTimeoutMs(path) / 1000} s.`
       : error instanceof SyntaxError ? "The reply is not from the node; a proxy may have replaced it." : "The connection to the node failed.");
   }
 }
@@ -70,7 +77,7 @@ async function sendRequest(path, readBody, signal) {
  * @param {AbortSignal} [signal] ends a request whose reply is no longer needed
  */
 function fetchJSON(path, signal) {
-  return sendRequest(path, (response) => response.json(), AbortSignal.any([AbortSignal.timeout(requestTimeoutMs), ...(signal ? [signal] : [])]));
+  return sendRequest(path, (response) => response.json(), AbortSignal.any([AbortSignal.timeout(getTimeoutMs(path)), ...(signal ? [signal] : [])]));
 }
 
 /**

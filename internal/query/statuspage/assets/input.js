@@ -110,9 +110,10 @@ function parseLookupKey(text) {
  * @param {string} text
  */
 function parseMemo(text) {
-  const [, value = "", label] = /^(.*) \((text|quoted text|id|hex|[a-z ]+, hex)\)$/.exec(text.trim()) ?? [];
-  if (label === "hex") return /^([0-9a-f]{2})+$/i.test(value) ? value.replace(/../g, "%$&") : encodeURIComponent(text);
-  return encodeURIComponent(label === "quoted text" ? value.replace(/^"(.*)"$/, "$1") : value || text);
+  const [, hex] = /^((?:[0-9a-f]{2})+) \(hex\)$/i.exec(text.trim()) ?? [];
+  if (hex) return hex.replace(/../g, "%$&");
+  const patterns = [/^(.+) \(text\)$/, /^"( .*|.* |.* {2}.*)" \(quoted text\)$/, /^(\d+) \(id\)$/, /^([0-9a-f]{64}) \([a-z ]+, hex\)$/i];
+  return encodeURIComponent(patterns.map((pattern) => pattern.exec(text.trim())?.[1]).find(Boolean) ?? text);
 }
 
 /**
