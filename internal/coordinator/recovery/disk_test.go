@@ -80,3 +80,19 @@ func TestStoreThatAnEarlierReleaseHasDrainedCausesNoConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStoreWithoutANodeIDNeedsTheAddressOfTheCatalog(t *testing.T) {
+	catalog := newDisk("", 3, 1, "own", 1).Record
+	catalog.Members = catalog.Members[:1]
+	for _, host := range []string{"own", "other"} {
+		for _, hasStableAddresses := range []bool{false, true} {
+			disk := newDisk("", 3, 16, host, 2)
+			disk.Record.Members = disk.Record.Members[:1]
+			m := New(State{catalog}, Config{StoreCount: 1, HasStableAddresses: hasStableAddresses}, true)
+			m.Connect(catalog.Members[0], disk)
+			if m.Step(); m.IsRecovered() != (host == "own" || !hasStableAddresses) {
+				t.Errorf("host %s, HasStableAddresses %t: IsRecovered is %t", host, hasStableAddresses, m.IsRecovered())
+			}
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Config struct {
 	KnownMembers []string
 	// HasWitness is true if a running coordinator has seen a recovered leader.
 	HasWitness bool
+	// HasStableAddresses is false if the stores have new addresses in each run.
+	HasStableAddresses bool
 }
 
 func (c *Config) admits(name string) bool {

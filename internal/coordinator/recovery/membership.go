@@ -41,10 +41,10 @@ func (m *Machine) GetRole(name string) Role {
 	return Waiting
 }
 
-// isDrained is false for an empty store that reuses the name of a drained one.
+// isDrained is false for an empty store that reuses the name of a drained one, also if it was refused while that one ran.
 func (m *Machine) isDrained(name string) bool {
 	record, wasHeard := m.records[name]
-	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0)
+	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0 && !record.IsDuplicate)
 }
 
 // ListStores returns the active and the draining stores, by ascending name. A disconnected store has no address after ExcludeFromQuorums.

@@ -146,3 +146,15 @@ func TestDrainOfANamedStoreLapsesWithTheOnlyRecord(t *testing.T) {
 		t.Fatalf("expected a wait for store c, actual %s and error %v", describeRecord(m.GetState().Record), err)
 	}
 }
+
+func TestDuplicateOfADrainedStoreJoinsOnceThatHasStopped(t *testing.T) {
+	record := newTestRecord("a")
+	record.Drained = []string{"b"}
+	m := New(State{record}, Config{StoreCount: 2}, false)
+	m.Connect(record.Members[0], Disk{Record: record})
+	record.IsDuplicate = true
+	m.Connect(protocol.Member{Name: "b"}, Disk{Record: record})
+	if persistRecord(m, "a", "b"); m.GetRole("b") != Active {
+		t.Fatalf("expected the member b, actual %s", describeRecord(m.GetState().Record))
+	}
+}

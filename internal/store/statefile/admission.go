@@ -22,6 +22,7 @@ const admissionFileName = "admission"
 type AdmissionFile struct {
 	fileSystem       vfs.FS
 	path             string
+	absolutePath     string
 	clusterKey       []byte
 	coordinatorHosts []string
 	content          []byte
@@ -31,18 +32,21 @@ type AdmissionFile struct {
 func OpenAdmissionFile(fileSystem vfs.FS, directory string, clusterKey []byte, coordinatorAddresses []string) *AdmissionFile {
 	var hosts []string
 	for _, address := range coordinatorAddresses {
-		host, _, _ := net.SplitHostPort(address) // A local cluster has other ports in each run.
-		hosts = append(hosts, host)
+		if host, _, _ := net.SplitHostPort(address); net.ParseIP(host).IsLoopback() {
+			address = host // A local cluster has other ports in each run. Its path distinguishes it.
+		}
+		hosts = append(hosts, address)
 	}
 	slices.Sort(hosts)
 	f := &AdmissionFile{fileSystem: fileSystem, path: filepath.Join(directory, admissionFileName), clusterKey: clusterKey, coordinatorHosts: slices.Compact(hosts)}
+	f.absolutePath, _ = filepath.Abs(f.path)        // It fails only if the path cannot be opened.
 	f.content, _ = vfs.ReadFile(fileSystem, f.path) // An unreadable file admits nothing.
 	return f
 }
 
 func (f *AdmissionFile) computeContent(nodeID string) []byte {
 	code := hmac.New(sha256.New, f.clusterKey)
-	_, _ = fmt.Fprintf(code, "%q %q", nodeID, f.coordinatorHosts) // never fails
+	_, _ = fmt.Fprintf(code, "%q %q %q", nodeID, f.coordinatorHosts, f.absolutePath) // never fails
 	return fmt.Appendf(nil, "%s %x\n", nodeID, code.Sum(nil))
 }
 

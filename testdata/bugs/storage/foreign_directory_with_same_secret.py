@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""B2, D7: without a leader, a store serves the directory of another node that has the same secret and coordinator hosts.
+
+--no-trigger starts s0 on a copy of its own directory.
+"""
+from common import *
+
+
+def check_behavior(has_same_path: bool = False) -> bool:
+    chain = generate_chain(SMALL_CHAIN)
+    fork, node = sync_fork_node(chain, SMALL_CHAIN, 1023), Cluster(chain)
+    for path in fork.config.parent.glob("*secret*"):
+        shutil.copy(path, node.config.parent)
+    foreign_directory = shutil.move(fork.directory / "s0", node.directory / "s0.foreign")
+    if has_same_path:
+        node.directory = fork.directory
+        for name in ("c0", "s1", "s2", "w0"):
+            shutil.rmtree(node.directory / name, ignore_errors=True)
+    node.start()
+    node.wait_until_synced()
+    node.stop("c0", "s0")
+    own_directory = shutil.move(node.directory / "s0", node.directory / "s0.own")
+    shutil.copytree(foreign_directory if HAS_TRIGGER else own_directory, node.directory / "s0")
+    node.start("s0")
+    require(wait_until(lambda: send_request(node.get_port("s0"), "/v1/ledgers/2")[0] in (200, 503), 60), "s0 does not answer")
+    return any(node.check_ledger("s0", first + 10) == "wrong" for first in sorted(node.list_segments("s0"), reverse=True)[:3])
+
+
+if __name__ == "__main__":
+    run_script(check_behavior)
