@@ -14,4 +14,5 @@ The campaign drew only faults that end or that remove a process. Testers found t
 The draws found [a deadlock](bugs/campaign-1-confirm-session-deadlock.md) and [a misleading status](bugs/campaign-2-unwritable-new-store.md).
 
 `restore-25` and `restore-28` failed with `fault_not_fired`: the restore ended before the harness had caught the stage `upload` or `commit`. Their progress rose from 3% and 55% to
-the end within seconds. This race of the harness remains. It fails a run, and cannot hide a violation.
+the end within seconds. Seed 25 had uploaded its segments before any counted as progress, so these stages now also begin at a fraction of the source's sent segments.
+Seed 28 waited for a lease that had uploaded a segment, but a clone lease ends with its upload, so the harness now remembers each one's worker.

@@ -241,6 +241,13 @@ func (s *cloneSource) delaySegment(request *http.Request) {
 
 func (s *cloneSource) isCut() bool { return s.cutCount.Load() > 0 }
 
+// getSentFraction returns the fraction of its segments that the source has sent.
+func (s *cloneSource) getSentFraction() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return float64(s.sentCount) / float64(s.status.Identity.SegmentSize.Index(s.status.Watermark)+1)
+}
+
 // countSegments adds count to the sent segments, and fires the faults that are due.
 func (s *cloneSource) countSegments(count int) {
 	s.mutex.Lock()

@@ -23,6 +23,8 @@ type plannedFault struct {
 	scenario.ProcessFault
 	// oldDisks holds a directory for each process of the role, once the copies for restore_old_disk exist.
 	oldDisks string
+	// cloneWorkers maps the range of each clone lease seen while a fault of scenario.StageCommit is due to its last worker.
+	cloneWorkers map[chain.Range]string
 
 	targets []*cluster.Process // nil until it fires
 	firedAt time.Time
@@ -50,6 +52,7 @@ type plannedFault struct {
 type injector struct {
 	cluster       *cluster.Cluster
 	partitioner   *partitioner // nil if no fault is a partition
+	source        *cloneSource // nil unless the scenario is a clone
 	workDirectory string
 	start         time.Time
 	printf        func(format string, arguments ...any)
@@ -99,7 +102,7 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 				}
 				i.lastEventAt = time.Now()
 			}
-		case i.progress >= fault.AtProgress && (firedProgress < 0 || firedProgress == fault.AtProgress):
+		case i.isDue(fault) && (firedProgress < 0 || firedProgress == fault.AtProgress):
 			if targets := i.selectTargets(fault, observation.Status); targets != nil && i.awaitStage(fault, targets, observation.Status) {
 				firedProgress = fault.AtProgress
 				if err := i.fire(fault, targets, observation.Status); err != nil {
@@ -109,6 +112,13 @@ func (i *injector) applyStatus(observation cluster.Observation) error {
 		}
 	}
 	return nil
+}
+
+// isDue reports whether the run has reached fault.AtProgress. A clone may upload all its segments before
+// any counts as progress, so the stages of an upload also begin at that fraction of the source's segments.
+func (i *injector) isDue(fault *plannedFault) bool {
+	isUploadStage := fault.Stage == scenario.StageUpload || fault.Stage == scenario.StageCommit
+	return i.progress >= fault.AtProgress || isUploadStage && i.source != nil && i.source.getSentFraction() >= fault.AtProgress
 }
 
 func (i *injector) listProcesses(role string) []*cluster.Process {
@@ -138,6 +148,12 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 			if isChunk(lease) {
 				priorities[worker.Name] += 1 + int(lease.Range.Last-min(lease.Uploaded, lease.Range.Last))
 			}
+		}
+	}
+	if fault.Stage == scenario.StageCommit {
+		fault.recordCloneLeases(status)
+		for _, name := range i.listUncommittedCloneWorkers(fault, status) {
+			priorities[name] += int(status.Target)
 		}
 	}
 	isTemporary := false

@@ -162,7 +162,7 @@ func (r *run) runCluster(ctx context.Context) error {
 		return err
 	}
 	r.injector = &injector{
-		workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults),
+		workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults), source: r.source,
 		affected: map[*cluster.Process]*plannedFault{}, outages: map[*cluster.Process]coordinatorOutage{},
 	}
 	if slices.ContainsFunc(r.Scenario.ProcessFaults, needsProxies) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"ledgersync/internal/command/cluster"
@@ -129,7 +130,7 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 	}
 	if fault.Role == scenario.RoleWorker && !slices.ContainsFunc(listReplayLeases(status, []string{targets[0].Name}), func(lease protocol.LeaseStatus) bool {
 		return isBeforeCommit(status, lease)
-	}) {
+	}) && !slices.Contains(i.listUncommittedCloneWorkers(fault, status), targets[0].Name) {
 		return false
 	}
 	stores := i.cluster.ListProcesses(cluster.RoleStore)
@@ -144,6 +145,37 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 // isBeforeCommit reports whether lease has uploaded a segment that the coordinator does not know of.
 func isBeforeCommit(status *protocol.Status, lease protocol.LeaseStatus) bool {
 	return lease.Uploaded >= lease.Range.First && hasRange(status, protocol.RangeRunning, chain.Range{First: lease.Uploaded, Last: lease.Uploaded})
+}
+
+// recordCloneLeases updates cloneWorkers. A clone lease ends with its upload, so status rarely shows it before its commit.
+func (f *plannedFault) recordCloneLeases(status *protocol.Status) {
+	if f.cloneWorkers == nil {
+		f.cloneWorkers = map[chain.Range]string{}
+	}
+	for _, worker := range status.Workers {
+		for _, lease := range worker.Leases {
+			if lease.Kind == protocol.LeaseClone {
+				f.cloneWorkers[lease.Range] = worker.Name
+			}
+		}
+	}
+}
+
+// listUncommittedCloneWorkers returns the workers that have cloned a segment which is on a store and unknown to the coordinator.
+func (i *injector) listUncommittedCloneWorkers(fault *plannedFault, status *protocol.Status) (names []string) {
+	if len(fault.cloneWorkers) == 0 {
+		return nil
+	}
+	for _, store := range i.cluster.ListProcesses(cluster.RoleStore) {
+		for _, path := range listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting) {
+			for ledgers, name := range fault.cloneWorkers {
+				if strings.HasPrefix(filepath.Base(path), fmt.Sprintf("%010d-", ledgers.First)) {
+					names = append(names, name)
+				}
+			}
+		}
+	}
+	return names
 }
 
 // listFullSegments returns the paths of the full segments of store whose last ledger is in one of states.
