@@ -21,9 +21,10 @@ import (
 
 // fakeChecker reports fixed results.
 type fakeChecker struct {
-	segments []reader.SegmentCheck
-	problems []protocol.Problem
-	wait     func()
+	segments    []reader.SegmentCheck
+	problems    []protocol.Problem
+	wait        func()
+	identityErr error
 	// replaced is omitted from the first reply that would contain it.
 	replaced chain.Range
 	omitOnce sync.Once
@@ -48,6 +49,21 @@ func (c *fakeChecker) CheckSegments(_ context.Context, within chain.Range) (resu
 }
 
 func (c *fakeChecker) CheckDerivedFiles(context.Context) []protocol.Problem { return c.problems }
+
+func (c *fakeChecker) GetIdentity() (protocol.Identity, error) {
+	return protocol.Identity{}, c.identityErr
+}
+
+func TestStoreThatHasNotJoinedRefusesChecks(t *testing.T) {
+	handler := verifyapi.NewHandler(&fakeChecker{identityErr: reader.ErrUnavailable})
+	for _, path := range []string{verifyapi.SegmentsPath + "?from=1&to=63", verifyapi.DerivedFilesPath} {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+		if recorder.Code != http.StatusServiceUnavailable {
+			t.Errorf("status code of %s: expected 503, actual %d", path, recorder.Code)
+		}
+	}
+}
 
 // testNode is the input of one verification.
 type testNode struct {

@@ -29,6 +29,8 @@ const (
 
 // Checker runs checks on every store. *reader.Reader implements it.
 type Checker interface {
+	// GetIdentity fails until the store has joined its cluster, and so can reach the other stores.
+	GetIdentity() (protocol.Identity, error)
 	CheckSegments(ctx context.Context, within chain.Range) reader.CheckResult
 	CheckDerivedFiles(ctx context.Context) []protocol.Problem
 }
@@ -101,6 +103,11 @@ func (h *handler) serveSegments(writer http.ResponseWriter, request *http.Reques
 }
 
 func (h *handler) serveCheck(writer http.ResponseWriter, request *http.Request, check func(context.Context, *Reply)) {
+	if _, err := h.checker.GetIdentity(); err != nil { // An empty reply would mean that no copy exists.
+		writer.Header().Set("Retry-After", "1")
+		writeError(writer, http.StatusServiceUnavailable, "unavailable", err.Error())
+		return
+	}
 	select {
 	case h.slots <- struct{}{}:
 		defer func() { <-h.slots }()
