@@ -186,7 +186,7 @@ func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 func (l *leader) awaitsFirstInventory() bool {
 	isRestoring := l.machine.GetState().Record.Epoch <= 1 || l.prefix.clones.NeedsDigests()
 	for name, store := range l.stores.members {
-		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name] != nil && !store.isDiskBlocked) {
+		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name].canSendInventory() && !store.isDiskBlocked) {
 			return true
 		}
 	}

@@ -74,3 +74,19 @@ func TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout(t *testing.
 	startStores(stores...)
 	n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
 }
+
+func TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	upload(listReceipts(0, 0), stores[0], stores[1])
+	n.waitForWatermark(63)
+	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+	stopStores(stores...)
+	stores[0].isInventoryStuck, stores[0].hasInitializationFailure = true, true
+	delete(stores[1].receipts, testSegmentSize.Range(0))
+	delete(stores[2].receipts, testSegmentSize.Range(0))
+	n.restart("")
+	startStores(stores...)
+	n.waitForStatus("the leader has started", func(status *protocol.Status) bool {
+		return status.State != protocol.StateStarting && status.Watermark == 63
+	})
+}

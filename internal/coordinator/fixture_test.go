@@ -274,6 +274,7 @@ type fakeStore struct {
 	pending           protocol.StoreReport
 
 	isDiskFull, hasWriteFailure, isInventoryStuck bool
+	hasInitializationFailure                      bool
 }
 
 func (n *testNode) newStore(name string) *fakeStore {
@@ -344,6 +345,7 @@ func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreRe
 			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
 			report.Peers, report.HasRecordFailure = s.peers, s.unpublished != nil
 			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
+			report.HasInitializationFailure = s.hasInitializationFailure
 		})
 		err = send(&report)
 	}

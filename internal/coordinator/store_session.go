@@ -39,6 +39,7 @@ type storeSession struct {
 	waits                            protocol.StoreWaits  // as last reported
 	peers                            *protocol.PeerReport // likewise
 	hasBlockedRead, hasRecordFailure bool                 // likewise
+	hasInitializationFailure         bool                 // likewise
 	isInventoryRequested             bool
 	// recordedStart is the InventoryRequest.DigestsFrom of the session.
 	recordedStart int
@@ -144,6 +145,9 @@ func (s *storeSession) setMember(store *member) {
 	}
 }
 
+// canSendInventory reports whether the store is connected and can open its directory. A nil s is allowed.
+func (s *storeSession) canSendInventory() bool { return s != nil && !s.hasInitializationFailure }
+
 func (s *storeSession) disconnect(now time.Time, cause error) {
 	set, name := s.stores, s.address.Name
 	if set.sessions[name] != s {
@@ -167,7 +171,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	if report.Hello == nil {
 		set.limit.addStoreWaits(s.waits, report.Waits)
 	}
-	s.reportTime, s.waits = now, report.Waits
+	s.reportTime, s.waits, s.hasInitializationFailure = now, report.Waits, report.HasInitializationFailure
 	s.peers, s.hasBlockedRead, s.hasRecordFailure = cmp.Or(report.Peers, s.peers), report.HasBlockedRead, report.HasRecordFailure
 	if report.Record != nil {
 		set.machine.Acknowledge(s.address.Name, *report.Record)

@@ -130,7 +130,7 @@ func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration)
 		}
 		if store.Condition != inventory.Connected && store.Condition != inventory.Lost {
 			since := store.absentSince
-			if session := s.getSession(name); session != nil && session.startTime.After(since) {
+			if session := s.getSession(name); session.canSendInventory() && session.startTime.After(since) {
 				since = session.startTime // Its inventory may take as long again.
 			}
 			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
@@ -159,7 +159,7 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 func (s *storeSet) isSettled(now time.Time) bool {
 	age, isComplete := now.Sub(s.startTime), true
 	for name, store := range s.members {
-		if session := s.getSession(name); session == nil || store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
+		if session := s.getSession(name); !session.canSendInventory() || store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
 			isComplete = false
 		} else if s.hasIdentity() && store.Condition != inventory.Connected && (age < unknownStoreGrace || !s.prefix.unavailable.IsEmpty()) {
 			return false // its inventory is on the way

@@ -30,6 +30,8 @@ type session struct {
 	rowChecks         rowCheckResults
 	checks            segmentChecks
 
+	initializationFailure atomic.Pointer[initializationFailure] // nil unless the session's admission has failed
+
 	// Used only by applyCommand.
 	unpublished *protocol.Record // failed to write, and is tried again with each command
 	isDrained   bool
@@ -56,8 +58,11 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 			return err
 		}
 	}
+	if failure := s.initializationFailure.Load(); failure != nil {
+		return s.retryInitialization(failure, command)
+	}
 	if err := s.applyAdmission(command); err != nil {
-		return err
+		return s.deferInitialization(command, err)
 	}
 	if command.Settings != nil {
 		s.replicaCount.Store(int32(command.Settings.Replicas))
@@ -287,6 +292,9 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	if segments == nil {
 		report.FreeBytes, _ = s.options.FS.GetFreeBytes(s.options.Directory) // zero if unknown
 		report.StoredBytes = s.initialSegmentBytes
+		if s.initializationFailure.Load() != nil {
+			report.HasInitializationFailure, report.HasWriteFailure, report.HasRecordFailure = true, true, true
+		}
 		return
 	}
 	space := segments.GetSpace()

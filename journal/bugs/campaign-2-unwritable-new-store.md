@@ -1,4 +1,4 @@
-# Open: status calls a new store with an unwritable disk "not connected"
+# Status called a new store with an unwritable disk "not connected"
 
 ## Found by
 
@@ -10,16 +10,21 @@ The node synced on the other stores. The store reconnected twice a second. Statu
 
 ## Cause
 
-From reading, since the store could not write its log: `acceptIdentity` returns the error of writing the identity, which ends the session. The leader lists a store's errors only while it has a session.
+`acceptIdentity` returned the error of writing the identity, which ended the session. The leader lists a store's errors only while it has a session.
 
 ## Fix
 
-Not attempted. The session could stay open and repeat the write, as it does for the record, or the leader could keep the errors of a store's last session.
+A new store keeps the session, reports `HasInitializationFailure`, discards the leader's commands and repeats the write. After a success it reconnects once. The leader does not wait for its inventory.
+A store with segments still ends its session, since the leader would count them as copies.
+Wrong guess: that a new store has no record. In the seed, the record arrives before the settings.
+
+The seed then showed that `verify` through such a store reported no copy of any ledger. The store now answers these checks with 503, like its other queries.
+The seed's final `verify` requires every store, so it still fails whenever the lasting fault precedes the identity.
 
 ## Test
 
-None in CI.
+`TestNewStoreRetriesItsIdentityWithinOneSession`, `TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore`, `TestStoreThatHasNotJoinedRefusesChecks`, `restore/new_store_cannot_write_identity.py`.
 
 ## Cost
 
-Not measured.
+One field in the store's report. Not measured.

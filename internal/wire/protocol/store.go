@@ -72,6 +72,8 @@ type StoreReport struct {
 	HasBlockedRead bool
 	// HasRecordFailure is true while the last StoreCommand.Publish cannot be written.
 	HasRecordFailure bool
+	// HasInitializationFailure is true if a new store cannot initialize its directory. The session then has no inventory.
+	HasInitializationFailure bool
 	// Peers is in the first message, and sent again when it changes.
 	Peers *PeerReport
 	// HasWriteFailure is true from a failed write until one succeeds. The store still attempts uploads and copies.
