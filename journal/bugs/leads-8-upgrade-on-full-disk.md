@@ -18,7 +18,7 @@ On a full disk the version's one digit is overwritten in place. Deferring the up
 
 ## Test
 
-`TestIdentityIsUpgradedOnAFullDisk`.
+`TestIdentityIsUpgradedOnAFullDisk`. `restore/upgrade_on_full_copy_on_write_disk.py` shows the remainder with injected errors, as an expected failure.
 
 ## Cost
 

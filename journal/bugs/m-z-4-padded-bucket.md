@@ -21,6 +21,7 @@ If no other mirror states a size, nothing distinguishes padding from a large buc
 ## Test
 
 `TestPaddedBucketIsAbandonedForAMirrorThatStatesASmallerFile`, `TestFalseSmallSizeDoesNotExcludeTheGoodCopyOfABucket`.
+`mirrors/padded_bucket_without_stated_size.py` shows the remainder, as an expected failure.
 
 ## Cost
 
