@@ -17,6 +17,7 @@ func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
 	c := newCluster(t)
+	c.diskTimeout = testTimeout
 	stores, client := c.startStores(2), transport.NewBulkClient(c.credentials)
 	defer client.CloseIdleConnections()
 	for id, object := range objects {

@@ -81,6 +81,9 @@ type sessionView struct {
 
 // testCluster is a fake coordinator and real stores, on real sockets.
 type testCluster struct {
+	// diskTimeout is the DiskTimeout of the stores. A write of many MiB to a memfs.FS takes seconds of CPU time under the race detector.
+	diskTimeout time.Duration
+
 	t           testing.TB
 	credentials *transport.Credentials
 	address     string
@@ -270,6 +273,7 @@ func (c *testCluster) launchStore(options store.Options) *testStore {
 	s.Member = protocol.Member{Name: options.Name, Address: s.listener.Addr().String()}
 	readers := make(chan *reader.Reader, 1)
 	options.Listener, options.Coordinators, options.Credentials = s.listener, []string{c.address}, c.credentials
+	options.DiskTimeout = c.diskTimeout
 	options.ServeQueries = func(_ context.Context, r *reader.Reader, _ http.Handler) error {
 		readers <- r
 		return nil

@@ -43,6 +43,7 @@ func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	c := newCluster(t)
+	c.diskTimeout = testTimeout
 	stores := c.startStores(2)
 	c.watermark.Store(63)
 	requireError(t, stores[0].upload(file), storeclient.ErrMissingObject)

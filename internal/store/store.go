@@ -80,6 +80,7 @@ type Options struct {
 	BucketCacheBytes    int64 // of the buckets that workers query or load, on disk
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
+	DiskTimeout         time.Duration // of one write; the default is diskTimeout
 }
 
 // DirectoryInfo is what a store's directory states about itself.
@@ -189,7 +190,7 @@ func run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
+	watchdog.SetTimeout(cmp.Or(options.DiskTimeout, diskTimeout), s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })

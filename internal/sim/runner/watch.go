@@ -29,7 +29,8 @@ type watch struct {
 
 	liveMeter *liveMeter // nil unless the chain grows
 
-	latest *protocol.Status // nil before the first
+	latest        *protocol.Status // nil before the first
+	latestInvoked time.Time
 	// followUntil is the live ledger that the node must reach, or 0 until it is synced and no fault is pending.
 	followUntil chain.Sequence
 	// activity changes whenever the sync advances, last at activeAt.
@@ -70,6 +71,9 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			return "", nil, ctx.Err()
 		case <-faultTicks:
 			r.injector.endExpiredFaults()
+			if err := w.reapplyHeldStatus(); err != nil {
+				return "", w.latest, err
+			}
 		case r.waitCause = <-r.cluster.Waits():
 			r.injector.drainLostStores(ctx, r.waitCause)
 		case <-memoryTicks:
@@ -121,10 +125,26 @@ func (r *run) startNetwork(ctx context.Context) (stop func() error) {
 	})
 }
 
+// reapplyHeldStatus gives the injector the latest status again while the stores' reports are withheld.
+// The stores confirm each status, so that hold also delays the next one.
+func (w *watch) reapplyHeldStatus() error {
+	p := w.injector.partitioner
+	if p == nil {
+		return nil
+	}
+	p.mutex.Lock()
+	isHeld := p.stage != nil && p.stage.stage == scenario.StageCommit
+	p.mutex.Unlock()
+	if !isHeld {
+		return nil
+	}
+	return w.injector.applyStatus(cluster.Observation{Status: w.latest, Invoked: w.latestInvoked})
+}
+
 // applyStatus returns the outcome, or "" while the run continues.
 func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	status := observation.Status
-	w.latest, w.waitCause = status, ""
+	w.latest, w.latestInvoked, w.waitCause = status, observation.Invoked, ""
 	w.recorder.RecordLeaderStatus(observation.Invoked, status)
 	w.report.SegmentsRedone += max(0, status.Progress.SegmentsRedone-w.redoneCount)
 	w.redoneCount = status.Progress.SegmentsRedone
