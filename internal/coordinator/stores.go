@@ -93,6 +93,7 @@ func (s *storeSet) updateRoles(now time.Time) {
 		}
 		store.Address = cmp.Or(address.Address, store.Address)
 		s.prefix.table.SetUsage(store.Store, slices.Contains(draining, address.Name), store.DiskFull)
+		s.prefix.table.SetLeaving(store.Store, s.machine.IsLeaving(address.Name))
 	}
 	if len(s.members) > len(listed) {
 		for name, store := range s.members {

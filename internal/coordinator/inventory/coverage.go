@@ -17,7 +17,7 @@ const (
 	Existing Requirement = iota
 	// Readable is one copy on a connected store.
 	Readable
-	// Durable is Readable, with all replicas on stores that are not lost.
+	// Durable is Readable, with all replicas on stores that are neither lost nor leaving.
 	Durable
 	// Replicated is all replicas on connected stores that are not draining.
 	Replicated
@@ -25,6 +25,8 @@ const (
 
 type copyCounts struct {
 	existing, readable int
+	// durable counts the existing copies on stores that are not leaving.
+	durable int
 	// retained counts the existing copies, and replicated the readable ones, on stores that are not draining.
 	retained, replicated int
 }
@@ -36,6 +38,9 @@ func (s *Segment) countCopies() copyCounts {
 			continue
 		}
 		counts.existing++
+		if !store.isLeaving {
+			counts.durable++
+		}
 		if !store.Draining {
 			counts.retained++
 		}
@@ -57,7 +62,7 @@ func (t *Table) meetsRequirement(segment *Segment, requirement Requirement) bool
 	case Readable:
 		return counts.readable > 0
 	case Durable:
-		return counts.readable > 0 && counts.existing >= t.replicas
+		return counts.readable > 0 && counts.durable >= t.replicas
 	default:
 		return counts.replicated >= t.replicas
 	}

@@ -54,6 +54,8 @@ type Store struct {
 	isOverdue bool
 	// isInaccessible is that of SetInaccessible.
 	isInaccessible bool
+	// isLeaving is that of SetLeaving.
+	isLeaving bool
 }
 
 // Segment is one range that at least one store holds.
@@ -171,6 +173,15 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 	}
 	if store.Draining != draining || store.DiskFull != diskFull {
 		store.Draining, store.DiskFull = draining, diskFull
+		t.markAll()
+	}
+}
+
+// SetLeaving sets whether the removal of store has started. It completes without another check
+// of IsDispensable, so the copies on store no longer count as replicas for Durable.
+func (t *Table) SetLeaving(store *Store, isLeaving bool) {
+	if store.isLeaving != isLeaving {
+		store.isLeaving = isLeaving
 		t.markAll()
 	}
 }

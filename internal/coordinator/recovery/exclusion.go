@@ -25,8 +25,7 @@ func (m *Machine) ExcludeFromQuorums(name string) {
 }
 
 func (m *Machine) isExcluded(name string) bool {
-	record := &m.state.Record
-	return slices.Contains(record.Draining, name) && !hasMember(record.Members, name) && !hasMember(record.PreviousMembers, name)
+	return m.IsLeaving(name) && !hasMember(m.state.Record.PreviousMembers, name)
 }
 
 // cancelExclusion starts the change that makes an excluded store a member again. As a spare, it would hide its last copies.

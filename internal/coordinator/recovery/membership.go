@@ -291,6 +291,11 @@ func (m *Machine) RemoveDrainingStore(name string) {
 	}
 }
 
+// IsLeaving reports whether the removal of the draining store name from the members has started.
+func (m *Machine) IsLeaving(name string) bool {
+	return slices.Contains(m.state.Record.Draining, name) && !hasMember(m.state.Record.Members, name)
+}
+
 func hasMember(members []protocol.Member, name string) bool {
 	return slices.ContainsFunc(members, func(member protocol.Member) bool { return member.Name == name })
 }

@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestUploadDuringAStoreRemovalIsNotStitched(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaCount             int
+		lastLedger               chain.Sequence
+		hasFailover, isCancelled bool
+	}{
+		"one replica":     {replicaCount: 1, lastLedger: 127},
+		"two replicas":    {replicaCount: 2, lastLedger: 127},
+		"short segment":   {replicaCount: 1, lastLedger: 70},
+		"failover":        {replicaCount: 1, lastLedger: 127, hasFailover: true},
+		"cancelled drain": {replicaCount: 1, lastLedger: 127, isCancelled: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 3)
+			if !test.lastLedger.IsCheckpoint() {
+				n.options.TrustedHashes = append(n.options.TrustedHashes, chain.Anchor{Ledger: test.lastLedger, Hash: newBoundary(test.lastLedger).HeaderHash})
+				n.restart("")
+			}
+			upload(listReceipts(0, 0), stores[1:]...)
+			n.waitForWatermark(63)
+			n.waitForStatus("every store is connected", func(status *protocol.Status) bool {
+				return len(status.Stores) == 3 && !slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return !store.Connected })
+			})
+			n.waitForMembers(stores[2], "store-a", "store-b", "store-c")
+			requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: test.replicaCount}}))
+			for _, store := range stores {
+				store.update(func() { store.ignoresCopies = true })
+			}
+
+			// store-a and store-b commit the drain, but the removal also needs store-c.
+			stores[2].update(func() { stores[2].isRecordStuck = true })
+			requireNoError(t, n.drainStore("store-a"))
+			testutil.WaitUntil(t, "the removal starts", func() bool {
+				record := stores[1].getRecord()
+				return len(record.Members) == 2 && len(record.Draining) == 1
+			})
+			receipts := []*chain.Receipt{newReceipt(64, test.lastLedger)}
+			upload(receipts, stores[:test.replicaCount]...)
+			if test.hasFailover {
+				epoch := stores[0].getRecord().Epoch
+				n.restart("")
+				testutil.WaitUntil(t, "store-a follows the new leader", func() bool { return stores[0].getRecord().Epoch > epoch })
+			} else {
+				n.waitForStatus("the leader knows the upload", func(status *protocol.Status) bool { return status.Stores[0].Segments == 1 })
+			}
+			if test.isCancelled {
+				requireNoError(t, n.administer(protocol.AdminRequest{CancelDrain: "store-a"}))
+			}
+			stores[2].update(func() { stores[2].isRecordStuck = false })
+			if !test.isCancelled {
+				n.waitForMembers(stores[1], "store-b", "store-c")
+				n.requireWatermark(63)
+				upload(receipts, stores[1:]...)
+			}
+			n.waitForWatermark(test.lastLedger)
+		})
+	}
+}
