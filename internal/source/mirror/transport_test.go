@@ -138,15 +138,16 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	t.Parallel()
 	bucket := newTestBucket(t, 1000)
 	var refusedAt atomic.Pointer[time.Time]
-	pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+	config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		if now := time.Now(); refusedAt.CompareAndSwap(nil, &now) {
 			writer.Header().Set("Retry-After", "1")
 			writer.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
 		bucket.serve(writer, request)
-	})))
-	requireNoError(t, bucket.fetch(t, pool))
+	}))
+	config.Mirrors[0].MaxConcurrency = 1 // Otherwise a second request races a late refusal.
+	requireNoError(t, bucket.fetch(t, newPool(t, config)))
 	if elapsed := time.Since(*refusedAt.Load()); elapsed < time.Second {
 		t.Errorf("expected no success within Retry-After of 1s, actual %s", elapsed)
 	}
