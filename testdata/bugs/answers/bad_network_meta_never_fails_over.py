@@ -11,13 +11,6 @@ from common import *
 CORRUPT_LEDGER = 300
 
 
-def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
-    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
-    directory = create_directory()
-    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
-    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
-
-
 def check_failover() -> tuple[bool, str]:
     chain, hashes = extract_chain("protocol-26")
     endpoint, source = (Node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes[ledger]) for ledger in ("1023", "255"))

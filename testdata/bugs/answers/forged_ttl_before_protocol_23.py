@@ -6,13 +6,6 @@ Expected: the lake is refused, or liveUntilLedgerSeq is 7000. With --no-trigger 
 from common import *
 
 
-def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
-    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
-    directory = create_directory()
-    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
-    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
-
-
 def check_entry() -> tuple[bool, str]:
     chain, hashes = extract_chain("extension")
     node = Node("--mirror", chain / "archive", "--meta-source", chain / ("forged-lake" if HAS_TRIGGER else "lake"), "--trusted-hash", hashes["127"])

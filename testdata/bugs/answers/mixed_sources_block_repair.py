@@ -6,13 +6,6 @@ Both lakes are unchanged and reachable. Expected: ledger 100 is served again. Wi
 from common import *
 
 
-def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
-    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
-    directory = create_directory()
-    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
-    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
-
-
 def check_repair() -> tuple[bool, str]:
     chain, hashes = extract_chain("two-lakes")
     shutil.copytree(chain / ("lake-b" if HAS_TRIGGER else "lake-a"), chain / "second")

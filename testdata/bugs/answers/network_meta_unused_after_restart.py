@@ -7,13 +7,6 @@ With --no-trigger the node stays up while the tip advances.
 from common import *
 
 
-def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
-    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
-    directory = create_directory()
-    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
-    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
-
-
 def check_restart() -> tuple[bool, str]:
     chain, hashes = extract_chain("protocol-26")
     endpoint, source = (Node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes[ledger]) for ledger in ("1023", "255"))

@@ -6,13 +6,6 @@ Expected: watermark 511. With --no-trigger one repaired entry is restored.
 from common import *
 
 
-def extract_chain(name: str) -> tuple[Path, dict[str, str]]:
-    """Returns the directory and the trusted hashes, by ledger, of one chain in fixture.tar.gz."""
-    directory = create_directory()
-    subprocess.run(["tar", "-xzf", SCRIPT_DIRECTORY / "fixture.tar.gz", "-C", directory, name], check=True)
-    return directory / name, json.loads((directory / name / "manifest.json").read_text())["trusted_hashes"]
-
-
 def check_upgrade() -> tuple[bool, str]:
     chain, hashes = extract_chain("restore-3" if HAS_TRIGGER else "restore-1")
     node = Node("--mirror", chain / "archive", "--meta-source", chain / "lake", "--trusted-hash", hashes["511"])

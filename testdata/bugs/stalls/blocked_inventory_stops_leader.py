@@ -9,17 +9,6 @@ from common import *
 TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 35))
 
 
-def inject_read_fault(process_id: int, is_blocking: bool) -> subprocess.Popen:
-    fault = "delay_enter=900s" if is_blocking else "error=EIO"
-    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process_id), "-e", "trace=pread64", "-e", f"inject=pread64:{fault}"], stderr=subprocess.DEVNULL)
-
-    def is_attached() -> bool:
-        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status"))
-
-    require_value(wait_until(is_attached, 10), "strace attaches")
-    return tracer
-
-
 def main(is_triggered: bool) -> bool:
     cluster = Cluster(coordinator_count=1, worker_count=1, close_interval="1s", init_flags=["--segment-ledgers", 64, "--store-timeout", "3s"])
     cluster.start_nodes()

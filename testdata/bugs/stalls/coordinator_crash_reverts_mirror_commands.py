@@ -3,39 +3,7 @@
 The operator rotates the key of one mirror and removes the other, which then refuses requests. The coordinator child
 is killed; `sync` itself keeps running. A deleted segment is then never repaired. --no-trigger kills no process.
 """
-import functools
-import http.server
-
 from common import *
-
-
-class KeyedMirror:
-    """Serves directory over HTTP. A request whose query differs from expected_query gets 403."""
-
-    def __init__(self, directory: Path, expected_query: str) -> None:
-        self.expected_query, self.refusal_count = expected_query, 0
-        mirror = self
-
-        class Handler(http.server.SimpleHTTPRequestHandler):
-            def do_GET(self) -> None:
-                if self.path.partition("?")[2] == mirror.expected_query:
-                    super().do_GET()
-                else:
-                    mirror.refusal_count += 1
-                    self.send_error(403)
-
-            def log_message(self, *_: object) -> None:
-                pass
-
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 512
-
-            def handle_error(self, *_: object) -> None:
-                pass
-
-        server = Server(("127.0.0.1", allocate_port()), functools.partial(Handler, directory=str(directory)))
-        self.url = f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever, daemon=True).start()
 
 
 def find_coordinator(parent_id: int) -> int:

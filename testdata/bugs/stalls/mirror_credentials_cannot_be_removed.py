@@ -3,39 +3,7 @@
 The node halts because its only mirror refuses the stored key. The operator removes the key from the configuration,
 restarts the coordinator, and runs `mirror add URL` as status advises. --no-trigger replaces the key by another one.
 """
-import functools
-import http.server
-
 from common import *
-
-
-class KeyedMirror:
-    """Serves directory over HTTP. A request whose query differs from expected_query gets 403."""
-
-    def __init__(self, directory: Path, expected_query: str) -> None:
-        self.expected_query, self.refusal_count = expected_query, 0
-        mirror = self
-
-        class Handler(http.server.SimpleHTTPRequestHandler):
-            def do_GET(self) -> None:
-                if self.path.partition("?")[2] == mirror.expected_query:
-                    super().do_GET()
-                else:
-                    mirror.refusal_count += 1
-                    self.send_error(403)
-
-            def log_message(self, *_: object) -> None:
-                pass
-
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 512
-
-            def handle_error(self, *_: object) -> None:
-                pass
-
-        server = Server(("127.0.0.1", allocate_port()), functools.partial(Handler, directory=str(directory)))
-        self.url = f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever, daemon=True).start()
 
 
 def main(is_triggered: bool) -> bool:
