@@ -108,6 +108,7 @@ func TestSyncEnforcesTheTokenOfTheStoreSection(t *testing.T) {
 	for mirror, expected := range map[string]string{dead.URL: "502", empty.URL: "not a history archive", other.ArchiveDirectory: "another chain"} {
 		startCommand(t, "mirror", "add", "--data", directory, mirror).requireExit(t, exitFailure, expected, "not added")
 	}
+	startCommand(t, "mirror", "add", "--data", directory, "--no-check=false", empty.URL).requireExit(t, exitFailure, "not added")
 	startCommand(t, "mirror", "add", "--data", directory, output).requireExit(t, exitSuccess)
 
 	startCommand(t, "audit", "--config", path).requireExit(t, exitSuccess)
