@@ -84,6 +84,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	if err := l.revokeAnchors(ctx, &stored); err != nil {
 		return nil, err
 	}
+	l.prefix.stitcher.SetTailFingerprints(stored.TailFingerprints)
 	if err := loadPrefix(ctx, term, l.prefix); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/coordinator/recovery"
+	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -34,6 +35,8 @@ type metadata struct {
 	Identity protocol.Identity
 	recovery.State
 	LastHalt savedHalt
+	// TailFingerprints covers the stitched ledgers after the last saved receipt.
+	TailFingerprints stitcher.Fingerprints
 }
 
 // storedMetadata is metadata with the fields that format 1 had outside the record.
@@ -72,6 +75,7 @@ func newCatalogWriter(term *catalog.Term, saved metadata, savedReceiptCount int)
 		anchorPages: pageWriter[chain.Anchor]{itemBytes: anchorBytes, makeKey: func(first chain.Anchor) string {
 			return fmt.Sprintf("%s%010d-%s", anchorPrefix, first.Ledger, rand.Text()) // another page may start with the same anchor
 		}},
+		// A page of receipts with fingerprints has up to three times pageBytes.
 		receiptPages: pageWriter[*chain.Receipt]{itemBytes: 300 + 34*int(saved.Identity.SegmentSize)/chain.CheckpointLedgers, makeKey: func(first *chain.Receipt) string {
 			return fmt.Sprintf("%s%010d", receiptPrefix, first.Range.First)
 		}},
@@ -139,7 +143,7 @@ func (l *leader) saveCatalog() error {
 		case <-w.wake:
 		}
 		l.mutex.Lock()
-		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState(), l.condition.lastHalt}, l.machine.IsRecovered()
+		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState(), l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints()}, l.machine.IsRecovered()
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

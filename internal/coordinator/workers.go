@@ -213,6 +213,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 			w.pending.Cancel = append(w.pending.Cancel, action.Lease.ID)
 		} else {
 			action.Lease.StitchedDigests = stitched.SelectDigests(action.Lease.Range)
+			action.Lease.StitchedFingerprints = stitched.SelectFingerprints(action.Lease.Range)
 			s.addCloneFields(&action.Lease)
 			w.pending.Leases, w.noWorkLeft = append(w.pending.Leases, action.Lease), false
 		}

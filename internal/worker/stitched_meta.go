@@ -71,10 +71,11 @@ func (r *replayer) confirmStitchedMeta(batch *chain.Batch, input []chain.Ledger)
 }
 
 // selectStitchedMeta gives closed, the stitched ledgers of one checkpoint, the meta that has their
-// stitched digest. If no store has a copy, only that digest tells which source they came from.
+// stitched digest. If no store has a copy, only that digest and the fingerprints tell which source they came from.
 func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) error {
 	previous, expected := l.StitchedDigests[closed[0].Sequence-1], l.StitchedDigests[closed[len(closed)-1].Sequence]
-	err := prover.SelectStitchedMeta(l.ctx, closed, func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
+	fingerprints := l.StitchedFingerprints[min(len(l.StitchedFingerprints), int(closed[0].Sequence-l.Range.First)):]
+	err := prover.SelectStitchedMeta(l.ctx, closed, fingerprints, func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
 	mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err)
 	if !isMismatch {
 		return err

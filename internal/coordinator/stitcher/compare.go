@@ -62,6 +62,7 @@ func appendReceipt(joined, next *chain.Receipt) {
 		joined.CheckpointDigests = joined.CheckpointDigests[:len(joined.CheckpointDigests)-1]
 	}
 	joined.CheckpointDigests = append(joined.CheckpointDigests, next.CheckpointDigests...)
+	joined.Fingerprints = appendFingerprints(joined.Fingerprints, joined.Range.Count(), next.Fingerprints)
 	joined.Range.Last, joined.End, joined.CloseTime = next.Range.Last, next.End, next.CloseTime
 	joined.TransactionCount += next.TransactionCount
 	for _, run := range next.Provenance {

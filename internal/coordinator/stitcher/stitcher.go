@@ -33,6 +33,7 @@ type Stitcher struct {
 	watermark        chain.Watermark
 	transactionCount uint64 // in receipts
 	tailTransactions uint64 // after receipts
+	tailFingerprints Fingerprints
 
 	// floor is the watermark of an earlier leadership. Its ledgers are stitched again if the catalog lacks them.
 	floor chain.Watermark
@@ -126,6 +127,8 @@ func (s *Stitcher) ExtendWithEvidence(evidence Evidence, path ...*chain.Receipt)
 		s.receipts = append(s.receipts, joined)
 		s.transactionCount += joined.TransactionCount
 		s.tailTransactions = 0
+	} else {
+		s.tailFingerprints = Fingerprints{aligned.First, joined.Fingerprints}
 	}
 	if isProven {
 		s.provenCount = len(s.receipts)

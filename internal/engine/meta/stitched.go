@@ -31,7 +31,8 @@ func (e *StitchedMetaError) Error() string {
 // SelectStitchedMeta gives closed, the leading ledgers of a checkpoint as a session returned them,
 // the meta whose running digest isStitched accepts. Sources may differ in what no hash
 // covers, so unless closed has that meta already, it is selected from StitchedMeta and the copies of all sources.
-func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, isStitched func(runningDigest chain.Hash) bool) error {
+// fingerprints is chain.Receipt.Fingerprints from closed[0]. Without them, only a few changes of source are found.
+func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, fingerprints []byte, isStitched func(runningDigest chain.Hash) bool) error {
 	var digest chain.Hash
 	for index := range closed {
 		digest = chain.ComputeRunningDigest(digest, &closed[index])
@@ -51,7 +52,7 @@ func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, 
 			search.candidates[index] = append(search.candidates[index], amendCopy(current.Ledgers[index].Meta, &closed[index]))
 		}
 	}
-	if !search.run() {
+	if !search.runWithFingerprints(fingerprints) && !search.run() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -120,8 +121,17 @@ type selection struct {
 	candidates  [][][]byte
 	selected    []chain.Ledger
 	hashedBytes int64
+	// fingerprints excludes candidates. A ledger that has one may change the source without a limit.
+	fingerprints []byte
 	// isPruned is set when the limit on changes of source has excluded a combination.
 	isPruned bool
+}
+
+// runWithFingerprints is run among the candidates that have fingerprints. It reports false without any, and if they are wrong.
+func (s *selection) runWithFingerprints(fingerprints []byte) bool {
+	guided := *s // It shares selected.
+	guided.fingerprints = bytes.TrimRight(fingerprints[:min(len(fingerprints), len(s.selected))], "\x00")
+	return len(guided.fingerprints) > 0 && guided.run()
 }
 
 // run tries each source alone, then the combinations with one change of source, and so on.
@@ -149,12 +159,18 @@ func (s *selection) selectFrom(index, source, changeCount int, digest chain.Hash
 		return s.isStitched(digest)
 	}
 	candidates := s.candidates[index]
+	hasFingerprint := index < len(s.fingerprints) && s.fingerprints[index] != 0
 	for other, candidate := range candidates {
 		remainingCount := changeCount
 		if other != source {
-			if bytes.Equal(candidate, candidates[source]) {
+			isEqual := func(meta []byte) bool { return bytes.Equal(meta, candidate) }
+			if isEqual(candidates[source]) || hasFingerprint && slices.ContainsFunc(candidates[:other], isEqual) {
 				continue
-			} else if remainingCount--; remainingCount < 0 {
+			}
+			if !hasFingerprint {
+				remainingCount--
+			}
+			if remainingCount < 0 {
 				s.isPruned = true
 				continue
 			}
@@ -163,7 +179,8 @@ func (s *selection) selectFrom(index, source, changeCount int, digest chain.Hash
 			return false
 		}
 		s.selected[index].Meta = candidate
-		if s.selectFrom(index+1, other, remainingCount, chain.ComputeRunningDigest(digest, &s.selected[index])) {
+		next := chain.ComputeRunningDigest(digest, &s.selected[index])
+		if (!hasFingerprint || chain.GetFingerprint(next) == s.fingerprints[index]) && s.selectFrom(index+1, other, remainingCount, next) {
 			return true
 		}
 	}

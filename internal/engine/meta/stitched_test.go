@@ -23,6 +23,13 @@ func computeRunningDigest(ledgers []chain.Ledger) (digest chain.Hash) {
 	return digest
 }
 
+func listFingerprints(ledgers []chain.Ledger) (fingerprints []byte) {
+	for index := range ledgers {
+		fingerprints = append(fingerprints, chain.GetFingerprint(computeRunningDigest(ledgers[:index+1])))
+	}
+	return fingerprints
+}
+
 func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) {
 	t.Parallel()
 	_, ledgers, passphrase := generateLedgers(t, 127, 5)
@@ -53,12 +60,30 @@ func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) 
 		"one source": own, "the other source": other, "two changes of source": slices.Concat(other[:8], own[8:40], other[40:]), "part of a checkpoint": other[:20],
 	} {
 		closed, expected := slices.Clone(own[:len(stitched)]), computeRunningDigest(stitched)
-		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, func(digest chain.Hash) bool { return digest == expected }))
+		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(digest chain.Hash) bool { return digest == expected }))
 		if !slices.EqualFunc(closed, stitched, func(a, b chain.Ledger) bool { return bytes.Equal(a.Meta, b.Meta) }) {
 			t.Errorf("%s: the selected meta is not the stitched one", name)
 		}
 	}
-	err := selector.SelectStitchedMeta(t.Context(), slices.Clone(own[:6]), func(chain.Hash) bool { return false })
+	alternating := slices.Clone(own)
+	for index := 0; index < len(own); index += 2 {
+		alternating[index] = other[index]
+	}
+	for name, test := range map[string]struct {
+		stitched     []chain.Ledger
+		fingerprints []byte
+	}{
+		"a change of source at every ledger": {alternating, listFingerprints(alternating)},
+		"some unknown fingerprints":          {alternating, append(make([]byte, 4), listFingerprints(alternating)[4:60]...)},
+		"wrong fingerprints":                 {other, listFingerprints(alternating)},
+	} {
+		closed, expected := slices.Clone(own), computeRunningDigest(test.stitched)
+		err := selector.SelectStitchedMeta(t.Context(), closed, test.fingerprints, func(digest chain.Hash) bool { return digest == expected })
+		if actual := computeRunningDigest(closed); err != nil || actual != expected {
+			t.Errorf("%s: expected running digest %s, actual %s, %v", name, expected, actual, err)
+		}
+	}
+	err := selector.SelectStitchedMeta(t.Context(), slices.Clone(own[:6]), nil, func(chain.Hash) bool { return false })
 	if mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err); !isMismatch || mismatch.Range != (chain.Range{First: 64, Last: 69}) || len(mismatch.Copies) != 3 {
 		t.Errorf("a digest of no source: expected a mismatch of ledgers 64..69 with 3 sources, actual %v", err)
 	}

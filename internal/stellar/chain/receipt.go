@@ -13,7 +13,7 @@ type Boundary struct {
 	StateHash  Hash `json:"state_hash"`
 }
 
-// Receipt describes a segment. Apart from Provenance it depends only on the
+// Receipt describes a segment. Apart from Provenance and Fingerprints it depends only on the
 // segment's uncompressed content, so equal receipts mean equal content.
 type Receipt struct {
 	Range Range    `json:"range"`
@@ -29,6 +29,9 @@ type Receipt struct {
 	PreviousDigest Hash `json:"-" cbor:"previous_digest,omitzero"`
 	// Provenance covers Range in ascending order. It is not content, and Equal ignores it.
 	Provenance []Provenance `json:"provenance,omitempty"`
+	// Fingerprints has the result of GetFingerprint for each ledger; one that is 0 or beyond its end is
+	// unknown. A segment has them if any of its meta came from a meta source. Equal ignores them.
+	Fingerprints []byte `json:"-" cbor:"fingerprints,omitempty"`
 }
 
 // Equal reports whether r and other describe the same content.
@@ -85,6 +88,9 @@ func ComputeRunningDigest(previous Hash, ledger *Ledger) Hash {
 	hasher.Sum(digest[:0])
 	return digest
 }
+
+// GetFingerprint returns one nonzero byte of a ledger's running digest. It guides a repair among the differing meta of several sources, and proves nothing.
+func GetFingerprint(runningDigest Hash) byte { return max(runningDigest[0], 1) }
 
 // ComputeContentDigest returns the content digest as of a ledger, from the
 // content digest at the previous checkpoint ledger (zero in the first

@@ -48,7 +48,13 @@ func (r *Reader) writeCopy(output io.Writer, offset int64, engine string, proven
 			return err
 		}
 	}
-	return writeTail(pages, copied, digests, provenance)
+	var rows []byte
+	if needsFingerprints(provenance) { // The source's own may be absent, and nothing proves them.
+		if rows, err = r.readLedgerRows(copied.getRange()); err != nil {
+			return err
+		}
+	}
+	return writeTail(pages, copied, digests, provenance, listFingerprints(rows))
 }
 
 // cutFooter returns the footer and the checkpoint digests of the ledgers up to last.

@@ -125,7 +125,16 @@ func checkProvenance(provenance []chain.Provenance, ledgers chain.Range) error {
 	return nil
 }
 
-func parseProvenance(stored []byte, ledgers chain.Range) (provenance []chain.Provenance, err error) {
+// storedProvenance is an element of the provenance in a segment.
+type storedProvenance struct {
+	chain.Provenance
+	// Fingerprints is the part of chain.Receipt.Fingerprints for Range. Earlier releases ignore it.
+	Fingerprints []byte `json:"fingerprints,omitempty"`
+}
+
+// parseProvenance sets the Provenance and the Fingerprints of receipt.
+func parseProvenance(stored []byte, receipt *chain.Receipt) error {
+	var runs []storedProvenance
 	sizeBytes, err := minlz.DecodedLen(stored)
 	if err == nil && sizeBytes > maxProvenanceJSONBytes {
 		err = fmt.Errorf("it claims %d bytes, the limit is %d", sizeBytes, maxProvenanceJSONBytes)
@@ -134,23 +143,34 @@ func parseProvenance(stored []byte, ledgers chain.Range) (provenance []chain.Pro
 		stored, err = minlz.Decode(nil, stored)
 	}
 	if err == nil {
-		err = json.Unmarshal(stored, &provenance)
+		err = json.Unmarshal(stored, &runs)
+	}
+	for _, run := range runs {
+		receipt.Provenance, receipt.Fingerprints = append(receipt.Provenance, run.Provenance), append(receipt.Fingerprints, run.Fingerprints...)
 	}
 	if err == nil {
-		err = checkProvenance(provenance, ledgers)
+		err = checkProvenance(receipt.Provenance, receipt.Range)
+	}
+	if count := len(receipt.Fingerprints); err == nil && count > 0 && count != receipt.Range.Count() {
+		err = fmt.Errorf("it has %d fingerprints for ledgers %s", count, receipt.Range)
 	}
 	if err != nil {
-		return nil, newCorruptionError("read provenance: %w", err)
+		return newCorruptionError("read provenance: %w", err)
 	}
-	return provenance, nil
+	return nil
 }
 
 // writeTail writes what follows the file table, and finishes pages.
-func writeTail(pages *pageWriter, ending footer, digests []chain.Hash, provenance []chain.Provenance) error {
+func writeTail(pages *pageWriter, ending footer, digests []chain.Hash, provenance []chain.Provenance, fingerprints []byte) error {
 	if err := checkProvenance(provenance, ending.getRange()); err != nil {
 		return err
 	}
-	plain, err := json.Marshal(provenance)
+	runs := make([]storedProvenance, len(provenance))
+	for index, run := range provenance {
+		count := min(run.Range.Count(), len(fingerprints))
+		runs[index], fingerprints = storedProvenance{run, fingerprints[:count]}, fingerprints[count:]
+	}
+	plain, err := json.Marshal(runs)
 	if err != nil {
 		return err
 	}

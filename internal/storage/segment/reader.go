@@ -53,7 +53,7 @@ func Open(file io.ReaderAt, sizeBytes int64) (*Reader, error) {
 	} else if stored, err = r.readExtent(part); err != nil {
 		return nil, err
 	}
-	if r.info.Receipt.Provenance, err = parseProvenance(stored, r.info.Receipt.Range); err != nil {
+	if err := parseProvenance(stored, &r.info.Receipt); err != nil {
 		return nil, err
 	}
 	r.hasUnredactedSource = redactSources(r.info.Receipt.Provenance)

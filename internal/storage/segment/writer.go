@@ -277,9 +277,12 @@ func (w *Writer) writeTables() (chain.Receipt, error) {
 			receipt.CheckpointDigests = append(receipt.CheckpointDigests, w.ledgerRows[i].RunningDigest)
 		}
 	}
+	if needsFingerprints(w.provenance) {
+		receipt.Fingerprints = listFingerprints(tables)
+	}
 	for i := range w.fileRows {
 		tables = w.fileRows[i].appendTo(tables)
 	}
 	_, _ = w.pages.Write(tables) // Write errors are sticky.
-	return receipt, writeTail(w.pages, w.footer, receipt.CheckpointDigests, receipt.Provenance)
+	return receipt, writeTail(w.pages, w.footer, receipt.CheckpointDigests, receipt.Provenance, receipt.Fingerprints)
 }

@@ -45,6 +45,8 @@ type Lease struct {
 	// StitchedDigests is empty unless Range starts at or below the watermark. It then holds the content
 	// digest at Range.First-1, at each stitched checkpoint ledger in Range, and at the watermark if that is in Range.
 	StitchedDigests map[chain.Sequence]chain.Hash
+	// StitchedFingerprints holds the chain.Receipt.Fingerprints of the stitched ledgers from Range.First.
+	StitchedFingerprints []byte `json:",omitempty"`
 	// UnprovenStates holds, in ascending order, the last ledger of each stitched segment that precedes
 	// a segment of Range and has the pending merges that a clone source stated.
 	UnprovenStates []chain.Sequence `json:",omitempty"`
