@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -46,9 +47,15 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 			paths, err := filepath.Glob(filepath.Join(directory, "store-0", "segments", "0000000256-*"))
 			requireNoError(t, err)
 			editSegmentRows(t, paths[0], edit)
+			requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0", "checksums")))
 			node := startNodeIn(t, directory, "", arguments...)
-			node.waitForLedger(t, 1087)
-			startCommand(t, "verify", "--node", node.url).requireExit(t, exitFailure, "damaged: ledgers 256..511")
+			if node.waitForLedger(t, 1087); name == "a wrong range of ledgers" { // It needs no other segment, so the proof of the page checksums finds it.
+				testutil.WaitUntil(t, "the store reports the damage", func() bool {
+					return strings.Contains(readTextFile(t, filepath.Join(directory, "logs", "store-0.log")), "segment 256..511 is damaged")
+				})
+			} else {
+				startCommand(t, "verify", "--node", node.url).requireExit(t, exitFailure, "damaged: ledgers 256..511")
+			}
 			node.waitForLedger(t, 1087)
 		})
 	}

@@ -80,7 +80,10 @@ func (c *cloneServer) serveBackup(writer http.ResponseWriter, request *http.Requ
 // localFiles is the clonesource.Files of one store.
 type localFiles struct{ segments *segmentstore.Store }
 
-func (f localFiles) OpenSegment(_ context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+func (f localFiles) OpenSegment(ctx context.Context, ledgers chain.Range) (io.ReadCloser, int64, error) {
+	if err := f.segments.VerifySegment(ctx, ledgers); err != nil { // The raw file does not reveal a page of another segment.
+		return nil, 0, err
+	}
 	file, err := f.segments.OpenRawFile(ledgers)
 	if err != nil {
 		return nil, 0, err

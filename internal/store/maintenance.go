@@ -24,6 +24,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(flushInterval, s.releaseFoundFiles)
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ReportNewForeign)
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
+	s.startPeriodic(flushInterval, (*segmentstore.Store).FlushChecksums)
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })

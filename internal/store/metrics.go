@@ -68,7 +68,7 @@ func registerMetrics(s *server) (*metrics, error) {
 			_, storedBytes := segments.GetUsage()
 			return float64(storedBytes)
 		}),
-		newGauge("unconverted_segments", "Segments that may still have an earlier format version.", func(segments *segmentstore.Store) float64 {
+		newGauge("unconverted_segments", "Segments that may still have an earlier format version, or no checksum file.", func(segments *segmentstore.Store) float64 {
 			return float64(segments.CountUnconverted())
 		}),
 		newGauge("unindexed_segments", "Segments whose index run is still to be rebuilt.", func(segments *segmentstore.Store) float64 {

@@ -72,8 +72,7 @@ type contentChecker struct {
 
 func (r *Reader) checkContent(c *contentChecker) error {
 	ctx := c.ctx
-	file := io.NewSectionReader(r.pages.file, 0, r.pages.fileBytes)
-	if _, _, err := CopyValidated(io.Discard, &contextReader{ctx: ctx, source: file}); err != nil {
+	if _, _, err := CopyValidated(io.Discard, &contextReader{ctx: ctx, source: r.pages.openFile()}); err != nil {
 		return err
 	}
 	files, err := r.readFileRows()

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -12,42 +11,6 @@ import (
 	"ledgersync/internal/stellar/bucketlist"
 	"ledgersync/internal/stellar/chain"
 )
-
-// CheckStoredFile returns ErrCorrupt if a file in the segment's own pages does not decode, or is a bucket or state with another hash. Page
-// checksums accept a page of another segment with the same first ledger. It skips a file above 32 MiB, whose check would delay a reply too long.
-func (r *Reader) CheckStoredFile(ctx context.Context, file archive.File) error {
-	row, err := r.findFile(file)
-	checker := contentChecker{ctx: ctx, reader: r}
-	switch {
-	case err != nil || row.isDerived() || row.kind > kindBucket || row.sizeBytes > maxDeferredBytes:
-		return err
-	case row.kind == kindBucket:
-		return checker.checkBucket(row)
-	case row.kind == kindState:
-		return checker.checkStateByHeaderFile(row)
-	}
-	return checker.decodeFile(row, func(content io.Reader) error {
-		_, err := io.Copy(io.Discard, content)
-		return err
-	})
-}
-
-// checkStateByHeaderFile reads no ledger block, which may have many megabytes.
-func (c *contentChecker) checkStateByHeaderFile(row *fileRow) error {
-	headerRow, err := c.reader.findFile(archive.File{Category: archive.CategoryLedger, Checkpoint: row.checkpoint})
-	if err != nil {
-		return err
-	}
-	var ledgers []chain.Ledger
-	err = c.decodeFile(headerRow, func(content io.Reader) (err error) {
-		ledgers, err = archive.ReadHeaders(content, row.checkpoint, nil)
-		return err
-	})
-	if err == nil {
-		_, _, err = c.reader.verifyState(row, &ledgers[len(ledgers)-1])
-	}
-	return err
-}
 
 // checkFiles checks the files of the checkpoint that ends with last.
 func (c *contentChecker) checkFiles(last *chain.Ledger) error {

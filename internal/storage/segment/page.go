@@ -108,14 +108,22 @@ type pageReader struct {
 	file      io.ReaderAt
 	fileBytes int64
 	first     chain.Sequence
+	// getChecksums, if not nil, returns the only checksums that the pages may have.
+	getChecksums func() (PageChecksums, error)
 }
 
-// readFile fills buffer from the file. A short file is corrupt.
+// readFile fills buffer with whole pages of the file. A short file is corrupt.
 func (r *pageReader) readFile(buffer []byte, offset int64) error {
 	count, err := r.file.ReadAt(buffer, offset)
 	switch {
-	case count == len(buffer):
+	case count == len(buffer) && r.getChecksums == nil:
 		return nil
+	case count == len(buffer):
+		checksums, err := r.getChecksums()
+		if err != nil {
+			return err
+		}
+		return checksums.comparePages(buffer, offset)
 	case errors.Is(err, io.EOF):
 		return newCorruptionError("truncated at offset %d, expected size %d", offset+int64(count), r.fileBytes)
 	default:

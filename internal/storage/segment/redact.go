@@ -31,7 +31,7 @@ func (r *Reader) CopyRedacted(output io.Writer, start func(sizeBytes int64)) (er
 		}
 	}
 	start(keptBytes + int64(end.Len()))
-	if _, _, err = CopyValidated(&truncatingWriter{output, keptBytes}, io.NewSectionReader(r.pages.file, 0, r.pages.fileBytes)); err == nil {
+	if err = r.CopyFile(&truncatingWriter{output, keptBytes}); err == nil {
 		_, err = end.WriteTo(output)
 	}
 	return err

@@ -48,12 +48,6 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	if request.KeepsDamage {
 		read = e.segments.PeekFile
 	}
-	if request.Scope == segmentstore.ScopeStitched && request.Offset == 0 { // Readers with ScopeAll verify the file themselves.
-		err := e.segments.ReadInScope(request.Scope, request.Checkpoint, func(source *segment.Reader) error { return source.CheckStoredFile(e.ctx, request.File) })
-		if err != nil && !errors.Is(err, segment.ErrNotFound) {
-			return nil, err
-		}
-	}
 	err := read(e.ctx, request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
 		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
 			return nil

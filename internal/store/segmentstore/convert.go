@@ -24,6 +24,7 @@ func (s *Store) CountUnconverted() int { return int(s.unconvertedCount.Load()) }
 
 // ConvertSegments rewrites each segment of an earlier format version, and returns how many it
 // has replaced. Each needs free space for only itself, and one that fails is left for the next call.
+// It also proves the page checksums of each segment that has none.
 //
 // Order: write and sync the objects and the new file, check them, rename the file,
 // sync the directory, delete the old file. Open keeps either file if it finds both.
@@ -63,14 +64,15 @@ func (s *Store) ConvertSegments(ctx context.Context) (convertedCount int) {
 }
 
 func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced bool, _ error) {
-	opened, err := s.openHandle(held)
+	opened, err := s.openFile(s.getPath(held), held) // The result of a conversion is checked, so its source needs no proof.
 	if err != nil {
 		return false, s.handleReadError(held, err)
 	}
 	defer opened.release()
 	if opened.reader.Info().FormatVersion == segment.FormatVersion {
-		held.isCurrentFormat.Store(true)
-		return false, nil
+		_, err := s.loadChecksums(held, opened.reader) // so that no query waits for their proof
+		held.isCurrentFormat.Store(err == nil)
+		return false, s.handleReadError(held, err)
 	}
 	release, err := s.reserveConversionSpace(held.sizeBytes)
 	if err != nil {
@@ -78,10 +80,10 @@ func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced boo
 	}
 	defer release()
 	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
-	added, err := s.writeConverted(ctx, opened.reader, temporaryPath)
+	added, checksums, err := s.writeConverted(ctx, opened.reader, temporaryPath)
 	if err == nil {
 		added.id = held.id
-		err = s.replaceEntry(held, added, temporaryPath)
+		err = s.replaceEntry(held, added, temporaryPath, checksums)
 	}
 	if err != nil {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
@@ -117,10 +119,10 @@ func (s *Store) reserveConversionSpace(sizeBytes int64) (release func(), _ error
 }
 
 // writeConverted leaves a checked and synced conversion of source at path, and publishes its objects.
-func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path string) (*entry, error) {
+func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path string) (*entry, segment.PageChecksums, error) {
 	file, err := s.options.FS.Create(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close() // Sync has reported any write error
 	type pendingObject struct {
@@ -152,17 +154,18 @@ func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path
 		added.sizeBytes, err = syncFile(file)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	converted, err := segment.Open(file, added.sizeBytes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !converted.Info().Receipt.Equal(&source.Info().Receipt) {
-		return nil, errors.New("the converted segment has another receipt")
+		return nil, nil, errors.New("the converted segment has another receipt")
 	}
 	added.isCurrentFormat.Store(true)
-	return added, s.checkContent(ctx, converted)
+	checksums, err := s.proveContent(ctx, converted)
+	return added, checksums, err
 }
 
 func syncFile(file vfs.File) (sizeBytes int64, _ error) {
@@ -173,7 +176,7 @@ func syncFile(file vfs.File) (sizeBytes int64, _ error) {
 }
 
 // replaceEntry publishes the file at temporaryPath, which has the content of held.
-func (s *Store) replaceEntry(held, added *entry, temporaryPath string) error {
+func (s *Store) replaceEntry(held, added *entry, temporaryPath string, checksums segment.PageChecksums) error {
 	rangeMutex := s.getRangeMutex(held.id.Range)
 	rangeMutex.Lock()
 	defer rangeMutex.Unlock()
@@ -186,6 +189,7 @@ func (s *Store) replaceEntry(held, added *entry, temporaryPath string) error {
 	s.mutex.Lock()
 	group := s.entries[s.options.Identity.SegmentSize.Index(held.id.Range.First)]
 	added.isStitched.Store(held.isStitched.Load())
+	s.unsaved.add(added, checksums)
 	group[slices.Index(group, held)] = added
 	s.storedBytes += added.sizeBytes - held.sizeBytes
 	s.mutex.Unlock()

@@ -14,7 +14,6 @@ import (
 // neither eviction nor deletion interrupts a read.
 type handle struct {
 	file           vfs.File
-	sizeBytes      int64
 	reader         *segment.Reader
 	referenceCount atomic.Int32
 }

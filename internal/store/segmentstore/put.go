@@ -54,13 +54,14 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	}
 	defer space.release()
 	temporaryPath := filepath.Join(s.segmentDirectory, s.getTemporaryName())
-	receipt, added, run, err := s.receive(temporaryPath, source, space)
+	var checksums segment.PageChecksums
+	receipt, added, run, err := s.receive(temporaryPath, source, io.MultiWriter(space, &checksums))
 	var isPublished bool
 	if err == nil {
 		if held := s.findExact(receipt.Range); held == nil || !held.isStitched.Load() {
 			s.received.add(added.id)
 		}
-		isPublished, err = s.publish(temporaryPath, receipt, added, run)
+		isPublished, err = s.publish(temporaryPath, receipt, added, run, checksums)
 	}
 	if !isPublished {
 		_ = s.options.FS.Remove(temporaryPath) // otherwise the next Open removes it
@@ -87,8 +88,8 @@ func (s *Store) classifyPutError(err error, sizeHintBytes int64) error {
 	return err
 }
 
-// receive leaves a validated and synced segment at path.
-func (s *Store) receive(path string, source io.Reader, space *reservation) (receipt *chain.Receipt, added *entry, run []byte, err error) {
+// receive leaves a validated and synced segment at path. It writes the pages to observer first.
+func (s *Store) receive(path string, source io.Reader, observer io.Writer) (receipt *chain.Receipt, added *entry, run []byte, err error) {
 	if run, source, err = segment.SplitUpload(source); err != nil {
 		return nil, nil, nil, err
 	}
@@ -99,7 +100,7 @@ func (s *Store) receive(path string, source io.Reader, space *reservation) (rece
 		return nil, nil, nil, diskError{err}
 	}
 	defer file.Close() // Sync has reported any write error
-	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(space, diskWriter{vfs.NewUncachedWriter(file)}), source)
+	info, sizeBytes, err := segment.CopyValidated(io.MultiWriter(observer, diskWriter{vfs.NewUncachedWriter(file)}), source)
 	if err == nil {
 		err = s.checkIdentity(&info)
 	}
@@ -139,7 +140,7 @@ func (s *Store) renameDurably(oldPath, newPath string) error {
 }
 
 // publish reports false without an error if the store holds the same content already.
-func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *entry, run []byte) (bool, error) {
+func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *entry, run []byte, checksums segment.PageChecksums) (bool, error) {
 	rangeMutex := s.getRangeMutex(receipt.Range)
 	for {
 		rangeMutex.Lock()
@@ -174,6 +175,7 @@ func (s *Store) publish(temporaryPath string, receipt *chain.Receipt, added *ent
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.unsaved.add(added, checksums)
 	s.insertEntry(added)
 	if !added.isCurrentFormat.Load() {
 		s.mayHaveOldFormat.Store(true)

@@ -217,7 +217,8 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 		return err
 	}
 	defer opened.release()
-	if err := s.checkContent(ctx, opened.reader); err != nil {
+	checksums, err := s.proveContent(ctx, opened.reader)
+	if err != nil {
 		return err
 	}
 	if err := opened.file.Sync(); err != nil { // An operator may just have copied it.
@@ -227,7 +228,7 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 	if err == nil {
 		added := &entry{id: file.id, sizeBytes: file.sizeBytes}
 		added.isStitched.Store(file.isStitched.Load())
-		_, err = s.publish(path, &opened.reader.Info().Receipt, added, run)
+		_, err = s.publish(path, &opened.reader.Info().Receipt, added, run, checksums)
 	}
 	return err
 }

@@ -110,7 +110,7 @@ func (s *Store) WriteSegment(ledgers chain.Range, output io.Writer, start func(s
 func (s *Store) validate(held *entry, sink io.Writer) (receipt *chain.Receipt, err error) {
 	err = s.readUncached(held, func(opened *handle) error {
 		receipt = &opened.reader.Info().Receipt
-		if _, _, err := segment.CopyValidated(sink, io.NewSectionReader(opened.file, 0, opened.sizeBytes)); err != nil {
+		if err := opened.reader.CopyFile(sink); err != nil {
 			return err
 		}
 		return s.readObjects(opened.reader, func(id segment.ObjectID, object io.Reader) error { return segment.CopyObjectPages(sink, object, id, 0) })
@@ -128,6 +128,11 @@ func (s *Store) checkContent(ctx context.Context, source *segment.Reader) error 
 		_, err = source.Check(ctx, options)
 	}
 	return cmp.Or(err, <-objectResult)
+}
+
+// proveContent is checkContent for a file that will become a member, and returns the checksums of the checked pages.
+func (s *Store) proveContent(ctx context.Context, source *segment.Reader) (segment.PageChecksums, error) {
+	return source.ProvePageChecksums(func(source *segment.Reader) error { return s.checkContent(ctx, source) })
 }
 
 func (s *Store) acquireHandle(held *entry) (*handle, error) {
@@ -159,14 +164,21 @@ func (s *Store) readUncached(held *entry, read func(*handle) error) error {
 	return read(opened)
 }
 
-func (s *Store) openHandle(held *entry) (*handle, error) { return s.openFile(s.getPath(held), held) }
+// openHandle opens a member. Its reader accepts only the pages that the file was stored with.
+func (s *Store) openHandle(held *entry) (*handle, error) {
+	opened, err := s.openFile(s.getPath(held), held)
+	if err == nil {
+		opened.reader = s.bindChecksums(held, opened.reader)
+	}
+	return opened, err
+}
 
 func (s *Store) openFile(path string, held *entry) (*handle, error) {
 	file, err := s.options.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	opened := &handle{file: file, sizeBytes: held.sizeBytes}
+	opened := &handle{file: file}
 	opened.referenceCount.Store(1)
 	sizeBytes, err := file.Size()
 	if err == nil && sizeBytes != held.sizeBytes {

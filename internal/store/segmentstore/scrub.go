@@ -124,6 +124,7 @@ func (s *Store) ReconcileDirectory(ctx context.Context, getReplicatedLedger func
 		}
 	}
 	s.removeOrphans(getReplicatedLedger())
+	s.removeOrphanChecksums()
 	s.ReportForeign()
 }
 

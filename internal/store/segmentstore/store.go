@@ -62,7 +62,7 @@ type Options struct {
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
 	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
-	// CheckMemoryBytes bounds the checks of all calls of CheckSegments. One check always runs.
+	// CheckMemoryBytes bounds the checks of all calls of CheckSegments, and separately the proofs of page checksums. One check always runs.
 	CheckMemoryBytes int64
 	// History, if not nil, lets a deep check cover the rows that depend on earlier segments. It may fail with ErrNoHistory.
 	History segment.History
@@ -78,6 +78,8 @@ type entry struct {
 	isCurrentFormat atomic.Bool
 	// isStitched marks a segment that clients may read.
 	isStitched atomic.Bool
+	// checksumMutex lets concurrent reads share one proof of the page checksums.
+	checksumMutex sync.Mutex
 }
 
 func (e *entry) getName() string {
@@ -105,6 +107,8 @@ type Store struct {
 	index            *index.Index
 	directorySync    *groupSync
 	checkSlots       *semaphore.Weighted
+	proofSlots       *semaphore.Weighted // of loadChecksums, which a holder of checkSlots may call
+	unsaved          unsavedChecksums
 	// A segment cannot be removed from an index that is still opening, so until isOpen its error is kept.
 	isOpen     atomic.Bool
 	openErrors sync.Map
@@ -151,6 +155,8 @@ func Open(options Options) (*Store, error) {
 		entries:          map[int][]*entry{},
 		orphanTimeout:    orphanTimeout,
 		checkSlots:       semaphore.NewWeighted(max(options.CheckMemoryBytes/checkBytes, 1)),
+		proofSlots:       semaphore.NewWeighted(max(options.CheckMemoryBytes/checkBytes, 1)),
+		unsaved:          unsavedChecksums{byEntry: map[*entry]segment.PageChecksums{}},
 	}
 	s.mayHaveOldFormat.Store(true)
 	s.directorySync = newGroupSync(func() error { return options.FS.SyncDirectory(s.segmentDirectory) })
@@ -290,6 +296,7 @@ func (s *Store) checkIdentity(info *segment.Info) error {
 
 // Close closes the index and the idle files. Reads in progress may finish.
 func (s *Store) Close() error {
+	s.FlushChecksums()
 	err := s.index.Close()
 	s.handles.close()
 	return err
