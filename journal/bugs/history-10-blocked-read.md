@@ -18,7 +18,7 @@ It counts the reads in progress. A store reports a `local_disk` error while one 
 
 ## Test
 
-`TestWatchdogFindsOneBlockedReadAmongOthers`. The report to the leader was checked with real processes and strace, and has no test.
+`TestWatchdogFindsOneBlockedReadAmongOthers`, and `TestBlockedReadIsReportedWhileItLasts` for the report to the leader.
 
 ## Cost
 
