@@ -56,8 +56,8 @@ func (m *Machine) IsForeign(disk Disk) bool {
 		return false
 	case record.NodeID != "" && !precedesUpgrade(own, record):
 		return true
-	case m.config.HasStableAddresses && len(m.stored.Record.Members) == 1: // No other store can confirm an address.
-		return true
+	case len(m.stored.Record.Members) == 1 && (m.config.HasStableAddresses || record.Watermark.Ledger > own.Watermark.Ledger):
+		return true // No other store can confirm the address, or the ledgers that the catalog lacks.
 	}
 	// Every address may have changed since a restored catalog was written, unless another store confirms one.
 	for _, other := range m.disks {

@@ -84,15 +84,21 @@ func TestStoreThatAnEarlierReleaseHasDrainedCausesNoConflict(t *testing.T) {
 func TestOnlyStoreWithoutANodeIDNeedsTheAddressOfTheCatalog(t *testing.T) {
 	catalog := newDisk("", 3, 1, "own", 1).Record
 	catalog.Members = catalog.Members[:1]
-	for _, host := range []string{"own", "other"} {
-		for _, hasStableAddresses := range []bool{false, true} {
-			disk := newDisk("", 3, 16, host, 2)
-			disk.Record.Members = disk.Record.Members[:1]
-			m := New(State{catalog}, Config{StoreCount: 1, HasStableAddresses: hasStableAddresses}, true)
-			m.Connect(catalog.Members[0], disk)
-			if m.Step(); m.IsRecovered() != (host == "own" || !hasStableAddresses) {
-				t.Errorf("host %s, HasStableAddresses %t: IsRecovered is %t", host, hasStableAddresses, m.IsRecovered())
-			}
+	for _, test := range []struct {
+		host                                string
+		checkpointCount                     int
+		hasStableAddresses, expectsRecovery bool
+	}{
+		{"own", 16, true, true}, {"own", 16, false, true},
+		{"other", 16, true, false}, {"other", 16, false, false},
+		{"other", 1, true, false}, {"other", 1, false, true},
+	} {
+		disk := newDisk("", 3, test.checkpointCount, test.host, 2)
+		disk.Record.Members = disk.Record.Members[:1]
+		m := New(State{catalog}, Config{StoreCount: 1, HasStableAddresses: test.hasStableAddresses}, true)
+		m.Connect(catalog.Members[0], disk)
+		if m.Step(); m.IsRecovered() != test.expectsRecovery {
+			t.Errorf("%+v: IsRecovered is %t", test, m.IsRecovered())
 		}
 	}
 }
