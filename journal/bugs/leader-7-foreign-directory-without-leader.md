@@ -18,12 +18,16 @@ A store opens its segments only if the file `admission` matches its cluster secr
 
 Persisting only the refusal would not have covered a first start. Loopback ports are left out, because `sync` has new ones in each run. Two nodes that exist at the same time on the same hosts therefore differ in a port or a path.
 
-Still open: the directory of a node that had the same secret, addresses and path is served until a leader refuses it. The store then has exactly the files and flags with which that node's own store must serve without a leader. A peer with another node ID does not show which of the two is right.
+An earlier node's directory with the same secret, addresses and path has a valid `admission`. A store therefore also writes that file beside its directory, as `.NAME.admission`, and waits for a leader if this copy is valid for another node.
+
+Still open, and without a fix under W3: that copy is absent, because the parent is read-only, as with the supplied store unit and manifests, or the later node never ran the store on that machine. Take two histories. In one, node A is the only node, and its coordinators and other stores are down. In the other, node B has replaced A, its coordinators and other stores are down, and A's directory is put back. The store has the same files, flags and unreachable peers in both, so it does the same in both. W3 requires it to serve in the first.
+
+Binding the file to an inode would refuse a restored copy of the own directory, and accept a remounted one of the earlier node. A peer with another node ID does not show which of the two is right.
 
 ## Test
 
-`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, `TestWatermarkIsNotWrittenToAnUnadmittedDirectory`, `TestAdmissionIsBoundToThePathAndTheCoordinators`, `storage/foreign_directory_served_without_leader.py` and `storage/foreign_directory_with_same_secret.py`. `storage/predecessor_directory_served_without_leader.py` is an expected failure.
+`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, `TestWatermarkIsNotWrittenToAnUnadmittedDirectory`, `TestAdmissionIsBoundToThePathAndTheCoordinators`, `storage/foreign_directory_served_without_leader.py`, `storage/foreign_directory_with_same_secret.py`, `TestDirectoryOfAnEarlierNodeAtTheSamePathIsNotAdmitted` and `storage/predecessor_directory_served_without_leader.py`. `storage/predecessor_directory_without_external_admission.py` is an expected failure.
 
 ## Cost
 
-One more file. After the upgrade, or a change of the secret, the coordinators' addresses or its path, a store serves nothing until the cold start has ended, and opens its segments only then. Not measured.
+Two more files, one of them outside the directory. After the upgrade, or a change of the secret, the coordinators' addresses or its path, a store serves nothing until the cold start has ended, and opens its segments only then. Not measured.

@@ -2,6 +2,8 @@ package statefile
 
 import (
 	"errors"
+	"io/fs"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/storage/vfs"
@@ -25,5 +27,34 @@ func TestAdmissionIsBoundToThePathAndTheCoordinators(t *testing.T) {
 		if actual := OpenAdmissionFile(fileSystem, test.directory, nil, []string{test.address}).IsAdmitted("node"); actual != test.expected {
 			t.Errorf("%s: IsAdmitted: expected %t, actual %t", name, test.expected, actual)
 		}
+	}
+}
+
+func TestDirectoryOfAnEarlierNodeAtTheSamePathIsNotAdmitted(t *testing.T) {
+	fileSystem := memfs.New()
+	openFile := func() *AdmissionFile { return OpenAdmissionFile(fileSystem, "/a", nil, nil) }
+	requireNoError(t, errors.Join(fileSystem.MkdirAll("/a"), openFile().RecordAdmission("earlier")))
+	earlier := openFile()
+	requireNoError(t, errors.Join(openFile().RecordAdmission("later"), vfs.WriteFile(fileSystem, earlier.path, earlier.content)))
+	if openFile().IsAdmitted("earlier") {
+		t.Fatal("the restored directory is admitted without a leader")
+	}
+	if requireNoError(t, openFile().RecordAdmission("earlier")); !openFile().IsAdmitted("earlier") {
+		t.Fatal("the restored directory is not admitted after RecordAdmission")
+	}
+}
+
+func TestAdmissionNeedsNoWritableParentDirectory(t *testing.T) {
+	fileSystem := memfs.New()
+	requireNoError(t, fileSystem.MkdirAll("/a"))
+	fileSystem.SetFault(func(_, path string) error {
+		if !strings.HasPrefix(path, "/a") {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	requireNoError(t, OpenAdmissionFile(fileSystem, "/a", nil, nil).RecordAdmission("node"))
+	if !OpenAdmissionFile(fileSystem, "/a", nil, nil).IsAdmitted("node") {
+		t.Fatal("the directory is not admitted")
 	}
 }

@@ -6,7 +6,7 @@
 from common import *
 
 
-def check_behavior(has_same_path: bool = False) -> bool:
+def check_behavior(has_same_path: bool = False, has_external_admission: bool = True) -> bool:
     chain = generate_chain(SMALL_CHAIN)
     fork, node = sync_fork_node(chain, SMALL_CHAIN, 1023), Cluster(chain)
     for path in fork.config.parent.glob("*secret*"):
@@ -21,6 +21,8 @@ def check_behavior(has_same_path: bool = False) -> bool:
     node.stop("c0", "s0")
     own_directory = shutil.move(node.directory / "s0", node.directory / "s0.own")
     shutil.copytree(foreign_directory if HAS_TRIGGER else own_directory, node.directory / "s0")
+    if not has_external_admission:
+        (node.directory / ".s0.admission").unlink(missing_ok=True)
     node.start("s0")
     require(wait_until(lambda: send_request(node.get_port("s0"), "/v1/ledgers/2")[0] in (200, 503), 60), "s0 does not answer")
     return any(node.check_ledger("s0", first + 10) == "wrong" for first in sorted(node.list_segments("s0"), reverse=True)[:3])
