@@ -6,6 +6,7 @@ import (
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
@@ -103,10 +104,13 @@ func (s *server) getSegmentOptions(identity protocol.Identity, nodeID string) se
 }
 
 func (s *server) openSegments(identity protocol.Identity, nodeID string) error {
-	if err := statefile.UpgradeIdentity(s.options.FS, s.options.Directory); err != nil {
+	upgrade := &statefile.IdentityUpgrade{FS: s.options.FS, Directory: s.options.Directory}
+	if err := upgrade.RaiseVersion(); err != nil && !vfs.IsDiskFull(err) {
 		return err
 	}
-	segments, err := segmentstore.Open(s.getSegmentOptions(identity, nodeID))
+	options := s.getSegmentOptions(identity, nodeID)
+	options.RaiseFormatVersion = upgrade.RaiseVersion
+	segments, err := segmentstore.Open(options)
 	if err != nil {
 		return err
 	}

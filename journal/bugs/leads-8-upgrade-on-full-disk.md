@@ -14,12 +14,14 @@ Raising the format version needs a new file.
 
 ## Fix
 
-On a full disk the version's one digit is overwritten in place. Deferring the upgrade, as suggested, would need a guard before every write of format 2.
+On a full disk the store starts and serves, and raises the version before it first renames a segment into `segments/`. Every upload, copy, adoption and conversion passes that one place.
+
+The first fix overwrote the version's digit in place, which a full copy-on-write file system may refuse too. It is removed.
 
 ## Test
 
-`TestIdentityIsUpgradedOnAFullDisk`. `restore/upgrade_on_full_copy_on_write_disk.py` shows the remainder with injected errors, as an expected failure.
+`TestFullDiskDefersTheUpgradeOfTheIdentity`, and `restore/upgrade_on_full_copy_on_write_disk.py`, which injects the errors.
 
 ## Cost
 
-A full copy-on-write file system may refuse that write too, and the store then needs 64 KiB of free space as before.
+One mutex for each added segment. Not measured.

@@ -6,9 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/wire/protocol"
 )
 
 func TestRecordOpensWithAnUnreadableSlot(t *testing.T) {
@@ -34,18 +32,5 @@ func TestRecordOpensWithAnUnreadableSlot(t *testing.T) {
 		} else if err != nil || file.GetState().Record.Watermark.Ledger != 3 {
 			t.Errorf("unreadable slots %v: expected watermark 3, actual %+v, error %v", badSlots, file, err)
 		}
-	}
-}
-
-func TestIdentityIsUpgradedOnAFullDisk(t *testing.T) {
-	fileSystem, expected := memfs.New(), protocol.Identity{FormatVersion: 1, Passphrase: `"format_version": 1`, SegmentSize: 64}
-	requireNoError(t, WriteIdentity(fileSystem, "/", expected))
-	content, err := vfs.ReadFile(fileSystem, "/"+identityFileName)
-	requireNoError(t, err)
-	fileSystem.SetCapacity(int64(len(content)))
-	requireNoError(t, UpgradeIdentity(fileSystem, "/"))
-	expected.FormatVersion = protocol.FormatVersion
-	if actual, err := readStoredIdentity(fileSystem, "/"); err != nil || *actual != expected {
-		t.Fatalf("expected %+v, actual %+v, error %v", expected, actual, err)
 	}
 }

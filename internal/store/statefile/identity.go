@@ -8,8 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"regexp"
-	"strconv"
+	"sync"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -31,35 +30,29 @@ func ReadIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, erro
 	return identity, err
 }
 
-// UpgradeIdentity raises the stored format version, so that an earlier release refuses the directory from then on.
-func UpgradeIdentity(fileSystem vfs.FS, directory string) error {
-	identity, err := readStoredIdentity(fileSystem, directory)
-	if identity == nil || identity.FormatVersion == protocol.FormatVersion {
-		return err
-	}
-	identity.FormatVersion = protocol.FormatVersion
-	if err = WriteIdentity(fileSystem, directory, *identity); vfs.IsDiskFull(err) && overwriteVersion(fileSystem, directory) == nil {
-		return nil
-	}
-	return err
+// IdentityUpgrade raises the format version of Directory. It is safe for concurrent use.
+type IdentityUpgrade struct {
+	FS        vfs.FS
+	Directory string
+
+	mutex  sync.Mutex
+	isDone bool
 }
 
-var versionPattern = regexp.MustCompile(`"format_version":\s*(\d+)`)
-
-// overwriteVersion raises the format version in place, which needs no free space. The write of one byte cannot be torn.
-func overwriteVersion(fileSystem vfs.FS, directory string) error {
-	path, version := filepath.Join(directory, identityFileName), strconv.Itoa(protocol.FormatVersion)
-	content, err := vfs.ReadFile(fileSystem, path)
-	match := versionPattern.FindSubmatchIndex(content)
-	if match == nil || match[3]-match[2] != 1 || len(version) != 1 {
-		return errors.Join(err, fmt.Errorf("%s has no format_version of one digit", path))
+// RaiseVersion stores the present format version, so that an earlier release refuses the directory. After a success it does no I/O.
+func (u *IdentityUpgrade) RaiseVersion() error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.isDone {
+		return nil
 	}
-	file, err := fileSystem.OpenReadWrite(path)
-	if err != nil {
-		return err
+	identity, err := readStoredIdentity(u.FS, u.Directory)
+	if identity != nil && identity.FormatVersion != protocol.FormatVersion {
+		identity.FormatVersion = protocol.FormatVersion
+		err = WriteIdentity(u.FS, u.Directory, *identity)
 	}
-	_, err = file.WriteAt([]byte(version), int64(match[2]))
-	return errors.Join(err, file.Sync(), file.Close())
+	u.isDone = err == nil
+	return err
 }
 
 func readStoredIdentity(fileSystem vfs.FS, directory string) (*protocol.Identity, error) {
