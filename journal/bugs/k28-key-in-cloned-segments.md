@@ -16,12 +16,12 @@ The path was hidden only when the provenance was parsed, and those three copy th
 
 `Reader.CopyRedacted` is the one way in which a stored file is sent. If the provenance has an unhidden path, it writes a new end of the file. `backup` applies it too, since the node may run an earlier release, and replaces such a segment when it rereads a backup.
 
-Rewriting the files in the background, as for format 1, would have to open every segment, and would leave a time in which the key is served. The stores' own files therefore keep the key.
+That alone left the key in the stores' own files. The background conversion of format 1, which opens every segment after a start, now rewrites these too.
 
 ## Test
 
-`TestStoreServesASegmentWithoutTheKeyOfItsSource`, `TestBackupNeitherCopiesNorKeepsTheKeyOfACloneSource`, and `restore/cloned_segments_pass_on_key.py`.
+`TestConversionRemovesTheKeyOfACloneSource`, `TestStoreServesASegmentWithoutTheKeyOfItsSource`, `TestBackupNeitherCopiesNorKeepsTheKeyOfACloneSource`, and `restore/cloned_segments_pass_on_key.py`.
 
 ## Cost
 
-The first `backup` after the upgrade writes those segments again, unless it has `--no-check`. Superseded short segments keep the key until their range is complete. Speed was not measured.
+A store rewrites and checks each such segment once. The first `backup` after the upgrade writes those segments again, unless it has `--no-check`. Its superseded short segments keep the key until their range is complete. Speed was not measured.

@@ -22,7 +22,7 @@ const conversionCoreDivisor = 4
 // CountUnconverted returns the number of segments that may still have an earlier format version.
 func (s *Store) CountUnconverted() int { return int(s.unconvertedCount.Load()) }
 
-// ConvertSegments rewrites each segment of an earlier format version, and returns how many it
+// ConvertSegments rewrites each segment of an earlier format version or with the key of a clone source, and returns how many it
 // has replaced. Each needs free space for only itself, and one that fails is left for the next call.
 // It also proves the page checksums of each segment that has none.
 //
@@ -69,10 +69,13 @@ func (s *Store) convertSegment(ctx context.Context, held *entry) (isReplaced boo
 		return false, s.handleReadError(held, err)
 	}
 	defer opened.release()
-	if opened.reader.Info().FormatVersion == segment.FormatVersion {
+	if opened.reader.Info().FormatVersion == segment.FormatVersion && !opened.reader.HasUnredactedSource() {
 		_, err := s.loadChecksums(held, opened.reader) // so that no query waits for their proof
 		held.isCurrentFormat.Store(err == nil)
 		return false, s.handleReadError(held, err)
+	}
+	if opened.reader.HasUnredactedSource() { // Its pages are copied as they are.
+		opened.reader = s.bindChecksums(held, opened.reader)
 	}
 	release, err := s.reserveConversionSpace(held.sizeBytes)
 	if err != nil {
@@ -136,13 +139,18 @@ func (s *Store) writeConverted(ctx context.Context, source *segment.Reader, path
 			_, _ = object.file.Close(), s.options.FS.Remove(object.path) // A published one has another name.
 		}
 	}()
-	_, err = source.Convert(ctx, file, func(id segment.ObjectID) (_ io.Writer, err error) {
+	createObject := func(id segment.ObjectID) (_ io.Writer, err error) {
 		object := pendingObject{id: id, path: s.getObjectPath(s.getTemporaryName())}
 		if object.file, err = s.openObjectFile(object.path); err == nil {
 			objects = append(objects, object)
 		}
 		return object.file, err
-	})
+	}
+	if source.HasUnredactedSource() {
+		err = source.CopyRedacted(file, func(int64) {})
+	} else {
+		_, err = source.Convert(ctx, file, createObject)
+	}
 	for i := 0; i < len(objects) && err == nil; i++ {
 		added := objectFile{id: objects[i].id}
 		if added.sizeBytes, err = syncFile(objects[i].file); err == nil {

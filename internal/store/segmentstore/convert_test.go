@@ -146,3 +146,20 @@ func TestObjectIsProvenAndRemovedWithoutItsSegment(t *testing.T) {
 	}
 	requireNoError(t, s.Close())
 }
+
+func TestConversionRemovesTheKeyOfACloneSource(t *testing.T) {
+	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), memfs.New()
+	ledgers := source.GetRange()
+	s := openTestStore(t, fileSystem, testChainIdentity)
+	requireNoError(t, errors.Join(s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, segmenttest.SourceURLWithKey)), 0), s.Close()))
+	s = openTestStore(t, fileSystem, testChainIdentity)
+	defer s.Close()
+	s.ConvertSegments(t.Context())
+	names, err := fileSystem.List(s.segmentDirectory)
+	requireNoError(t, err)
+	actual, err := vfs.ReadFile(fileSystem, s.getPath(s.findExact(ledgers)))
+	if err != nil || len(names) != 1 || !bytes.Equal(actual, source.WriteClonedSegment(t, ledgers, segmenttest.RedactedSourceURL)) {
+		t.Fatalf("expected one file with a redacted source, actual files %v, error %v", names, err)
+	}
+	checkStore(t, s)
+}

@@ -124,7 +124,7 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 		return nil, nil, nil, diskError{err}
 	}
 	added = &entry{id: info.Receipt.GetSegmentID(), sizeBytes: sizeBytes}
-	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion)
+	added.isCurrentFormat.Store(info.FormatVersion == segment.FormatVersion && !reader.HasUnredactedSource())
 	return &info.Receipt, added, run, nil
 }
 

@@ -39,6 +39,7 @@ def check_copies() -> bool:
         run_checked("verify", "--backup", WORK_DIRECTORY / name, *flags[:2])
     Node("clone", "--clone-from", node.url, *flags).require_synced()
     leaks += [name for name in ("extended", "direct", "relayed", "clone") if has_key(WORK_DIRECTORY / name)]
+    leaks += [] if wait_until(lambda: not has_key(node.directory / "store-0/segments"), 10) else ["the segments of the node"]
     log("the key is in", leaks)
     return bool(leaks)
 
