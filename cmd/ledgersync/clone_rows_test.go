@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -111,7 +114,7 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 	t.Parallel()
 	parameters := generatortest.NewPublicParameters(1023, 2)
 	parameters.Upgrades = parameters.Upgrades[:1]
-	source, ledgers := generatortest.GenerateFrom(t, parameters), chain.Range{First: 512, Last: 767}
+	source := generatortest.GenerateFrom(t, parameters)
 	trustedHashes, backup := "--trusted-hashes="+source.TrustedHashesPath, t.TempDir()
 	node := startNode(t, "", "--mirror", source.ArchiveDirectory, trustedHashes)
 	node.waitForLedger(t, 1023)
@@ -126,19 +129,7 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 		"a false shallow merge":     {"--mirror=" + source.ArchiveDirectory, func(levels *archive.Levels) { levels[2].Next.Output = levels[0].Curr }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory, replayed := t.TempDir(), segmenttest.ReplayChain(t, source, ledgers.Last)
-			arguments := []string{"--mirror", source.ArchiveDirectory, "--trusted-hash", formatLedgerHash(ledgers.Last, replayed.GetLedger(ledgers.Last).Hash), "--exit-when-synced"}
-			startCommand(t, listSyncArguments(directory, arguments)...).requireExit(t, exitSuccess)
-			for _, checkpoint := range []chain.Sequence{703, 767} {
-				replayed.EditState(t, checkpoint, func(state *archive.State) { test.forge(&state.Levels) })
-			}
-			path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
-			requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
-			replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
-			// The name of a segment file ends with its size.
-			requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
-
+			directory, _ := prepareUnprovenNode(t, source, test.forge)
 			upgraded := startNodeIn(t, directory, "", test.sourceArgument, trustedHashes)
 			status := upgraded.waitForStatus(t, "the end of the sync", func(status *protocol.Status) bool {
 				if status.Halt != nil {
@@ -150,7 +141,69 @@ func TestReplayAfterAnUnprovenStateFile(t *testing.T) {
 				t.Fatalf("expected the edited segment in the node, actual provenance %+v:\n%s", status.Provenance, upgraded.output.String())
 			}
 			startCommand(t, "verify", "--node", upgraded.url).requireExit(t, exitSuccess)
+			if name != "true merges and no mirror" { // Its state files have no proof before ledger 1024.
+				requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 767)
+				requireTrueStateFile(t, source.ArchiveDirectory, upgraded.url, 703)
+			}
 			startCommand(t, "scan", upgraded.url+"/archive", trustedHashes).requireExit(t, exitSuccess)
 		})
 	}
+}
+
+// prepareUnprovenNode returns a stopped node at ledger 767 and its arguments. An earlier release has cloned its last segment, and forge edits the last two state files.
+func prepareUnprovenNode(t *testing.T, source *generatortest.Chain, forge func(*archive.Levels)) (directory string, arguments []string) {
+	ledgers := chain.Range{First: 512, Last: 767}
+	directory, replayed := t.TempDir(), segmenttest.ReplayChain(t, source, ledgers.Last)
+	arguments = []string{"--mirror", source.ArchiveDirectory, "--trusted-hash", formatLedgerHash(ledgers.Last, replayed.GetLedger(ledgers.Last).Hash)}
+	startCommand(t, listSyncArguments(directory, append(arguments, "--exit-when-synced"))...).requireExit(t, exitSuccess)
+	for _, checkpoint := range []chain.Sequence{703, 767} {
+		replayed.EditState(t, checkpoint, func(state *archive.State) { forge(&state.Levels) })
+	}
+	path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
+	requireNoError(t, os.WriteFile(path, replayed.WriteSegment(t, ledgers), 0o600))
+	replaceProvenance(t, path, chain.Provenance{MetaProvenBy: chain.ProofContentDigest, PendingMergesProvenBy: chain.ProofTrustedFromSource})
+	requireNoError(t, os.RemoveAll(filepath.Join(directory, "coordinator-0")))
+	// The name of a segment file ends with its size.
+	requireNoError(t, os.Rename(path, fmt.Sprintf("%s-%d.segment", path[:strings.LastIndex(path, "-")], len(readTextFile(t, path)))))
+	return directory, arguments
+}
+
+// requireTrueStateFile waits until the node at url serves the state file of checkpoint, which must then be that of the archive.
+func requireTrueStateFile(t *testing.T, archiveDirectory, url string, checkpoint chain.Sequence) {
+	t.Helper()
+	client, err := nodeclient.New(url, "")
+	requireNoError(t, err)
+	defer client.Close()
+	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
+	expected := decodeArchiveFile(t, path, []byte(readTextFile(t, filepath.Join(archiveDirectory, path))))
+	requireNoError(t, client.Get(t.Context(), "/archive/"+path, func(body io.Reader) error {
+		actual, err := io.ReadAll(body)
+		if err == nil && !reflect.DeepEqual(expected, decodeArchiveFile(t, path, actual)) {
+			t.Errorf("the node's %s differs from that of the archive", path)
+		}
+		return err
+	}))
+}
+
+func TestUnprovenStateFileIsServedOnceItsMergesAreCommitted(t *testing.T) {
+	t.Parallel()
+	parameters := generatortest.NewPublicParameters(1087, 2)
+	parameters.Upgrades = parameters.Upgrades[:1]
+	source := generatortest.GenerateFrom(t, parameters)
+	directory, arguments := prepareUnprovenNode(t, source, func(*archive.Levels) {})
+	node := startNodeIn(t, directory, "", arguments...)
+	node.waitForLedger(t, 767)
+	// Ledger 1024 commits the merge into level 5.
+	downloadBody(t, node.url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, 703), http.StatusServiceUnavailable)
+	requireTrueStateFile(t, source.ArchiveDirectory, node.url, 511)
+	startCommand(t, "scan", node.url+"/archive", "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
+	startCommand(t, "backup", "--node", node.url, "--output", t.TempDir()).requireExit(t, exitSuccess)
+
+	directory, _ = prepareUnprovenNode(t, source, func(*archive.Levels) {})
+	path := listStoreSegments(t, filepath.Join(directory, "store-0"))[2]
+	node = startNodeIn(t, directory, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
+	node.waitForLedger(t, 1087)
+	requireSameArchive(t, source.ArchiveDirectory, node.url)
+	_, err := os.Stat(path) // It was not replaced.
+	requireNoError(t, err)
 }

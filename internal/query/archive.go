@@ -42,6 +42,12 @@ func (h *Handler) serveArchiveFile(ctx context.Context, writer *replyWriter, req
 	if err != nil {
 		return err
 	}
+	if content.UnprovenCause != "" {
+		if isCacheable = false; request.Header.Get(archive.AcceptUnprovenMergesHeader) != "true" {
+			return fmt.Errorf("%w: an earlier release has cloned the state file of checkpoint %d, whose pending merges have no proof yet: %s",
+				reader.ErrUnavailable, file.Checkpoint, content.UnprovenCause)
+		}
+	}
 	writer.Resize(scanBatchBytes + content.MemoryBytes)
 
 	header := writer.Header()

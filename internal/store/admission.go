@@ -109,7 +109,7 @@ func (s *server) openSegments(identity protocol.Identity, nodeID string) error {
 		return err
 	}
 	options := s.getSegmentOptions(identity, nodeID)
-	options.RaiseFormatVersion = upgrade.RaiseVersion
+	options.RaiseFormatVersion, options.ProveMerges = upgrade.RaiseVersion, s.newMergeProver()
 	segments, err := segmentstore.Open(options)
 	if err != nil {
 		return err

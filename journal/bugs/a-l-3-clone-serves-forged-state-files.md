@@ -24,11 +24,20 @@ Neither a header nor the content digest covers `next` of a state file. The clone
 The state file before a segment, which decides the rows that it needs, gets the same proof. A range with a merge that commits after the last available ledger is replayed.
 No labelled exception remains. The coordinator's row checks stay for the segments that earlier releases cloned.
 
+A forged file that an earlier release had cloned was still served. The holder of a cloned segment now runs the same proof, with the node's stitched ledgers, before it serves a state file. A false merge
+quarantines the segment, which is then repaired. If the ledger of a commit is above the watermark or unreachable, a file that 3652da2 marked is 503, except to the clients that prove merges themselves.
+
+Still open: commit 3b8b471 wrote no mark, so its segments have the provenance of proven ones. Such a file is served unless a reachable ledger contradicts it. Refusing it would also refuse
+the state files of every present clone while a later segment is unreachable, against W3.
+
 ## Test
 
 `TestPendingMergesAreProvenByTheLedgersThatCommitThem` accepts every segment of a chain through protocols 1 to 19, and refuses a replaced, an added and an omitted merge at each level.
+`TestReplayAfterAnUnprovenStateFile` and `TestUnprovenStateFileIsServedOnceItsMergesAreCommitted` cover stored files. `operator/unmarked_cloned_state_file.py` is an expected failure, and its control showed the bug before the fix.
 
 ## Cost
 
 Before protocol 12, a segment needs about four more small reads. A chain that ends before its last merge with shadows is committed is replayed from the start of that merge, which is at most
 524,288 ledgers. Times were not measured. `CloneRequest` and `CloneResult` have new fields.
+
+Each request for a cloned state file from before protocol 12 reads up to two small files for each level, and waits up to 3 s for an unresponsive holder. Not measured.

@@ -60,7 +60,7 @@ func openNode(location string) (Source, error) {
 	if node.Client, err = nodeclient.New(address.String(), token); err != nil {
 		return nil, errors.New("the URL is invalid, expected http://HOST:PORT or https://HOST:PORT without a query")
 	}
-	node.Client.StallTimeout = stallTimeout
+	node.Client.StallTimeout, node.Client.AcceptsUnprovenMerges = stallTimeout, true
 	return node, nil
 }
 

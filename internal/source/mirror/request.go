@@ -127,6 +127,7 @@ func (l *location) newHTTPRequest(ctx context.Context, request fileRequest) (*ht
 	header := httpRequest.Header
 	header.Set("User-Agent", "ledgersync")
 	header.Set(archive.AcceptClearedMergesHeader, "true")
+	header.Set(archive.AcceptUnprovenMergesHeader, "true")
 	// Without this, some object stores inflate files that are labelled Content-Encoding: gzip.
 	header.Set("Accept-Encoding", "gzip")
 	if l.user != nil {

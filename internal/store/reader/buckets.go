@@ -112,5 +112,5 @@ func (s derivationSource) FindBucket(ctx context.Context, hash chain.Hash, last 
 }
 
 func (s derivationSource) OpenStoredFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (io.ReadSeeker, *segment.BucketInfo, error) {
-	return s.reader.openStoredFile(ctx, segmentstore.ScopeAll, file, checkpoint)
+	return s.reader.openStoredFile(ctx, readFileRequest{File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeAll})
 }

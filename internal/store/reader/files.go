@@ -31,13 +31,16 @@ type readFileRequest struct {
 	MaxBytes   int64 // ignored for a derived file, which is computed as a whole
 	// KeepsDamage selects segmentstore.Store.PeekFile.
 	KeepsDamage bool
+	// ChecksMerges asks for segmentstore.Store.CheckClonedMerges first.
+	ChecksMerges bool
 }
 
 type readFileReply struct {
-	IsFound   bool
-	SizeBytes int64
-	Data      []byte
-	Merge     *segment.BucketInfo // replaces SizeBytes and Data for a bucket that is a merge of others
+	IsFound       bool
+	SizeBytes     int64
+	Data          []byte
+	Merge         *segment.BucketInfo // replaces SizeBytes and Data for a bucket that is a merge of others
+	UnprovenCause string              // as in File
 }
 
 var readFileOperation = operation[readFileRequest, readFileReply]{"ReadFile", execution.readFile}
@@ -48,8 +51,15 @@ func (e execution) readFile(request *readFileRequest) (*readFileReply, error) {
 	if request.KeepsDamage {
 		read = e.segments.PeekFile
 	}
+	var unprovenCause string
+	if request.ChecksMerges {
+		var err error
+		if unprovenCause, err = e.segments.CheckClonedMerges(e.ctx, request.Checkpoint); err != nil {
+			return nil, err
+		}
+	}
 	err := read(e.ctx, request.Scope, request.Checkpoint, request.File, func(content segment.File) (err error) {
-		if reply = (readFileReply{IsFound: true, Merge: content.External}); reply.Merge != nil {
+		if reply = (readFileReply{IsFound: true, Merge: content.External, UnprovenCause: unprovenCause}); reply.Merge != nil {
 			return nil
 		}
 		if reply.SizeBytes = content.Size(); content.Derived != nil {
@@ -86,6 +96,8 @@ type File struct {
 	WriteStream func(io.Writer) error
 	// MemoryBytes is the part of the file that is held in memory at first.
 	MemoryBytes int64
+	// UnprovenCause, unless it is empty, is why the pending merges of a state file that an earlier release has cloned have no proof.
+	UnprovenCause string
 	// isArchiveFile is false for a file that needs segment.ConvertFile.
 	isArchiveFile bool
 }
@@ -128,33 +140,42 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (byteCount int, _ erro
 	return byteCount, nil
 }
 
-// openStoredFile opens file in the segment that contains checkpoint, or describes a bucket that is a merge.
-func (r *Reader) openStoredFile(ctx context.Context, scope segmentstore.Scope, file archive.File, checkpoint chain.Sequence) (*File, *segment.BucketInfo, error) {
-	content := &chunkedFile{ctx: ctx, reader: r, request: readFileRequest{File: file, Checkpoint: checkpoint, Scope: scope}}
+// openStoredFile opens the file of request, or describes a bucket that is a merge.
+func (r *Reader) openStoredFile(ctx context.Context, request readFileRequest) (*File, *segment.BucketInfo, error) {
+	content := &chunkedFile{ctx: ctx, reader: r, request: request}
 	reply, err := content.load(0, firstChunkBytes)
 	switch {
 	case err != nil:
 		return nil, nil, err
 	case !reply.IsFound:
-		return nil, nil, fmt.Errorf("%s is %w", file.Path(), ErrNotFound)
+		return nil, nil, fmt.Errorf("%s is %w", request.File.Path(), ErrNotFound)
 	case reply.Merge != nil:
 		return nil, reply.Merge, nil
 	}
 	content.sizeBytes = reply.SizeBytes
 	return &File{
 		ReadSeeker: io.NewSectionReader(content, 0, reply.SizeBytes), SizeBytes: reply.SizeBytes,
-		MemoryBytes: int64(len(reply.Data)), isArchiveFile: segment.IsArchiveFile(reply.Data),
+		MemoryBytes: int64(len(reply.Data)), isArchiveFile: segment.IsArchiveFile(reply.Data), UnprovenCause: reply.UnprovenCause,
 	}, nil, nil
 }
 
 // OpenSegmentFile opens file in the segment that contains checkpoint, whether or not that is
 // stitched. It is for workers, which verify what they read with segment.DecodeFile. Reads of the file use ctx.
 func (r *Reader) OpenSegmentFile(ctx context.Context, file archive.File, checkpoint chain.Sequence) (*File, error) {
-	stored, merge, err := r.openStoredFile(ctx, segmentstore.ScopeAll, file, checkpoint)
+	stored, merge, err := r.openStoredFile(ctx, readFileRequest{File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeAll})
 	if merge != nil {
 		return r.deriveBucket(ctx, *merge, derivation.EncodingFast, AccessRandom)
 	}
 	return stored, err
+}
+
+// ReadStitchedFile returns a state file or a header file of a stitched segment, in its stored encoding. It checks no pending merge.
+func (r *Reader) ReadStitchedFile(ctx context.Context, file archive.File) ([]byte, error) {
+	stored, _, err := r.openStoredFile(ctx, readFileRequest{File: file, Checkpoint: file.Checkpoint, Scope: segmentstore.ScopeStitched})
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(stored)
 }
 
 // OpenArchiveFile opens a file of a stitched checkpoint, or a bucket that one
@@ -183,7 +204,9 @@ func (r *Reader) OpenArchiveFile(ctx context.Context, file archive.File, access 
 
 // openServedFile is OpenSegmentFile for the bytes that an archive serves.
 func (r *Reader) openServedFile(ctx context.Context, file archive.File, checkpoint chain.Sequence, access Access) (*File, error) {
-	stored, merge, err := r.openStoredFile(ctx, segmentstore.ScopeStitched, file, checkpoint)
+	stored, merge, err := r.openStoredFile(ctx, readFileRequest{
+		File: file, Checkpoint: checkpoint, Scope: segmentstore.ScopeStitched, ChecksMerges: file.Category == archive.CategoryHistory,
+	})
 	if merge != nil { // The search has found a replica of an earlier format version.
 		return r.deriveBucket(ctx, *merge, derivation.EncodingArchive, access)
 	}

@@ -221,6 +221,11 @@ func (s *Store) adoptFile(ctx context.Context, path string, file *entry) error {
 	if err != nil {
 		return err
 	}
+	for checkpoint := file.id.Range.First.Checkpoint(); checkpoint <= file.id.Range.Last; checkpoint += chain.CheckpointLedgers {
+		if _, err := s.checkClonedMerges(ctx, opened.reader, checkpoint); err != nil {
+			return err
+		}
+	}
 	if err := opened.file.Sync(); err != nil { // An operator may just have copied it.
 		return err
 	}

@@ -66,6 +66,8 @@ type Options struct {
 	CheckMemoryBytes int64
 	// History, if not nil, lets a deep check cover the rows that depend on earlier segments. It may fail with ErrNoHistory.
 	History segment.History
+	// ProveMerges, if not nil, proves the pending merges of a state file of source. Its error matches segment.ErrCorrupt if one is false.
+	ProveMerges func(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) error
 	// RaiseFormatVersion, if not nil, must succeed before each addition of a segment file.
 	RaiseFormatVersion func() error
 	// ReportProblem receives each fault of the local disk. It must not block.

@@ -42,6 +42,8 @@ type Client struct {
 	RetryTimeout time.Duration
 	// StallTimeout fails an attempt that receives nothing for this long.
 	StallTimeout time.Duration
+	// AcceptsUnprovenMerges sends archive.AcceptUnprovenMergesHeader.
+	AcceptsUnprovenMerges bool
 
 	baseURL *url.URL
 	token   string
@@ -142,6 +144,9 @@ func (c *Client) send(ctx context.Context, method, path string, content []byte, 
 
 func (c *Client) setHeaders(request *http.Request) {
 	request.Header.Set(archive.AcceptClearedMergesHeader, "true")
+	if c.AcceptsUnprovenMerges {
+		request.Header.Set(archive.AcceptUnprovenMergesHeader, "true")
+	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
