@@ -62,9 +62,9 @@ type passphraseProver struct {
 	// clonedLedger is the highest ledger that a clone source has stated to hold.
 	clonedLedger chain.Sequence
 	proof        *passphraseProof
-	// signedLedgers holds the anchored headers of the first checkpoint with transactions, and signatureProof what those prove.
-	signedLedgers  []chain.Ledger
-	signatureProof *passphraseProof
+	// signedCheckpoints holds the anchored checkpoints with signatures that have not been read, and signatureProof the last proof that one gave.
+	signedCheckpoints []chain.Anchor
+	signatureProof    *passphraseProof
 }
 
 func newPassphraseProver(survey *surveyor) passphraseProver {
@@ -112,8 +112,8 @@ func (p *passphraseProver) descendChain(ctx context.Context, anchor *chain.Ancho
 		if err == nil && ledgers[0].Sequence == 1 {
 			return newPassphraseProof(&ledgers[0]), nil
 		}
-		if err == nil && p.signedLedgers == nil && slices.ContainsFunc(ledgers[1:], hasTransactions) {
-			p.signedLedgers = slices.Clone(ledgers)
+		if err == nil && len(listSignedLedgers(ledgers)) > 0 {
+			p.signedCheckpoints = append(p.signedCheckpoints, *anchor)
 		}
 		if index := slices.IndexFunc(ledgers, hasTransactions); err != nil || index >= 0 && fileCount >= nextAttempt {
 			nextAttempt = 2*fileCount + 1
@@ -178,10 +178,18 @@ func (p *passphraseProver) fetchTransactionProof(ctx context.Context, ledgers []
 	return newPassphraseProof(&ledgers[len(ledgers)-1])
 }
 
-// findSignatureProof returns the proof that remains when findProof has failed, or nil.
+// findSignatureProof returns the proof that remains when findProof has failed, or nil. Each call reads
+// another checkpoint, since the mirrors may lack the transactions of one, or those may have no usable signature.
 func (p *passphraseProver) findSignatureProof(ctx context.Context) *passphraseProof {
-	if p.signatureProof == nil && p.signedLedgers != nil && p.fetchRecords(ctx, p.signedLedgers, archive.CategoryTransactions, archive.ReadTransactions) {
-		p.signatureProof, p.signedLedgers = newSignatureProof(p.signedLedgers), nil
+	if len(p.signedCheckpoints) == 0 {
+		return p.signatureProof
+	}
+	anchor := p.signedCheckpoints[0]
+	p.signedCheckpoints = p.signedCheckpoints[1:]
+	if ledgers, err := p.fetchHeaders(ctx, anchor.Ledger, &anchor); err == nil && p.fetchRecords(ctx, ledgers, archive.CategoryTransactions, archive.ReadTransactions) {
+		p.signatureProof = cmp.Or(newSignatureProof(ledgers), p.signatureProof)
+	} else {
+		p.signedCheckpoints = append(p.signedCheckpoints, anchor)
 	}
 	return p.signatureProof
 }
