@@ -97,6 +97,8 @@ type server struct {
 	stop context.CancelCauseFunc
 	// resetsAnchors makes the next leadership discard the anchors above the watermark. Only leaderships use it.
 	resetsAnchors bool
+	// anchorLimit, unless it is 0, makes the next leadership discard the anchors above it.
+	anchorLimit chain.Sequence
 	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
 	storedSegmentSize chain.SegmentSize
 	// workerHandoverCount is the number of handovers for workers since this coordinator last led one. Only leaderships use it.

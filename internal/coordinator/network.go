@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type tipView struct {
 	wasPolled bool
 	// latest is the highest ledger that the network has given, and checkpoint its newest anchored checkpoint.
 	latest, checkpoint chain.Anchor
+	// answeredLedger is the newest ledger of the last answer, which may be below latest.
+	answeredLedger chain.Sequence
 	// answerTime is that of the last answer, and advanceTime that of the last which raised an earlier latest.
 	answerTime, advanceTime time.Time
 	// err is that of the last poll, which has recurred since errorTime.
@@ -72,6 +75,8 @@ type networkMonitor struct {
 	stop   context.CancelFunc
 	// isTipRefuted makes the next poll replace the tip, even by a lower one.
 	isTipRefuted atomic.Bool
+	// stitchedLedger is the last ledger of the stitched prefix.
+	stitchedLedger atomic.Uint32
 
 	mutex sync.Mutex
 	view  tipView
@@ -131,11 +136,11 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 	if view.answerTime = time.Now(); latest.Ledger > view.latest.Ledger && view.latest.Ledger > 0 {
 		view.advanceTime = view.answerTime
 	}
-	if latest.Ledger >= view.latest.Ledger {
+	if view.answeredLedger = latest.Ledger; latest.Ledger >= view.latest.Ledger {
 		view.latest = latest
 	}
 	if checkpoint.Ledger > 0 {
-		view.checkpoint = checkpoint
+		view.checkpoint = cmp.Or(m.findCorrection(ctx, view.checkpoint), checkpoint)
 	}
 	if checksHealth {
 		_, err := m.client.CheckHealth(ctx)
@@ -143,6 +148,17 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 			view.unhealthy = err
 		}
 	}
+}
+
+// findCorrection returns the network's present anchor of the ledger of previous, if that is not stitched and
+// has another hash, and otherwise the zero anchor. An endpoint may have led to another chain when it gave previous.
+func (m *networkMonitor) findCorrection(ctx context.Context, previous chain.Anchor) chain.Anchor {
+	if uint32(previous.Ledger) > m.stitchedLedger.Load() {
+		if present, err := m.client.GetAnchor(ctx, previous.Ledger); err == nil && present != previous {
+			return present
+		}
+	}
+	return chain.Anchor{}
 }
 
 // fetchTip returns the newest ledger, and the newest checkpoint if it is above

@@ -33,10 +33,11 @@ type networkTrust struct {
 	urls []string
 	// followsReset is true if the leadership began after errAnchorsReset.
 	followsReset bool
+	withdrawal   tipWithdrawal
 }
 
 // revokeAnchors discards the saved anchors above the watermark if an endpoint that may have supplied them was
-// removed, or if they were contradicted. It precedes their load. Header walks extend them, so their ledger decides and not their origin.
+// removed, or if they were contradicted, and those above a withdrawn tip's anchorLimit. It precedes their load. Header walks extend them, so their ledger decides and not their origin.
 func (l *leader) revokeAnchors(ctx context.Context, stored *metadata) error {
 	settings := stored.Record.Settings
 	l.trust = networkTrust{urls: mergeSettings(settings, l.options, len(stored.Record.Members)).NetworkURLs, followsReset: l.resetsAnchors}
@@ -50,12 +51,15 @@ func (l *leader) revokeAnchors(ctx context.Context, stored *metadata) error {
 	}); err != nil {
 		return err
 	}
-	if isRevoked || l.resetsAnchors {
-		if err := deleteAnchorsAbove(ctx, l.term, stored.Record.Watermark.Ledger); err != nil {
-			return fmt.Errorf("delete the anchors above ledger %d: %w", stored.Record.Watermark.Ledger, err)
+	if last := stored.Record.Watermark.Ledger; isRevoked || l.resetsAnchors || l.anchorLimit > 0 {
+		if !isRevoked && !l.resetsAnchors {
+			last = max(last, l.anchorLimit)
+		}
+		if err := deleteAnchorsAbove(ctx, l.term, last); err != nil {
+			return fmt.Errorf("delete the anchors above ledger %d: %w", last, err)
 		}
 	}
-	if l.resetsAnchors = false; isSaved {
+	if l.resetsAnchors, l.anchorLimit = false, 0; isSaved {
 		return nil
 	}
 	encoded, err := transport.Codec{}.Marshal(struct{ URLs []string }{l.trust.urls})
@@ -93,7 +97,7 @@ func deleteAnchorsAbove(ctx context.Context, term *catalog.Term, ledger chain.Se
 		}
 	}
 	if len(changed) > 0 {
-		slog.Info("the anchors above the watermark are derived again from the present sources of trust", "watermark", ledger)
+		slog.Info("anchors above the watermark are derived again from the present sources of trust", "above", ledger)
 	}
 	return nil
 }
@@ -106,6 +110,7 @@ func (l *leader) checkTrust(now time.Time) error {
 	}
 	switch conflict := l.workers.anchorConflict; {
 	case conflict == nil:
+		return l.checkTipWithdrawal()
 	case len(urls)+len(l.trust.urls) == 0, l.options.ReplacesSettings && l.trust.followsReset:
 		return newRefusal("%v", conflict) // Otherwise only a running leader can correct the stored endpoints.
 	case !l.trust.followsReset || now.Sub(l.startTime) > anchorResetInterval:
@@ -118,6 +123,7 @@ func (l *leader) checkTrust(now time.Time) error {
 // anchorTip takes the latest view of the network, and anchors its newest checkpoint.
 // It reports false, and keeps the earlier view with an error, if the network is on another chain.
 func (l *leader) anchorTip(now time.Time) bool {
+	l.network.stitchedLedger.Store(uint32(l.prefix.getStitchedLedger()))
 	view := l.network.getView()
 	if err := cmp.Or(l.prefix.anchors.Check(view.latest), l.prefix.anchors.Add(view.checkpoint)); err != nil {
 		if l.tip.err == nil {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -40,13 +41,10 @@ type poller struct {
 
 func (p *poller) getLatest() chain.Sequence { return chain.Sequence(p.latest.Load()) }
 
-func (p *poller) raiseLatest(ledger chain.Sequence) {
-	p.latest.Store(uint32(max(ledger, p.getLatest())))
-}
-
 // pollLedgers sends pages from next on, until ctx ends.
 func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 	var schedule pollSchedule
+	var windowStart chain.Sequence // of the last skip
 	limit, hasWaited, margin := initialPageLedgers, false, chain.Sequence(0)
 	for ctx.Err() == nil {
 		network := p.lease.node.network.Load()
@@ -69,14 +67,18 @@ func (p *poller) pollLedgers(ctx context.Context, next chain.Sequence) {
 		case isOutside && next < outside.Window.First:
 			// The margin grows while the window moves faster than the requests.
 			next, margin = min(outside.Window.First+margin, outside.Window.Last), 2*margin+1
+			windowStart = outside.Window.First
 			continue
+		case isOutside && max(outside.Window.Last, network.GetLatestSeen()) < windowStart:
+			p.lease.abort(fmt.Errorf("network %s now ends at ledger %d, below its earlier oldest ledger %d; it may have led to another chain", network, outside.Window.Last, windowStart))
+			return
 		case isOutside:
 			hasWaited = true
 			wait.Sleep(ctx, max(schedule.getDelay(time.Now()), network.GetMinPollInterval()))
 			continue
 		}
 		next, margin = ledgers[len(ledgers)-1].Sequence+1, 0
-		p.raiseLatest(max(next-1, network.GetLatestSeen()))
+		p.latest.Store(uint32(max(next-1, network.GetLatestSeen())))
 		isAtTip := next > p.getLatest()
 		if isAtTip && hasWaited {
 			schedule.recordArrival(time.Now(), len(ledgers))

@@ -13,6 +13,7 @@ import (
 
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestFollowerRetriesAnInternalErrorBelowTheStatedWindow(t *testing.T) {
@@ -60,4 +61,22 @@ func TestPollerSkipsNothingWhileEveryPageIsRefused(t *testing.T) {
 	p.lease.node.network.Store(client)
 	p.pollLedgers(ctx, 90)
 	requireEqual(t, "requests for ledger 90", 2, requestCount.Load())
+}
+
+func TestFollowerEndsAfterASkipToTheWindowOfAnotherChain(t *testing.T) {
+	f := newFixture(t, 300)
+	live := f.startNetwork(0)
+	var wasMisrouted atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("getLedgers")) && !wasMisrouted.Swap(true) {
+			fmt.Fprint(response, `{"result":{"ledgers":[],"oldestLedger":8000,"latestLedger":9000}}`)
+		} else {
+			live.ServeHTTP(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	f.settings.NetworkURLs = []string{server.URL}
+	f.startWorker()
+	f.waitForResult(f.assignFollow(256), protocol.OutcomeLocalError)
 }

@@ -62,7 +62,7 @@ func (s *Scheduler) reviseFollowers(now time.Time) (current []*lease, overdueCou
 			l.minLag = min(l.minLag, s.getLag(l))
 		}
 		switch {
-		case s.tip > 0 && s.getStopIndex() < s.size.Index(s.tip), s.hasLostUploads(l), len(current) == followerCount && !l.isStalled(now) && !s.isBehind(l):
+		case s.tip > 0 && s.getStopIndex() < s.size.Index(s.tip), s.startsAboveTip(l), s.hasLostUploads(l), len(current) == followerCount && !l.isStalled(now) && !s.isBehind(l):
 			s.cancelLease(l)
 		case l.isStalled(now) || s.isBehind(l):
 			overdue = append(overdue, l)
@@ -98,6 +98,11 @@ func (s *Scheduler) reviseFollowers(now time.Time) (current []*lease, overdueCou
 		}
 	}
 	return current, overdueCount
+}
+
+// startsAboveTip reports whether the follower l was started for a tip that the network has withdrawn, by an earlier leader.
+func (s *Scheduler) startsAboveTip(l *lease) bool {
+	return s.tip > 0 && s.size.Index(l.Range.First) > max(s.size.Index(max(s.tip, s.config.Anchors.GetHighest())+1), s.firstNeeded)
 }
 
 // isNetworkBehind reports whether anchored ledgers must come from the mirrors, since followers cannot get them.

@@ -239,3 +239,16 @@ func TestCopyOfASlowFollowerWithoutASnapshotIsRetriedSlowly(t *testing.T) {
 		t.Fatalf("new leases: expected at most 4, actual %d", actual)
 	}
 }
+
+func TestAdoptedFollowerAboveTheTipIsReplaced(t *testing.T) {
+	h, _ := newFollowingHarness(t, 2)
+	name, foreign := h.findLease(protocol.LeaseFollow)
+	foreign.Range.First = 1 << 20
+	foreign.Replayed, foreign.Uploaded = foreign.Range.First-1, foreign.Range.First-1
+	h.failOver()
+	h.SetTip(h.target)
+	if h.runUntil(time.Minute, func() bool { return !slices.Contains(h.workers[name].leases, foreign) }) < 0 {
+		t.Fatalf("expected the follower from ledger %d to be cancelled, actual %+v", foreign.Range.First, h.ListWorkers())
+	}
+	h.requireFollowers(t, time.Minute)
+}

@@ -93,7 +93,7 @@ func (c *Client) String() string {
 	return strings.Join(names, ", ")
 }
 
-// GetLatestSeen returns the newest ledger that any reply has named, without a request.
+// GetLatestSeen returns the newest ledger in the last replies of the endpoints that answer, without a request. It falls if an endpoint has led to another chain.
 func (c *Client) GetLatestSeen() chain.Sequence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -196,10 +196,16 @@ func (c *Client) recordAnswer(index int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latest := chain.Sequence(c.endpoints[index].latestSeen.Load())
-	if latest > c.latestSeen {
-		c.latestSeen, c.progressTime = latest, time.Now()
+	highest := latest
+	for _, e := range c.endpoints {
+		if !e.isFailing.Load() {
+			highest = max(highest, chain.Sequence(e.latestSeen.Load()))
+		}
 	}
-	if latest == c.latestSeen {
+	if highest > c.latestSeen {
+		c.progressTime = time.Now()
+	}
+	if c.latestSeen = highest; latest == highest {
 		c.preferredIndex = index
 	}
 }

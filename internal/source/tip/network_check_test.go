@@ -55,3 +55,17 @@ func TestEndpointOfAnotherNetworkStaysRefusedWithoutGetNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestSeenFallsAfterAForeignTip(t *testing.T) {
+	var latest atomic.Uint32
+	client := newClientOf(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"result":{"passphrase":"same","id":%q,"sequence":%d}}`, strings.Repeat("1", 64), latest.Load())
+	}))
+	client.RequirePassphrase("same")
+	for _, expected := range []uint32{100, 9000, 101} {
+		latest.Store(expected)
+		_, err := client.GetLatestAnchor(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "newest ledger", expected, uint32(client.GetLatestSeen()))
+	}
+}
