@@ -23,3 +23,10 @@ Those tests. The failure was not reproduced.
 ## Cost
 
 None.
+
+## Second reading
+
+A second model found a product bug behind it: [time in which the process did not run counted against its disk](sources-1-paused-store-blames-disk.md). That is fixed.
+
+The timeout of 30 s stays in these two tests. Their disk is itself a computation, so it is really slow while the store's timers run, and no store can tell that from a slow device.
+They assert nothing about that timeout, and the watchdog's own tests check it exactly under `testing/synctest`.

@@ -14,6 +14,8 @@ const (
 	// slowDiskDuration is how long a raised timeout lasts after the last slow operation.
 	slowDiskDuration = time.Minute
 	maxDoublingCount = 10
+	// checksPerTimeout is the number of timer intervals in a timeout. A pause of the process counts as at most one.
+	checksPerTimeout = 10
 	// cleanupTimeout bounds a removal on a disk that is known to be blocked.
 	cleanupTimeout = 100 * time.Millisecond
 )
@@ -60,9 +62,12 @@ func (w *Watchdog) GetBlockage() (since time.Time, err error) {
 
 // watchedCall is one modification. Its fields are guarded by Watchdog.mutex.
 type watchedCall struct {
-	operation, path   string
-	start             time.Time
-	isDone, isOverdue bool
+	operation, path string
+	start           time.Time
+	// waitedTime is the sum of the timer intervals, without the time by which a timer was late. The process may not have run then.
+	// idleTime is the part of it since the last completed sync.
+	waitedTime, idleTime time.Duration
+	isDone, isOverdue    bool
 }
 
 func (w *Watchdog) run(operation, path string, action func() error) error {
@@ -84,7 +89,8 @@ func (w *Watchdog) run(operation, path string, action func() error) error {
 		w.finishCall(call)
 		result <- err
 	}()
-	timer := time.NewTimer(timeout)
+	interval := timeout / checksPerTimeout
+	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
 		select {
@@ -92,26 +98,25 @@ func (w *Watchdog) run(operation, path string, action func() error) error {
 			return err
 		case <-timer.C:
 		}
-		remaining, err := w.checkCall(call)
-		if err != nil && shouldFail() {
+		if err := w.checkCall(call, interval); err != nil && shouldFail() {
 			return err
 		}
-		timer.Reset(remaining)
+		timer.Reset(interval)
 	}
 }
 
-// checkCall returns when to check call again, and an error if its time is up.
-func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
+// checkCall adds interval to the time that call has waited, and returns an error if its time is up.
+func (w *Watchdog) checkCall(call *watchedCall, interval time.Duration) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	timeout := w.timeout
 	if call.start.Sub(w.slowTime) < slowDiskDuration {
 		timeout <<= w.doublingCount
 	}
-	elapsed := time.Since(call.start)
-	remaining := min(timeout-min(elapsed, time.Since(w.syncTime)), busyTimeoutFactor*timeout-elapsed)
-	if call.isDone || (remaining > 0 && w.blockedError == nil) {
-		return max(remaining, time.Millisecond), nil
+	call.waitedTime, call.idleTime = call.waitedTime+interval, min(call.idleTime+interval, time.Since(w.syncTime))
+	hasTimeLeft := call.idleTime < timeout && call.waitedTime < busyTimeoutFactor*timeout
+	if call.isDone || call.waitedTime < checksPerTimeout*interval || hasTimeLeft && w.blockedError == nil {
+		return nil
 	}
 	if !call.isOverdue {
 		call.isOverdue = true
@@ -119,9 +124,9 @@ func (w *Watchdog) checkCall(call *watchedCall) (time.Duration, error) {
 	}
 	if w.blockedError == nil {
 		w.blockedSince = call.start
-		w.blockedError = &fs.PathError{Op: call.operation, Path: call.path, Err: fmt.Errorf("%w: no response for %v", ErrBlocked, elapsed.Round(time.Second/10))}
+		w.blockedError = &fs.PathError{Op: call.operation, Path: call.path, Err: fmt.Errorf("%w: no response for %v", ErrBlocked, call.waitedTime.Round(time.Second/10))}
 	}
-	return w.timeout, w.blockedError
+	return w.blockedError
 }
 
 func (w *Watchdog) finishCall(call *watchedCall) {
