@@ -83,6 +83,8 @@ type sessionView struct {
 type testCluster struct {
 	// diskTimeout is the DiskTimeout of the stores. A write of many MiB to a memfs.FS takes seconds of CPU time under the race detector.
 	diskTimeout time.Duration
+	// locateTimeout is their LocateTimeout.
+	locateTimeout time.Duration
 
 	t           testing.TB
 	credentials *transport.Credentials
@@ -273,7 +275,7 @@ func (c *testCluster) launchStore(options store.Options) *testStore {
 	s.Member = protocol.Member{Name: options.Name, Address: s.listener.Addr().String()}
 	readers := make(chan *reader.Reader, 1)
 	options.Listener, options.Coordinators, options.Credentials = s.listener, []string{c.address}, c.credentials
-	options.DiskTimeout = c.diskTimeout
+	options.DiskTimeout, options.LocateTimeout = c.diskTimeout, c.locateTimeout
 	options.ServeQueries = func(_ context.Context, r *reader.Reader, _ http.Handler) error {
 		readers <- r
 		return nil

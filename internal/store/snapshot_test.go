@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/bucketlist"
@@ -22,7 +20,6 @@ import (
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
-	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
@@ -40,32 +37,17 @@ func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
 func TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
 	t.Parallel()
 	source, c := newChain(t, 2), newCluster(t)
+	c.locateTimeout = testTimeout // A late peer then causes no miss.
 	stores := c.startStores(3)
 	stores[0].uploadRanges(source, segmentSize.Range(1))
 	stores[2].stop()
 	snapshot := source.Snapshots[127]
-	// A store reports a miss once it has waited a second for its peers, so only a miss that took as long is repeated.
-	requireFound := func(fetch func() error) {
-		t.Helper()
-		var err error
-		testutil.WaitUntil(t, "the peers answer in time", func() bool {
-			startTime := time.Now()
-			err = fetch()
-			return !errors.Is(err, storeclient.ErrNotFound) || time.Since(startTime) < time.Second
-		})
-		requireNoError(t, err)
-	}
 	for _, asked := range [][]*testStore{stores[:1], stores[1:2], stores} {
 		for _, bucket := range snapshot.NewBuckets {
-			requireFound(func() error { return c.fetchBucket(bucket.Hash(), asked...) })
+			requireNoError(t, c.fetchBucket(bucket.Hash(), asked...))
 		}
-		var state []byte
-		requireFound(func() (err error) {
-			state, err = c.client.FetchState(t.Context(), listStores(asked...), 127)
-			return err
-		})
-		if !bytes.Equal(state, snapshot.State) {
-			t.Fatalf("state: expected %s, actual %s", snapshot.State, state)
+		if state, err := c.client.FetchState(t.Context(), listStores(asked...), 127); err != nil || !bytes.Equal(state, snapshot.State) {
+			t.Fatalf("state: expected %s, actual %s, %v", snapshot.State, state, err)
 		}
 		requireError(t, c.fetchBucket(absentHash, asked...), storeclient.ErrNotFound)
 		_, err := c.client.FetchState(t.Context(), listStores(asked...), 63)

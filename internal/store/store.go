@@ -81,6 +81,7 @@ type Options struct {
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
 	DiskTimeout         time.Duration // of one write; the default is diskTimeout
+	LocateTimeout       time.Duration // that of reader.Options
 }
 
 // DirectoryInfo is what a store's directory states about itself.
@@ -243,7 +244,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	})
 	s.reader = reader.New(reader.Options{
 		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests, Record: s.record, PeerMemoryBytes: options.RequestMemoryBytes,
-		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory,
+		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory, LocateTimeout: options.LocateTimeout,
 	})
 	// These let the store serve stitched data before it reaches a leader.
 	state := s.record.GetState()

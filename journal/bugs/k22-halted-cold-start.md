@@ -25,3 +25,9 @@ The reply stays 503. Status with a watermark is impossible here: a rollback of t
 ## Cost
 
 One save of the catalog for each change of the message; not measured.
+
+## Second reading
+
+A second model compared the script with the tester's original. The 503 is a right change of the interface, but the script accepted any status without comparing its watermark.
+It now waits the original 80 s for a status, or for a 503 that names both the file and the absent store. It then requires the state `halted` and no lower watermark, also in its control.
+`k22_failure_during_rejoin.py` equals its original.

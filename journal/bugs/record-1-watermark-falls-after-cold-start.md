@@ -27,3 +27,11 @@ The shortcuts were put back one at a time. A majority with an endpoint fails `Te
 ## Cost
 
 A cold start with a dead store neither reports nor syncs until a drain, which must be repeated at each cold start until the configuration is updated.
+
+## Second reading
+
+A second model compared two scripts with the tester's originals, and found both weaker.
+
+- `k4_drained_stores_return.py` passed as soon as the drained stores had no status for 20 s, and skipped the second loss of the catalog. It now runs to its end, compares the watermark after both losses,
+  and requires a status from the members. Only the first drain may exit 4, and `--discard-last-copies` is passed only if the refusal names it.
+- `k4_catalog_between_drain_and_replacement.py` repeated the drain in its control too, which would hide a needless wait. It now does so only with the trigger, where the cold start rightly waits.

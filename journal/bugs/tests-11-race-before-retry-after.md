@@ -23,3 +23,9 @@ With the refusal delayed by 700 ms, the old test fails and the new one passes. T
 ## Cost
 
 CI no longer runs the tests under the full load of a plain `go test ./...`.
+
+## Second reading
+
+A second model found the test as strict as before. The refusal frees the only slot, so a retry or a racing request within `Retry-After` still fails it, and its lower bound on time cannot fail under load.
+
+The lower number of packages at once in CI is no part of that fix. It lowers the load under which every test runs, though it changes no assertion. It was left in place.

@@ -23,3 +23,8 @@ That test. The failure was not reproduced.
 ## Cost
 
 None.
+
+## Second reading
+
+A second model found the test weaker: it also excused a store that waited for the timeout although a peer had the file, if a later attempt succeeded.
+The repetition is removed. The test gives its stores a `LocateTimeout` of 30 s, and any miss fails it again. The product's miss after one second is right, since it only costs a mirror request.

@@ -23,3 +23,9 @@ The campaign's seeds with that stage. The failure was not reproduced.
 ## Cost
 
 None.
+
+## Second reading
+
+A second model found the harness weaker: a report is withheld for only 1 s, so by an earlier status a segment that had since been committed counted as uncommitted,
+and the fault could fire outside its stage. With an earlier status, only a segment that appeared during the hold and within the last second now counts.
+Seed 1, `kill-store`, `kill-worker` and `stale-leader` passed once each with every fault fired. A misplaced fault was not reproduced.

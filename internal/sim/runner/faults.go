@@ -50,6 +50,9 @@ type plannedFault struct {
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
 type injector struct {
+	// arrivals is nil unless an earlier status is applied again.
+	arrivals *segmentArrivals
+
 	cluster       *cluster.Cluster
 	partitioner   *partitioner // nil if no fault is a partition
 	source        *cloneSource // nil unless the scenario is a clone

@@ -138,8 +138,33 @@ func (i *injector) awaitStage(fault *plannedFault, targets []*cluster.Process, s
 		stores = targets[:1]
 	}
 	return len(held) > 0 && slices.ContainsFunc(stores, func(store *cluster.Process) bool {
-		return len(listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting)) > 0
+		return slices.ContainsFunc(listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting), func(path string) bool {
+			// An earlier status does not show that a segment is still uncommitted, but a report that must still be withheld does.
+			return i.arrivals == nil || time.Since(i.arrivals.absentTimes[path]) < maxReportDelay
+		})
 	})
+}
+
+// segmentArrivals records when segments appear on the stores' disks during one hold of scenario.StageCommit.
+type segmentArrivals struct {
+	listingTime time.Time
+	// absentTimes holds the start of the last listing that lacked each path, or the zero time.
+	absentTimes map[string]time.Time
+}
+
+func (a *segmentArrivals) recordListing(stores []*cluster.Process, status *protocol.Status) {
+	if a.absentTimes == nil {
+		a.absentTimes = map[string]time.Time{}
+	}
+	previousTime := a.listingTime
+	a.listingTime = time.Now()
+	for _, store := range stores {
+		for _, path := range listFullSegments(store, status, protocol.RangeRunning, protocol.RangeWaiting) {
+			if _, isKnown := a.absentTimes[path]; !isKnown {
+				a.absentTimes[path] = previousTime
+			}
+		}
+	}
 }
 
 // isBeforeCommit reports whether lease has uploaded a segment that the coordinator does not know of.

@@ -31,6 +31,7 @@ type watch struct {
 
 	latest        *protocol.Status // nil before the first
 	latestInvoked time.Time
+	arrivals      segmentArrivals
 	// followUntil is the live ledger that the node must reach, or 0 until it is synced and no fault is pending.
 	followUntil chain.Sequence
 	// activity changes whenever the sync advances, last at activeAt.
@@ -136,8 +137,12 @@ func (w *watch) reapplyHeldStatus() error {
 	isHeld := p.stage != nil && p.stage.stage == scenario.StageCommit
 	p.mutex.Unlock()
 	if !isHeld {
+		w.arrivals = segmentArrivals{}
 		return nil
 	}
+	w.arrivals.recordListing(w.injector.cluster.ListProcesses(cluster.RoleStore), w.latest)
+	w.injector.arrivals = &w.arrivals
+	defer func() { w.injector.arrivals = nil }()
 	return w.injector.applyStatus(cluster.Observation{Status: w.latest, Invoked: w.latestInvoked})
 }
 

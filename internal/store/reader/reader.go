@@ -18,6 +18,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/chain"
@@ -55,6 +56,8 @@ type Options struct {
 	CacheBytes int64
 	// PeerMemoryBytes bounds the reads that other stores request.
 	PeerMemoryBytes int64
+	// LocateTimeout, unless it is 0, replaces locateTimeout.
+	LocateTimeout time.Duration
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
 	CheckCache func(ctx context.Context, sink io.Writer) error
 }
