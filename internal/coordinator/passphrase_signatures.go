@@ -1,13 +1,12 @@
 package coordinator
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
-	"ledgersync/internal/engine/replay/signature"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -91,7 +90,7 @@ func (e *signedEnvelope) isValid(networkID chain.Hash) bool {
 	hash, err := archive.ComputeTransactionHash(networkID, e.encoded)
 	// The hint of a signed payload is that of the key XOR that of the payload.
 	return err == nil && getSignatureHint(hash) != xdr.SignatureHint{} && slices.ContainsFunc(e.signatures, func(value [ed25519.SignatureSize]byte) bool {
-		return signature.Exact{}.Verify(&e.key, hash[:], &value) // crypto/ed25519 accepts a key of small order, which signs every hash at once.
+		return ed25519.Verify(e.key[:], hash[:], value[:]) // Unlike crypto/ed25519, it rejects a key of small order, which signs every hash at once.
 	})
 }
 

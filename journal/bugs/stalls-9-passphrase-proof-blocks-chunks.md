@@ -39,7 +39,7 @@ The rules were recalled correctly. Three things were wrong in their use:
 
 - Transactions with only other signers counted against the right passphrase. They now do not count.
 - Only the first checkpoint with transactions was ever read, although it might be of protocol 7, have only other signers, or lack its file. Each attempt now reads the next.
-- Go's `crypto/ed25519` accepts a key of small order, with a signature that is valid under every passphrase. The proof now has libsodium's rule, as replay does. It was not established that any network has accepted such a signature.
+- Go's `crypto/ed25519` accepts a key of small order, with a signature that is valid under every passphrase. The proof now rejects such keys, as replay does. It was not established that any network has accepted such a signature.
 
 A failed proof by signatures is never final. The node waits for the header file if no payer in any reachable checkpoint has signed with its master key. A wrong passphrase
 needs validators that broke these rules for most counted transactions of a checkpoint.
