@@ -31,3 +31,6 @@ One save of the catalog for each change of the message; not measured.
 A second model compared the script with the tester's original. The 503 is a right change of the interface, but the script accepted any status without comparing its watermark.
 It now waits the original 80 s for a status, or for a 503 that names both the file and the absent store. It then requires the state `halted` and no lower watermark, also in its control.
 `k22_failure_during_rejoin.py` equals its original.
+
+The adapted script passes on 3652da2, whose 503 already named the halt, while the original fails there. It shows only the later regression, on the parent of e50e24a.
+What the tester reported, a 503 instead of a status, is therefore unchanged, and stays for the reason under Fix.
