@@ -115,7 +115,7 @@ func Run(ctx context.Context, options Options, lead func(ctx context.Context, te
 	defer cancel(nil)
 	m.peers = newPeerMonitor(options.Credentials, slices.Delete(slices.Clone(options.Peers), selfIndex, selfIndex+1))
 	if len(options.Peers) > 1 {
-		listener, err := net.Listen("tcp", options.ListenAddress)
+		listener, err := listenForPeers(runContext, options.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("listen for catalog peers: %w", err)
 		}
@@ -222,6 +222,8 @@ func (m *member) newHandler() http.Handler {
 		m.options.RegisterHandlers(mux)
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		// Without a stream, etcd posts up to four messages at a time, with no timeout. On pooled connections a partition would block all four.
+		writer.Header().Set("Connection", "close")
 		switch s := m.server.Load(); {
 		case s == nil:
 			http.Error(writer, "the catalog member has not started", http.StatusServiceUnavailable)
