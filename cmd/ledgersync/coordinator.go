@@ -39,7 +39,8 @@ func newCoordinatorCommand() *cobra.Command {
 		Long: `A cluster has 1 or 3 coordinators. They keep the catalog in embedded etcd and carry no bulk data.
 
 If two of three coordinator disks are lost, start all three as usual. If two coordinators
-stay away, make sure that they are stopped, and start the third once with --reform.`,
+stay away, make sure that they are stopped, and start the third once with --reform. If most
+coordinators have new addresses, stop the former ones, and start one once with --reform.`,
 		Example: "  ledgersync coordinator --config ledgersync.toml --data /var/lib/ledgersync/coordinator",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -53,7 +54,7 @@ stay away, make sure that they are stopped, and start the third once with --refo
 	flags.StringVar(&options.internalListen, "internal-listen", "", "`HOST:PORT` to bind for workers and stores (default: the port of its address, on every interface)")
 	flags.StringSliceVar(&options.peerAddresses, "peer-addresses", nil, "`HOST:PORT` of each coordinator's etcd port (default: the port after its address)")
 	flags.StringVar(&options.peerListen, "peer-listen", "", "`HOST:PORT` to bind for etcd (default: the port of its peer address, on every interface)")
-	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinator disks")
+	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinators or a change of most addresses; the former coordinators must be stopped")
 	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each large bucket once and answer lookups in it; if false, workers load whole snapshots, which suits workers that all share one --bucket-directory")
 	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
 	flags.StringVar(&options.runID, "run-id", "", "with --replace-settings, undo the mirror commands only at the first start with this `ID` (default: random)")

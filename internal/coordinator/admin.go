@@ -87,7 +87,7 @@ func (l *leader) buildAdminReply(drainedName string, isMembershipChange bool) *p
 	expected.Record.Watermark = saved.Record.Watermark
 	reply := &protocol.AdminReply{IsRemoved: drainedName != "" && l.stores.members[drainedName] == nil}
 	switch {
-	case !l.machine.IsRecovered() && !l.machine.GetAbsence().IsEmpty():
+	case !l.machine.IsRecovered() && !l.machine.GetAbsence().IsEmpty(), len(l.machine.ListReplacedCoordinators()) > 0:
 		reply.Pending = l.stores.describeAbsence()
 	case !l.machine.IsRecovered() || !reflect.DeepEqual(expected, saved):
 		return nil

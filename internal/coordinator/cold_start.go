@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -17,8 +19,10 @@ func (l *leader) recoverState(now time.Time) (isRecovered bool, err error) {
 	if l.machine.IsRecovered() {
 		return true, nil
 	}
-	if len(l.machine.GetConfig().KnownMembers) > 0 && l.membersFile.isAbsent() {
-		l.machine.ForgetKnownMembers()
+	names, _ := l.listKnownMembers()
+	l.machine.SetKnownMembers(names)
+	if l.term.HasReformOption() {
+		l.machine.AcceptReplacement()
 	}
 	l.machine.Step()
 	l.stores.updateRoles(now)
@@ -39,6 +43,19 @@ func (l *leader) recoverState(now time.Time) (isRecovered bool, err error) {
 	return false, nil
 }
 
+// listKnownMembers returns the stores in the members file of any coordinator, and the coordinators
+// that have such a file. That of the leader is outdated if it was stopped while the members changed.
+func (l *leader) listKnownMembers() (stores, coordinators []string) {
+	for _, peer := range append(l.term.ListPeers(), catalog.PeerStatus{Name: l.options.Name, StoreNames: l.membersFile.getNames()}) {
+		if len(peer.StoreNames) > 0 {
+			stores, coordinators = append(stores, peer.StoreNames...), append(coordinators, peer.Name)
+		}
+	}
+	slices.Sort(stores)
+	slices.Sort(coordinators)
+	return slices.Compact(stores), coordinators
+}
+
 // runStoreSession confirms the term first, so that no record of the session is older than
 // one that an earlier process of the store has acknowledged. See recovery.Disk.IsCurrent.
 func (l *leader) runStoreSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -51,8 +68,8 @@ func (l *leader) runStoreSession(ctx context.Context, stream transport.Stream[pr
 // describeColdStart returns why an unrecovered leader waits, and what its catalog states of the sync.
 func (l *leader) describeColdStart() string {
 	cause, record := l.stores.describeWait(), l.machine.GetState().Record
-	if names := l.machine.GetConfig().KnownMembers; len(names) > 0 && record.Epoch == 0 && !l.machine.HasConflict() {
-		cause += fmt.Sprintf(". The file %s on %s lists the members %v. If they belonged to a deleted node, delete that file to start a new one", l.membersFile.path, l.options.Name, names)
+	if names, coordinators := l.listKnownMembers(); len(names) > 0 && record.Epoch == 0 && !l.machine.HasConflict() {
+		cause += fmt.Sprintf(". The file %s on %s lists the members %v. If they belonged to a deleted node, delete that file to start a new one", l.membersFile.path, strings.Join(coordinators, ", "), names)
 	}
 	if halt := l.condition.lastHalt; halt.Message != "" && record.Watermark.Ledger <= halt.Boundary {
 		cause += ". Also, the sync was halted before this cold start: " + halt.Message
@@ -92,6 +109,10 @@ func (s *storeSet) describeWait() string {
 }
 
 func (s *storeSet) describeAbsence() string {
+	if replaced := s.machine.ListReplacedCoordinators(); len(replaced) > 0 {
+		return fmt.Sprintf("waiting for --reform: the node's coordinators with the peer addresses %v are no longer configured, and may still lead. "+
+			"Make sure that they are stopped, and restart one coordinator once with --reform", replaced)
+	}
 	absence := s.machine.GetAbsence()
 	if s.machine.IsRecovered() || absence.IsEmpty() {
 		if s.machine.HasConnectedMajority() {

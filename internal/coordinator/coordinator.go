@@ -101,8 +101,8 @@ type server struct {
 	anchorLimit chain.Sequence
 	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
 	storedSegmentSize chain.SegmentSize
-	// workerHandoverCount is the number of handovers for workers since this coordinator last led one. Only leaderships use it.
-	workerHandoverCount int
+	// workerHandovers counts the handovers for workers since this coordinator last led one. Only leaderships use it.
+	workerHandovers handoverTimer
 
 	polling     pollingStores
 	membersFile membersFile
@@ -126,13 +126,16 @@ func Run(parent context.Context, options Options) error {
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	options.RunID = cmp.Or(options.RunID, rand.Text())
-	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{})}
+	s := &server{options: options, survey: survey, stop: stop, workerHandovers: newWorkerHandoverTimer(), elected: make(chan struct{})}
 	s.metrics, s.relays = newMetrics(s), newNetworkRelays(options.Catalog)
 	defer s.relays.closeConnections()
 	options.Catalog.RegisterHandlers = s.relays.registerHandler
 	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames
 	s.membersFile.path, options.Catalog.Watch = options.MembersPath, catalog.Watch{Key: metadataKey, Apply: s.membersFile.applyMetadata}
+	s.membersFile.names.Store(new(s.membersFile.readNames()))
+	options.Catalog.ListStoreNames = s.membersFile.getNames
 	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { s.membersFile.pollNames(groupContext); return nil })
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
 		return transport.Serve(groupContext, options.Listener, options.Credentials, s.newHandler())
@@ -240,6 +243,16 @@ func (s *server) getProcessName() string { return "coordinator " + s.options.Nam
 
 func newRefusal(format string, arguments ...any) error {
 	return &transport.RefusedError{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// listCoordinators returns recovery.Config.Coordinators. Each run of sync has new addresses, and locks out the previous one.
+func (o *Options) listCoordinators() (addresses []string) {
+	if !o.IsSupervised {
+		for _, peer := range o.Catalog.Peers {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
 }
 
 // defaultRemoteLevel balances the workers' starts against the stores' cores; see journal/deep-levels.md.

@@ -45,30 +45,45 @@ func (p *pollingStores) listNames() []string {
 // runHandovers transfers the leadership when stores or workers that this leader needs reach only
 // another coordinator. Those that are down reach none, so their absence causes no election.
 func (l *leader) runHandovers() {
-	var storeWait, workerWait time.Duration
+	storeTimer := handoverTimer{minDelay: handoverDelay, maxDelay: handoverDelay}
+	l.workerHandovers.elapsed = 0
 	for wait.Sleep(l.ctx, protocol.HeartbeatInterval) {
-		l.transferAfterDelay(l.selectSuccessor(time.Now()), "stores", &storeWait, handoverDelay)
-		delay := min(minWorkerHandoverDelay<<min(2*l.workerHandoverCount, 16), maxWorkerHandoverDelay)
-		if l.transferAfterDelay(l.selectSuccessorForWorkers(), "workers", &workerWait, delay) {
-			l.workerHandoverCount++
-		}
+		l.transferAfterDelay(l.selectSuccessor(time.Now()), "stores", &storeTimer)
+		l.transferAfterDelay(l.selectSuccessorForWorkers(), "workers", &l.workerHandovers)
 	}
 }
 
-// transferAfterDelay adds one heartbeat to elapsed while there is a successor, and attempts the transfer once that exceeds delay.
-func (l *leader) transferAfterDelay(successor, role string, elapsed *time.Duration, delay time.Duration) (isAttempted bool) {
-	if *elapsed += protocol.HeartbeatInterval; successor == "" || l.ctx.Err() != nil {
-		*elapsed = 0
+// handoverTimer delays the first attempt by minDelay, and each further one four times as long, up to maxDelay.
+type handoverTimer struct {
+	minDelay, maxDelay, elapsed time.Duration
+	attemptCount                int
+}
+
+func newWorkerHandoverTimer() handoverTimer {
+	return handoverTimer{minDelay: minWorkerHandoverDelay, maxDelay: maxWorkerHandoverDelay}
+}
+
+// addHeartbeat reports whether there has been a successor for more than the present delay, and then counts an attempt.
+func (t *handoverTimer) addHeartbeat(hasSuccessor bool) (isDue bool) {
+	if t.elapsed += protocol.HeartbeatInterval; !hasSuccessor {
+		t.elapsed = 0
 	}
-	if *elapsed <= delay {
+	if t.elapsed <= min(t.minDelay<<min(2*t.attemptCount, 16), t.maxDelay) {
 		return false
 	}
-	*elapsed = 0
+	t.elapsed, t.attemptCount = 0, t.attemptCount+1
+	return true
+}
+
+// transferAfterDelay adds one heartbeat to timer, and attempts the transfer to successor once it is due.
+func (l *leader) transferAfterDelay(successor, role string, timer *handoverTimer) {
+	if !timer.addHeartbeat(successor != "" && l.ctx.Err() == nil) {
+		return
+	}
 	l.logger.Warn("transferring the leadership to a coordinator that the missing "+role+" reach", "successor", successor)
 	if err := l.term.Transfer(l.ctx, successor); err != nil && l.ctx.Err() == nil {
 		l.logger.Warn("the transfer of the leadership failed", "error", err)
 	}
-	return true
 }
 
 // selectSuccessorForWorkers returns a coordinator that workers poll while this leader has none, or "". Handovers try each in turn.
@@ -76,7 +91,7 @@ func (l *leader) selectSuccessorForWorkers() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.workers.sessions) > 0 {
-		l.workerHandoverCount = 0
+		l.workerHandovers.attemptCount = 0
 		return ""
 	}
 	var names []string
@@ -88,7 +103,7 @@ func (l *leader) selectSuccessorForWorkers() string {
 	if len(names) == 0 {
 		return ""
 	}
-	return names[l.workerHandoverCount%len(names)]
+	return names[l.workerHandovers.attemptCount%len(names)]
 }
 
 // selectSuccessor returns the coordinator that the most silent stores poll, if they would let a leader work, or "".

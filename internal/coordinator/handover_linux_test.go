@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ func newReplicatedNode(t *testing.T, storeCount int) (n *testNode, stores []*fak
 	n, stores = newTestNode(t, storeCount)
 	stopStores(stores...)
 	requireNoError(t, n.stop())
+	n.options.IsSupervised = false
 	var listeners []*net.TCPListener
 	var peers []catalog.Peer
 	for range 3 {
@@ -108,18 +110,56 @@ func TestEveryCoordinatorWritesItsMembersFile(t *testing.T) {
 	waitForNames("store-a", "store-b")
 }
 
-func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
+func TestColdStartUsesTheMembersFileOfEveryCoordinator(t *testing.T) {
+	n, stores, addresses := newReplicatedNode(t, 1)
+	n.waitForVoters()
+	stopStores(stores...)
+	for _, replica := range n.replicas {
+		requireNoError(t, replica.stop())
+	}
+	for _, replica := range n.replicas {
+		if replica.options.Name != slices.Max(addresses) { // The lowest name creates the catalog and leads.
+			requireNoError(t, os.WriteFile(replica.options.MembersPath, []byte(`["store-b"]`), 0o600))
+		}
+		replica.wipeCatalog()
+	}
+	n.startStore("store-b")
+	n.requireUnavailable(0, "1 of 2 have connected, not [store-a]")
+	startStores(stores...)
+	n.requireWatermark(63)
+}
+
+func TestCoordinatorAtANewAddressWaitsForReform(t *testing.T) {
+	n, stores, _ := newReplicatedNode(t, 2)
+	stopStores(stores...)
+	n.setAddresses([]string{n.listener.Addr().String()})
+	n.options.Catalog.Peers = []catalog.Peer{{Name: n.options.Catalog.Name, Address: n.addresses[0]}}
+	n.wipeCatalog()
+	startStores(stores...)
+	n.requireUnavailable(2*reportableWait, "waiting for --reform")
+	n.options.Catalog.Reform = true
+	n.restart("")
+	n.waitForWatermark(63)
+}
+
+// waitForVoters waits until every coordinator has seen a recovered leader and votes.
+func (n *testNode) waitForVoters() {
+	for _, replica := range n.replicas {
+		testutil.WaitUntil(n.T, "the coordinator has seen the leader and votes", func() bool {
+			file := membersFile{path: replica.options.MembersPath}
+			hasMembers := len(file.readNames()) > 0
+			learnerMarks, _ := filepath.Glob(filepath.Join(replica.options.Catalog.Directory, "*", "learner"))
+			return hasMembers && len(learnerMarks) == 0
+		})
+	}
+}
+
+// The restarted coordinator may have been rolled back to before a drain of the two running stores.
+func TestVoteOfARestartedCoordinatorWaitsForAnAbsentStore(t *testing.T) {
 	for name, restartsLeader := range map[string]bool{"follower": false, "leader": true} {
 		t.Run(name, func(t *testing.T) {
 			n, stores, addresses := newReplicatedNode(t, 3)
-			for _, replica := range n.replicas {
-				testutil.WaitUntil(t, "the coordinator has seen the leader and votes", func() bool {
-					file := membersFile{path: replica.options.MembersPath}
-					hasMembers := len(file.readNames()) > 0
-					learnerMarks, _ := filepath.Glob(filepath.Join(replica.options.Catalog.Directory, "*", "learner"))
-					return hasMembers && len(learnerMarks) == 0
-				})
-			}
+			n.waitForVoters()
 			testutil.WaitUntil(t, "two stores have a record", func() bool { return stores[0].getRecord().Epoch > 0 && stores[1].getRecord().Epoch > 0 })
 			index := slices.Index(addresses, n.waitForWatermark(63).Leader)
 			requireNoError(t, n.replicas[(index+2)%3].stop())
@@ -132,6 +172,8 @@ func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
 			requireErrorText(t, err, "")
 			n.replicas[index].start()
 			upload(listReceipts(1, 1), stores[:2]...)
+			n.requireUnavailable(2*reportableWait, "not [store-c]")
+			requireNoError(t, n.drainStore("store-c"))
 			n.waitForWatermark(127)
 		})
 	}
@@ -140,6 +182,7 @@ func TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore(t *testing.T) {
 // The stopped coordinator may have re-formed the catalog with the stopped store, and have drained the other.
 func TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft(t *testing.T) {
 	n, stores, addresses := newReplicatedNode(t, 2)
+	n.waitForVoters() // Beside a learner, the follower's stop would end the quorum and cause a cold start.
 	var status *protocol.Status
 	// A coordinator may join, or be elected, just before the store stops.
 	testutil.WaitUntil(t, "one store and three coordinators confirm the leader", func() bool {
@@ -156,7 +199,7 @@ func TestHalfOfTheStoresConfirmOnlyWhileNoCoordinatorHasLeft(t *testing.T) {
 	_, err := n.getStatus(2 * reportableWait)
 	requireErrorText(t, err, "")
 	follower.wipeCatalog()
-	n.requireUnavailable(2*reportableWait, "[store-b]") // in the words of a cold start if the third coordinator had no vote yet
+	n.requireUnavailable(2*reportableWait, "[store-b] are not connected")
 	stores[1].start()
 	n.waitForWatermark(63)
 }

@@ -70,7 +70,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
 	l.isSegmentSizeAssumed = isSizeAssumed
 	l.machine = recovery.New(stored.State, recovery.Config{
-		StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, KnownMembers: s.membersFile.readNames(), HasWitness: term.HasWitness(),
+		StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, Coordinators: s.options.listCoordinators(),
 		HasStableAddresses: !s.options.IsSupervised,
 	}, term.IsColdStart())
 	l.condition.lastHalt = stored.LastHalt

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -11,16 +12,24 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
+// membersFileInterval separates two reads of the members file, which an operator may delete.
+const membersFileInterval = 500 * time.Millisecond
+
 // membersFile is Options.MembersPath. Without Options.StoreNames, its names are all that distinguishes
 // a new node from one with a lost catalog and absent members. It is safe for concurrent use.
 type membersFile struct {
 	path string
+	// names is the content at the last read or write.
+	names atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// failedNames is the last content that could not be written.
@@ -59,7 +68,9 @@ func (f *membersFile) saveNames(members []protocol.Member) {
 	if saved, _ := f.decodeNames(); slices.Equal(names, saved) {
 		return
 	}
-	if err := f.writeNames(names); err != nil && !slices.Equal(names, f.failedNames) {
+	if err := f.writeNames(names); err == nil {
+		f.names.Store(&names)
+	} else if !slices.Equal(names, f.failedNames) {
 		f.failedNames = names
 		slog.Warn("the members file cannot be written; set store_names, or a new store can count as a member after the loss of the catalog", "path", f.path, "error", err)
 	}
@@ -77,9 +88,18 @@ func (f *membersFile) writeNames(names []string) error {
 	return vfs.OS{}.SyncDirectory(filepath.Dir(f.path))
 }
 
-func (f *membersFile) isAbsent() bool {
-	_, err := os.Stat(f.path)
-	return errors.Is(err, fs.ErrNotExist)
+// getNames returns the content at the last read, without I/O.
+func (f *membersFile) getNames() []string { return *f.names.Load() }
+
+// pollNames rereads the file until ctx ends. A failed read keeps the names.
+func (f *membersFile) pollNames(ctx context.Context) {
+	for f.path != "" && wait.Sleep(ctx, membersFileInterval) {
+		f.mutex.Lock()
+		if names, err := f.decodeNames(); err == nil || errors.Is(err, fs.ErrNotExist) {
+			f.names.Store(&names)
+		}
+		f.mutex.Unlock()
+	}
 }
 
 // applyMetadata saves the members of the catalog's entry metadataKey.

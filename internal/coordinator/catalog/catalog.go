@@ -53,7 +53,9 @@ type Options struct {
 	Reform bool
 	// ListClients, if not nil, returns the processes that wait for this member to lead. The leader sees them in PeerStatus.
 	ListClients func() []string
-	Watch       Watch
+	// ListStoreNames, if not nil, returns the stores that this member knows without the catalog. The leader sees them in PeerStatus.
+	ListStoreNames func() []string
+	Watch          Watch
 	// RegisterHandlers, if not nil, adds the caller's procedures to the peer endpoint.
 	RegisterHandlers func(*http.ServeMux)
 
@@ -76,8 +78,6 @@ type member struct {
 	isLearner atomic.Bool
 	// sawLeadership is the negation of Term.IsColdStart.
 	sawLeadership atomic.Bool
-	// hasWitness is Term.HasWitness. Only runTerm uses it.
-	hasWitness bool
 	// settled is nil outside a settled period.
 	settled atomic.Pointer[settledPeriod]
 	// joinMutex serializes membership changes.
@@ -177,7 +177,7 @@ func (m *member) runServers(ctx context.Context) error {
 			return m.handleCrash(crash)
 		case errors.Is(err, errMustReform):
 			slog.Warn("re-forming the catalog from this member's directory", "reason", err)
-			mode, m.hasWitness = modeReform, m.hasWitness || m.sawLeadership.Load() && !m.isLearner.Load()
+			mode = modeReform
 		case errors.Is(err, errMustRejoin), errors.Is(err, errDamaged):
 			slog.Warn("discarding the catalog directory", "directory", m.directory, "reason", err)
 			if err := m.discardDirectory(); err != nil {

@@ -29,16 +29,18 @@ const (
 type status struct {
 	Name, Build string
 	// AppliedIndex is 0 exactly if the directory is empty.
-	AppliedIndex uint64
-	IsVoter      bool
-	IsLearner    bool // its directory is that of a learner, whether or not a server runs
-	HasLeader    bool // it knows of a raft leader
-	IsRaftLeader bool
-	IsLeading    bool // IsRaftLeader, and a quorum has answered it recently
-	IsWarm       bool // its next term would not be a cold start
-	VoterCount   int
-	MemberIDs    []uint64
-	Clients      []string // of a voter
+	AppliedIndex    uint64
+	IsVoter         bool
+	IsLearner       bool // its directory is that of a learner, whether or not a server runs
+	HasLeader       bool // it knows of a raft leader
+	IsRaftLeader    bool
+	IsLeading       bool // IsRaftLeader, and a quorum has answered it recently
+	IsWarm          bool // its next term would not be a cold start
+	VoterCount      int
+	MemberIDs       []uint64
+	Clients         []string // of a voter
+	StoreNames      []string
+	HasReformOption bool
 }
 
 // differsFrom ignores AppliedIndex, which is compared only while no member is settled, or over seconds.
@@ -55,17 +57,28 @@ type PeerStatus struct {
 	HasAnswered bool
 	// Clients is the result of Options.ListClients, if the member could lead.
 	Clients []string
+	// StoreNames is the result of Options.ListStoreNames in the member's last answer, however old.
+	StoreNames []string
 }
 
 // ListPeers returns the other members.
 func (t *Term) ListPeers() (peers []PeerStatus) {
 	for _, peer := range t.member.peers.getView() {
-		peers = append(peers, PeerStatus{Name: peer.Name, Build: peer.Build, HasAnswered: peer.reachability == answered, Clients: peer.Clients})
+		peers = append(peers, PeerStatus{Name: peer.Name, Build: peer.Build, HasAnswered: peer.reachability == answered, Clients: peer.Clients, StoreNames: peer.StoreNames})
 	}
 	return peers
 }
 
 func (m *member) getStatus() status {
+	result := m.getServerStatus()
+	result.HasReformOption = m.options.Reform
+	if m.options.ListStoreNames != nil {
+		result.StoreNames = m.options.ListStoreNames()
+	}
+	return result
+}
+
+func (m *member) getServerStatus() status {
 	s := m.server.Load()
 	if s == nil {
 		return status{Name: m.options.Name, Build: getBuild(), AppliedIndex: m.storedIndex.Load(), IsLearner: m.isLearner.Load()}
@@ -125,7 +138,7 @@ const (
 	silent  // paused, cut off, or failing in another way
 )
 
-// observation is the latest knowledge of a peer. Unless it answered, status holds only its name.
+// observation is the latest knowledge of a peer. Unless it answered, status holds only its name and its last StoreNames.
 type observation struct {
 	status
 	address      string
@@ -234,8 +247,8 @@ func (p *peerMonitor) probePeer(ctx context.Context, previous observation) obser
 	case err == nil && reply.Name == name:
 		return observation{status: *reply, address: address, reachability: answered}
 	case errors.Is(err, syscall.ECONNREFUSED):
-		return observation{status: status{Name: name}, address: address, reachability: refused}
+		return observation{status: status{Name: name, StoreNames: previous.StoreNames}, address: address, reachability: refused}
 	default:
-		return observation{status: status{Name: name}, address: address, reachability: silent}
+		return observation{status: status{Name: name, StoreNames: previous.StoreNames}, address: address, reachability: silent}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -48,7 +49,6 @@ type Term struct {
 	server      *server
 	revision    int64
 	isColdStart bool
-	hasWitness  bool
 	ctx         context.Context
 	end         context.CancelCauseFunc
 }
@@ -82,12 +82,11 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 }
 
 func (m *member) runTerm(ctx context.Context, s *server) error {
-	m.hasWitness = m.hasWitness || m.sawLeadership.Load() || m.peers.getView().countPeers(func(peer observation) bool { return peer.IsWarm }) > 0
 	// A voter that has resumed its directory may have been rolled back, and have elected a member that lacks entries.
 	if m.peers.getView().countPeers(func(peer observation) bool { return peer.IsVoter && !peer.IsWarm }) > 0 {
 		m.sawLeadership.Store(false)
 	}
-	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load(), hasWitness: m.hasWitness}
+	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load()}
 	term.ctx, term.end = context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -117,9 +116,10 @@ func (m *member) runTerm(ctx context.Context, s *server) error {
 // After a cold start the content may be older than what was once saved.
 func (t *Term) IsColdStart() bool { return t.isColdStart }
 
-// HasWitness is true if this process, or a peer that it has asked, has seen a recovered leadership.
-// A cold start with a witness follows the restart of only some members.
-func (t *Term) HasWitness() bool { return t.hasWitness }
+// HasReformOption reports whether this member, or a peer that answers, runs with Options.Reform.
+func (t *Term) HasReformOption() bool {
+	return t.member.options.Reform || slices.ContainsFunc(t.member.peers.getView(), func(peer observation) bool { return peer.HasReformOption })
+}
 
 // MarkRecovered records that the catalog holds the newest state, so that later terms are not cold starts.
 func (t *Term) MarkRecovered() { t.member.sawLeadership.Store(true) }

@@ -30,8 +30,8 @@ type Config struct {
 	StoreNames []string
 	// KnownMembers holds stores that were members at some time.
 	KnownMembers []string
-	// HasWitness is true if a running coordinator has seen a recovered leader.
-	HasWitness bool
+	// Coordinators is protocol.Record.Coordinators of this leadership.
+	Coordinators []string
 	// HasStableAddresses is false if the stores have new addresses in each run.
 	HasStableAddresses bool
 }
@@ -55,6 +55,8 @@ type Machine struct {
 	disks       map[string]Disk
 	passphrase  string
 	hasConflict bool
+	// isReplacementAccepted is true after AcceptReplacement.
+	isReplacementAccepted bool
 	// gone holds the stores that were drained before the recovery. It is not saved: a restored catalog would repeat an outdated statement.
 	gone []string
 
@@ -177,6 +179,9 @@ func (m *Machine) merge(record protocol.Record) (hasChanged bool) {
 	if hasChanged || !m.isRecovered {
 		m.floor = max(m.floor, record.Watermark.Ledger)
 	}
+	if record.Epoch > own.Epoch && !m.isRecovered {
+		own.Coordinators = record.Coordinators
+	}
 	own.Epoch = max(own.Epoch, record.Epoch)
 	return hasChanged
 }
@@ -201,7 +206,7 @@ func (m *Machine) MarkSaved(state State) { m.saved = state.Record }
 func (m *Machine) Step() {
 	if !m.isRecovered {
 		hasAbsence := !m.GetAbsence().IsEmpty()
-		if m.hasConflict || hasAbsence && !m.isCatalogCurrent() {
+		if m.hasConflict || len(m.ListReplacedCoordinators()) > 0 || hasAbsence && !m.isCatalogCurrent() {
 			return
 		}
 		if hasAbsence {
@@ -213,14 +218,11 @@ func (m *Machine) Step() {
 	m.updateMembers()
 }
 
-// isCatalogCurrent reports whether a quorum of stores that cannot have been rolled back knows nothing newer than the
-// catalog. One of them has acknowledged each reported watermark and each change of the members, except a drain of that
-// whole quorum. The witness excludes that such drained stores confirm a catalog that was restored on every coordinator.
-// Without one, every member must be such a store, and only stores without a name may be absent.
+// isCatalogCurrent reports whether only stores without a name are absent, and every member has kept running and knows nothing
+// newer than the catalog. A quorum would not suffice: it may have been drained while it was cut off, which only the others know.
 func (m *Machine) isCatalogCurrent() bool {
 	current := slices.DeleteFunc(m.ListHeard(), func(name string) bool { return !m.disks[name].IsCurrent || !m.wasHeard(name) })
-	hasEveryMember := len(m.GetAbsence().Names) == 0 && m.hasMembers(current, func(memberCount int) int { return memberCount })
-	return (hasEveryMember || m.config.HasWitness && m.isQuorum(current)) && reflect.DeepEqual(m.state, m.stored)
+	return len(m.GetAbsence().Names) == 0 && m.hasMembers(current, func(memberCount int) int { return memberCount }) && reflect.DeepEqual(m.state, m.stored)
 }
 
 // skipUncommittedVersions orders the state after any uncommitted change that an unheard store holds.
@@ -234,10 +236,12 @@ func (m *Machine) skipUncommittedVersions() {
 	}
 }
 
-// ForgetKnownMembers empties Config.KnownMembers. It requires that the machine is not recovered.
-func (m *Machine) ForgetKnownMembers() {
-	m.config.KnownMembers = nil
-	m.rebuildState()
+// SetKnownMembers replaces Config.KnownMembers. It requires that the machine is not recovered.
+func (m *Machine) SetKnownMembers(names []string) {
+	if !slices.Equal(names, m.config.KnownMembers) {
+		m.config.KnownMembers = names
+		m.rebuildState()
+	}
 }
 
 func (m *Machine) finishRecovery() {
@@ -245,7 +249,7 @@ func (m *Machine) finishRecovery() {
 	if own.NodeID == "" {
 		own.NodeID, own.PredatesNodeID = rand.Text(), own.Epoch > 0
 	}
-	own.Epoch, own.LeaderID = own.Epoch+1, rand.Text()
+	own.Epoch, own.LeaderID, own.Coordinators = own.Epoch+1, rand.Text(), m.config.Coordinators
 	for _, name := range m.gone {
 		m.removeGoneStore(name)
 	}

@@ -40,18 +40,18 @@ type modelStore struct {
 type modelMode struct {
 	// hasNames configures the stores' names, and hasMembersFile keeps them outside the catalog.
 	hasNames, hasMembersFile bool
-	// hasWitness is Config.HasWitness of every cold start.
-	hasWitness bool
 	// With losesStoreDisks, disks are wiped and rolled back. With returnsRetired, a retired store returns with its disk.
 	losesStoreDisks, returnsRetired bool
 	// spareCount is how many more stores may run than the configuration counts.
 	spareCount int
 	// With hasReadOnlyDisks, disks become read-only and writable again.
 	hasReadOnlyDisks bool
+	// isUnrestricted lets non-members connect and be drained at any time, also with only a count.
+	isUnrestricted bool
 }
 
-// hasOnlyCount reports whether non-members can pass for the node; see journal/bugs/k3-count-without-members-file.md.
-func (m modelMode) hasOnlyCount() bool { return !m.hasNames && !m.hasMembersFile }
+// hasOnlyCount reports whether the model omits the histories in which non-members pass for the node; see journal/bugs/k3-count-without-members-file.md.
+func (m modelMode) hasOnlyCount() bool { return !m.hasNames && !m.hasMembersFile && !m.isUnrestricted }
 
 // world is the catalog, the stores, the network and an operator around one Machine at a time.
 type world struct {
@@ -72,6 +72,8 @@ type world struct {
 	// formerMachines holds the replaced leaders that had reported. After --reform, one may still run.
 	formerMachines []*Machine
 	exclusionCount int
+	// goneNames holds the stores that the present leader has drained before its recovery.
+	goneNames []string
 
 	// promised is the highest reported watermark, lowered to the best copy whenever a fault destroys the last one.
 	promised    chain.Sequence
@@ -107,14 +109,14 @@ func (w *world) listLiveStores() []*modelStore {
 func (w *world) restartLeader(isColdStart bool) {
 	w.isWarm = w.isWarm && !isColdStart
 	w.logf("leader starts, warm %t, %d stores, members file %v, catalog %+v", w.isWarm, w.storeCount, w.membersFile, describeRecord(w.catalog.Record))
-	config := Config{StoreCount: w.storeCount, KnownMembers: w.membersFile, HasWitness: w.hasWitness}
+	config := Config{StoreCount: w.storeCount, KnownMembers: w.membersFile}
 	if w.hasNames {
 		config.StoreNames = w.listConfiguredNames()
 	}
 	if w.machine != nil && w.machine.quorumEpoch > 0 {
 		w.formerMachines = append(w.formerMachines, w.machine)
 	}
-	w.machine, w.unsaved = w.newMachine(w.catalog, config, !w.isWarm), nil
+	w.machine, w.unsaved, w.goneNames = w.newMachine(w.catalog, config, !w.isWarm), nil, nil
 	for _, store := range w.stores {
 		store.isConnected, store.unacknowledged = false, nil // a record of the former leader may still be written
 	}
@@ -138,7 +140,7 @@ func describeRecord(record protocol.Record) string {
 
 // isSpare reports whether store runs beside the members of a node that has reported a watermark.
 func (w *world) isSpare(store *modelStore) bool {
-	return w.spareCount > 0 && len(w.reportedMembers) > 0 && !hasMember(w.reportedMembers, store.name)
+	return (w.spareCount > 0 || w.isUnrestricted) && len(w.reportedMembers) > 0 && !hasMember(w.reportedMembers, store.name)
 }
 
 // isOutdatedSpare reports whether store is a spare that has missed a change of membership, or has lost its disk.
@@ -228,8 +230,9 @@ func (w *world) drain(store *modelStore) {
 		return
 	}
 	w.logf("%s is declared gone", store.name)
-	store.isRetired, store.isGone, store.isCurrent, store.unwritten = true, true, false, nil
-	for w.unsaved = nil; ; { // the command returns once the catalog has it
+	w.goneNames = w.machine.gone
+	store.isRetired, store.isGone, store.unwritten = true, true, nil // Its process may keep running.
+	for w.unsaved = nil; ; {                                         // the command returns once the catalog has it
 		if w.save(); w.unsaved == nil {
 			break
 		}
@@ -458,7 +461,6 @@ var modelModes = map[string]modelMode{
 	"count, lost disks and spares":    {losesStoreDisks: true, spareCount: 2},
 	"file and drained stores return":  {hasMembersFile: true, returnsRetired: true, spareCount: 2},
 	"file and every fault":            {hasMembersFile: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
-	"witness and every fault":         {hasNames: true, hasWitness: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
 	"names and drained stores return": {hasNames: true, returnsRetired: true, spareCount: 2},
 	"names and every fault":           {hasNames: true, losesStoreDisks: true, returnsRetired: true, spareCount: 2},
 }
@@ -473,7 +475,7 @@ func TestModelNeverMovesTheWatermarkBackward(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reportCount, exclusionCount := 0, 0
-			seeds := []int{351, 610, 632, 989, 4493, 5760, 15655, 18299, 30572, 70304, 107405} // each found a defect of the machine or of the model
+			seeds := []int{351, 610, 632, 989, 4493, 5760, 15655, 18299, 30572, 55881, 70304, 107405} // each found a defect of the machine or of the model
 			historyCount, minReportCount := *seedCount, 2
 			if mode.hasReadOnlyDisks { // They stop the watermark for part of each history.
 				historyCount, minReportCount = *seedCount/2, 1

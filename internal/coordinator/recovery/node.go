@@ -54,10 +54,24 @@ func (m *Machine) rebuildState() {
 			}
 		}
 	}
+	m.awaitForeignStores()
 	m.connected = slices.DeleteFunc(slices.Clone(m.sessions), func(store protocol.Member) bool {
 		_, isAccepted := m.records[store.Name]
 		return !isAccepted
 	})
+}
+
+// awaitForeignStores names the stores of another node while no store has a record of the catalog's
+// node. The catalog may then be the foreign one, and those stores the members.
+func (m *Machine) awaitForeignStores() {
+	if m.stored.Record.Epoch == 0 || slices.ContainsFunc(m.ListHeard(), func(name string) bool { return m.records[name].Epoch > 0 }) {
+		return
+	}
+	for name := range m.disks {
+		if _, isAccepted := m.records[name]; !isAccepted && m.config.admits(name) {
+			m.named[name] = true
+		}
+	}
 }
 
 func (m *Machine) acceptDisk(name string) {

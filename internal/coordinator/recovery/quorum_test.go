@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/wire/protocol"
@@ -38,27 +39,67 @@ func TestStoresThatIntersectEveryMajorityConfirmALeader(t *testing.T) {
 	}
 }
 
-func TestRunningStoresEndAColdStartThatHasAWitness(t *testing.T) {
+func TestOnlyEveryRunningMemberEndsTheWaitForTheCount(t *testing.T) {
 	for name, test := range map[string]struct {
-		change   func(*Config, *Disk)
+		members  []string
+		change   func(*Disk)
 		expected bool
 	}{
-		"only a coordinator restarted": {func(*Config, *Disk) {}, true},
-		"every coordinator restarted":  {func(config *Config, _ *Disk) { config.HasWitness = false }, false},
-		"a store restarted":            {func(_ *Config, disk *Disk) { disk.IsCurrent = false }, false},
-		"a store is a duplicate":       {func(_ *Config, disk *Disk) { disk.Record.IsDuplicate = true }, false},
-		"the catalog is old":           {func(_ *Config, disk *Disk) { disk.Record.Watermark.Ledger++ }, false},
+		"only a coordinator restarted":           {[]string{"a", "b"}, func(*Disk) {}, true},
+		"store c may know that both are drained": {[]string{"a", "b", "c"}, func(*Disk) {}, false},
+		"a store restarted":                      {[]string{"a", "b"}, func(disk *Disk) { disk.IsCurrent = false }, false},
+		"a store is a duplicate":                 {[]string{"a", "b"}, func(disk *Disk) { disk.Record.IsDuplicate = true }, false},
+		"the catalog is old":                     {[]string{"a", "b"}, func(disk *Disk) { disk.Record.Watermark.Ledger++ }, false},
 	} {
-		record := newTestRecord("a", "b", "c")
-		config, disk := Config{StoreCount: 3, HasWitness: true}, Disk{Record: record, IsCurrent: true}
-		changed := disk
-		test.change(&config, &changed)
-		m := New(State{record}, config, true)
+		record := newTestRecord(test.members...)
+		disk := Disk{Record: record, IsCurrent: true}
+		m := New(State{record}, Config{StoreCount: 3}, true)
 		m.Connect(record.Members[0], disk)
-		m.Connect(record.Members[1], changed)
+		test.change(&disk)
+		m.Connect(record.Members[1], disk)
 		if m.Step(); m.IsRecovered() != test.expected {
 			t.Errorf("%s: IsRecovered: expected %t, actual %t", name, test.expected, m.IsRecovered())
 		}
+	}
+}
+
+func TestReplacedMajorityOfCoordinatorsBlocksAColdStart(t *testing.T) {
+	for _, test := range []struct {
+		recorded, configured string
+		isBlocked            bool
+	}{
+		{"x y z", "z y x", false}, {"x y z", "x y w", false}, {"x", "x y z", false}, {"", "x", false}, {"x", "", false},
+		{"x y z", "u v w", true}, {"x y z", "x v w", true}, {"x y z", "x", true}, {"x", "y", true},
+	} {
+		record := newTestRecord("a")
+		record.Coordinators = strings.Fields(test.recorded)
+		for _, stored := range []State{{}, {record}} {
+			m := New(stored, Config{StoreCount: 1, Coordinators: strings.Fields(test.configured)}, true)
+			m.Connect(record.Members[0], Disk{Record: record})
+			if m.Step(); m.IsRecovered() == test.isBlocked {
+				t.Errorf("%+v, catalog epoch %d: IsRecovered is %t", test, stored.Record.Epoch, m.IsRecovered())
+			}
+			m.AcceptReplacement()
+			if m.Step(); !m.IsRecovered() || strings.Join(m.GetState().Record.Coordinators, " ") != test.configured {
+				t.Errorf("%+v: expected a recovery with the configured coordinators, actual %+v", test, m.GetState().Record)
+			}
+		}
+	}
+}
+
+// The catalog is that of an earlier node whose stores a and b are gone, and store c has the present node.
+func TestCatalogThatNoStoreConfirmsWaitsForAForeignStore(t *testing.T) {
+	m, present := New(State{newTestRecord("a", "b")}, Config{StoreCount: 2}, true), newTestRecord("a", "c")
+	present.NodeID = "present"
+	m.Connect(protocol.Member{Name: "c"}, Disk{Record: present})
+	m.Connect(protocol.Member{Name: "d"}, Disk{})
+	err := errors.Join(m.Drain("a", 1, nil), m.Drain("b", 1, nil))
+	if m.Step(); err != nil || m.IsRecovered() {
+		t.Fatalf("expected a wait for store c, actual %s and error %v", describeRecord(m.GetState().Record), err)
+	}
+	m.Connect(protocol.Member{Name: "c"}, Disk{})
+	if m.Step(); !m.IsRecovered() {
+		t.Fatalf("expected a recovery once store c is empty, actual absence %+v", m.GetAbsence())
 	}
 }
 
@@ -106,16 +147,16 @@ func TestRepeatedDrainCountsBesideANewStore(t *testing.T) {
 
 // Only store c and the lost part of the catalog had received the changes.
 func TestUncommittedChangesOfAnUnheardStoreReplaceNoLaterOne(t *testing.T) {
-	record := newTestRecord("a", "b", "c")
+	record := newTestRecord("a", "b")
 	record.Settings.Revision = 1
-	m := New(State{record}, Config{StoreCount: 3, HasWitness: true}, true)
-	for _, member := range record.Members[:2] {
+	m := New(State{record}, Config{StoreCount: 3}, true)
+	for _, member := range record.Members {
 		m.Connect(member, Disk{Record: record, IsCurrent: true})
 	}
 	m.Step()
 	m.SetSettings(protocol.NodeSettings{Replicas: 2})
 	record.Settings, record.Draining, record.MembershipVersion = protocol.NodeSettings{Revision: 3, Replicas: 1}, []string{"a"}, 3
-	m.Connect(record.Members[2], Disk{Record: record})
+	m.Connect(protocol.Member{Name: "c"}, Disk{Record: record})
 	if actual := m.GetState().Record; actual.Settings.Replicas != 2 || len(actual.Draining) > 0 {
 		t.Fatalf("expected 2 replicas and no drain, actual %d and %v", actual.Settings.Replicas, actual.Draining)
 	}

@@ -14,6 +14,8 @@ type Record struct {
 	PredatesNodeID bool `json:",omitempty"`
 	// LeaderID is random, and distinguishes leaders of separate catalogs that choose the same Epoch.
 	LeaderID string `json:",omitempty"`
+	// Coordinators holds the peer addresses of the catalog of this Epoch. It is empty under sync and in earlier releases.
+	Coordinators []string `json:",omitempty"`
 	// Epoch grows with each leadership. A store obeys no lower epoch than it has persisted.
 	Epoch uint64
 	// Watermark never decreases on a store, whatever the epoch.
