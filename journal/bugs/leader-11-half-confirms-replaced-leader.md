@@ -18,7 +18,7 @@ Half suffices only if every configured coordinator answers, during the read, tha
 
 Rejected: always requiring the majority, which stops status whenever one of two stores restarts; a flag for the drain, which leaves the wrong answer; and a notice from a store that stops, since it may start again under another leader.
 
-It stays possible if all three coordinators are replaced at other addresses while they and half of the stores keep running.
+Three coordinators that are all replaced at other addresses are [a later fix](leader3-2-replaced-coordinators.md).
 
 ## Test
 

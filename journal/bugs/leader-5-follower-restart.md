@@ -1,4 +1,4 @@
-# A coordinator's restart made a running node wait for every store
+# Open: a second coordinator's restart makes a running node wait for every store
 
 ## Found by
 
@@ -14,6 +14,10 @@ A restarted voter may have been rolled back, and may elect a coordinator that la
 
 ## Fix
 
+None is safe. The leader has exactly the inputs of [drained stores that kept running](leader3-1-drained-majority-ends-cold-start.md) beside a rolled-back coordinator, where any report is stale. It takes two coordinators and a store that are down together.
+
+The following fix was made, and undone for that reason.
+
 A running process cannot have been rolled back. A store's hello states whether its process has accepted a record, and a leader confirms its term before each store session, so such a record is no older than any that the store has acknowledged. The cold start ends once a quorum of such stores is heard, no heard record is newer than the catalog, and a running coordinator has seen a recovered leader (`Machine.isCatalogCurrent`).
 
 The unheard store may hold uncommitted settings or members with higher versions, which would replace acknowledged ones on its return. A second model found that by reading. The leader therefore skips 2^20 versions (`TestUncommittedChangesOfAnUnheardStoreReplaceNoLaterOne`). Ordering by epoch would not do, since the lost leadership may have the same or a higher one. The versions can still collide if the rollback erased a leadership that had itself skipped them.
@@ -27,10 +31,8 @@ The wait stays if a second store restarts too, since a rollback of it and of the
 
 ## Test
 
-`TestRestartOfOneCoordinatorDoesNotWaitForAnAbsentStore` and `TestRunningStoresEndAColdStartThatHasAWitness` fail without the fix. The recovery model has such starts, with any old catalog. `follower_restart_causes_cold_start.py` passes.
+`follower_restart_causes_cold_start.py` is an expected failure.
 
 ## Cost
 
-One linearizable read at the start of a store session; not measured.
-
-The limit on drained stores that keep running is wider. If a coordinator and a majority of the stores are cut off together, all those stores are drained as gone, and another coordinator is then rolled back and elects the first, the old watermark is reported. That leader has exactly the inputs of this bug, so any fix has this case.
+The node waits until the store returns or is drained.

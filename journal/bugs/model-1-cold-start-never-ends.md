@@ -1,4 +1,4 @@
-# Open: a cold start with only a count can wait although every store runs
+# A cold start with only a count waited although every store ran
 
 ## Found by
 
@@ -10,15 +10,15 @@ With 30,000 histories for each mode, `TestModelNeverMovesTheWatermarkBackward` p
 
 ## Cause
 
-Not diagnosed. Both histories end with a drained store and a store that never joined among those that `stores` counts.
+A store that no record named was assumed to replace the drained one. That cancelled the repeated drain, by which the operator states that none has.
 
 ## Fix
 
-Open. No fix has been tried, and the case has not been run with real processes.
+Since commit ceeadca, a repeated drain lowers the count whatever other stores have been heard.
 
 ## Test
 
-That test with `-model-seeds 1000`. CI runs 500.
+`TestRepeatedDrainCountsBesideANewStore`. The model always runs seeds 610 and 989.
 
 ## Cost
 

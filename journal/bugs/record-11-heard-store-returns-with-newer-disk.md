@@ -34,7 +34,7 @@ The model changed as follows:
 
 `TestStoreThatHasDisconnectedIsAwaitedAgain` and `TestDrainOfANamedStoreLapsesWithTheOnlyRecord` fail without the fixes. At commit 3450d3c the model passed 160,000 histories: 20,000 in each of its eight modes without read-only disks.
 
-A longer run of the mode "count and lost disks" fails at seed 55881, which is not fixed. The catalog of an earlier, wholly lost node is restored, so the present node's store is foreign. All members of that catalog are then drained, and a new store reports 0. That takes the loss of the members file, no `store_names`, and `--discard-last-copies`.
+A longer run of the mode "count and lost disks" failed at seed 55881, which was [fixed later](leader3-4-earlier-catalog-beside-members.md). The catalog of an earlier, wholly lost node is restored, so the present node's store is foreign. All members of that catalog are then drained, and a new store reports 0. That takes the loss of the members file, no `store_names`, and `--discard-last-copies`.
 
 ## Cost
 

@@ -15,7 +15,8 @@ def main(is_triggered: bool) -> bool:
     cluster.send_signal(signal.SIGSTOP, "c0", "s2")
     cluster.kill_nodes("s0", "s1", "w0")
     cluster.config_path.write_text(cluster.config_path.read_text().replace(cluster.get_address("c0"), cluster.get_address("c00")))
-    cluster.start_nodes("c00", "s0", "s1", "w0")
+    cluster.start_nodes("c00", flags=["--reform"])
+    cluster.start_nodes("s0", "s1", "w0")
     require_value(cluster.run_admin("store", "drain", "s2").returncode == 0, "s2 is drained")
     watermark = advance_watermark(cluster, 20, "s0")
     if not is_triggered:
