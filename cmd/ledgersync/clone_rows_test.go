@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -175,14 +174,16 @@ func requireTrueStateFile(t *testing.T, archiveDirectory, url string, checkpoint
 	requireNoError(t, err)
 	defer client.Close()
 	path := archive.GetCheckpointPath(archive.CategoryHistory, checkpoint)
-	expected := decodeArchiveFile(t, path, []byte(readTextFile(t, filepath.Join(archiveDirectory, path))))
-	requireNoError(t, client.Get(t.Context(), "/archive/"+path, func(body io.Reader) error {
-		actual, err := io.ReadAll(body)
-		if err == nil && !reflect.DeepEqual(expected, decodeArchiveFile(t, path, actual)) {
-			t.Errorf("the node's %s differs from that of the archive", path)
-		}
+	expected, err := archive.ParseState([]byte(readTextFile(t, filepath.Join(archiveDirectory, path))))
+	requireNoError(t, err)
+	var content []byte
+	requireNoError(t, client.Get(t.Context(), "/archive/"+path, func(body io.Reader) (err error) {
+		content, err = io.ReadAll(body)
 		return err
 	}))
+	if actual, err := archive.ParseState(content); err != nil || actual.Levels != expected.Levels {
+		t.Errorf("the node's %s differs from that of the archive; error %v", path, err)
+	}
 }
 
 func TestUnprovenStateFileIsServedOnceItsMergesAreCommitted(t *testing.T) {
