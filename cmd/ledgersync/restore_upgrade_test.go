@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -15,9 +17,7 @@ import (
 // The chain upgrades at ledger 420, and restores a repaired entry within that checkpoint.
 func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	requireNoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", "../../testdata/bugs/answers/fixture.tar.gz", "-C", directory).Run())
-	source, backup := filepath.Join(directory, "restore-1"), filepath.Join(directory, "backup")
+	source, backup := extractRepairChain(t), t.TempDir()
 	const trustedHash = "--trusted-hash=511:bc5aed737e5a1ccd5fe4451167cbd98995c4f334a635cbf4e589af252a738aaa"
 	node := startNode(t, "", "--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"), trustedHash)
 	status := node.waitForLedger(t, 511)
@@ -33,6 +33,31 @@ func TestReplayFromBackupPassesProtocol24(t *testing.T) {
 		"--segment-ledgers", "64", "--trusted-hash", formatLedgerHash(63, header.Hash), "--exit-when-synced",
 	})...).requireExit(t, exitSuccess)
 	syncToTarget(t, resized, status, "--clone-from", backup, trustedHash, "--content-digest", formatLedgerHash(511, status.ContentDigest))
+}
+
+// extractRepairChain returns the directory of a chain whose ledger 420 upgrades to protocol 24 and repairs three archived entries.
+func extractRepairChain(t *testing.T) string {
+	directory := t.TempDir()
+	requireNoError(t, exec.CommandContext(t.Context(), "tar", "-xzf", "../../testdata/bugs/answers/fixture.tar.gz", "-C", directory).Run())
+	return filepath.Join(directory, "restore-1")
+}
+
+func TestReplayFromBackupThatEndsInTheCheckpointOfProtocol24(t *testing.T) {
+	t.Parallel()
+	source := extractRepairChain(t)
+	compressed, err := os.ReadFile(filepath.Join(source, "archive", archive.GetCheckpointPath(archive.CategoryLedger, 447)))
+	requireNoError(t, err)
+	content := archive.NewDecompressor(bytes.NewReader(compressed))
+	defer content.Close()
+	headers, err := archive.ReadHeaders(content, 447, nil)
+	requireNoError(t, err)
+	for _, last := range []chain.Sequence{420, 429} {
+		backup, trustedHash := t.TempDir(), "--trusted-hash="+formatLedgerHash(last, headers[last-headers[0].Sequence].Hash)
+		node := startNode(t, "", "--mirror", filepath.Join(source, "archive"), "--meta-source", filepath.Join(source, "lake"), trustedHash)
+		status := node.waitForLedger(t, last)
+		startCommand(t, "backup", "--node", node.url, "--output", backup).requireExit(t, exitSuccess)
+		syncToTarget(t, t.TempDir(), status, "--clone-from", backup, trustedHash, "--publish-grace=5s")
+	}
 }
 
 // The live list has the derived buckets that the hot archive has only in short segments.

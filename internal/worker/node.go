@@ -49,7 +49,7 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	options := meta.Options{Passphrase: identity.Passphrase, Buckets: w.buckets, Source: n.source, Meta: n.meta, GetCheckpointHeaders: n.source.getCheckpointHeaders, Warn: func(warning error) {
 		w.problems.addWarning(protocol.PartyReplay, warning)
 	}}
-	options.RepairSource = repairSource{n.source}
+	options.RepairSource, options.ReadClonedMeta = repairSource{n.source}, readClonedMeta
 	switch identity.Engine {
 	case engine.NameMeta:
 		n.engine = meta.New(options)

@@ -85,3 +85,16 @@ func (s repairSource) ListLaterMeta(ctx context.Context, ledgers []chain.Ledger)
 	err := l.fetchWithCloneSources(ctx, request, func() error { return newClonedMetaError(needed.First) })
 	return copies, err
 }
+
+// readClonedMeta implements meta.Options.ReadClonedMeta.
+func readClonedMeta(ctx context.Context, needed chain.Range) (ledgers []chain.Ledger, err error) {
+	read := func(origin clonesource.Origin, _ *inputSource) error {
+		ledgers = nil
+		return readVerifiedMeta(ctx, origin, needed, func(ledger *chain.Ledger) error {
+			ledgers = append(ledgers, *ledger)
+			return nil
+		})
+	}
+	err = getLease(ctx).fetchWithCloneSources(ctx, cloneRead{ledgers: needed, read: read}, func() error { return newClonedMetaError(needed.First) })
+	return ledgers, err
+}

@@ -14,7 +14,7 @@ The upgrade repairs hot archive entries, which no meta records. The engine took 
 
 ## Fix
 
-`meta.RepairSource` also asks the clone sources for all three. The ledger's hash still proves the result. A backup that ends within the upgrade's checkpoint has no such state, so its replay needs a mirror.
+`meta.RepairSource` also asks the clone sources for all three. The ledger's hash still proves the result. A backup that ends within the upgrade's checkpoint has no such state, which was [another bug](operator2-backup-ends-at-protocol-24.md).
 
 ## Test
 

@@ -25,6 +25,9 @@ type Options struct {
 	GetCheckpointHeaders func(ctx context.Context, ledger chain.Sequence) iter.Seq2[[]chain.Ledger, error]
 	// RepairSource defaults to Source and Meta.
 	RepairSource RepairSource
+	// ReadClonedMeta, unless it is nil, returns ledgers, which are within one checkpoint, with the unproven Header and Meta
+	// of a clone source. The upgrade to protocol 24 needs them if no source has the end of its checkpoint.
+	ReadClonedMeta func(ctx context.Context, ledgers chain.Range) ([]chain.Ledger, error)
 	// Executor, unless it is nil, closes every ledger that it can execute and reproduce.
 	Executor *replay.Engine
 	// Warn, unless it is nil, is called for each ledger that Executor supports but

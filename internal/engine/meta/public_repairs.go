@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	_ "embed" // public_repairs.txt
 	"fmt"
+	"slices"
 	"strings"
+
+	"ledgersync/internal/stellar/chain"
 )
 
 // publicRepairs has a line for each of the 478 entries that the public network's upgrade to protocol 24 repaired: the first
@@ -25,4 +28,15 @@ func findListedRepairs(restored []restoredEntry) (listed []restoredEntry) {
 		}
 	}
 	return listed
+}
+
+// listPublicRepairLedgers returns the distinct ledgers of publicRepairs in ascending order.
+func listPublicRepairLedgers() (ledgers []chain.Sequence) {
+	for line := range strings.Lines(publicRepairs) {
+		var ledger chain.Sequence
+		_, _ = fmt.Sscan(line, new(string), &ledger) // A test checks the table.
+		ledgers = append(ledgers, ledger)
+	}
+	slices.Sort(ledgers)
+	return slices.Compact(ledgers)
 }

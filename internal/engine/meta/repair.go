@@ -53,7 +53,7 @@ func (b checkpointBuckets) GetBucket(ctx context.Context, hash chain.Hash, consu
 
 // proveWithRepairs is Prover.proveLedger. The public network's upgrade to protocol 24 also corrected the
 // entries that protocol 23 had archived with an outdated value, which no meta records.
-// If that upgrade does not match, it takes them from the rest of the checkpoint. The ledger's own hash proves them.
+// If that upgrade does not match, it takes them from the rest of the checkpoint, or else from the earlier meta. The ledger's own hash proves them.
 func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, isTrusted bool) error {
 	s.prover.repairs = nil
 	err := s.prover.proveLedger(ledger, isTrusted)
@@ -68,7 +68,8 @@ func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, is
 	err = fmt.Errorf("find the hot archive repairs of ledger %d: no mirror has that ledger's checkpoint", ledger.Sequence)
 	for headers, fetchErr := range s.options.GetCheckpointHeaders(ctx, ledger.Sequence) {
 		if fetchErr != nil {
-			return fmt.Errorf("find the hot archive repairs of ledger %d: %w", ledger.Sequence, fetchErr)
+			err = fmt.Errorf("find the hot archive repairs of ledger %d: %w", ledger.Sequence, fetchErr)
+			break
 		}
 		if headers[ledger.Sequence-headers[0].Sequence].Hash != ledger.Hash {
 			continue
@@ -77,7 +78,10 @@ func (s *session) proveWithRepairs(ctx context.Context, ledger *chain.Ledger, is
 			break
 		}
 	}
-	return err
+	if _, isRefuted := errors.AsType[*engine.InvalidMetaError](err); err == nil || isRefuted || isEnvironmentError(ctx, err) || s.options.ReadClonedMeta == nil {
+		return err
+	}
+	return s.proveWithEarlierMeta(ctx, ledger, isTrusted, err)
 }
 
 // proveWithCheckpoint proves ledger with the repairs that follow from headers, one copy of its checkpoint.

@@ -1,12 +1,17 @@
 package meta
 
 import (
+	"context"
 	"encoding/hex"
+	"errors"
+	"io/fs"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stellar/go-stellar-sdk/network"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
 	"ledgersync/internal/stellar/chain"
@@ -48,5 +53,44 @@ func TestTableGivesTheLedgerOfARepairedValue(t *testing.T) {
 	restored := []restoredEntry{{value: encodeValue(t, newCodeEntry(2, 99, "intact"))}, {value: value}}
 	if actual := findListedRepairs(restored); len(actual) != 1 || actual[0].candidates != (chain.Range{First: 58454481, Last: 58454481}) {
 		t.Errorf("expected one entry of ledger 58454481, actual %+v", actual)
+	}
+}
+
+func TestUpgradeTo24IsProvenFromEarlierMeta(t *testing.T) {
+	t.Parallel()
+	outdated := []xdr.LedgerEntry{newCodeEntry(1, 1, "old"), newCodeEntry(2, 1, "unchanged"), newCodeEntry(3, 1, "intact")}
+	intermediate := newCodeEntry(1, 4, "intermediate")
+	newest := []xdr.LedgerEntry{newCodeEntry(1, 4, "new"), newCodeEntry(2, 4, "unchanged"), outdated[2]}
+	for expected, repairs := range map[error][]xdr.LedgerEntry{nil: newest[:2], fs.ErrNotExist: {intermediate, newest[1]}} {
+		c := newArchivalChain(t, 23, wholeScan, outdated...)
+		c.appendEmptyLedgers(evictionLedger - 1)
+		c.appendLedger(ledgerPlan{updated: [][2]xdr.LedgerEntry{{outdated[0], newest[0]}, {outdated[1], newest[1]}}})
+		c.appendLedger(ledgerPlan{evicted: newest, archived: outdated})
+		c.appendEmptyLedgers(130)
+		c.appendLedger(ledgerPlan{newVersion: 24, archived: repairs})
+		s := &session{prover: *c.prover.Clone(), Engine: New(Options{
+			GetCheckpointHeaders: func(context.Context, chain.Sequence) iter.Seq2[[]chain.Ledger, error] {
+				return func(yield func([]chain.Ledger, error) bool) { yield(nil, fs.ErrNotExist) }
+			},
+			ReadClonedMeta: func(_ context.Context, ledgers chain.Range) ([]chain.Ledger, error) {
+				return c.ledgers[max(ledgers.First, 2)-2 : ledgers.Last-1], nil
+			},
+		})}
+		t.Cleanup(s.Close)
+		for _, ledger := range c.ledgers[:len(c.ledgers)-1] {
+			mustSucceed(t, s.proveWithRepairs(t.Context(), &ledger, false))
+		}
+		if actual := s.proveWithRepairs(t.Context(), &c.ledgers[len(c.ledgers)-1], false); !errors.Is(actual, expected) {
+			t.Errorf("expected the error %v, actual %v", expected, actual)
+		}
+	}
+}
+
+func TestOnlyListedLedgersAreReadOnThePublicNetwork(t *testing.T) {
+	t.Parallel()
+	const listedLedger = 58454481
+	actual := slices.Collect(iterateRepairLedgers(network.PublicNetworkPassphrase, listedLedger))
+	if len(actual) > 478 || actual[0] != (chain.Range{First: listedLedger, Last: listedLedger}) || actual[1].Last >= listedLedger {
+		t.Errorf("expected single ledgers that descend from %d, actual %v", listedLedger, actual)
 	}
 }
