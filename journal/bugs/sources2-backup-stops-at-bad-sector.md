@@ -14,7 +14,7 @@ Only the check of kept ranges took EIO for a reason to replace a file. The code 
 
 ## Fix
 
-All use `objectstore.IsBadSector`. An unreadable header file is skipped only if another file has shown the node's chain. An unreadable `backup.json` still fails the run with its name, since it decides whose backup this is.
+All use `objectstore.IsBadSector`. An unreadable header file is skipped only if another file has shown the node's chain. An unreadable `backup.json` was [fixed later](backup-manifest-bad-sector.md).
 
 ## Test
 

@@ -79,6 +79,8 @@ type writer struct {
 	manifest      clonesource.Manifest
 	// storedManifest is the content of the manifest that this run last read or wrote, or nil.
 	storedManifest []byte
+	// isManifestUnreadable is true until this run has replaced a manifest with a bad sector.
+	isManifestUnreadable bool
 	// knownVersions holds the keys of the manifest's copies at the start.
 	knownVersions []string
 	digests       []chain.Hash // the node's running digest of each checkpoint up to summary.End

@@ -22,7 +22,8 @@ func (w *writer) readExisting(ctx context.Context) (err error) {
 		return err
 	}
 	// If another run changes the manifest after this read, the first write fails.
-	if w.storedManifest, err = objectstore.ReadIfPresent(ctx, w.Output, clonesource.ManifestKey, maxManifestBytes); err != nil {
+	w.storedManifest, err = objectstore.ReadIfPresent(ctx, w.Output, clonesource.ManifestKey, maxManifestBytes)
+	if w.isManifestUnreadable = objectstore.IsBadSector(err); err != nil && !w.isManifestUnreadable {
 		return err
 	}
 	w.sizes = map[string]int64{}
@@ -32,7 +33,7 @@ func (w *writer) readExisting(ctx context.Context) (err error) {
 		}
 	}
 	existing, err := source.GetManifest(ctx)
-	if errors.Is(err, clonesource.ErrDamagedManifest) {
+	if errors.Is(err, clonesource.ErrDamagedManifest) || w.isManifestUnreadable && objectstore.IsBadSector(err) {
 		existing, err = source.ReadLaterManifest(ctx, nil)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -101,7 +102,7 @@ func (w *writer) listSegments() (segments []chain.Range) {
 func (w *writer) checkFilesWithoutManifest(ctx context.Context) error {
 	for key, content := range w.listDigestFiles() {
 		stored, err := objectstore.ReadIfPresent(ctx, w.Output, key, maxManifestBytes)
-		if err != nil {
+		if err != nil && !objectstore.IsBadSector(err) {
 			return err
 		}
 		if length := min(len(stored), len(content)); !slices.Equal(stored[:length], content[:length]) {
@@ -118,6 +119,9 @@ func (w *writer) checkFilesWithoutManifest(ctx context.Context) error {
 		if _, err := w.openMatchingSegment(ctx, ledgers); !errors.Is(err, segment.ErrCorrupt) {
 			return err
 		}
+	}
+	if len(segments) == 0 && w.isManifestUnreadable {
+		return fmt.Errorf("its %s cannot be read, and no segment shows that it is a backup of the node; delete it or give a new location", clonesource.ManifestKey)
 	}
 	if len(segments) == 0 && len(w.storedManifest) > 0 {
 		return fmt.Errorf("its %s is not the manifest of a backup; delete it or give a new location", clonesource.ManifestKey)

@@ -66,10 +66,15 @@ func (w *writer) writeManifest(ctx context.Context) error {
 		return err
 	}
 	content = append(content, '\n')
-	if err := w.replaceFile(ctx, clonesource.ManifestKey, w.storedManifest, content); err != nil {
+	if w.isManifestUnreadable { // Only a directory has bad sectors, and it is locked.
+		err = objectstore.WriteAll(ctx, w.Output, clonesource.ManifestKey, content)
+	} else {
+		err = w.replaceFile(ctx, clonesource.ManifestKey, w.storedManifest, content)
+	}
+	if err != nil {
 		return err
 	}
-	w.storedManifest = content
+	w.storedManifest, w.isManifestUnreadable = content, false
 	version := fmt.Sprintf("%s-%.8x", w.manifest.FormatVersion(), sha256.Sum256(content))
 	return w.writeVersion(ctx, clonesource.ManifestKey, version, content, w.checkOtherRun)
 }

@@ -181,3 +181,19 @@ func TestChecksOfKeptSegmentsAreLimitedToTheCores(t *testing.T) {
 	}}})
 	requireNoError(t, err)
 }
+
+func TestBadSectorInTheManifestIsRepairedOnlyByItsNode(t *testing.T) {
+	const key = clonesource.ManifestKey
+	source, original := newChain(t, 1), newMemoryStore(nil)
+	requireBackup(t, startNode(t, source, 63, 127), original)
+	files := deletePrefixes(original.copyObjects(), "versions") // A directory has no copy of the manifest.
+	store := failingStore{newMemoryStore(files), key, files[key], &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}}
+	if _, err := runBackup(t, startNode(t, newChain(t, 2), 63, 127, 191), store); err == nil || !maps.EqualFunc(files, store.copyObjects(), bytes.Equal) {
+		t.Errorf("a node of another chain: expected an error and unmodified files, actual error %v", err)
+	}
+	summary, err := runBackup(t, startNode(t, source, 63, 127, 191), store)
+	if err != nil || summary.SegmentsKept != 2 {
+		t.Fatalf("expected 2 kept segments, actual %+v and error %v", summary, err)
+	}
+	requireIntact(t, store.memoryStore, summary)
+}

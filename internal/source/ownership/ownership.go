@@ -84,7 +84,7 @@ func (c *checker) compareHash(ctx context.Context, key string, ledger chain.Sequ
 
 func (c *checker) checkBackupManifest(ctx context.Context) error {
 	manifest, err := clonesource.NewBackup(c.output).GetManifest(ctx)
-	if errors.Is(err, clonesource.ErrWrongData) {
+	if errors.Is(err, clonesource.ErrWrongData) || objectstore.IsBadSector(err) {
 		return nil
 	} else if err != nil {
 		return err

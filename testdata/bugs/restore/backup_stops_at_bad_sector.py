@@ -1,12 +1,12 @@
 """One kept file whose reads fail with EIO stops every backup run (docs/backup.md#backup, C6).
 
 The backup holds ledgers 1 to 1023 and the node 1 to 2047. strace fails the reads of one file of the backup.
---file=object|state|headers|segment selects it (default: state). --no-trigger selects headers, which is handled.
+--file=object|state|headers|segment|manifest selects it (default: state). --no-trigger selects headers, which is handled.
 Expected: the file is replaced or ignored, and the manifest reaches ledger 2047.
 """
 from common import *
 
-FILE_PATTERNS = {"object": "objects/**/*", "state": "history/**/*.json", "headers": "ledger/**/*.gz", "segment": "segments/**/*"}
+FILE_PATTERNS = {"object": "objects/**/*", "state": "history/**/*.json", "headers": "ledger/**/*.gz", "segment": "segments/**/*", "manifest": "backup.json"}
 OBJECT_CHAIN = {"accounts": 2500000, "zipf": 1.1, "failed_tx_fraction": 0.01, "upgrades": [[0, 11]], "load": [[0, 330], [0.38, 330], [0.39, 1]]}
 
 
