@@ -1,4 +1,4 @@
-# Open: A restore with `--engine none` resumes up to 30 s after a repair
+# A restore with `--engine none` resumes up to 30 s after a repair
 
 ## Found by
 
@@ -14,12 +14,15 @@ The clone planner's delay between the attempts for a damaged segment grows to `m
 
 ## Fix
 
-Open. No fix has been tried. Each attempt downloads the segment, so a shorter delay multiplies the traffic of a halted restore. Polling the file's size and version would avoid that.
+The lowest needed range, which blocks the watermark, is requested again 2 s after each failure. Once it is stored, the next failed range is the lowest, and is due at once. The others keep their backoff, so the added
+traffic does not grow with the number of damaged files.
+
+Polling each file's size and version was rejected: a range also depends on objects and on other segments, and a source node has no versions.
 
 ## Test
 
-`restore/repaired_segment_awaits_backoff.py` runs as an expected failure.
+`TestOnlyTheLowestFailedRangePollsForARepair` fails without the fix. `restore/repaired_segment_awaits_backoff.py` passes.
 
 ## Cost
 
-None.
+A halted restore downloads that one range 2 s after each attempt, where it waited up to 30 s.

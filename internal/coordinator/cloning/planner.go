@@ -19,6 +19,9 @@ const (
 	SourceTimeout = 10 * time.Second
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
+	// maxBlockingRetryDelay replaces maxRetryDelay for the lowest needed range, which blocks the watermark.
+	// Each attempt downloads its range, so only that one polls for a repair of the source.
+	maxBlockingRetryDelay = 2 * time.Second
 	// reportGrace is how long a store may take to report the segments of a finished request.
 	reportGrace = 2 * time.Second
 	// FoundSourceName is the provenance of segments that a store found in its new directory.
@@ -32,6 +35,7 @@ type attempt struct {
 	ledgers              chain.Range // of the present request
 	holder               string      // the store whose found segments it takes, or empty
 	retryTime            time.Time
+	failureTime          time.Time // zero unless the latest request has failed
 	failureCount         int
 	needsAnchors         bool // see protocol.CloneResult
 	// replayTime, unless it is zero, is when replay stops waiting for the range.
@@ -135,7 +139,7 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	if state == nil || state.worker != name {
 		return
 	}
-	state.worker = ""
+	state.worker, state.failureTime = "", time.Time{}
 	switch {
 	case result.IsStored:
 		*state, p.failingSince = attempt{retryTime: now.Add(reportGrace)}, time.Time{}
@@ -159,8 +163,13 @@ func (p *Planner) applyResult(now time.Time, name string, result *protocol.Clone
 	if state.replayTime.IsZero() {
 		state.replayTime = now.Add(p.sourceTimeout)
 	}
-	state.failedWorker, state.retryTime = name, now.Add(getRetryDelay(state.failureCount, maxRetryDelay))
+	state.failedWorker, state.failureTime, state.retryTime = name, now, now.Add(getRetryDelay(state.failureCount, maxRetryDelay))
 	state.failureCount++
+}
+
+// isDue reports whether the next request may start. isBlocking is true for the lowest needed range.
+func (a *attempt) isDue(now time.Time, isBlocking bool) bool {
+	return !now.Before(a.retryTime) || isBlocking && !a.failureTime.IsZero() && now.Sub(a.failureTime) >= maxBlockingRetryDelay
 }
 
 func getRetryDelay(failureCount int, limit time.Duration) time.Duration {
@@ -191,6 +200,7 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 		free = nil
 	}
 	isSourceDown := !p.failingSince.IsZero() && now.Sub(p.failingSince) > p.sourceTimeout
+	blockingIndex := max(p.firstNeeded, p.size.Index(heldThrough+1))
 	for index := range p.iterateRanges(end) {
 		if isActive && len(free) == 0 {
 			break
@@ -209,7 +219,7 @@ func (p *Planner) Plan(now time.Time, stores []protocol.StoreInfo, heldThrough, 
 		isAwaited := (holder != "" || !isSourceDown) && (state.replayTime.IsZero() || now.Before(state.replayTime))
 		isAnchored = isAnchored && (!state.needsAnchors || !slices.ContainsFunc(p.listProofCheckpoints(request.Range), p.isUnproven))
 		isActive = isActive || isAwaited && (isAnchored || isAnchoring)
-		if !isAnchored || state.worker != "" || now.Before(state.retryTime) {
+		if !isAnchored || state.worker != "" || !state.isDue(now, index == blockingIndex) {
 			continue
 		}
 		if state.worker = free.takeWorker(p.isLarge(index), state.failedWorker); state.worker == "" {

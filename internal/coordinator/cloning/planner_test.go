@@ -239,3 +239,23 @@ func TestReplayDoesNotPreferARejectedFoundSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLowestFailedRangePollsForARepair(t *testing.T) {
+	p := newTestPlanner(t, chain.Anchor{}, 127, 255)
+	p.SetSources([]protocol.CloneSource{{URL: "source", End: 255}}, nil)
+	for attemptIndex := range 4 {
+		p.now = p.now.Add(maxRetryDelay)
+		p.ApplyReport(p.now, "worker-a", &protocol.CloneReport{Cores: 2})
+		p.requirePlan(attemptIndex == 0, "1..127", "128..255")
+		for _, assignment := range p.last {
+			p.finish(assignment, protocol.CloneResult{})
+		}
+	}
+	for _, result := range []protocol.CloneResult{{}, stored} {
+		p.requirePlan(false)
+		p.now = p.now.Add(2 * time.Second)
+		p.requirePlan(false, "1..127")
+		p.finish(p.last[0], result)
+	}
+	p.requirePlan(false, "128..255")
+}
