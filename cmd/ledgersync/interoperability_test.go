@@ -143,7 +143,7 @@ func TestRealArchivesSyncAndAreServedBack(t *testing.T) {
 			}
 			archiveURL := url
 			if test.name == "pubnet-genesis" && test.engine == engine.NameNone {
-				downloadBody(t, url+"/archive/"+archive.RootStatePath, http.StatusOK)
+				downloadBody(t, url+"/archive/"+archive.RootStatePath, http.StatusBadRequest)
 				downloadBody(t, url+"/archive/"+archive.GetCheckpointPath(archive.CategoryHistory, last), http.StatusBadRequest)
 				archiveURL = startInterceptingProxy(t, url, func(_ http.ResponseWriter, request *http.Request) bool {
 					request.Header.Set(archive.AcceptClearedMergesHeader, "true")

@@ -87,8 +87,7 @@ func (h *Handler) checkPendingMerges(ctx context.Context, request *http.Request,
 	if identity, err := h.backend.GetIdentity(); err != nil || engine.ComputesState(identity.Engine) {
 		return true, err
 	}
-	// Every archive client needs the root state file to find the last checkpoint, even if it reads no bucket.
-	if request.Header.Get(archive.AcceptClearedMergesHeader) == "true" || request.PathValue("path") == archive.RootStatePath {
+	if request.Header.Get(archive.AcceptClearedMergesHeader) == "true" {
 		return false, nil
 	}
 	oldestInput := bucketlist.GetOldestPendingInputLedger(file.Checkpoint) // An archive names only the merges with shadows.

@@ -35,10 +35,12 @@ func TestStateFileIsExactOrRefusedWithoutAnEngine(t *testing.T) {
 	if refusedCount == 0 {
 		t.Fatal("the chain has no pending merge")
 	}
-	var root struct{ CurrentLedger chain.Sequence }
-	if node.getJSON("/archive/"+archive.RootStatePath, &root); root.CurrentLedger != chain.Sequence(publicWatermark).LastCheckpoint() {
-		t.Errorf("expected the root state file of the last checkpoint, actual %d", root.CurrentLedger)
+	node.requireError("/archive/"+archive.RootStatePath, http.StatusBadRequest, "pending merges")
+	expectedRoot := source.Snapshots[chain.Sequence(publicWatermark).LastCheckpoint()].State
+	if actual := node.sendRequest(http.MethodGet, "/archive/"+archive.RootStatePath, "", archive.AcceptClearedMergesHeader, "true").body; !bytes.Equal(actual, expectedRoot) {
+		t.Errorf("expected the root state file of the last checkpoint, actual %s", actual)
 	}
+	var root struct{ CurrentLedger chain.Sequence }
 	if startNode(t, nodeOptions{hasNoMeta: true}).getJSON("/archive/"+archive.RootStatePath, &root); root.CurrentLedger != 191 {
 		t.Errorf("a chain without shadows: expected the state file of checkpoint 191, actual %d", root.CurrentLedger)
 	}

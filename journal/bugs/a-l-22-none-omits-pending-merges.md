@@ -16,13 +16,17 @@ That engine computes no merges, and clears the mirrors' claims because no hash c
 
 `/archive/` refuses the file with `invalid_argument`, like any other query that the engine cannot answer. The protocol of the oldest pending merge's input decides, so stored segments need no change.
 A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do; [`export` applies the rule itself](a-l-22-export-omits-pending-merges.md).
-The root state file was first refused too, which stopped clients that read only headers and transactions. It is now exempt, so it is served without its merges, as in 3652da2 (`restore/engine_none_refuses_root_state.py`).
+The root state file was first refused too, which stopped clients that read only headers and transactions. It was then exempt, which restored the wrong answer for that file. It is refused again,
+since a wrong answer is worse than none. `restore/engine_none_refuses_root_state.py` runs unchanged as an expected failure.
+
+No reply satisfies both. The merges of the last checkpoint are committed by later ledgers, so if the highest trusted hash is at that checkpoint, no hash that the node has covers them. Only execution or meta gives them.
 
 | Way to serve the true file | Why not |
 |---|---|
 | Copy a mirror's `next` | One forged mirror would make the node serve a wrong file |
 | Prove it by the commit, as a clone does | Levels 1 to 3 need the bucket of the next ledger's own changes, which no archive has and only meta gives |
 | Recompute the merges | Their shadows are buckets from between checkpoints |
+| Omit `next` or the levels from the root file | It still differs from the archive's, and a client may take an absent field for an empty one |
 | Execute the ledgers | That is `--engine replay` |
 
 ## Test
