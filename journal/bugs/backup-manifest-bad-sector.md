@@ -15,6 +15,7 @@ The first read, the check of the output's chain and the conditional write each r
 ## Fix
 
 Such a manifest counts as [damaged](operator-6-backup-manifest-unrepairable.md): the digest files and segments must match the node, and the run then replaces it under the directory's lock.
+If the replacement cannot be read either, the run writes the new ledgers and exits 1.
 Any other error, such as a denied permission or a failing S3 request, still fails the run. It is no sign of damage, and in S3 an unconditional write could replace another run's manifest.
 
 ## Test

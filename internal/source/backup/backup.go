@@ -79,7 +79,7 @@ type writer struct {
 	manifest      clonesource.Manifest
 	// storedManifest is the content of the manifest that this run last read or wrote, or nil.
 	storedManifest []byte
-	// isManifestUnreadable is true until this run has replaced a manifest with a bad sector.
+	// isManifestUnreadable is true if the manifest had a bad sector at the start.
 	isManifestUnreadable bool
 	// knownVersions holds the keys of the manifest's copies at the start.
 	knownVersions []string
@@ -157,6 +157,11 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	}
 	if err := w.deleteUnused(ctx); err != nil && w.Warn != nil {
 		w.Warn(fmt.Sprintf("the backup is complete, but unused files remain: %v", err))
+	}
+	if w.isManifestUnreadable {
+		if _, err := objectstore.ReadAll(ctx, w.Output, clonesource.ManifestKey, maxManifestBytes); err != nil {
+			return w.summary, fmt.Errorf("the backup is written, but the replaced %s cannot be read either: %w", clonesource.ManifestKey, err)
+		}
 	}
 	return w.summary, cmp.Or(w.checkErrors...)
 }

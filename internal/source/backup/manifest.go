@@ -74,7 +74,7 @@ func (w *writer) writeManifest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.storedManifest, w.isManifestUnreadable = content, false
+	w.storedManifest = content
 	version := fmt.Sprintf("%s-%.8x", w.manifest.FormatVersion(), sha256.Sum256(content))
 	return w.writeVersion(ctx, clonesource.ManifestKey, version, content, w.checkOtherRun)
 }
