@@ -6,6 +6,7 @@
 // A derivation ends at three stored buckets, or at the meta of 1,536 ledgers.
 //
 // Requests share derivations, and a derivation ends with the last request that waits for it.
+// Only an archive file that is being written to disk continues for a while, for a client that retries after a timeout.
 package derivation
 
 import (

@@ -74,8 +74,8 @@ type File struct {
 
 // Open derives a bucket. The file is readable until ctx ends, which it must.
 func (d *Deriver) Open(ctx context.Context, bucket segment.BucketInfo, encoding Encoding, access Access) (File, error) {
-	if file, isFound := d.spools.openCompleteSpool(ctx, spoolKey{bucket.Hash, encoding}); isFound {
-		return file, nil
+	if file, isFound := d.spools.openExistingSpool(ctx, spoolKey{bucket.Hash, encoding}, access); isFound || ctx.Err() != nil {
+		return file, ctx.Err()
 	}
 	if access == AccessSize {
 		if inputBytes, err := d.newJob().estimateInputBytes(ctx, bucket, d.maxMemoryBucketBytes); err != nil || inputBytes > d.maxMemoryBucketBytes {
@@ -105,8 +105,9 @@ func (d *Deriver) openWithinBound(ctx context.Context, bucket segment.BucketInfo
 	if err := d.boundedSlots.acquireSlot(ctx); err != nil {
 		return File{}, 0, err
 	}
-	defer d.boundedSlots.releaseSlot()
-	if file, isFound := d.spools.openCompleteSpool(ctx, spoolKey{bucket.Hash, encoding}); isFound {
+	key := spoolKey{bucket.Hash, encoding}
+	defer d.spools.callAfterBoundedSpool(key, d.boundedSlots.releaseSlot)
+	if file, isFound := d.spools.openExistingSpool(ctx, key, AccessSize); isFound {
 		return file, 0, nil
 	}
 	if !exceedsMemory && !d.measuredSizes.Contains(bucket.Hash) {
@@ -125,7 +126,6 @@ func (d *Deriver) openWithinBound(ctx context.Context, bucket segment.BucketInfo
 		switch {
 		case errors.Is(err, errTooLarge):
 			contentBytes = d.maxSerialBucketBytes + 1
-			d.measuredSizes.Add(bucket.Hash, contentBytes)
 		case err == nil || ctx.Err() != nil || access == AccessRandom:
 			return file, 0, err
 		default: // A stream needs no disk.

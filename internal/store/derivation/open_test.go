@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
@@ -232,4 +234,67 @@ func TestSpoolsTakeAtMostHalfOfTheSpareSpace(t *testing.T) {
 		actual, _ := readBucket(d, refused[0])
 		return bytes.Equal(actual, f.getFile(refused[0]))
 	})
+}
+
+func TestRangeRequestsThatTimeOutShareOneDerivation(t *testing.T) {
+	f := newLargeMergeFixture(t)
+	bucket := f.merges[0]
+	for _, maxSerialBytes := range []int64{2000, archive.MaxSerialBucketBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newSlowDiskDeriver(t, f.source, 20*time.Second)
+			d.maxSerialBucketBytes = maxSerialBytes
+			for range 1000 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				file, err := d.Open(ctx, bucket, EncodingArchive, AccessRandom)
+				if err == nil {
+					if actual, err := io.ReadAll(file); err != nil || !bytes.Equal(actual, f.getFile(bucket)) {
+						t.Errorf("%+v differs from the archive's file; error %v", bucket, err)
+					}
+					cancel()
+					requireIdleDeriver(t, d)
+					return
+				}
+				cancel()
+				time.Sleep(7 * time.Second)
+			}
+			t.Errorf("serial limit %d: no request has received the file", maxSerialBytes)
+			requireIdleDeriver(t, d)
+		})
+	}
+}
+
+func TestAbandonedDerivationEndsAfterTheIdleTimeout(t *testing.T) {
+	f := newLargeMergeFixture(t)
+	synctest.Test(t, func(t *testing.T) {
+		d := newSlowDiskDeriver(t, f.source, 2*idleSpoolTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = d.Open(ctx, f.merges[0], EncodingArchive, AccessRandom)
+		time.Sleep(idleSpoolTimeout + time.Second)
+		if _, isFound := d.spools.openExistingSpool(t.Context(), spoolKey{f.merges[0].Hash, EncodingArchive}, AccessRandom); isFound {
+			t.Error("the derivation has continued without a request")
+		}
+		requireIdleDeriver(t, d)
+	})
+}
+
+// newSlowDiskDeriver returns a deriver with one slot of each kind, whose writes each take writeDelay.
+func newSlowDiskDeriver(t *testing.T, source Source, writeDelay time.Duration) *Deriver {
+	d := newStreamingDeriver(t, source)
+	d.boundedSlots.freeCount, d.unboundedSlots.freeCount = 1, 1
+	d.options.GetSpareBytes = func() int64 {
+		time.Sleep(writeDelay)
+		return 1 << 40
+	}
+	return d
+}
+
+// requireIdleDeriver advances the clock of a synctest bubble, and then expects no file and no slot in use.
+func requireIdleDeriver(t *testing.T, d *Deriver) {
+	t.Helper()
+	time.Sleep(time.Hour)
+	synctest.Wait()
+	if sizeBytes, freeCount := d.spools.sizeBytes.Load(), d.boundedSlots.freeCount+d.unboundedSlots.freeCount; sizeBytes != 0 || freeCount != 2 {
+		t.Errorf("expected no file and 2 free slots, actual %d bytes and %d slots", sizeBytes, freeCount)
+	}
 }

@@ -16,7 +16,8 @@ import (
 	"ledgersync/internal/storage/vfs"
 )
 
-// A complete file is kept for a while after its last reader, for further range requests.
+// A complete file is kept for a while after its last reader, for further range requests. An archive file that is being
+// written continues for as long: a range needs the whole file, which may take longer than any one request of a client waits.
 const (
 	maxIdleSpoolCount = 4
 	idleSpoolTimeout  = time.Minute
@@ -31,9 +32,10 @@ type spoolKey struct {
 
 // spool is the file of a large derived bucket, with the page checksums of an object.
 type spool struct {
-	key    spoolKey
-	cancel context.CancelFunc // ends the derivation
-	done   chan struct{}      // closed once the next four fields are set
+	key       spoolKey
+	isBounded bool               // its derivation uses one of boundedSlots, which a request has acquired
+	cancel    context.CancelFunc // ends the derivation
+	done      chan struct{}      // closed once the next four fields are set
 
 	file      vfs.File
 	sizeBytes int64
@@ -42,8 +44,9 @@ type spool struct {
 
 	// The fields below are guarded by spoolTable.mutex.
 	referenceCount int // of the requests
+	hasSlot        bool
 	isComplete     bool
-	idleTimer      *time.Timer
+	idleTimer      *time.Timer // set while it has no reference
 }
 
 type spoolTable struct {
@@ -62,14 +65,19 @@ func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, enco
 	current := t.files[key]
 	if current == nil {
 		spoolContext, cancel := context.WithCancel(context.Background())
-		current = &spool{key: key, cancel: cancel, done: make(chan struct{})}
+		isBounded := encoding == EncodingArchive && contentBytes <= d.maxSerialBucketBytes
+		current = &spool{key: key, isBounded: isBounded, hasSlot: isBounded, cancel: cancel, done: make(chan struct{})}
 		t.files[key] = current
 		t.fileCount++
 		path := filepath.Join(d.options.Directory, fmt.Sprint("derived-", t.fileCount, vfs.TemporarySuffix))
 		go func() {
 			defer cancel()
 			current.err = d.runTracked(spoolContext, func(ctx context.Context) error { return d.writeSpool(ctx, current, path, bucket, contentBytes) })
+			if isBounded && errors.Is(current.err, errTooLarge) {
+				d.measuredSizes.Add(bucket.Hash, d.maxSerialBucketBytes+1)
+			}
 			t.finish(current)
+			t.closeIdle(maxIdleSpoolCount)
 		}()
 	}
 	t.addReference(current)
@@ -77,11 +85,11 @@ func (d *Deriver) openSpool(ctx context.Context, bucket segment.BucketInfo, enco
 	return t.waitForSpool(ctx, current)
 }
 
-// openCompleteSpool is openSpool for a file that exists already.
-func (t *spoolTable) openCompleteSpool(ctx context.Context, key spoolKey) (_ File, isFound bool) {
+// openExistingSpool is openSpool for a file that is complete, or whose derivation has started and is one that access waits for.
+func (t *spoolTable) openExistingSpool(ctx context.Context, key spoolKey, access Access) (_ File, isFound bool) {
 	t.mutex.Lock()
 	current := t.files[key]
-	if isFound = current != nil && current.isComplete; isFound {
+	if isFound = current != nil && (current.isComplete || access == AccessRandom || access == AccessSequential && current.isBounded); isFound {
 		t.addReference(current)
 	}
 	t.mutex.Unlock()
@@ -92,17 +100,34 @@ func (t *spoolTable) openCompleteSpool(ctx context.Context, key spoolKey) (_ Fil
 	return file, err == nil
 }
 
+// callAfterBoundedSpool calls release once no bounded derivation of key is running. It does not block.
+func (t *spoolTable) callAfterBoundedSpool(key spoolKey, release func()) {
+	t.mutex.Lock()
+	current := t.files[key]
+	isRunning := current != nil && current.isBounded && !current.isComplete
+	t.mutex.Unlock()
+	if !isRunning {
+		release()
+		return
+	}
+	go func() {
+		<-current.done
+		release()
+	}()
+}
+
 // addReference requires the mutex.
 func (t *spoolTable) addReference(current *spool) {
-	if current.referenceCount++; current.referenceCount == 1 && current.isComplete {
+	if current.referenceCount++; current.referenceCount == 1 && current.idleTimer != nil {
 		current.idleTimer.Stop()
+		current.idleTimer = nil
 		t.idle = slices.DeleteFunc(t.idle, func(other *spool) bool { return other == current })
 	}
 }
 
 // waitForSpool keeps the caller's reference until ctx ends.
 func (t *spoolTable) waitForSpool(ctx context.Context, current *spool) (File, error) {
-	context.AfterFunc(ctx, func() { t.release(current) })
+	context.AfterFunc(ctx, func() { t.release(current, context.Cause(ctx)) })
 	select {
 	case <-current.done:
 	case <-ctx.Done():
@@ -115,11 +140,14 @@ func (t *spoolTable) waitForSpool(ctx context.Context, current *spool) (File, er
 }
 
 func (d *Deriver) writeSpool(ctx context.Context, target *spool, path string, bucket segment.BucketInfo, contentBytes int64) (err error) {
-	if target.key.encoding == EncodingFast || contentBytes > d.maxSerialBucketBytes { // Otherwise its requests have boundedSlots.
+	if !target.isBounded {
 		if err := d.unboundedSlots.acquireSlot(ctx); err != nil {
 			return err
 		}
 		defer d.unboundedSlots.releaseSlot()
+		d.spools.mutex.Lock()
+		target.hasSlot = true
+		d.spools.mutex.Unlock()
 	}
 	stream, err := d.openStream(ctx, bucket, target.key.encoding, contentBytes)
 	if err != nil {
@@ -153,12 +181,14 @@ func (d *Deriver) appendToSpool(target *spool, data []byte) (int, error) {
 	return target.file.WriteAt(data, offset)
 }
 
-// finish publishes the result of a derivation. A failure is not kept, nor is a file that no request waits for.
+// finish publishes the result of a derivation. A failure is not kept, nor is the file of a cancelled derivation.
 func (t *spoolTable) finish(finished *spool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if finished.isComplete = finished.err == nil && t.files[finished.key] == finished; !finished.isComplete {
 		t.deleteSpool(finished)
+	} else if finished.referenceCount == 0 {
+		t.idle = append(t.idle, finished)
 	}
 	close(finished.done)
 }
@@ -174,24 +204,45 @@ func (t *spoolTable) deleteSpool(deleted *spool) {
 	t.sizeBytes.Add(-deleted.sizeBytes)
 }
 
-func (t *spoolTable) release(released *spool) {
+// release removes the reference of a request whose context has ended with cause.
+func (t *spoolTable) release(released *spool, cause error) {
 	t.mutex.Lock()
 	released.referenceCount--
 	switch {
-	case released.referenceCount > 0:
+	case released.referenceCount > 0 || t.files[released.key] != released:
 	case released.isComplete:
 		t.idle = append(t.idle, released)
-		released.idleTimer = time.AfterFunc(idleSpoolTimeout, func() {
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			t.closeSpool(released)
-		})
-	case t.files[released.key] == released:
-		delete(t.files, released.key)
-		released.cancel()
+		t.startIdleTimer(released)
+	case released.key.encoding == EncodingArchive && released.hasSlot && !errors.Is(cause, errTooLarge):
+		t.startIdleTimer(released)
+	default:
+		t.cancelSpool(released)
 	}
 	t.mutex.Unlock()
 	t.closeIdle(maxIdleSpoolCount)
+}
+
+// startIdleTimer ends idle after idleSpoolTimeout, unless it gets a reference. It requires the mutex.
+func (t *spoolTable) startIdleTimer(idle *spool) {
+	var timer *time.Timer
+	timer = time.AfterFunc(idleSpoolTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		switch {
+		case idle.idleTimer != timer || t.files[idle.key] != idle:
+		case idle.isComplete:
+			t.closeSpool(idle)
+		default:
+			t.cancelSpool(idle)
+		}
+	})
+	idle.idleTimer = timer
+}
+
+// cancelSpool ends a derivation in progress. It requires the mutex.
+func (t *spoolTable) cancelSpool(cancelled *spool) {
+	delete(t.files, cancelled.key)
+	cancelled.cancel()
 }
 
 // closeIdle closes the oldest idle spools until at most remainingCount are left.
