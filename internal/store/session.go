@@ -66,7 +66,7 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	}
 	if command.Settings != nil {
 		s.replicaCount.Store(int32(command.Settings.Replicas))
-		if err := s.mirrors.configure(command.Settings); err != nil {
+		if err := s.mirrors.configure(command.Settings, &s.options); err != nil {
 			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -40,6 +41,12 @@ func newNode(w *worker, settings *protocol.Settings) (*node, error) {
 	}
 	config := w.makeMirrorConfig(settings)
 	config.ReadAheadBytes = w.memory.heapBytes / 16
+	config.GetFreeBytes = func() (uint64, error) {
+		if identity.Engine == engine.NameNone || w.options.BucketDirectory == "" {
+			return vfs.OS{}.GetFreeBytes(w.options.Directory)
+		}
+		return vfs.OS{}.GetFreeBytes(w.options.BucketDirectory)
+	}
 	pool, err := mirror.NewPool(config)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -38,23 +39,30 @@ type bucketGuard struct {
 	uncheckedBytes int64
 	requestSizes   func()       // may be called repeatedly
 	statedBytes    atomic.Int64 // the smallest file of another mirror
-	sizeBytes      int64
+	sizeBytes      atomic.Int64
 	isPostponed    bool
 }
 
 func (g *bucketGuard) Read(buffer []byte) (int, error) {
-	if g.sizeBytes > g.uncheckedBytes && len(buffer) > 0 {
+	if g.sizeBytes.Load() > g.uncheckedBytes && len(buffer) > 0 {
 		g.requestSizes()
-		g.isPostponed = g.sizeBytes/plausibleBucketRatio > g.statedBytes.Load()
+		g.isPostponed = g.sizeBytes.Load()/plausibleBucketRatio > g.statedBytes.Load()
 	}
 	if g.isPostponed {
 		return 0, errPostponed
 	}
 	count, err := g.content.Read(buffer)
-	if g.sizeBytes += int64(count); err != nil {
+	if g.sizeBytes.Add(int64(count)); err != nil {
 		g.uncheckedBytes = math.MaxInt64 // A copy that has ended is judged by its hash.
 	}
 	return count, err
+}
+
+// waitForSize returns once sizeBytes have passed through g, or ctx has ended.
+func (g *bucketGuard) waitForSize(ctx context.Context, sizeBytes int64) {
+	for g.sizeBytes.Load() < sizeBytes && ctx.Err() == nil {
+		wait.Sleep(ctx, monitorInterval)
+	}
 }
 
 // verifyBucket calls f.verify with a bucket, the body of t. Once it is proven, the postponed copies that were larger are rejected.
@@ -73,21 +81,21 @@ func (f *fetch) verifyBucket(content io.Reader, t *transfer) error {
 	guard.statedBytes.Store(archive.MaxBucketBytes)
 	guard.requestSizes = sync.OnceFunc(func() {
 		for _, other := range f.listOtherMirrors(t.mirror) {
-			requests.Go(func() { f.lowerToStatedSize(ctx, other, &guard.statedBytes) })
+			requests.Go(func() { f.lowerToStatedSize(ctx, other, guard) })
 		}
 	})
-	err := f.verify(guard)
-	if guard.isPostponed {
+	err := f.verifyWithinSpace(guard)
+	if guard.isPostponed || errors.Is(err, errPostponed) {
 		f.pool.mutex.Lock()
 		defer f.pool.mutex.Unlock()
 		if f.postponedCopies == nil {
 			f.postponedCopies = map[*mirror]postponedCopy{}
 		}
-		f.postponedCopies[t.mirror] = postponedCopy{guard.sizeBytes, cmp.Or(previous.since, time.Now())}
+		f.postponedCopies[t.mirror] = postponedCopy{guard.sizeBytes.Load(), cmp.Or(previous.since, time.Now())}
 		return errPostponed
 	}
 	if err == nil {
-		f.blameFalseSizes(guard.sizeBytes)
+		f.blameFalseSizes(guard.sizeBytes.Load())
 	}
 	return err
 }
@@ -122,21 +130,41 @@ func (f *fetch) listOtherMirrors(current *mirror) (others []*mirror) {
 	f.pool.mutex.Lock()
 	defer f.pool.mutex.Unlock()
 	for _, m := range f.pool.mirrors {
-		// A clone source may have to derive the bucket to state its size.
-		if m != current && f.includesMirror(m) && !m.isCloneSource && f.answers[m].kind != protocol.AnswerInvalid {
+		if m != current && f.includesMirror(m) && f.answers[m].kind != protocol.AnswerInvalid {
 			others = append(others, m)
 		}
+	}
+	// A clone source may have to derive the bucket to state its size, so it is asked only if no mirror can be.
+	if mirrors := slices.DeleteFunc(slices.Clone(others), func(m *mirror) bool { return m.isCloneSource }); len(mirrors) > 0 {
+		return mirrors
 	}
 	return others
 }
 
-// lowerToStatedSize asks m for the size of the file until it answers definitely, and lowers smallestBytes to it.
-func (f *fetch) lowerToStatedSize(ctx context.Context, m *mirror, smallestBytes *atomic.Int64) {
-	result, err := f.probeMirror(ctx, m, 1)
-	for failureCount := 1; IsTransientFailure(err) && wait.Sleep(ctx, computeBackoff(failureCount)); failureCount++ {
-		result, err = f.probeMirror(ctx, m, 1)
+// findFileSize asks m for the size of the file until it has one or ctx ends. A file whose
+// size m does not state is read, but only as far as its end would make the copy of guard suspect.
+func (f *fetch) findFileSize(ctx context.Context, m *mirror, guard *bucketGuard) (fileBytes int64, isFound bool) {
+	for requestedBytes, failureCount := int64(1), 0; ctx.Err() == nil; {
+		switch result, err := f.probeMirror(ctx, m, requestedBytes); {
+		case IsTransientFailure(err):
+			failureCount++
+			wait.Sleep(ctx, computeBackoff(failureCount))
+		case err != nil: // The mirror may lag, or be repaired.
+			guard.waitForSize(ctx, 2*guard.sizeBytes.Load())
+		case result.fileBytes >= 0 || result.measuredBytes > 0:
+			return max(result.fileBytes, result.measuredBytes), true
+		default:
+			guard.waitForSize(ctx, uncheckedGrowth*plausibleBucketRatio*requestedBytes)
+			requestedBytes = guard.sizeBytes.Load() / plausibleBucketRatio
+		}
 	}
-	if err != nil || result.fileBytes < 0 {
+	return 0, false
+}
+
+// lowerToStatedSize lowers guard.statedBytes to the size of the file of m.
+func (f *fetch) lowerToStatedSize(ctx context.Context, m *mirror, guard *bucketGuard) {
+	fileBytes, isFound := f.findFileSize(ctx, m, guard)
+	if !isFound {
 		return
 	}
 	f.pool.mutex.Lock()
@@ -147,6 +175,6 @@ func (f *fetch) lowerToStatedSize(ctx context.Context, m *mirror, smallestBytes 
 	if f.statedSizes == nil {
 		f.statedSizes = map[*mirror]int64{}
 	}
-	f.statedSizes[m] = result.fileBytes
-	smallestBytes.Store(min(smallestBytes.Load(), result.fileBytes))
+	f.statedSizes[m] = fileBytes
+	guard.statedBytes.Store(min(guard.statedBytes.Load(), fileBytes))
 }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"ledgersync/internal/wire/protocol"
 )
 
 func TestPaddedBucketIsAbandonedForAMirrorThatStatesASmallerFile(t *testing.T) {
@@ -81,4 +83,81 @@ func TestPaddedBucketIsNotReadAgainWhileASmallerCopyMayArrive(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// startPaddingServer answers every request with paddingMiB of records, and counts them in sentMiB.
+func startPaddingServer(t *testing.T, paddingMiB int, sentMiB *atomic.Int32) string {
+	padding := newTestBucket(t, 1<<20)
+	return startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		for range paddingMiB {
+			if _, err := writer.Write(padding.file); err != nil {
+				return
+			}
+			sentMiB.Add(1)
+		}
+	})
+}
+
+// slowDisk stores one copy of a bucket at a time. It limits the rate, so no transfer is abandoned as slow.
+type slowDisk struct{ capacityBytes, usedBytes, peakBytes int64 }
+
+func (d *slowDisk) getFreeBytes() (uint64, error) {
+	return uint64(max(d.capacityBytes-d.usedBytes, 0)), nil
+}
+
+func (d *slowDisk) storeBucket(content io.Reader) error {
+	for d.usedBytes = 0; ; time.Sleep(20 * time.Millisecond) {
+		count, err := io.Copy(io.Discard, io.LimitReader(content, 1<<20))
+		d.usedBytes += count
+		if d.peakBytes = max(d.peakBytes, d.usedBytes); err != nil || count == 0 {
+			return err
+		}
+	}
+}
+
+func TestPaddedBucketIsAbandonedForAnyGoodSource(t *testing.T) {
+	const paddingMiB = 512
+	bucket := newTestBucket(t, 100_000)
+	for _, kind := range []string{"without a stated size", "lagging", "clone source"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			var sentMiB, sizeRequestCount atomic.Int32
+			config := newConfig(startPaddingServer(t, paddingMiB, &sentMiB), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				if request.Header.Get("Range") == "bytes=0-0" {
+					sizeRequestCount.Add(1)
+				}
+				switch {
+				case sentMiB.Load() < 16, kind == "lagging" && sizeRequestCount.Load() <= 2:
+					http.NotFound(writer, request)
+				case kind == "without a stated size":
+					_, _ = writer.Write(bucket.file)
+				default:
+					bucket.serve(writer, request)
+				}
+			}))
+			config.Mirrors[1].IsCloneSource = kind == "clone source"
+			var disk slowDisk
+			requireNoError(t, newPool(t, config).GetBucket(t.Context(), bucket.hash, disk.storeBucket))
+			if disk.peakBytes >= paddingMiB<<20 {
+				t.Errorf("expected less than the %d MiB of padding, actual %d bytes", paddingMiB, disk.peakBytes)
+			}
+		})
+	}
+}
+
+func TestUnprovenBucketTakesAtMostHalfOfTheFreeSpace(t *testing.T) {
+	bucket, disk := newTestBucket(t, 30<<20), slowDisk{capacityBytes: 32 << 20}
+	config := newConfig(startPaddingServer(t, 64, new(atomic.Int32)))
+	config.GetFreeBytes = disk.getFreeBytes
+	requireNoGoodCopy(t, newPool(t, config).GetBucket(t.Context(), bucket.hash, disk.storeBucket), protocol.AnswerInvalid)
+	if disk.peakBytes > 21<<20 {
+		t.Errorf("expected at most half of %d bytes and one interval between checks, actual %d", disk.capacityBytes, disk.peakBytes)
+	}
+
+	config.Mirrors = newConfig(startServer(t, bucket.serve), startServer(t, bucket.serve)).Mirrors
+	pool := newPool(t, config)
+	requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, disk.storeBucket))
+	if stats := pool.GetStats(); disk.usedBytes != int64(len(bucket.content)) || stats[0].RejectedCount+stats[1].RejectedCount != 0 {
+		t.Errorf("expected the %d bytes of a good copy that fits and no rejection, actual %d and %+v", len(bucket.content), disk.usedBytes, stats)
+	}
 }

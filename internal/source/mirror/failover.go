@@ -34,6 +34,8 @@ type probe struct {
 	requestedBytes int64
 	// fileBytes is the size that the mirror states, or -1.
 	fileBytes, receivedBytes int64
+	// measuredBytes is the size of a file without a stated size that has ended within the probe, or 0.
+	measuredBytes int64
 }
 
 // probeMirror asks m once for the first requestedBytes of the file of f.
@@ -53,6 +55,9 @@ func (f *fetch) finishProbe(t *transfer) error {
 		}
 	}
 	f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, t.progress.receivedBytes
+	if f.probe.fileBytes < 0 && errors.Is(t.err, io.EOF) {
+		f.probe.measuredBytes = f.probe.receivedBytes
+	}
 	return nil
 }
 

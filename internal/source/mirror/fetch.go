@@ -43,6 +43,9 @@ type fetch struct {
 	probe *probe
 	// failedStripe, if set, is an attempt from several mirrors that failed verification.
 	failedStripe *stripe
+	// needsProvenSize is true from when a copy of a bucket has outgrown the free space until provenBytes is known.
+	needsProvenSize bool
+	provenBytes     int64
 
 	wakeup   wait.Signal
 	buffered chan *transfer // whose prefix is complete, or that failed
@@ -99,6 +102,8 @@ func (f *fetch) run(ctx context.Context) (string, error) {
 				f.discardTransfer(t)
 			} else if errors.Is(err, errPostponed) {
 				f.postponeTransfer(t)
+			} else if errors.Is(err, errSizeProven) {
+				f.repeatTransfer(t)
 			} else if errors.Is(err, errTooSlow) {
 				f.abandonTransfer(t)
 			} else if f.piece == nil && f.probe == nil && (errors.Is(err, errRestartWhole) || errors.Is(err, errOtherCopy)) {

@@ -37,6 +37,8 @@ type Config struct {
 	TransientTimeout time.Duration
 	// ReadAheadBytes bounds the pieces of buckets that wait for their consumers. It is read only by NewPool, and is at least 16 MiB.
 	ReadAheadBytes int64
+	// GetFreeBytes, if not nil, returns the free space of the disk on which consumers store buckets. It is read only by NewPool.
+	GetFreeBytes func() (uint64, error)
 	// OnRejection, if not nil, is called for each of the first protocol.MaxRejectedFiles
 	// rejected files of a mirror. It must not block or call the pool.
 	OnRejection func()
@@ -50,6 +52,7 @@ type Pool struct {
 	readAheadSlots *semaphore.Weighted
 	// largeRecords bounds the bytes of the large records that are not verified yet.
 	largeRecords *semaphore.Weighted
+	getFreeBytes func() (uint64, error)
 
 	// lifetime bounds the background reads of root state files.
 	lifetime context.Context
@@ -69,7 +72,7 @@ type Pool struct {
 // NewPool returns a pool. It sends no request.
 func NewPool(config Config) (*Pool, error) {
 	pool := &Pool{client: newHTTPClient(), readAheadSlots: semaphore.NewWeighted(max(config.ReadAheadBytes/pieceBytes, minReadAheadPieces)), typicalBytes: make(map[archive.Category]float64)}
-	pool.largeRecords = semaphore.NewWeighted(archive.MaxRecordBytes)
+	pool.largeRecords, pool.getFreeBytes = semaphore.NewWeighted(archive.MaxRecordBytes), config.GetFreeBytes
 	if err := pool.Configure(config); err != nil {
 		return nil, err
 	}

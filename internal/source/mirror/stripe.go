@@ -101,7 +101,7 @@ func (f *fetch) verifyStripe(head *transfer) error {
 	s.fillWindow()
 	err := f.readWithFailover(io.MultiReader(bytes.NewReader(head.prefix), s), head)
 	s.close()
-	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError || errors.Is(err, errTooSlow) {
+	if _, isConsumerError := errors.AsType[consumerError](err); err == nil || isConsumerError || errors.Is(err, errTooSlow) || errors.Is(err, errSizeProven) {
 		return err
 	}
 	if s.err == nil && !slices.ContainsFunc(s.sources, func(source pieceSource) bool { return source.mirror != head.mirror }) {
