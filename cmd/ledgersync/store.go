@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/platform/spill"
 	"ledgersync/internal/query"
 	"ledgersync/internal/store"
 	"ledgersync/internal/store/reader"
@@ -91,7 +92,9 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
 			ServeQueries: func(ctx context.Context, source *reader.Reader, cloneHandler http.Handler) error {
-				handler := query.NewHandler(source, query.Options{BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes})
+				handler := query.NewHandler(source, query.Options{
+					BearerToken: access.Token, CloneHandler: cloneHandler, CORSOrigins: access.CORSOrigins, MemoryBytes: queryBytes, SpillSpace: spill.NewSpace(source),
+				})
 				return endpoint.Serve(ctx, queryListener, access.Certificate, query.InstrumentHandler(handler, prometheus.DefaultRegisterer))
 			},
 		})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/platform/spill"
 )
 
 const (
@@ -29,15 +30,32 @@ func (h *Handler) readBody(ctx context.Context, writer http.ResponseWriter, requ
 		_ = http.NewResponseController(writer).SetReadDeadline(deadline) // fails only without a connection
 	}
 	setReadDeadline(time.Now().Add(h.options.RequestTimeout))
-	source := http.MaxBytesReader(writer, request.Body, maxBytes)
+	source := io.Reader(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if content, err = io.ReadAll(io.LimitReader(source, smallBodyBytes+1)); err == nil && len(content) > smallBodyBytes {
-		reservedBytes := min(maxBytes, max(request.ContentLength, bodyGrowthFactor*smallBodyBytes))
-		grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*reservedBytes, func() {
+		abort := func() {
 			setReadDeadline(time.Now())
 			onAbort()
-		})
-		if err != nil {
-			return nil, nil, newUnavailableError("%v", err)
+		}
+		reservedBytes := min(maxBytes, max(request.ContentLength, bodyGrowthFactor*smallBodyBytes))
+		if space := h.options.SpillSpace; space != nil {
+			largestBytes := reservedBytes
+			if request.ContentLength < 0 {
+				largestBytes = maxBytes
+			}
+			if grant = h.bodyMemory.TryAcquireProtected(bodyExpansion*largestBytes, abort); grant != nil {
+				reservedBytes = largestBytes
+			} else {
+				queue := space.NewQueue()
+				defer queue.Release()
+				var spilledBytes int64
+				source, spilledBytes = spillBody(source, queue)
+				reservedBytes = max(reservedBytes, int64(len(content))+spilledBytes)
+			}
+		}
+		if grant == nil {
+			if grant, err = h.bodyMemory.Acquire(ctx, bodyExpansion*reservedBytes, abort); err != nil {
+				return nil, nil, newUnavailableError("%v", err)
+			}
 		}
 		for {
 			// The budget aborts a slow sender as it does a slow reader.
@@ -58,9 +76,35 @@ func (h *Handler) readBody(ctx context.Context, writer http.ResponseWriter, requ
 	}
 	if failure, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, grant, newTooLargeError("request body exceeds the limit of %d bytes", failure.Limit)
+	} else if _, isClassified := errors.AsType[*apiError](err); isClassified {
+		return nil, grant, err
 	} else if err != nil {
 		return nil, grant, newArgumentError("read request body: %v", err)
 	}
 	setReadDeadline(time.Time{})
 	return content, grant, nil
+}
+
+// spillBody receives source, whose errors are sticky, into queue as far as that has space. It returns a replacement for source.
+func spillBody(source io.Reader, queue *spill.Queue) (_ io.Reader, spilledBytes int64) {
+	defer queue.CloseWrite()
+	buffer := make([]byte, bodyGrowthFactor*smallBodyBytes)
+	for {
+		readCount, readErr := io.ReadFull(source, buffer)
+		writtenCount, writeErr := queue.Write(buffer[:readCount])
+		if spilledBytes += int64(writtenCount); readErr != nil || writeErr != nil {
+			return io.MultiReader(spilledBody{queue}, bytes.NewReader(buffer[writtenCount:readCount]), source), spilledBytes
+		}
+	}
+}
+
+// spilledBody reports a failure of the disk as one of the store, not of the request.
+type spilledBody struct{ queue *spill.Queue }
+
+func (b spilledBody) Read(buffer []byte) (int, error) {
+	count, err := b.queue.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return count, newUnavailableError("read the request body from its temporary file: %v", err)
+	}
+	return count, err
 }

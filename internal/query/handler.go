@@ -18,6 +18,7 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/platform/spill"
 	"ledgersync/internal/query/statuspage"
 	"ledgersync/internal/query/verifyapi"
 	"ledgersync/internal/stellar/archive"
@@ -85,6 +86,8 @@ type Options struct {
 	MaxPageBytes int
 	// MemoryBytes is the budget of all requests in progress. The default is GetDefaultMemoryBytes.
 	MemoryBytes int64
+	// SpillSpace, if not nil, holds the replies and bodies of slow clients while memory is short. Otherwise they are aborted.
+	SpillSpace *spill.Space
 	// CORSOrigins lists the origins, or "*", that may call /rpc from a browser.
 	CORSOrigins []string
 }

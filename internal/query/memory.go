@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/store/reader"
@@ -52,7 +53,7 @@ var (
 	costOfParallelReads = memoryCost{ledgerCount: 2, parallelReadCount: maxParallelReads}
 )
 
-// replyWriter is the response of an admitted request. The budget may abort it if it is read slowly.
+// replyWriter is the response of an admitted request. The budget may spill or abort it if it is read slowly.
 type replyWriter struct {
 	http.ResponseWriter
 	*admission.Grant
@@ -90,7 +91,13 @@ func (h *Handler) admitRequest(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return nil, newUnavailableError("%v", err)
 	}
+	h.allowSpill(ctx, grant)
 	return &replyWriter{ResponseWriter: writer, Grant: grant, handler: h, cost: cost}, nil
+}
+
+// allowSpill lets the budget free grant by moving the reply to the request of ctx to the disk.
+func (h *Handler) allowSpill(ctx context.Context, grant *admission.Grant) {
+	grant.SetSpill(func() bool { return endpoint.SpillReply(ctx, h.options.SpillSpace) })
 }
 
 // bindContext returns the context in which reserveMemory charges this request.

@@ -82,6 +82,7 @@ func (h *Handler) serveRPC(writer http.ResponseWriter, httpRequest *http.Request
 	if grant != nil && err != nil {
 		grant.Release()
 	} else if grant != nil { // A slow reader must lose this memory too.
+		h.allowSpill(ctx, grant)
 		timed := &replyWriter{ResponseWriter: writer, Grant: grant, hasExactSize: true}
 		defer timed.Release()
 		writer = timed

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
 )
 
 // requireBoundedReads runs 32 requests at once, and checks how many reads of holder's segments overlap.
@@ -97,4 +99,34 @@ func TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
 	if meanBytes := totalBytes / 63; estimatedBytes < meanBytes/2 {
 		t.Fatalf("expected an estimate near the mean of %d bytes, actual %d", meanBytes, estimatedBytes)
 	}
+}
+
+func TestBlockedReadsOfOneSegmentLeaveMemoryForThePeersOtherReads(t *testing.T) {
+	t.Parallel()
+	_, stores := startReplicatedCluster(t, newChain(t, 5))
+	stores[2].stop() // Only stores[1] has the segments 1 and 4.
+	readFile := func(ctx context.Context, segmentIndex int) error {
+		_, err := stores[0].reader.OpenArchiveFile(ctx, archive.File{Category: archive.CategoryTransactions, Checkpoint: segmentSize.Range(segmentIndex).Last}, reader.AccessRandom)
+		return err
+	}
+	isUnblocked := make(chan struct{})
+	defer close(isUnblocked)
+	blockedName := fmt.Sprintf("%010d-", segmentSize.Range(1).First)
+	var blockedCount atomic.Int32
+	stores[1].options.FS.(*memfs.FS).SetFault(func(_, path string) error {
+		if strings.HasSuffix(path, ".segment") && strings.Contains(path, blockedName) {
+			blockedCount.Add(1)
+			<-isUnblocked
+		}
+		return nil
+	})
+	attemptCount := 0
+	testutil.WaitUntil(t, "a client has abandoned several blocked reads", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_ = readFile(ctx, 1)
+		attemptCount++
+		return attemptCount >= 8 && blockedCount.Load() > 0
+	})
+	requireNoError(t, readFile(t.Context(), 4))
 }

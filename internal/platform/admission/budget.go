@@ -25,7 +25,7 @@ const (
 // needs an idle store or excludes the others, and growing requests never wait for each other.
 //
 // While requests wait, slowly read replies may hold half of the capacity, and the
-// newest beyond that are aborted: the older ones still finish.
+// newest beyond that are spilled to disk, or else aborted: the older ones still finish.
 type Budget struct {
 	capacityBytes int64
 
@@ -54,6 +54,7 @@ type Grant struct {
 	element    *list.Element // in waiting, then in admitted
 	isAdmitted bool
 	isAborted  bool
+	spill      func() bool // see SetSpill
 	isReleased bool
 	// hasPreempted is true if another reply was aborted for it.
 	hasPreempted bool
@@ -81,6 +82,25 @@ func (b *Budget) Acquire(ctx context.Context, sizeBytes int64, abort func()) (*G
 		g.Release()
 		return nil, b.newTimeoutError(sizeBytes)
 	}
+}
+
+// TryAcquireProtected returns a grant that is never aborted, since all grants fit in the half
+// of the capacity that slow clients may hold. Otherwise it returns nil. abort is as for Acquire, and applies if a grant grows.
+func (b *Budget) TryAcquireProtected(sizeBytes int64, abort func()) *Grant {
+	g := &Grant{budget: b, abort: abort, sizeBytes: sizeBytes}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.usedBytes+sizeBytes > b.capacityBytes/2 || !b.admit(g) {
+		return nil
+	}
+	return g
+}
+
+// SetSpill gives the budget an alternative to abort. spill must not block, and reports whether writes no longer wait for the client.
+func (g *Grant) SetSpill(spill func() bool) {
+	g.budget.mutex.Lock()
+	defer g.budget.mutex.Unlock()
+	g.spill = spill
 }
 
 func (b *Budget) newTimeoutError(sizeBytes int64) error {
@@ -234,6 +254,8 @@ func (b *Budget) abortSlowReaders() bool {
 		switch {
 		case slowBytes+g.sizeBytes <= b.capacityBytes/2:
 			slowBytes += g.sizeBytes
+		case g.spill != nil && g.spill():
+			g.writeStart = now // The end of this write does not show that the client has read.
 		case mayExemptOne && g.sizeBytes > b.capacityBytes/2 && (!mayPreempt || !g.seemsStalled(now)):
 			mayExemptOne = false
 		default:

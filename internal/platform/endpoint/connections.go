@@ -45,6 +45,8 @@ type connection struct {
 	*net.TCPConn
 	listener           *limitedListener
 	closeOnce, endOnce sync.Once
+	writeMutex         sync.Mutex
+	spill              replySpill
 
 	// The fields below are guarded by the listener's mutex.
 	idleElement *list.Element

@@ -31,7 +31,7 @@ func serveLimited(ctx context.Context, limited *limitedListener, certificate *tl
 		ConnState:      limited.trackState,
 		ConnContext:    bindConnection,
 		Protocols:      &protocols,
-		Handler:        resetBrokenReplies(handler),
+		Handler:        resetBrokenReplies(sendSpilledReplies(handler)),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    2 * time.Minute,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -2,9 +2,11 @@ package endpoint
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -14,9 +16,28 @@ const (
 	defaultWriteTimeout = 30 * time.Second
 )
 
+// Write sends data to the socket, or to the queue of SpillReply.
+func (c *connection) Write(data []byte) (writtenBytes int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for writtenBytes < len(data) && err == nil {
+		var count int
+		if c.spill.queue != nil {
+			count, err = c.writeSpilled(data[writtenBytes:])
+		} else if count, err = (socketWriter{c}).Write(data[writtenBytes:]); errors.Is(err, os.ErrDeadlineExceeded) && c.startSpill() {
+			err = nil
+		}
+		writtenBytes += count
+	}
+	return writtenBytes, err
+}
+
+type socketWriter struct{ connection *connection }
+
 // Write closes the connection if a block exceeds the listener's write timeout. That
 // covers every reply, also those of net/http itself, and leaves the write deadline to handlers.
-func (c *connection) Write(data []byte) (writtenBytes int, err error) {
+func (w socketWriter) Write(data []byte) (writtenBytes int, err error) {
+	c := w.connection
 	for writtenBytes < len(data) && err == nil {
 		timer := time.AfterFunc(c.listener.writeTimeout, c.closeSocket)
 		var count int

@@ -25,7 +25,7 @@ func newDeriver(r *Reader) *derivation.Deriver {
 	memoryBytes := min(machine.GetMemoryBytes()/derivationMemoryDivisor, maxDerivationMemoryBytes)
 	return derivation.New(derivation.Options{
 		Source: derivationSource{r}, FS: r.options.FS, Directory: r.options.Directory, MemoryBytes: memoryBytes, CacheBytes: memoryBytes / 2,
-		GetSpareBytes: func() int64 { return r.local.Load().segments.GetSpareBytes() }, // A bucket is found only once there are segments.
+		GetSpareBytes: r.GetSpareBytes,
 	})
 }
 

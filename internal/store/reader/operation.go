@@ -157,13 +157,11 @@ func (o operation[Request, Reply]) register(mux *http.ServeMux, r *Reader) {
 		if request.Request == nil {
 			return nil, errors.New("the request is empty")
 		}
-		if sizeBytes := r.estimatePeerBytes(request.Request); sizeBytes > 0 {
-			grant, err := r.peerMemory.Acquire(ctx, sizeBytes, nil)
-			if err != nil {
-				return nil, err
-			}
-			defer func() { context.AfterFunc(ctx, grant.Release) }() // ctx ends once the reply is encoded and sent.
+		endRead, err := r.reservePeerMemory(ctx, local, request.Request)
+		if err != nil {
+			return nil, err
 		}
+		defer endRead()
 		result := o.callLocal(ctx, r, local, request.Request)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()

@@ -1,6 +1,13 @@
 package reader
 
-import "ledgersync/internal/stellar/archive"
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
 
 const (
 	// DerivedFileBytes is the memory of a file that is compressed on request: 32 MiB in a buffer that doubles.
@@ -27,4 +34,53 @@ func (r *Reader) estimatePeerBytes(request any) int64 {
 		return chunkBytes
 	}
 	return 0
+}
+
+// getFirstLedger returns a ledger of the first segment that a request with a memory estimate reads.
+func getFirstLedger(request any) chain.Sequence {
+	switch request := request.(type) {
+	case *readLedgersRequest:
+		return request.Range.First
+	case *readBalancesRequest:
+		if len(request.Selections) > 0 {
+			return request.Selections[0].Ledger
+		}
+	case *readFileRequest:
+		return request.Checkpoint
+	}
+	return 0
+}
+
+// segmentShareCount is large, so that few segments have the share of one whose reads block.
+const segmentShareCount = 1021
+
+type segmentShares [segmentShareCount]*semaphore.Weighted
+
+func newSegmentShares(shareBytes int64) (shares segmentShares) {
+	for index := range shares {
+		shares[index] = semaphore.NewWeighted(shareBytes)
+	}
+	return shares
+}
+
+// reservePeerMemory waits for the memory of a peer's request. A read that blocks on the disk cannot be interrupted and keeps its
+// buffers, so those of one segment take at most half of the budget. The caller must call endRead, and the memory is held until ctx ends too.
+func (r *Reader) reservePeerMemory(ctx context.Context, local *localStore, request any) (endRead func(), _ error) {
+	sizeBytes := r.estimatePeerBytes(request)
+	if sizeBytes <= 0 {
+		return func() {}, nil
+	}
+	share, shareBytes := r.segmentShares[local.segmentSize.Index(getFirstLedger(request))%segmentShareCount], min(sizeBytes, r.options.PeerMemoryBytes/2)
+	if err := share.Acquire(ctx, shareBytes); err != nil {
+		return nil, err
+	}
+	grant, err := r.peerMemory.Acquire(ctx, sizeBytes, nil)
+	if err != nil {
+		share.Release(shareBytes)
+		return nil, err
+	}
+	return func() {
+		share.Release(shareBytes)
+		context.AfterFunc(ctx, grant.Release) // ctx ends once the reply is encoded and sent.
+	}, nil
 }

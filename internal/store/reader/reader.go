@@ -71,6 +71,8 @@ type Reader struct {
 	cache      *ledgerCache
 	deriver    *derivation.Deriver
 	peerMemory *admission.Budget
+	// segmentShares bounds the part of peerMemory that reads one segment, by its index modulo their number.
+	segmentShares segmentShares
 
 	local     atomic.Pointer[localStore] // nil until the store has an identity
 	peers     atomic.Pointer[[]*peer]
@@ -90,7 +92,7 @@ func New(options Options) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Reader{
 		options: options, httpClient: transport.NewCallClient(options.Credentials), cancel: cancel,
-		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes),
+		cache: newLedgerCache(options.CacheBytes), peerMemory: admission.NewBudget(options.PeerMemoryBytes), segmentShares: newSegmentShares(options.PeerMemoryBytes / 2),
 		watermark: &batchedCall[protocol.WatermarkReply]{ctx: ctx, leader: options.Leader, procedure: protocol.GetWatermarkProcedure},
 		status:    &batchedCall[protocol.Status]{ctx: ctx, leader: options.Leader, procedure: protocol.GetStatusProcedure},
 		timeline:  &batchedCall[protocol.Timeline]{ctx: ctx, leader: options.Leader, procedure: protocol.GetTimelineProcedure},
