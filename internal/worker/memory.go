@@ -48,6 +48,8 @@ type memoryPlan struct {
 	answerCacheBytes, overlayBytes int
 	// skipsIndex leaves the index of a segment to the stores. Building it takes about 1 kB for each transaction.
 	skipsIndex bool
+	// retainedMetaBytes bounds the meta that a segment writer keeps.
+	retainedMetaBytes int
 	// arenaBytes holds the larger merge outputs, outside the Go heap.
 	arenaBytes int64
 	// fetchedBucketBytes bounds the buckets that the none engine holds in memory.
@@ -83,6 +85,7 @@ func newMemoryPlan(budgetBytes int64, chunkSlots int) *memoryPlan {
 		// More of these two saves no CPU time, and costs page faults; see journal/time-to-synced.md.
 		keyCacheBytes:      min(budgetBytes/32, 16<<20),
 		memoryBucketBytes:  int(min(chunkBytes/128, 4<<20)),
+		retainedMetaBytes:  int(chunkBytes / 16),
 		filterBytes:        int(budgetBytes / 64),
 		fetchedBucketBytes: budgetBytes / 8,
 		advanceBytes:       min(chunkBytes/256, 4<<20),

@@ -24,6 +24,9 @@ const (
 	metaSizeFactor    = 6         // the size of a ledger with meta over that of its transactions, roughly
 )
 
+// No checkpoint is fetched ahead of one that exceeds the heap over largeCheckpointDivisor. The segment writer still holds the one before it.
+const largeCheckpointDivisor = 12
+
 // prefetchedCheckpoint is the input of one checkpoint. Its results are set when done is closed.
 type prefetchedCheckpoint struct {
 	anchor chain.Anchor
@@ -44,7 +47,9 @@ type prefetcher struct {
 	anchors   []chain.Anchor // of the checkpoints not started yet
 	window    []*prefetchedCheckpoint
 	takeTimes []time.Time // within prefetchHorizon
-	releases  sync.WaitGroup
+	// takenBytes is the reservation that the last taken checkpoint keeps, because the next one does not fit beside it.
+	takenBytes int64
+	releases   sync.WaitGroup
 }
 
 // startPrefetcher starts to fetch the checkpoint of each anchor, up to that anchor.
@@ -73,12 +78,17 @@ func (p *prefetcher) fillWindow(size int) {
 // end. It abandons the checkpoints above end.
 func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) {
 	p.dropAbove(end)
+	p.releaseTakenBytes()
 	p.fillWindow(1)
 	next := p.window[0]
 	next.admit()
 	<-next.done
 	p.window[0], p.window = nil, p.window[1:]
 	next.cancel()
+	if next.err == nil && countBytes(next.ledgers) > p.lease.worker.memory.heapBytes/largeCheckpointDivisor {
+		p.takenBytes = next.reservedBytes
+		return next.ledgers, nil
+	}
 	p.budget.releaseBytes(next.reservedBytes)
 	if next.err != nil {
 		return nil, next.err
@@ -92,6 +102,11 @@ func (p *prefetcher) takeCheckpoint(end chain.Sequence) ([]chain.Ledger, error) 
 		p.window[0].admit()
 	}
 	return next.ledgers, nil
+}
+
+func (p *prefetcher) releaseTakenBytes() {
+	p.budget.releaseBytes(p.takenBytes)
+	p.takenBytes = 0
 }
 
 // iterateReady yields the next checkpoints as far as they have arrived, without taking them.
@@ -127,6 +142,7 @@ func (p *prefetcher) dropAbove(end chain.Sequence) {
 // stop abandons every fetch and waits for them. It may be called again.
 func (p *prefetcher) stop() {
 	p.dropAbove(0)
+	p.releaseTakenBytes()
 	p.releases.Wait()
 }
 

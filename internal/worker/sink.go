@@ -215,7 +215,7 @@ func (s *segmentSink) appendBatch(target **openSegment, batch chain.Batch, optio
 	if l := s.lease; *target == nil {
 		content := l.worker.spooler.newSpool(l.ctx)
 		options.Engine, options.NetworkID, options.First = l.node.identity.Engine, l.node.networkID, batch.Ledgers[0].Sequence
-		options.SkipIndex = l.worker.memory.skipsIndex
+		options.SkipIndex, options.MaxRetainedMetaBytes = l.worker.memory.skipsIndex, l.worker.memory.retainedMetaBytes
 		options.CreateObject = func(id segment.ObjectID) (io.Writer, error) { return activityWriter{content.addObject(id), l}, nil }
 		options.ReferenceObject = func(bucket chain.RemoteBucket) {
 			content.remoteObjects = append(content.remoteObjects, bucket.(*remoteBucket))

@@ -64,6 +64,23 @@ func (s *ChangeSet) Add(ledgerKey []byte, change Change) {
 	}
 }
 
+// DetachChanges copies the net changes, so that s no longer retains the arguments of Add. It returns the size of the copy.
+func (s *ChangeSet) DetachChanges() (sizeBytes int) {
+	s.applyPending()
+	clear(s.pending[:cap(s.pending)])
+	for index := range s.changes {
+		sizeBytes += len(s.changes[index].key) + len(s.changes[index].Data)
+	}
+	buffer := make([]byte, 0, sizeBytes)
+	for index := range s.changes {
+		for _, field := range [...]*[]byte{&s.changes[index].key, &s.changes[index].Data} {
+			buffer = append(buffer, *field...)
+			*field = slices.Clip(buffer[len(buffer)-len(*field):])
+		}
+	}
+	return sizeBytes
+}
+
 func (s *ChangeSet) applyPending() {
 	if 2*(len(s.changes)+len(s.pending)) > len(s.table) {
 		s.growTable()

@@ -17,7 +17,9 @@ type changeNetter struct {
 	afterFees   []keyedChange
 	lastHeader  []byte
 	ledgerCount int
-	err         error // the first malformed meta
+	// retainedBytes is the meta that set refers to, and detachedBytes the size of its copies.
+	retainedBytes, detachedBytes int
+	err                          error // the first malformed meta
 }
 
 type keyedChange struct {
@@ -64,6 +66,14 @@ func (n *changeNetter) finishLedger(ledger *chain.Ledger) {
 	clear(n.afterFees)
 	n.afterFees, n.lastHeader = n.afterFees[:0], ledger.Header
 	n.ledgerCount++
+	n.retainedBytes += len(ledger.Meta)
+}
+
+// limitRetainedMeta drops the references to the meta once that exceeds maxBytes, and the cost of the copy.
+func (n *changeNetter) limitRetainedMeta(maxBytes int) {
+	if n.retainedBytes > max(maxBytes, n.detachedBytes) {
+		n.retainedBytes, n.detachedBytes = 0, n.set.DetachChanges()
+	}
 }
 
 // addLedger adds all changes of ledger. encodeBucket reports malformed meta.

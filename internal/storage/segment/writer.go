@@ -48,6 +48,8 @@ type WriterOptions struct {
 	IsTemporary bool
 	// SkipIndex saves the work for GetUploadPrefix, which then must not be called.
 	SkipIndex bool
+	// MaxRetainedMetaBytes, unless 0, bounds the meta that is kept to derive buckets, which is otherwise that of 32 ledgers. It does not affect the bytes.
+	MaxRetainedMetaBytes int
 	// Concurrency is the number of goroutines that hash, index and compress within
 	// one Append; below 2, the caller's goroutine does. It does not affect the bytes.
 	Concurrency int
@@ -217,6 +219,9 @@ func (w *Writer) scanBatch(batch chain.Batch, isDerivable []bool) error {
 	for i := range batch.Ledgers {
 		if err := w.spans.addLedger(&batch.Ledgers[i], isDerivable[i], w.indexer); err != nil {
 			return err
+		}
+		if w.spans.open != nil && w.options.MaxRetainedMetaBytes > 0 {
+			w.spans.open.limitRetainedMeta(w.options.MaxRetainedMetaBytes)
 		}
 	}
 	if w.indexer != nil && batch.Snapshot != nil {
