@@ -34,11 +34,28 @@ type statsKey [2]string
 
 type mirrorTotal struct {
 	protocol.MirrorStatus
-	measuredBytes uint64 // BytesFetched when BytesPerSecond was last updated
+	rates map[string]processRate // by process
 	// failingSince is the time of the first transient error after the last success, or zero.
 	failingSince time.Time
 	// errorCount is the transient errors since the last completed file or piece.
 	errorCount uint64
+}
+
+// processRate is the part of a mirror's rate that one process fetches. The other fields cover the time since bytesPerSecond was updated.
+type processRate struct {
+	bytesPerSecond float64
+	reportedBytes  uint64
+	elapsed        time.Duration
+	hasReport      bool
+}
+
+func (t *mirrorTotal) addFetchedBytes(process string, sizeBytes uint64) {
+	if t.rates == nil {
+		t.rates = map[string]processRate{}
+	}
+	rate := t.rates[process]
+	rate.reportedBytes, rate.hasReport = rate.reportedBytes+sizeBytes, true
+	t.BytesFetched, t.rates[process] = t.BytesFetched+sizeBytes, rate
 }
 
 // updateCondition applies the difference between two reports of a process. A completed file or piece is a success.
@@ -76,7 +93,7 @@ func (u *mirrorUse) applyStats(process string, list []protocol.MirrorStats) {
 			u.storeFetchTime = time.Now()
 		}
 		total.Requests += stats.Requests - last.Requests
-		total.BytesFetched += stats.BytesFetched - last.BytesFetched
+		total.addFetchedBytes(process, stats.BytesFetched-last.BytesFetched)
 		total.FilesVerified += stats.FilesVerified - last.FilesVerified
 		total.PiecesFetched += stats.PiecesFetched - last.PiecesFetched
 		total.TransientErrors += stats.TransientErrors - last.TransientErrors
@@ -122,7 +139,7 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 	for _, stats := range totals {
 		stats.URL = httpclient.GetDisplayName(stats.URL) // An earlier version hid fewer path elements.
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
-		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}, measuredBytes: stats.BytesFetched}
+		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}}
 	}
 }
 
@@ -146,11 +163,20 @@ func (u *mirrorUse) listStatus(mirrors []protocol.MirrorConfig) []protocol.Mirro
 	return list
 }
 
-// updateRates moves each mirror's rate toward that of the last elapsed by weight.
-func (u *mirrorUse) updateRates(elapsed time.Duration, weight float64) {
+// updateRates advances each mirror's rate by elapsed. The bytes of a report count for the time since the previous one of its process.
+func (u *mirrorUse) updateRates(elapsed time.Duration) {
 	for _, total := range u.totals {
-		total.BytesPerSecond += (float64(total.BytesFetched-total.measuredBytes)/elapsed.Seconds() - total.BytesPerSecond) * weight
-		total.measuredBytes = total.BytesFetched
+		total.BytesPerSecond = 0
+		for process, rate := range total.rates {
+			if rate.elapsed += elapsed; rate.hasReport || rate.elapsed >= rateWindow {
+				weight := min(1, rate.elapsed.Seconds()/rateWindow.Seconds())
+				rate = processRate{bytesPerSecond: (1-weight)*rate.bytesPerSecond + weight*float64(rate.reportedBytes)/rate.elapsed.Seconds()}
+			}
+			total.BytesPerSecond += rate.bytesPerSecond
+			if total.rates[process] = rate; rate.bytesPerSecond == 0 {
+				delete(total.rates, process)
+			}
+		}
 	}
 }
 

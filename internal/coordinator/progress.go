@@ -65,7 +65,7 @@ func (l *leader) measureRates(now time.Time) {
 		return
 	}
 	elapsed := now.Sub(m.rateTime)
-	l.mirrorUse.updateRates(elapsed, min(1, elapsed.Seconds()/rateWindow.Seconds()))
+	l.mirrorUse.updateRates(elapsed)
 	l.measureClone(elapsed)
 	m.rateTime = now
 }

@@ -38,3 +38,21 @@ func TestWorkDoneIncludesTheWatermarkBeforeAnyInventory(t *testing.T) {
 		t.Errorf("expected 0.5, actual %v", actual)
 	}
 }
+
+func TestMirrorRateIsSteadyBetweenReports(t *testing.T) {
+	const bytesPerSecond, url = 125_000, "https://mirror.example"
+	l, start := &leader{hub: new(hub), workers: new(workerSet)}, time.Now()
+	for elapsed := time.Duration(0); elapsed < 70*time.Second; elapsed += progressInterval {
+		if elapsed%time.Second == 0 && elapsed <= time.Minute {
+			l.mirrorUse.applyStats("worker a", []protocol.MirrorStats{{URL: url, BytesFetched: uint64(bytesPerSecond * elapsed.Seconds())}})
+		}
+		l.measureRates(start.Add(elapsed))
+		rate := l.mirrorUse.totals[url].BytesPerSecond
+		if rate > 1.01*bytesPerSecond || elapsed > 20*time.Second && elapsed <= time.Minute && rate < 0.99*bytesPerSecond {
+			t.Fatalf("after %v: expected %d bytes a second, actual %.0f", elapsed, bytesPerSecond, rate)
+		}
+	}
+	if rate := l.mirrorUse.totals[url].BytesPerSecond; rate != 0 {
+		t.Errorf("expected no rate of a process that has ended, actual %.0f", rate)
+	}
+}

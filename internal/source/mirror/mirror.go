@@ -35,6 +35,9 @@ const (
 	maxBackoff = 2 * time.Second
 	// limiterBurstBytes is the largest read from a mirror with a bandwidth cap.
 	limiterBurstBytes = 32 << 10
+	// Under a low cap, a read is the bytes of limiterBurstSeconds. Every transfer of every process is one read ahead of the cap.
+	limiterBurstSeconds  = 0.05
+	minLimiterBurstBytes = 256
 )
 
 // mirror is the measured state of one mirror. Pool.mutex guards all but the first group of fields.
@@ -97,6 +100,18 @@ func (m *mirror) configure(location *location, config protocol.MirrorConfig) {
 		limit = rate.Limit(config.MaxMbitPerSecond * 1e6 / 8)
 	}
 	m.limiter.SetLimit(limit)
+	m.limiter.SetBurst(int(min(max(float64(limit)*limiterBurstSeconds, minLimiterBurstBytes), limiterBurstBytes)))
+}
+
+// reserveBandwidth returns how long the cap delays sizeBytes, which may exceed a burst that configure has lowered.
+func (m *mirror) reserveBandwidth(sizeBytes int) (delay time.Duration) {
+	for sizeBytes > 0 {
+		count := min(sizeBytes, m.limiter.Burst())
+		if reservation := m.limiter.ReserveN(time.Now(), count); reservation.OK() {
+			sizeBytes, delay = sizeBytes-count, reservation.Delay()
+		}
+	}
+	return delay
 }
 
 func (m *mirror) hasFreeSlot() bool { return m.inFlight < int(m.window) }

@@ -182,7 +182,7 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 func (t *transfer) readBody(buffer []byte) (int, error) {
 	isCapped := t.mirror.limiter.Limit() != rate.Inf
 	if isCapped {
-		buffer = buffer[:min(len(buffer), limiterBurstBytes)]
+		buffer = buffer[:min(len(buffer), t.mirror.limiter.Burst())]
 	}
 	t.beginWait()
 	count, err := t.body.Read(buffer)
@@ -191,7 +191,6 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		return 0, err
 	}
 	t.failedResumes = 0
-	t.mirror.bytesFetched.Add(uint64(count))
 	if t.head != nil {
 		t.head.mutex.Lock()
 		t.head.progress.pieceBytes += int64(count)
@@ -201,12 +200,13 @@ func (t *transfer) readBody(buffer []byte) (int, error) {
 		t.noteProgress()
 	}
 	if isCapped {
-		delay := t.mirror.limiter.ReserveN(time.Now(), count).Delay()
+		delay := t.mirror.reserveBandwidth(count)
 		t.mutex.Lock()
 		t.progress.throttled += delay
 		t.mutex.Unlock()
 		wait.Sleep(t.ctx, delay)
 	}
+	t.mirror.bytesFetched.Add(uint64(count))
 	if err == nil {
 		err = t.ctx.Err() // A local file does not observe the context.
 	}

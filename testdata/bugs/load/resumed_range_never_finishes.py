@@ -5,7 +5,7 @@ The client's timeout is half of the time that the store took for the same range 
 """
 from common import *
 
-CHAIN = {"seed": 15, "ledgers": 1087, "accounts": 4000000, "failed_tx_fraction": 0.01, "load": [[0, 400], [1, 400]]}
+CHAIN = {"seed": 15, "ledgers": 1087, "accounts": 4000000, "zipf": 0, "failed_tx_fraction": 0.01, "load": [[0, 1200], [1, 1200]]}
 ATTEMPT_COUNT = 20
 
 
