@@ -1,0 +1,28 @@
+package worker
+
+import (
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded(t *testing.T) {
+	memory := newMemoryPlan(128<<20, 1)
+	for sizeBytes, expected := range map[int]bool{9 << 20: true, 16 << 20: false} {
+		fetched := &prefetchedCheckpoint{
+			anchor: chain.Anchor{Ledger: 63}, cancel: func() {}, admit: func() {}, done: make(chan struct{}),
+			ledgers: []chain.Ledger{{Transactions: make([]byte, sizeBytes)}}, reservedBytes: memory.input.reserveBytes(t.Context(), int64(sizeBytes)),
+		}
+		close(fetched.done)
+		input := &prefetcher{lease: &lease{worker: &worker{memory: memory}}, budget: memory.input, window: []*prefetchedCheckpoint{fetched}}
+		_, err := input.takeCheckpoint(127)
+		requireNoError(t, err)
+		mayFetchAhead := memory.input.tryReserveBytes(1)
+		if requireEqual(t, "the next checkpoint may be fetched", expected, mayFetchAhead); mayFetchAhead {
+			memory.input.releaseBytes(1)
+		}
+		input.stop()
+		requireEqual(t, "the budget is free", true, memory.input.tryReserveBytes(memory.input.capacityBytes))
+		memory.input.releaseBytes(memory.input.capacityBytes)
+	}
+}
