@@ -20,8 +20,7 @@ Slots go to the newest and the oldest waiter in turn. A request with N older wai
 
 `TestClientsThatRepeatTheirRequestsStarveNoWaiter`. `TestClientsThatTimeOutAndRetryAllFinish` is unchanged.
 
-A range that does not start at byte 0 still waits for the whole file, and has no test in CI. One reproduction needed a bucket above 256 MiB and 83 s, and its first byte took 1.38 s
-against 0.15 s, which is too close for a reliable test.
+[Ranges that never finished](a-l-16-resumed-range.md) had another cause.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The oversized reply was preempted whenever one write lasted 500 ms, and the abor
 
 A reply is no longer preempted once its finished writes have waited 500 ms, which shows a slow client that reads. Nor is one that has itself replaced another. So of competing downloads at any permitted rate, one finishes in each turn.
 
-Never preempting was rejected: a stalled client cannot be told from the slowest permitted one for 30 s, and waiters fail after 10 s. So a client below about 64 kB/s can still lose an attempt in its first blocked write.
+Never preempting was rejected: a stalled client cannot be told from the slowest permitted one for 30 s, and waiters fail after 10 s. So a client below about 64 kB/s could still lose an attempt in its first blocked write, until [replies moved to the disk](load-5-slow-clients-aborted.md).
 
 ## Test
 

@@ -23,4 +23,4 @@ A mirror that states a small size and then only fails could delay every large bu
 
 ## Cost
 
-Such a mirror delays each process by one `transient_timeout`. If no other mirror states a size and delivers within that time, only the limit of 100 GiB applies.
+Such a mirror delays each process by one `transient_timeout`. If no other mirror states a size and delivers within that time, only [the limits of a lone copy](m-z-4-padded-bucket.md) apply.

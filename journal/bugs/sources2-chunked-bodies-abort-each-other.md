@@ -22,4 +22,4 @@ Its grant starts at the size for 32 KiB, and grows 16-fold as the body arrives. 
 
 ## Cost
 
-Such a body is copied at each step. Not measured. Slow senders are still aborted once the budget is full: at about 32 bodies without a length above 32 KiB, or 16 MiB of bodies with one.
+Such a body is copied at each step. Not measured. Without [disk space](load-5-slow-clients-aborted.md), slow senders are still aborted once the budget is full: at about 32 bodies without a length above 32 KiB, or 16 MiB of bodies with one.

@@ -21,9 +21,11 @@ def read_after_pause(port: int, path: str) -> tuple[int, bytes | None]:
         return response.status, None
 
 
-def check_bug() -> bool:
+def check_bug(max_file_bytes: int | None = None) -> bool:
     cluster, path = Cluster(generate_chain(CHAIN), store_flags=["--query-memory-mb", 128]).start(), "/v1/ledgers/50"
     cluster.wait_until_synced()
+    if max_file_bytes:
+        resource.prlimit(cluster.processes["store-0"].pid, resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))
     expected, client_count = cluster.send_query(path), 200 if HAS_TRIGGER else 10
     with ThreadPoolExecutor(client_count) as pool:
         replies = list(pool.map(lambda _: read_after_pause(cluster.query_ports[0], path), range(client_count)))
@@ -32,4 +34,5 @@ def check_bug() -> bool:
     return broken_count > 0
 
 
-run_script(check_bug)
+if __name__ == "__main__":
+    run_script(check_bug)

@@ -1,4 +1,4 @@
-"""A padded bucket is read up to 100 GiB if no other mirror states its size.
+"""A padded bucket is read up to 100 GiB if no other source has the file.
 
 The only mirror answers one bucket of under 10 kB with well-framed records, and stops after 256 MiB.
 Expected: the worker abandons the reply earlier. With --no-trigger, the padding ends after 8 MiB.
