@@ -17,6 +17,7 @@ func newSimWorkerCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			emulation.Directory = options.directory
 			emulation.HandleSignals()
 			return runWorker(command.Context(), &options, emulation.WrapEngine)
 		},

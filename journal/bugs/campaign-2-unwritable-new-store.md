@@ -19,7 +19,7 @@ A store with segments still ends its session, since the leader would count them 
 Wrong guess: that a new store has no record. In the seed, the record arrives before the settings.
 
 The seed then showed that `verify` through such a store reported no copy of any ledger. The store now answers these checks with 503, like its other queries.
-The seed's final `verify` requires every store, so it still fails whenever the lasting fault precedes the identity.
+The seed's final `verify` requires every store, which was [a defect of the harness](campaign-3-verify-needs-uninitialized-store.md).
 
 ## Test
 

@@ -47,7 +47,9 @@ func (r *run) checkData(ctx context.Context, status *protocol.Status, history []
 	}
 	r.report.Violations, r.report.DataChecked = append(r.report.Violations, violations...), !r.SkipDataCheck
 	if !r.SkipDataCheck && len(endpoints) == r.Scenario.Cluster.Stores && status.Watermark > 0 {
-		if err := verifyNode(ctx, endpoints[0]); err != nil {
+		if err := r.initializeUnwritableStores(ctx); err != nil {
+			r.report.addViolation(checker.ViolationGap, "%v", err)
+		} else if err := verifyNode(ctx, endpoints[0]); err != nil {
 			r.report.addViolation(checker.ViolationGap, "verify: %v", err)
 		}
 	}

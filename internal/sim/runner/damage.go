@@ -185,7 +185,7 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 
 // observeBlame records when status first blames the disk of every target. Workers share their cache, so any of them may report it.
 func (f *plannedFault) observeBlame(status *protocol.Status) {
-	if len(f.unblamedNames) == 0 {
+	if f.expectBlameForFailedWrites(); len(f.unblamedNames) == 0 {
 		return
 	}
 	f.unblamedNames = slices.DeleteFunc(f.unblamedNames, func(name string) bool {

@@ -3,9 +3,11 @@ package runner
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,8 @@ type Emulation struct {
 
 	// FailureFraction is the share of ledgers whose input is corrupted, so that execution fails there as by a defect.
 	FailureFraction float64
+	// Directory is the worker's data directory, in which failedWriteFileName is created.
+	Directory string
 
 	// hasIOError makes every chunk fail with errInjectedIO.
 	hasIOError atomic.Bool
@@ -56,6 +60,16 @@ func (e *Emulation) HandleSignals() {
 			e.hasIOError.Store(received == startChunkErrorsSignal)
 		}
 	}()
+}
+
+// failedWriteFileName is an empty file, which a process can create even under scenario.ActionFailWrites.
+const failedWriteFileName = "failed-write"
+
+// recordFailedWrite creates failedWriteFileName if err is the error of scenario.ActionFailWrites.
+func (e *Emulation) recordFailedWrite(err error) {
+	if errors.Is(err, syscall.EFBIG) {
+		_ = os.WriteFile(filepath.Join(e.Directory, failedWriteFileName), nil, 0o600) // The process has no log for another error.
+	}
 }
 
 // WrapEngine implements worker.Options.WrapEngine.
@@ -107,7 +121,7 @@ type emulatedEngine struct {
 
 func (e *emulatedEngine) Open(ctx context.Context, start *chain.Ledger) (engine.Session, error) {
 	session, err := e.Engine.Open(ctx, start)
-	if err != nil {
+	if e.emulation.recordFailedWrite(err); err != nil {
 		return nil, err
 	}
 	return &emulatedSession{session, e}, nil
@@ -125,6 +139,7 @@ func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, hor
 		return chain.Batch{}, errInjectedIO
 	}
 	batch, err := s.Session.Advance(ctx, emulation.injectFailures(input), horizon)
+	emulation.recordFailedWrite(err)
 	var delay time.Duration
 	for _, ledger := range batch.Ledgers {
 		delay += emulation.PerLedger + time.Duration(archive.CountResults(ledger.Results))*emulation.PerTransaction

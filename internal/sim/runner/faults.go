@@ -46,6 +46,8 @@ type plannedFault struct {
 	earlierRetryCount int64
 	ioErrorStops      []func() // one for each target that startIOErrors has affected
 	report            FiredFault
+	// workersWithoutWrites holds the targets of scenario.ActionFailWrites whose engine has not attempted a write.
+	workersWithoutWrites []*cluster.Process
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.

@@ -2,10 +2,13 @@ package runner
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +16,7 @@ import (
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/nodeclient"
 )
 
 // startIOErrors makes the writes, reads or chunks of the running target fail until stopIOErrors.
@@ -29,10 +33,23 @@ func (f *plannedFault) startIOErrors(target *cluster.Process) error {
 		return err
 	}
 	f.ioErrorStops = append(f.ioErrorStops, stop)
-	if f.Role == scenario.RoleStore || f.Action == scenario.ActionFailChunks { // A worker may finish a small chain without a write.
+	if f.Role == scenario.RoleWorker && f.Action == scenario.ActionFailWrites { // It may finish a small chain without a write.
+		f.workersWithoutWrites = append(f.workersWithoutWrites, target)
+	} else {
 		f.unblamedNames = append(f.unblamedNames, target.Name)
 	}
 	return nil
+}
+
+// expectBlameForFailedWrites moves each worker whose engine has failed a write to f.unblamedNames.
+func (f *plannedFault) expectBlameForFailedWrites() {
+	f.workersWithoutWrites = slices.DeleteFunc(f.workersWithoutWrites, func(worker *cluster.Process) bool {
+		_, err := os.Stat(filepath.Join(worker.Directory, failedWriteFileName))
+		if err == nil {
+			f.unblamedNames = append(f.unblamedNames, worker.Name)
+		}
+		return err == nil
+	})
 }
 
 func (f *plannedFault) stopIOErrors() {
@@ -40,6 +57,30 @@ func (f *plannedFault) stopIOErrors() {
 		stop()
 	}
 	f.ioErrorStops = nil
+}
+
+// initializeUnwritableStores ends each scenario.ActionFailWrites that has kept a new store from writing its identity. Such a
+// store has never served, and verify needs every store. It returns an error unless the store then serves within the stall timeout.
+func (r *run) initializeUnwritableStores(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.StallTimeout)
+	defer cancel()
+	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
+		fault := r.injector.affected[store]
+		if _, err := os.Stat(filepath.Join(store.Directory, "identity.json")); err == nil || fault == nil || fault.Action != scenario.ActionFailWrites {
+			continue
+		}
+		fault.stopIOErrors()
+		client, err := nodeclient.New("http://"+store.QueryAddress, "")
+		if err != nil {
+			return err
+		}
+		client.RetryTimeout = r.StallTimeout
+		if _, err := client.GetHeader(ctx, 1); err != nil {
+			return fmt.Errorf("%s does not serve ledger 1 after its write errors have ended: %w", store.Name, err)
+		}
+		fmt.Fprintf(r.Diagnostics, "Ended the write errors of %s, which had no identity, for verify.\n", store.Name)
+	}
+	return nil
 }
 
 // injectChunkErrors makes the engine of process pid, a "sim worker", fail until stop is called.

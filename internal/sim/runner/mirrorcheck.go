@@ -21,9 +21,9 @@ const minExpectedFaults = 20
 // checkMirrorFaults lists the mirror faults that fired and reports the planned ones that did not.
 func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 	var noGoodCopyCount int64
-	isClone := r.Scenario.Clone != nil // which may need no file of a mirror
 	for index, description := range r.Scenario.Mirrors {
 		name, counters := fmt.Sprintf("mirror-%d", index), allCounters[index]
+		isUnusedByClone := r.Scenario.Clone != nil && counters.Requests == 0 // A clone may need no file of a mirror.
 		noGoodCopyCount += counters.Faults[mirrorserver.CounterNoGoodCopy]
 		for _, kind := range slices.Sorted(maps.Keys(counters.Faults)) {
 			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: string(kind), Role: "mirror", Targets: []string{name}, Count: counters.Faults[kind]})
@@ -32,7 +32,7 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 			fraction := description.Faults[kind]
 			switch {
 			case fraction == 0 || counters.Faults[kind] > 0:
-			case counters.Requests == 0 && !isClone || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
+			case counters.Requests == 0 && !isUnusedByClone || fraction*float64(counters.Requests) >= minExpectedFaults && kind != scenario.FaultResetLargeBucket:
 				r.report.addViolation(checker.ViolationFaultNotFired, "%s of %s, with the fraction %v, affected none of %d requests", kind, name, fraction, counters.Requests)
 			default:
 				r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(kind))
@@ -41,7 +41,9 @@ func (r *run) checkMirrorFaults(allCounters []mirrorserver.Counters) {
 		if description.ForkFrom != nil {
 			r.report.FaultsFired = append(r.report.FaultsFired, FiredFault{Action: "fork_from", Role: "mirror", Targets: []string{name}, Count: counters.Requests})
 		}
-		if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 && !isClone {
+		if len(description.Outages) > 0 && isUnusedByClone {
+			r.report.MirrorFaultsNotDrawn = append(r.report.MirrorFaultsNotDrawn, name+" "+string(mirrorserver.CounterOutage))
+		} else if len(description.Outages) > 0 && counters.Faults[mirrorserver.CounterOutage] == 0 {
 			r.report.addViolation(checker.ViolationFaultNotFired, "no request reached %s during its outages", name)
 		}
 	}

@@ -1,0 +1,39 @@
+package runner
+
+import (
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/sim/mirrorserver"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/protocol"
+)
+
+func TestBlameIsRequiredOnceAWorkerHasFailedAWrite(t *testing.T) {
+	worker := &cluster.Process{Name: "worker-0", Directory: t.TempDir()}
+	fault := planFaults([]scenario.ProcessFault{{Action: scenario.ActionFailWrites, Role: scenario.RoleWorker}})[0]
+	fault.workersWithoutWrites, fault.report.ProcessFaultResult = []*cluster.Process{worker}, &ProcessFaultResult{}
+	requireMissingBlame := func(expected bool, problems ...protocol.Problem) {
+		t.Helper()
+		if fault.observeBlame(&protocol.Status{Errors: problems}); fault.isBlameMissing() != expected {
+			t.Fatalf("isBlameMissing: expected %v, actual %v", expected, !expected)
+		}
+	}
+	requireMissingBlame(false)
+	(&Emulation{Directory: worker.Directory}).recordFailedWrite(&fs.PathError{Op: "write", Err: syscall.EFBIG})
+	requireMissingBlame(true, protocol.Problem{Party: protocol.PartyMirror, Source: worker.Name})
+	requireMissingBlame(false, protocol.Problem{Party: protocol.PartyLocalDisk, Source: worker.Name})
+}
+
+func TestOutageOfACloneMustFireIfItsMirrorIsUsed(t *testing.T) {
+	description := &scenario.Scenario{Clone: &scenario.Clone{}, Mirrors: []scenario.Mirror{{Outages: []scenario.Outage{{}}}}}
+	for requestCount := range 2 {
+		r := &run{Options: &Options{Scenario: description}, report: &Report{}}
+		r.checkMirrorFaults([]mirrorserver.Counters{{Requests: int64(requestCount)}})
+		if len(r.report.Violations) != requestCount || len(r.report.MirrorFaultsNotDrawn) != 1-requestCount {
+			t.Errorf("%d requests: unexpected violations %v or faults not drawn %v", requestCount, r.report.Violations, r.report.MirrorFaultsNotDrawn)
+		}
+	}
+}

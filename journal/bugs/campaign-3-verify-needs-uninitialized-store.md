@@ -1,0 +1,27 @@
+# The final `verify` of a run needed a store that had never joined
+
+## Found by
+
+`sim campaign --kinds restore --seeds 25`.
+
+## Symptom
+
+Three of five runs failed with `gap`: `verify` got 503 from the store whose writes fail from the start.
+
+## Cause
+
+The harness. It expects a store with failing writes to keep serving, as promised. In these runs the fault preceded the store's identity, so it had never served. It held no segment, status named its disk,
+and it answered 503, which breaks no promise.
+
+## Fix
+
+The history and the data are checked with the fault active, as before. If the store has no identity file, the fault then ends, the store must serve without a restart, and the same `verify` runs through all stores.
+The scenario, its seed and its timeouts are unchanged. Skipping `verify`, as for a lost store, was rejected as less strict.
+
+## Test
+
+The seed passed six of six runs, four of them with the fault before the identity.
+
+## Cost
+
+None.
