@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -53,6 +54,10 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
 		return replaceFile(path, write)
 	}
+	return writeInPlace(path, write)
+}
+
+func writeInPlace(path string, write func(io.Writer) error) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
@@ -66,7 +71,13 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	createFile := func(directory string) (*renameio.PendingFile, error) {
+		return renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	}
+	file, err := createFile(directory)
+	if isIrreplaceable(path, err) {
+		file, err = createFile(os.TempDir())
+	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -74,8 +85,23 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := file.CloseAtomicallyReplace(); isIrreplaceable(path, err) {
+		return writeInPlace(path, func(output io.Writer) error {
+			input, err := os.Open(file.Name())
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(output, input)
+			return errors.Join(err, input.Close())
+		})
+	} else if err != nil {
 		return err
 	}
 	return vfs.OS{}.SyncDirectory(directory)
+}
+
+// isIrreplaceable reports whether path exists and err forbids replacing it, as for a mount point or in a read-only directory.
+func isIrreplaceable(path string, err error) bool {
+	_, statError := os.Stat(path)
+	return statError == nil && (errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV))
 }

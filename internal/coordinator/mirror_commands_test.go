@@ -87,9 +87,11 @@ func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 func TestAddingANameWithoutAProbeKeepsTheCredentials(t *testing.T) {
 	expected := []protocol.MirrorConfig{{URL: "https://user:secret@a.example/archive"}}
 	request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://a.example/archive"}, IsUnchecked: true}
-	settings, err := changeSettings(protocol.NodeSettings{Mirrors: expected}, request, 1)
-	if actual := listMirrors(&settings); err != nil || !slices.Equal(expected, actual) {
-		t.Errorf("expected %+v, actual %+v and error %v", expected, actual, err)
+	for _, removed := range [][]string{nil, {request.SetMirror.URL}} {
+		settings, err := changeSettings(protocol.NodeSettings{Mirrors: expected, RemovedMirrors: removed}, request, 1)
+		if actual := listMirrors(&settings); err != nil || !slices.Equal(expected, actual) {
+			t.Errorf("removed mirrors %q: expected %+v, actual %+v and error %v", removed, expected, actual, err)
+		}
 	}
 }
 

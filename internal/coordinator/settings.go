@@ -178,15 +178,14 @@ func setMirror(settings *protocol.NodeSettings, config protocol.MirrorConfig, is
 	if err != nil {
 		return err
 	}
-	used := listMirrors(settings)
-	if index := findMirror(used, name); index >= 0 && mirror.IsName(config.URL) {
-		if config.IsCloneSource = used[index].IsCloneSource; isUnchecked || mirror.IsCapChange(config) {
-			config.URL = used[index].URL
+	known := slices.Concat(listMirrors(settings), settings.Mirrors)
+	index := findMirror(known, name)
+	if index >= 0 && mirror.IsName(config.URL) {
+		if config.IsCloneSource = known[index].IsCloneSource; isUnchecked || mirror.IsCapChange(config) {
+			config.URL = known[index].URL
 		}
 	}
 	if httpclient.HasHiddenPath(config.URL) {
-		known := slices.Concat(used, settings.Mirrors)
-		index := findMirror(known, name)
 		if index < 0 {
 			return fmt.Errorf("%s has a hidden path and is not a mirror of this node; give the full URL", name)
 		}

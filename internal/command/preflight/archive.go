@@ -64,6 +64,11 @@ func (o *Options) checkAllTrustedHashes(ctx context.Context, pool *mirror.Pool) 
 // checkSamples reads the input of evenly spaced checkpoints from the first up to
 // target, and checks that the engine can close their protocols.
 func (o *Options) checkSamples(ctx context.Context, pool *mirror.Pool, target chain.Sequence) {
+	if !engine.ComputesState(o.Engine) && target > 0 {
+		if target = target.LastCheckpoint(); target == 0 && len(o.NetworkURLs) == 0 {
+			o.warnf("--engine %s syncs only whole checkpoints, and no trusted hash is at or above ledger %d", o.Engine, chain.CheckpointLedgers-1)
+		}
+	}
 	var published chain.Sequence
 	for _, root := range pool.GetRootStates(ctx, false) {
 		if root.Err == nil {
@@ -133,7 +138,11 @@ func checkOutputFiles(ctx context.Context, pool *mirror.Pool, ledgers []chain.Le
 	var group errgroup.Group
 	for _, hash := range state.ListBuckets() {
 		group.Go(func() error {
-			_, err := pool.GetSize(ctx, archive.File{Category: archive.CategoryBucket, Bucket: hash})
+			file := archive.File{Category: archive.CategoryBucket, Bucket: hash}
+			sizeBytes, err := pool.GetSize(ctx, file)
+			if err == nil && sizeBytes == 0 {
+				return fmt.Errorf("%s is empty", file.Path())
+			}
 			if mirror.IsTransientFailure(err) || ctx.Err() != nil { // GetSize does not retry, but the sync does.
 				return nil
 			}

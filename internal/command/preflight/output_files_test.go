@@ -37,3 +37,27 @@ func TestCheckSamplesEveryCategoryThatTheEngineNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckWithoutAnEngineAgreesWithTheSync(t *testing.T) {
+	source := generatortest.Generate(t, 127, 1)
+	for _, test := range []struct {
+		target            chain.Sequence
+		emptyPathPart     string
+		isWarningExpected bool
+	}{{100, "results-0000007f", false}, {127, "/bucket/", true}, {40, "/scp/", true}} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !strings.Contains(request.URL.Path, test.emptyPathPart) {
+				http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
+			}
+		}))
+		t.Cleanup(server.Close)
+		var warnings []string
+		options := Options{
+			Engine: engine.NameNone, Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, isThorough: true,
+			Warn: func(message string) { warnings = append(warnings, message) },
+		}
+		if options.checkHistory(t.Context(), test.target); (len(warnings) > 0) != test.isWarningExpected {
+			t.Errorf("%+v: actual warnings %q", test, warnings)
+		}
+	}
+}

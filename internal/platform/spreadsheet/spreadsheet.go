@@ -70,14 +70,18 @@ func EscapeText(text string) string {
 	return field.String()
 }
 
-// convertibleText matches what a spreadsheet reads as a number, a date or a time, and shows in another form.
-var convertibleText = regexp.MustCompile(`^[ $(.,]*\d[\d .,:/%)-]*([eE][+-]?\d+)? *$`)
+// numericText matches text that has only the parts of a number, an amount, a date or a time.
+var numericText = regexp.MustCompile(`(?i)^(\d[etz]?|[\p{Nd}\p{Sc}\p{Zs}.,:/%()+−-]|[ap]m| [ap]|` +
+	`jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sept?(ember)?|oct(ober)?|nov(ember)?|dec(ember)?)+$`)
 
-// EscapeIdentifier is EscapeText for text that must be shown exactly, such as a memo. Text such as 007, 1.10 or
-// 1e5 also gets an apostrophe in front. A plain integer does not, since that is how programs read an ID.
+// constantText matches a spreadsheet's Boolean and error values.
+var constantText = regexp.MustCompile(`(?i)^ *(true|false|#n/a|#[a-z/0]+[!?]) *$`)
+
+// EscapeIdentifier is EscapeText for text that must be shown exactly, such as a memo. Text such as 007, 1e5 or
+// Jan 5 also gets an apostrophe in front. A plain integer does not, since that is how programs read an ID.
 func EscapeIdentifier(text string) string {
 	isInteger := strings.Trim(text, "0123456789") == "" && (len(text) < 2 || text[0] != '0')
-	if !isInteger && convertibleText.MatchString(text) {
+	if !isInteger && (strings.ContainsFunc(text, unicode.IsDigit) && numericText.MatchString(text) || constantText.MatchString(text)) {
 		return `"'` + text + `"`
 	}
 	return EscapeText(text)

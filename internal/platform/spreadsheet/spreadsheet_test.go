@@ -23,6 +23,8 @@ func TestIdentifierIsNotConverted(t *testing.T) {
 	for text, expected := range map[string]string{
 		"": "", "0": "0", "18446744073709551615": "18446744073709551615", "1a": "1a", "invoice 7": `"invoice 7"`, "=1": `"'=1"`,
 		"007": `"'007"`, "1.10": `"'1.10"`, "1e5": `"'1e5"`, "2024-01-01": `"'2024-01-01"`, "1,000": `"'1,000"`, " 12": `"' 12"`,
+		"Jan 5": `"'Jan 5"`, "5 March 2024": `"'5 March 2024"`, "5 AM": `"'5 AM"`, "€5": `"'€5"`, "5$": `"'5$"`, "true": `"'true"`, "#N/A": `"'#N/A"`,
+		"2024-01-01T10:00:00Z": `"'2024-01-01T10:00:00Z"`, "May": "May", "e5": "e5", "market 5": `"market 5"`, "#12": `"#12"`,
 	} {
 		if actual := EscapeIdentifier(text); actual != expected {
 			t.Errorf("%q: expected %s, actual %s", text, expected, actual)
