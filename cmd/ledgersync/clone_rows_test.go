@@ -207,4 +207,12 @@ func TestUnprovenStateFileIsServedOnceItsMergesAreCommitted(t *testing.T) {
 	requireSameArchive(t, source.ArchiveDirectory, node.url)
 	_, err := os.Stat(path) // It was not replaced.
 	requireNoError(t, err)
+
+	proxyURL := startInterceptingProxy(t, node.url, func(_ http.ResponseWriter, request *http.Request) bool {
+		if strings.HasPrefix(request.URL.Path, "/archive/") && request.Header.Get(archive.AcceptUnprovenMergesHeader) != "true" {
+			t.Errorf("backup requests %s without %s", request.URL.Path, archive.AcceptUnprovenMergesHeader)
+		}
+		return false
+	})
+	startCommand(t, "backup", "--node", proxyURL, "--output", t.TempDir()).requireExit(t, exitSuccess)
 }

@@ -122,6 +122,7 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	transfers := *client
 	transfers.StallTimeout = stallTimeout
 	end := clonesource.Point{Ledger: status.Watermark, HeaderHash: status.HeaderHash, ContentDigest: status.ContentDigest}
+	transfers.AcceptsUnprovenMerges = true // The checks of a backup prove them.
 	w := &writer{Options: options, client: client, node: &clonesource.Node{Client: &transfers}, size: status.Identity.SegmentSize}
 	w.summary = Summary{Engine: status.Identity.Engine, End: end, IncompleteReason: getIncompleteReason(status), IsNodeHalted: status.Halt != nil}
 	w.Concurrency, w.isDone = cmp.Or(w.Concurrency, requestsPerStore*len(status.Stores)), make([]bool, w.size.Index(end.Ledger)+1)
