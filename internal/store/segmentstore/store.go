@@ -172,6 +172,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open segments in %s: %w", s.segmentDirectory, err)
 	}
+	s.syncCopiedFiles()
 	s.index, err = index.Open(index.Options{
 		FS: options.FS, Directory: filepath.Join(options.Directory, indexDirectoryName), LoadRun: s.buildRun,
 		ReportDamage: func(err error) { s.reportProblem(nil, fmt.Errorf("index file is damaged: %w", err)) },
