@@ -32,7 +32,7 @@ type tipView struct {
 	wasPolled bool
 	// latest is the highest ledger that the network has given, and checkpoint its newest anchored checkpoint.
 	latest, checkpoint chain.Anchor
-	// answeredLedger is the newest ledger of the last answer, which may be below latest.
+	// answeredLedger is the newest ledger in the last answers of the endpoints, which may be below latest.
 	answeredLedger chain.Sequence
 	// answerTime is that of the last answer, and advanceTime that of the last which raised an earlier latest.
 	answerTime, advanceTime time.Time
@@ -136,7 +136,7 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 	if view.answerTime = time.Now(); latest.Ledger > view.latest.Ledger && view.latest.Ledger > 0 {
 		view.advanceTime = view.answerTime
 	}
-	if view.answeredLedger = latest.Ledger; latest.Ledger >= view.latest.Ledger {
+	if view.answeredLedger = max(latest.Ledger, m.client.GetLatestSeen()); latest.Ledger >= view.latest.Ledger {
 		view.latest = latest
 	}
 	if checkpoint.Ledger > 0 {

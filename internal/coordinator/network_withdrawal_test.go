@@ -11,6 +11,7 @@ import (
 
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -72,5 +73,27 @@ func TestForeignCheckpointThatTheNetworkHasPassedIsCorrected(t *testing.T) {
 		if monitor.poll(t.Context(), &view, false); view.checkpoint != expected {
 			t.Fatalf("checkpoint: expected %v, actual %v, %v", expected, view.checkpoint, view.err)
 		}
+	}
+}
+
+func TestFailingEndpointKeepsItsLastAnswer(t *testing.T) {
+	current := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":639}}`, testIdentity.Passphrase, newTrueAnchor(639).Hash)
+	}))
+	defer current.Close()
+	laggingURL, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(511))
+	client, err := tip.NewClient(current.URL, laggingURL)
+	requireNoError(t, err)
+	monitor, view := &networkMonitor{client: client}, tipView{}
+	testutil.WaitUntil(t, "the current endpoint has answered", func() bool {
+		monitor.poll(t.Context(), &view, false)
+		return view.answeredLedger == 639
+	})
+	current.Close()
+	for range 3 { // The first poll can return a late answer.
+		monitor.poll(t.Context(), &view, false)
+	}
+	if view.err != nil || view.answeredLedger != 639 {
+		t.Errorf("answeredLedger: expected 639, actual %d and error %v", view.answeredLedger, view.err)
 	}
 }

@@ -6,7 +6,7 @@ A model acting as an independent tester.
 
 ## Symptom
 
-After a cold start with one store of three lost, a halted node answered 503 without a word about the halt.
+After a cold start with one store of three lost, a halted node answered 503. At 3652da2 its text named the halt. After the cold start was made to wait for every store, it no longer did.
 
 ## Cause
 

@@ -39,4 +39,4 @@ and `TestAdoptedFollowerAboveTheTipIsReplaced` fail without the second part.
 ## Cost
 
 One request after each such step, one for each use of an endpoint of another network, and one for each checkpoint while the node is behind; not measured.
-If the foremost endpoint fails and another lags it by over 15 s while it reports itself healthy, the leadership restarts once.
+If the foremost endpoint fails and another lags it by over 15 s while it reports itself healthy, the leadership restarted once, which was [a bug](fixes3-1-failing-endpoint-withdraws-tip.md).

@@ -93,7 +93,7 @@ func (c *Client) String() string {
 	return strings.Join(names, ", ")
 }
 
-// GetLatestSeen returns the newest ledger in the last replies of the endpoints that answer, without a request. It falls if an endpoint has led to another chain.
+// GetLatestSeen returns the newest ledger in the last replies of the endpoints, also of failing ones, without a request. It falls if an endpoint has led to another chain.
 func (c *Client) GetLatestSeen() chain.Sequence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -198,7 +198,7 @@ func (c *Client) recordAnswer(index int) {
 	latest := chain.Sequence(c.endpoints[index].latestSeen.Load())
 	highest := latest
 	for _, e := range c.endpoints {
-		if !e.isFailing.Load() {
+		if e.mismatch.Load() == nil {
 			highest = max(highest, chain.Sequence(e.latestSeen.Load()))
 		}
 	}
