@@ -33,4 +33,4 @@ It now waits the original 80 s for a status, or for a 503 that names both the fi
 `k22_failure_during_rejoin.py` equals its original.
 
 The adapted script passes on 3652da2, whose 503 already named the halt, while the original fails there. It shows only the later regression, on the parent of e50e24a.
-What the tester reported, a 503 instead of a status, is therefore unchanged, and stays for the reason under Fix.
+What the tester reported, a 503 instead of a status, is therefore unchanged, and stays for the reason under Fix. The original script is the expected failure `k22_halted_node_has_no_status.py`.
