@@ -188,6 +188,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	set.problems.addEnded(s.problems, report.Problems)
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
 	store.isDiskBlocked, store.hasWriteFailure = report.DiskBlocked, report.HasWriteFailure
+	store.HasSlowDisk = report.HasSlowDisk
 	store.HasFailingDisk = report.DiskBlocked || report.HasWriteFailure || report.HasRecordFailure
 	set.prefix.table.SetUsage(store.Store, store.Draining, report.DiskFull)
 	s.applySegments(now, report)

@@ -306,4 +306,11 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 			Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: space.FullError.Error(), Time: space.FullSince,
 		})
 	}
+	if watchdog, isWatched := s.options.FS.(*vfs.Watchdog); isWatched && !report.DiskBlocked {
+		if lastTime, isSlow := watchdog.GetSlowCallTime(); isSlow {
+			message := "the disk of " + s.options.Directory + " is slow, so uploads prefer other stores"
+			report.HasSlowDisk = true
+			report.Problems = append(report.Problems, protocol.Problem{Party: protocol.PartyLocalDisk, Source: s.options.Name, Message: message, Time: lastTime})
+		}
+	}
 }

@@ -40,6 +40,8 @@ type Store struct {
 	StoredBytes, FreeBytes uint64
 	// HasFailingDisk is true while its writes fail or block. The caller sets it.
 	HasFailingDisk bool
+	// HasSlowDisk is that of protocol.StoreInfo. The caller sets it.
+	HasSlowDisk bool
 
 	// copies holds the zero time for a copy in flight, and for a failed one when its slot is free again.
 	copies map[chain.Range]time.Time
@@ -196,7 +198,7 @@ func (t *Table) SetInaccessible(store *Store, isInaccessible bool) {
 func (t *Table) ListStores() []protocol.StoreInfo {
 	list := make([]protocol.StoreInfo, len(t.stores))
 	for i, store := range t.stores {
-		list[i] = protocol.StoreInfo{Member: store.Member, Connected: store.Condition == Connected, Writable: store.isWritable()}
+		list[i] = protocol.StoreInfo{Member: store.Member, Connected: store.Condition == Connected, Writable: store.isWritable(), HasSlowDisk: store.HasSlowDisk}
 	}
 	return list
 }

@@ -14,6 +14,8 @@ const (
 	// slowDiskDuration is how long a raised timeout lasts after the last slow operation.
 	slowDiskDuration = time.Minute
 	maxDoublingCount = 10
+	// slowReportDuration is how long GetSlowCallTime reports a slow operation. It exceeds the interval between two ledgers.
+	slowReportDuration = 10 * time.Second
 	// checksPerTimeout is the number of timer intervals in a timeout. A pause of the process counts as at most one.
 	checksPerTimeout = 10
 	// cleanupTimeout bounds a removal on a disk that is known to be blocked.
@@ -36,6 +38,7 @@ type Watchdog struct {
 	shouldFail    func() bool
 	doublingCount int       // of timeout, valid for slowDiskDuration after slowTime
 	slowTime      time.Time // when an operation last exceeded timeout
+	slowCallTime  time.Time // see GetSlowCallTime
 	syncTime      time.Time // when the last sync completed
 	blockedCount  int
 	blockedError  error
@@ -58,6 +61,14 @@ func (w *Watchdog) GetBlockage() (since time.Time, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.blockedSince, w.blockedError
+}
+
+// GetSlowCallTime returns when a modification last ended a blockage, or exceeded the argument
+// of SetTimeout while the timeout was doubled, and whether that was within slowReportDuration.
+func (w *Watchdog) GetSlowCallTime() (lastTime time.Time, isSlow bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.slowCallTime, time.Since(w.slowCallTime) < slowReportDuration
 }
 
 // watchedCall is one modification. Its fields are guarded by Watchdog.mutex.
@@ -114,6 +125,9 @@ func (w *Watchdog) checkCall(call *watchedCall, interval time.Duration) error {
 		timeout <<= w.doublingCount
 	}
 	call.waitedTime, call.idleTime = call.waitedTime+interval, min(call.idleTime+interval, time.Since(w.syncTime))
+	if timeout > w.timeout && call.waitedTime >= w.timeout {
+		w.slowCallTime = time.Now()
+	}
 	hasTimeLeft := call.idleTime < timeout && call.waitedTime < busyTimeoutFactor*timeout
 	if call.isDone || call.waitedTime < checksPerTimeout*interval || hasTimeLeft && w.blockedError == nil {
 		return nil
@@ -143,6 +157,7 @@ func (w *Watchdog) finishCall(call *watchedCall) {
 		w.slowTime = now
 	}
 	if call.isOverdue {
+		w.slowCallTime = now
 		if w.blockedCount--; w.blockedCount == 0 {
 			w.blockedError, w.doublingCount = nil, min(w.doublingCount+1, maxDoublingCount)
 		}

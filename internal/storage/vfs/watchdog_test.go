@@ -81,3 +81,26 @@ func TestWatchdogFindsOneBlockedReadAmongOthers(t *testing.T) {
 		requirePolls(1, time.Second, false)
 	})
 }
+
+func TestWatchdogReportsASlowDiskWhileItsCallsExceedTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		fileSystem := memfs.New()
+		watchdog := vfs.NewWatchdog(fileSystem)
+		watchdog.SetTimeout(timeout, func() bool { return false })
+		for _, delay := range []time.Duration{timeout / 2, timeout * 3 / 2, timeout / 2, 8 * timeout} {
+			fileSystem.SetFault(func(string, string) error {
+				time.Sleep(delay)
+				return nil
+			})
+			for range 20 {
+				if err := watchdog.SyncDirectory("/"); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if _, actual := watchdog.GetSlowCallTime(); actual != (delay > timeout) {
+				t.Errorf("delay of %v: expected isSlow=%t, actual %t", delay, delay > timeout, actual)
+			}
+		}
+	})
+}

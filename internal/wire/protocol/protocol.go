@@ -109,6 +109,8 @@ type StoreInfo struct {
 	Member
 	Connected bool // it has a session with the leader
 	Writable  bool // connected, not draining and not out of disk space
+	// HasSlowDisk is that of the store's last StoreReport.
+	HasSlowDisk bool
 }
 
 // WatermarkReply is the reported watermark and the condition of the node.

@@ -70,6 +70,8 @@ type StoreReport struct {
 	StoredBytes uint64
 	DiskFull    bool // the store refuses uploads
 	DiskBlocked bool // it does so because the disk does not respond
+	// HasSlowDisk is true while writes complete, but only after the disk timeout.
+	HasSlowDisk bool
 	// HasBlockedRead is true while a read of the disk does not return.
 	HasBlockedRead bool
 	// HasRecordFailure is true while the last StoreCommand.Publish cannot be written.

@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""D2, B17, W9: one of three stores with a slow fsync makes the watermark fall behind the tip without a bound, and status names no disk.
+
+replicas=2, so the two other stores suffice. Each fsync of a store that receives the tip takes FSYNC_DELAY_MS, which exceeds the
+documented 2.5 s. Expected: a lag of at most MAX_LAG_LEDGERS. --no-trigger delays the store that does not receive the tip. Needs strace.
+"""
+from common import *
+
+FSYNC_DELAY_MS = int(os.environ.get("FSYNC_DELAY_MS", 3500))
+CLOSE_INTERVAL = os.environ.get("CLOSE_INTERVAL", "1s")
+DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", 40))
+MAX_LAG_LEDGERS = 12  # that of /readyz
+
+
+def main(is_triggered: bool) -> bool:
+    cluster = Cluster(coordinator_count=1, store_count=3, worker_count=2, close_interval=CLOSE_INTERVAL)
+    cluster.start_nodes()
+    require_value(cluster.wait_for_status(lambda status: status["watermark"] > CHAIN["ledgers"] + 3, 60), "the node follows the tip")
+    names = sorted(cluster.stores, key=lambda name: max(path.name for path in (cluster.directory / name).glob("segments/*.segment")))
+    slow_name, healthy_name = names[-1 if is_triggered else 0], names[1]
+    cluster.processes["tracer"] = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-e", "trace=fsync,fdatasync", "-e",
+                                                    f"inject=fsync,fdatasync:delay_enter={FSYNC_DELAY_MS}ms", "-p", str(cluster.processes[slow_name].pid)])
+    for _ in range(10):
+        time.sleep(DURATION_SECONDS / 10)
+        status = require_value(cluster.get_status(healthy_name), f"{healthy_name} reports a status")
+        lag_ledgers = cluster.get_tip() - status["watermark"]
+        log_message(f"lag {lag_ledgers}, state {status['state']}, /readyz {cluster.query_store(healthy_name, '/readyz')[0]}, errors {summarize_status(status)['errors']}")
+    require_value(cluster.is_running("tracer"), "strace is attached")
+    return lag_ledgers > MAX_LAG_LEDGERS
+
+
+run_script(main)
