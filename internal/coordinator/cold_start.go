@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -102,8 +103,13 @@ func (s *storeSet) describeWait() string {
 	for _, store := range s.machine.ListForeign() {
 		parts = append(parts, s.describeForeign(store.Name))
 	}
-	for _, store := range s.machine.ListWaiting() {
+	for _, store := range slices.DeleteFunc(s.machine.ListWaiting(), s.isAboutToJoin) {
 		parts = append(parts, s.describeWaiting(store.Name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.members)) {
+		if session := s.getSession(name); session != nil && session.hasRecordFailure {
+			parts = append(parts, fmt.Sprintf("store %s cannot write its record; repair its disk", name))
+		}
 	}
 	return strings.Join(parts, ". Also, ")
 }

@@ -90,3 +90,22 @@ func TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore(t *testing.T) {
 		return status.State != protocol.StateStarting && status.Watermark == 63
 	})
 }
+
+func TestAddedStoreThatCannotWriteIsNamedAndStopsNothing(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	n.options.Stores = 2
+	n.restart("")
+	n.waitForWatermark(0)
+	added := n.newStore("store-b")
+	added.isRecordStuck = true
+	added.start()
+	n.waitForProblem(protocol.PartyCluster, "store store-b cannot join until it has written its record")
+	upload(listReceipts(0, 0), stores[0])
+	n.waitForWatermark(63)
+	added.update(func() { added.isRecordStuck = false })
+	n.waitForMembers(stores[0], "store-a", "store-b")
+
+	added.update(func() { added.isRecordStuck = true })
+	n.restart("")
+	n.requireUnavailable(0, "store store-b cannot write its record")
+}

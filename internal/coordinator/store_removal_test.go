@@ -67,3 +67,35 @@ func TestUploadDuringAStoreRemovalIsNotStitched(t *testing.T) {
 		})
 	}
 }
+
+func TestPendingRemovalKeepsAStoreThatHasTheLastCopies(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}))
+	upload(listReceipts(0, 0), stores[0])
+	n.waitForWatermark(63)
+
+	// store-b receives the copy, and store-c delays the commit of the removal.
+	stores[2].update(func() { stores[2].isRecordStuck, stores[2].copyFailure = true, "write failed" })
+	requireNoError(t, n.drainStore("store-a"))
+	testutil.WaitUntil(t, "the removal starts", func() bool { return len(stores[1].getRecord().Members) == 2 })
+	stores[1].wipeDisk()
+	stores[1].ignoresCopies = true
+	stores[1].start()
+	n.waitForProblem(protocol.PartyLocalDisk, "store store-b has returned without")
+	stores[2].update(func() { stores[2].isRecordStuck = false })
+	testutil.WaitUntil(t, "the change of the members ends", func() bool {
+		record := stores[1].getRecord()
+		return len(record.Members) == 2 && len(record.PreviousMembers) == 0
+	})
+	if status := n.requireWatermark(63); len(status.Stores) != 3 {
+		t.Fatalf("expected the draining store-a, actual %+v", status.Stores)
+	}
+
+	stopStores(stores[1])
+	stores[1].ignoresCopies = false
+	stores[1].start()
+	n.waitForStatus("store-a has left", func(status *protocol.Status) bool { return len(status.Stores) == 2 })
+	if count := stores[1].countSegments(); count != 1 {
+		t.Fatalf("segments of store-b: expected 1, actual %d", count)
+	}
+}

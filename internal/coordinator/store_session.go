@@ -148,6 +148,11 @@ func (s *storeSession) setMember(store *member) {
 // canSendInventory reports whether the store is connected and can open its directory. A nil s is allowed.
 func (s *storeSession) canSendInventory() bool { return s != nil && !s.hasInitializationFailure }
 
+// listDiskProblems returns the problems of the last report that concern the store's disk.
+func (s *storeSession) listDiskProblems() []protocol.Problem {
+	return slices.DeleteFunc(slices.Clone(s.problems), func(problem protocol.Problem) bool { return problem.Party != protocol.PartyLocalDisk })
+}
+
 func (s *storeSession) disconnect(now time.Time, cause error) {
 	set, name := s.stores, s.address.Name
 	if set.sessions[name] != s {
@@ -183,6 +188,7 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	set.mirrorUse.applyReport(storePrefix+s.address.Name, report.Hello != nil, report.Mirrors)
 	set.applyCloneFields(s.address.Name, report)
 	if store == nil {
+		s.problems = report.Problems
 		return
 	}
 	set.problems.addEnded(s.problems, report.Problems)
@@ -250,7 +256,9 @@ func (s *storeSession) buildCommand() *protocol.StoreCommand {
 	}
 	command.Drained = s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Drained
 	if s.member == nil && !command.Drained {
-		command.Waiting, command.Settings = set.describeWaiting(s.address.Name), s.takeSettings(set.hub)
+		if command.Settings = s.takeSettings(set.hub); !set.isAboutToJoin(s.address) {
+			command.Waiting = set.describeWaiting(s.address.Name)
+		}
 	} else {
 		command.Settings, command.Stores = s.takeUpdates(set.hub)
 		command.Reported = set.reported

@@ -100,7 +100,9 @@ func (s *storeSet) updateRoles(now time.Time) {
 			if !slices.ContainsFunc(listed, func(address protocol.Member) bool { return address.Name == name }) {
 				s.prefix.table.RemoveStore(store.Store)
 				delete(s.members, name)
-				s.logger.Info("store has left the cluster", "store", name)
+				if !s.machine.IsAwaitingRecord(name) {
+					s.logger.Info("store has left the cluster", "store", name)
+				}
 			}
 		}
 	}
@@ -139,7 +141,9 @@ func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration)
 				s.logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
 			}
 		}
-		if store.Draining && s.machine.IsCommitted() && s.prefix.unavailable.IsEmpty() && s.prefix.table.IsDispensable(store.Store) {
+		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
+		awaitsInventory := store.Condition == inventory.Unknown && s.prefix.stitcher.GetWatermark().Ledger < s.prefix.floor.Ledger
+		if store.Draining && !awaitsInventory && s.machine.IsCommitted() && s.prefix.unavailable.IsEmpty() && s.prefix.table.IsDispensable(store.Store) {
 			s.machine.RemoveDrainingStore(name)
 		}
 	}
@@ -166,7 +170,7 @@ func (s *storeSet) isSettled(now time.Time) bool {
 			return false // its inventory is on the way
 		}
 	}
-	if age < unknownStoreGrace && s.prefix.ledgerReads.hasUnanswered() {
+	if age < unknownStoreGrace && (s.prefix.ledgerReads.hasUnanswered() || slices.ContainsFunc(s.machine.ListWaiting(), s.isAboutToJoin)) {
 		return false
 	}
 	return s.machine.HasConnectedMajority() && (isComplete || age > storeGrace)
@@ -267,8 +271,9 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 			Message: fmt.Sprintf("store %s at %s is not connected; restart it, replace it under the same name, or drain it", name, store.Address),
 		})
 	}
-	for _, store := range s.machine.ListWaiting() {
+	for _, store := range slices.DeleteFunc(s.machine.ListWaiting(), s.isAboutToJoin) {
 		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeWaiting(store.Name)})
+		problems = append(problems, s.sessions[store.Name].listDiskProblems()...)
 	}
 	for _, store := range s.machine.ListForeign() {
 		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeForeign(store.Name)})
@@ -284,7 +289,16 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 	return problems
 }
 
+// isAboutToJoin reports whether a waiting store lacks only the record, and has reported no failure to write it.
+func (s *storeSet) isAboutToJoin(store protocol.Member) bool {
+	session := s.sessions[store.Name]
+	return session != nil && s.machine.IsAwaitingRecord(store.Name) && !session.hasRecordFailure && len(session.listDiskProblems()) == 0
+}
+
 func (s *storeSet) describeWaiting(name string) string {
+	if s.machine.IsAwaitingRecord(name) {
+		return fmt.Sprintf("store %s cannot join until it has written its record; repair its disk, or stop it", name)
+	}
 	config := s.machine.GetConfig()
 	if len(config.StoreNames) > 0 {
 		return fmt.Sprintf("store %s cannot join: the node has %d stores, and --store-names is %v; list it there on every coordinator, and drain a member that is not listed", name, len(s.members), config.StoreNames)

@@ -179,8 +179,7 @@ func (t *Table) SetUsage(store *Store, draining, diskFull bool) {
 	}
 }
 
-// SetLeaving sets whether the removal of store has started. It completes without another check
-// of IsDispensable, so the copies on store no longer count as replicas for Durable.
+// SetLeaving sets whether the removal of store has started. Its copies then no longer count as replicas for Durable.
 func (t *Table) SetLeaving(store *Store, isLeaving bool) {
 	if store.isLeaving != isLeaving {
 		store.isLeaving = isLeaving

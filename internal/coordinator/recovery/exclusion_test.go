@@ -66,6 +66,7 @@ func TestOnlyMemberIsNotExcluded(t *testing.T) {
 	m := New(State{record}, Config{StoreCount: 2}, false)
 	m.Connect(record.Members[0], Disk{Record: record})
 	m.Connect(protocol.Member{Name: "b"}, Disk{})
+	persistRecord(m, "b")
 	err := m.Drain("a", 1, nil)
 	persistRecord(m, "b")
 	if m.ExcludeFromQuorums("a"); err != nil || m.isExcluded("a") {

@@ -68,6 +68,10 @@ type Machine struct {
 	unnamedGone []string
 	// sessions holds the connected stores in order of arrival, and connected those of them that are not foreign.
 	sessions, connected []protocol.Member
+	// joining holds the connected stores that could join at the last Step. A later change of the record does not make them wait again.
+	joining []protocol.Member
+	// removed holds the stores that RemoveDrainingStore has removed, until another directory connects with that name.
+	removed []string
 
 	// floor is the highest ledger that an earlier leadership may have reported.
 	floor    chain.Sequence
@@ -88,6 +92,10 @@ func New(stored State, config Config, isColdStart bool) *Machine {
 // Connect hears a store, unless its disk is of another node.
 func (m *Machine) Connect(store protocol.Member, disk Disk) {
 	m.sessions, m.connected = append(withoutMember(m.sessions, store.Name), store), withoutMember(m.connected, store.Name)
+	m.joining = withoutMember(m.joining, store.Name)
+	if disk.Passphrase == "" || disk.Record.Epoch > 0 { // A store whose disk is repaired reconnects with an identity and no record.
+		m.removed = withoutName(m.removed, store.Name)
+	}
 	if !m.isRecovered {
 		if _, wasHeard := m.records[store.Name]; !wasHeard {
 			m.unnamedGone = nil // this store may replace one of them, and the two count once

@@ -13,7 +13,8 @@ type Role int
 
 // Roles.
 const (
-	// Waiting is a store that cannot join, because the node has as many as its configuration counts, or that names others.
+	// Waiting is a store that cannot join, because the node has as many as its configuration counts, or that names others,
+	// or because of IsAwaitingRecord.
 	Waiting Role = iota
 	// Active is a member, or a connected store that is about to become one.
 	Active
@@ -44,7 +45,8 @@ func (m *Machine) GetRole(name string) Role {
 // isDrained is false for an empty store that reuses the name of a drained one, also if it was refused while that one ran.
 func (m *Machine) isDrained(name string) bool {
 	record, wasHeard := m.records[name]
-	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && (!wasHeard || record.Epoch > 0 && !record.IsDuplicate)
+	isNewStore := wasHeard && (record.Epoch == 0 || record.IsDuplicate) && !slices.Contains(m.removed, name)
+	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && !isNewStore
 }
 
 // ListStores returns the active and the draining stores, by ascending name. A disconnected store has no address after ExcludeFromQuorums.
@@ -82,15 +84,31 @@ func (m *Machine) listCandidates() (joining, waiting []protocol.Member) {
 	candidates := slices.DeleteFunc(slices.Clone(m.connected), func(store protocol.Member) bool {
 		return hasMember(record.Members, store.Name) || hasMember(record.PreviousMembers, store.Name) || m.isDrained(store.Name) || m.isExcluded(store.Name)
 	})
-	memberCount := max(len(m.listMembers()), len(record.PreviousMembers))
 	for _, store := range candidates {
-		if m.config.admits(store.Name) && memberCount+len(joining) < m.config.StoreCount {
+		if m.hasVacancy(store.Name, len(joining)) && !m.needsRecord(store.Name) {
 			joining = append(joining, store)
 		} else {
 			waiting = append(waiting, store)
 		}
 	}
 	return joining, waiting
+}
+
+// hasVacancy reports whether the configuration admits the store name beside the members and joiningCount other stores.
+func (m *Machine) hasVacancy(name string, joiningCount int) bool {
+	return m.config.admits(name) && max(len(m.listMembers()), len(m.state.Record.PreviousMembers))+joiningCount < m.config.StoreCount
+}
+
+// needsRecord reports whether the store name must persist the record before it joins. As a member
+// that cannot write, it would raise the majority without contributing to it.
+func (m *Machine) needsRecord(name string) bool {
+	return m.isRecovered && len(m.state.Record.Members) > 0 && !m.hasPersistedState(name) && !hasMember(m.joining, name)
+}
+
+// IsAwaitingRecord reports whether name is a Waiting store that joins as soon as it has persisted the record.
+func (m *Machine) IsAwaitingRecord(name string) bool {
+	joining, waiting := m.listCandidates()
+	return hasMember(waiting, name) && m.hasVacancy(name, len(joining))
 }
 
 // updateAddresses returns a copy of members with the addresses of the connected stores.
@@ -165,12 +183,7 @@ func (m *Machine) updateMembers() {
 		if !m.IsCommitted() {
 			return
 		}
-		for _, member := range record.PreviousMembers {
-			if !hasMember(record.Members, member.Name) {
-				m.markDrained(member.Name)
-			}
-		}
-		record.PreviousMembers = nil
+		record.PreviousMembers = nil // A store that has left stays Draining until RemoveDrainingStore.
 		record.MembershipVersion++
 	}
 	joining, waiting := m.listCandidates()
@@ -180,7 +193,7 @@ func (m *Machine) updateMembers() {
 			record.MembershipVersion++
 		}
 	}
-	if len(joining) == 0 || !m.HasConnectedMajority() {
+	if m.joining = joining; len(joining) == 0 || !m.HasConnectedMajority() {
 		return
 	}
 	m.startChange(slices.Concat(record.Members, joining))
@@ -192,11 +205,6 @@ func (m *Machine) startChange(members []protocol.Member) {
 	record.MembershipVersion++
 }
 
-func (m *Machine) markDrained(name string) {
-	record := &m.state.Record
-	record.Draining, record.Drained = withoutName(record.Draining, name), append(withoutName(record.Drained, name), name)
-}
-
 // removeGoneStore removes a store without a majority of the old members.
 func (m *Machine) removeGoneStore(name string) {
 	record := &m.state.Record
@@ -204,7 +212,7 @@ func (m *Machine) removeGoneStore(name string) {
 	if len(record.Members) == 0 { // the others were leaving
 		record.Members, record.PreviousMembers = record.PreviousMembers, nil
 	}
-	m.markDrained(name)
+	record.Draining, record.Drained = withoutName(record.Draining, name), append(withoutName(record.Drained, name), name)
 	record.MembershipVersion++
 }
 
@@ -279,13 +287,15 @@ func (m *Machine) CancelDrain(name string) error {
 	return nil
 }
 
-// RemoveDrainingStore starts the removal of a draining store whose segments have all their replicas
-// on other stores. It does nothing while the removal could not be recorded.
+// RemoveDrainingStore advances the removal of a draining store whose segments have all their replicas on other
+// stores. One call starts the change of the members, unless it could not be recorded. Those replicas may be
+// lost before that change is committed, so only a call after the commit marks the store as drained.
 func (m *Machine) RemoveDrainingStore(name string) {
 	record := &m.state.Record
 	remaining := withoutMember(record.Members, name)
 	if m.isRecovered && m.isExcluded(name) {
 		m.removeGoneStore(name)
+		m.removed = append(withoutName(m.removed, name), name)
 	} else if m.isRecovered && slices.Contains(record.Draining, name) && len(record.PreviousMembers) == 0 && m.isMajorityConnected(record.Members) && m.isMajorityConnected(remaining) {
 		m.startChange(remaining)
 	}
