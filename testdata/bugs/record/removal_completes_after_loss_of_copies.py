@@ -30,7 +30,7 @@ def main(is_triggered: bool) -> bool:
     cluster.start_nodes("s0")
     require_value(list_segment_names(cluster, "s1"), "s1 holds segments")
     is_copied = wait_until(lambda: list_segment_names(cluster, "s1") <= list_segment_names(cluster, "s0"), 20)
-    log_message(summarize_status(require_value(cluster.get_status("s0"), "s0 reports a status")))
+    log_message(summarize_status(require_value(cluster.wait_for_status(bool, 20, "s0"), "s0 reports a status")))
     if not is_copied:
         return True
     cluster.send_signal(signal.SIGCONT, "mirror")  # for the segments that only s0 had
