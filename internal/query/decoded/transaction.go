@@ -48,7 +48,7 @@ func DecodeTransaction(stored *ledgerview.Transaction, networkID chain.Hash) (*T
 	}
 	envelope, result := &parsed.Envelope, &parsed.Result.Result
 	described := &Transaction{
-		SequenceNumber: envelope.SeqNum(), FeeCharged: int64(parsed.Result.FeeCharged), MaxFee: int64(envelope.Fee()),
+		SequenceNumber: envelope.SeqNum(), FeeCharged: computeNetFee(parsed), MaxFee: int64(envelope.Fee()),
 		MemoType: formatName(envelope.Memo().Type.String(), "MemoTypeMemo"), Preconditions: describePreconditions(envelope),
 		ResultCode: formatTransactionCode(result.Code), OperationCount: len(envelope.Operations()), Signatures: [][]byte{},
 	}
@@ -79,6 +79,22 @@ func DecodeTransaction(stored *ledgerview.Transaction, networkID chain.Hash) (*T
 		}
 	}
 	return described, nil
+}
+
+// computeNetFee returns the fee less its refund. For a fee bump it prefers the meta, since feeCharged ignores the refund in protocol 20.
+func computeNetFee(parsed *movement.Transaction) (stroops int64) {
+	if !parsed.Envelope.IsFeeBump() || parsed.Stored.Meta == nil {
+		return int64(parsed.Result.FeeCharged)
+	}
+	for _, current := range parsed.Movements {
+		if current.Type == movement.TypeFee {
+			stroops += current.Amount
+		}
+		if current.Type == movement.TypeFeeRefund {
+			stroops -= current.Amount
+		}
+	}
+	return stroops
 }
 
 // formatAccount returns the G... address and, if it is muxed, the M... address and its ID.
