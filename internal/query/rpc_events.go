@@ -67,7 +67,7 @@ func listLedgerEvents(ledger *reader.Ledger, networkID chain.Hash) (events []led
 	}
 	for transactionIndex := range transactions {
 		transaction, order := &transactions[transactionIndex], uint32(transactionIndex+1)
-		own, err := listEvents(transaction, header.Version, networkID)
+		own, err := listEvents(transaction, header.GetApplyVersion(), networkID)
 		if err != nil {
 			return nil, err
 		}

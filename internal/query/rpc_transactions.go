@@ -175,7 +175,7 @@ func (h *Handler) writeTransactionItems(ctx context.Context, page *rpcPage, form
 			return cursor, err
 		}
 		for index := skipCount; index < len(transactions); index++ {
-			transaction := &reader.Transaction{Transaction: transactions[index], Ledger: ledger.Sequence, ProtocolVersion: header.Version}
+			transaction := &reader.Transaction{Transaction: transactions[index], Ledger: ledger.Sequence, ProtocolVersion: header.GetApplyVersion()}
 			item, fields, err := makeTransactionItem(ledger, transaction, networkID, formatter)
 			if err != nil {
 				return cursor, err

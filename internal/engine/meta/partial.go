@@ -2,7 +2,6 @@ package meta
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -32,20 +31,15 @@ func (s partialState) Get(destination, key []byte) ([]byte, bool, error) {
 	return append(destination, entry...), found, nil
 }
 
-// checkEffects is effects.Check for a ledger whose previous header is unknown. A protocol upgrade is taken to be by one version.
+// checkEffects is effects.Check for a ledger whose previous header is unknown.
 func checkEffects(ledger *chain.Ledger, parsed *ledgermeta.Ledger, networkID chain.Hash) error {
 	header, err := archive.ParseHeader(ledger.Header)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(parsed.Upgrades, func(upgrade ledgermeta.Upgrade) bool {
-		return xdr.LedgerUpgradeView(upgrade.Upgrade).MustType() == xdr.LedgerUpgradeTypeLedgerUpgradeVersion
-	}) {
-		header.Version--
-	}
 	amended := *ledger
 	amended.Meta = parsed.Encode()
-	return effects.Check(&amended, networkID, header.Version, len(parsed.Upgrades) > 0)
+	return effects.Check(&amended, networkID, header.GetApplyVersion(), len(parsed.Upgrades) > 0)
 }
 
 // Check checks the next ledger, which ledgermeta.Canonicalize has returned. The error is an *engine.InvalidMetaError.
@@ -58,7 +52,7 @@ func (c *PartialChecker) Check(ledger *chain.Ledger) error {
 		err = c.parsed.ParseValid(ledger.Meta)
 	}
 	if err == nil {
-		c.changes.begin(ledger.Sequence, header.Version)
+		c.changes.begin(ledger.Sequence, header.GetApplyVersion())
 		c.changes.live, c.changes.isPartial = c.entries, true
 		err = c.changes.applyMeta(&c.parsed)
 	}

@@ -106,7 +106,7 @@ func amendCopy(record []byte, closed *chain.Ledger) []byte {
 	})
 	header, _ := archive.ParseHeader(closed.Header) // Verify has parsed it.
 	changes := changeSet{live: previous, isPartial: true}
-	if changes.begin(closed.Sequence, header.Version); changes.applyMeta(&parsed) != nil {
+	if changes.begin(closed.Sequence, header.GetApplyVersion()); changes.applyMeta(&parsed) != nil {
 		return closed.Meta
 	}
 	parsed.MeanStateSizeBytes = proven.MeanStateSizeBytes

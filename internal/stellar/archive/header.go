@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
 
@@ -70,6 +71,27 @@ func ParseHeader(record []byte) (Header, error) {
 		Extension:          fields.Ext,
 		XDR:                fields.View,
 	}, nil
+}
+
+// HasVersionUpgrade reports whether the ledger upgrades the protocol to Version, which it does after its transactions.
+func (h *Header) HasVersionUpgrade() bool {
+	const upgradesOffset = sha256.Size + 8
+	if binary.BigEndian.Uint32(h.ConsensusValue[upgradesOffset:]) == 0 {
+		return false
+	}
+	var value xdr.StellarValue
+	return value.UnmarshalBinary(h.ConsensusValue) == nil && slices.ContainsFunc(value.Upgrades, func(encoded xdr.UpgradeType) bool {
+		var upgrade xdr.LedgerUpgrade
+		return upgrade.UnmarshalBinary(encoded) == nil && upgrade.NewLedgerVersion != nil && uint32(*upgrade.NewLedgerVersion) == h.Version
+	})
+}
+
+// GetApplyVersion returns the protocol of the ledger's transactions. A protocol upgrade is taken to be by one version.
+func (h *Header) GetApplyVersion() uint32 {
+	if h.Version > 0 && h.HasVersionUpgrade() {
+		return h.Version - 1
+	}
+	return h.Version
 }
 
 // NewLedger returns the ledger of a LedgerHeaderHistoryEntry, with only the

@@ -135,3 +135,28 @@ func (c *backfilledCall) requireRecovery(t *testing.T, transactionsRecord []byte
 		t.Errorf("expected the %d bytes of the hashed events, actual %d bytes", len(expected), len(actual))
 	}
 }
+
+func TestEventsAreRecoveredInTheLedgerOfAVersionUpgrade(t *testing.T) {
+	t.Parallel()
+	var call backfilledCall
+	call.addEvent(1, "mint", "mint", newAddressValue(newAccountAddress(testIssuer)))
+	for name, test := range map[string]struct {
+		version, upgradeVersion xdr.Uint32
+		hashed                  [][]byte
+		expectsRecovery         bool
+	}{
+		"reconciliation event, from 23 to 24": {24, 24, nil, true},
+		"backfilled event, from 22 to 26":     {26, 26, call.hashed, true},
+		"skipped upgrade at 24":               {24, 99, nil, false},
+	} {
+		upgrade := xdr.LedgerUpgrade{Type: xdr.LedgerUpgradeTypeLedgerUpgradeVersion, NewLedgerVersion: &test.upgradeVersion}
+		header := archive.Header{Version: uint32(test.version), ConsensusValue: mustEncode(xdr.StellarValue{Upgrades: []xdr.UpgradeType{mustEncode(upgrade)}})}
+		transaction := Transaction{ReturnValue: []byte{}, Events: encodeEvents(call.backfilled)}
+		hash := sha256.Sum256(encodeEvents(test.hashed))
+		transaction.outcome.invocationHash = hash[:]
+		ledger := Ledger{Transactions: []Transaction{transaction}}
+		if err := ledger.verifyTransaction(0, &header, nil, nil); (err == nil) != test.expectsRecovery {
+			t.Errorf("%s: expected recovery=%t, actual error %v", name, test.expectsRecovery, err)
+		}
+	}
+}

@@ -114,7 +114,11 @@ func (l *Ledger) verifyTransaction(index int, header *archive.Header, transactio
 		return nil
 	}
 	administrators := newAdministratorTable(state, l.Transactions[:index])
-	if transaction.Events = recoverEvents(transaction, header.Version, transactionsRecord, administrators); transaction.Events == nil {
+	version := header.Version
+	if header.HasVersionUpgrade() {
+		version = 0 // The header does not state the protocol before its upgrade, and the result's hash decides.
+	}
+	if transaction.Events = recoverEvents(transaction, version, transactionsRecord, administrators); transaction.Events == nil {
 		return cmp.Or(administrators.err, fmt.Errorf("return value and events: %w: expected %x", archive.ErrHashMismatch, transaction.outcome.invocationHash))
 	}
 	return nil

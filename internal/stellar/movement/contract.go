@@ -42,10 +42,10 @@ func getEventAsset(event *xdr.ContractEvent, networkID chain.Hash) (ledgerview.A
 
 // unifyAssetEvent gives an asset contract's event from before protocol 23 the form of CAP-67, which
 // names no administrator, and in which a transfer from or to the issuer is a mint or a burn.
-// It goes by the number of topics too, since the ledger that upgrades to 23 still has the earlier form.
-func (t *Transaction) unifyAssetEvent(event *xdr.ContractEvent, protocolVersion uint32) {
+// An event that has that form is unchanged, so no protocol version is needed.
+func (t *Transaction) unifyAssetEvent(event *xdr.ContractEvent) {
 	body := event.Body.V0
-	if protocolVersion > versionWithUnifiedEvents || len(body.Topics) != 4 {
+	if len(body.Topics) != 4 {
 		return
 	}
 	asset, isAssetEvent := getEventAsset(event, t.networkID)

@@ -12,8 +12,6 @@ import (
 const (
 	// versionWithoutStaleAccounts is the first protocol in which operations neither create nor destroy lumens.
 	versionWithoutStaleAccounts = 8
-	// versionWithUnifiedEvents is the first protocol in which asset contracts emit the events of CAP-67.
-	versionWithUnifiedEvents = 23
 )
 
 // Events is the events of one transaction, as stellar-core emits them with classic events enabled.
@@ -25,7 +23,7 @@ type Events struct {
 	Operations [][]xdr.ContractEvent
 }
 
-// ListEvents returns the events of a transaction with meta. protocolVersion is that of its ledger.
+// ListEvents returns the events of a transaction with meta. protocolVersion is that before its ledger's upgrades.
 func (t *Transaction) ListEvents(protocolVersion uint32) (events Events, err error) {
 	operations := t.Envelope.Operations()
 	if t.Result.Successful() {
@@ -44,7 +42,7 @@ func (t *Transaction) ListEvents(protocolVersion uint32) (events Events, err err
 		case xdr.OperationTypeInvokeHostFunction:
 			*listed, err = t.decodeContractEvents()
 			for eventIndex := range *listed {
-				t.unifyAssetEvent(&(*listed)[eventIndex], protocolVersion)
+				t.unifyAssetEvent(&(*listed)[eventIndex])
 			}
 		case xdr.OperationTypeAllowTrust, xdr.OperationTypeSetTrustLineFlags:
 			*listed, err = t.appendAuthorizationEvent(*listed, index)

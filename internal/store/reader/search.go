@@ -20,7 +20,7 @@ type Transaction struct {
 	ledgerview.Transaction
 	Ledger          chain.Sequence
 	CloseTime       int64  // Unix seconds
-	ProtocolVersion uint32 // of the ledger
+	ProtocolVersion uint32 // before the ledger's upgrades
 }
 
 // supersedes reports whether the hash of t denotes t instead of other, an inclusion in another
@@ -61,7 +61,7 @@ func (e execution) findTransaction(request *findHashRequest) (*Transaction, erro
 		if err != nil {
 			return nil, err
 		}
-		candidate := &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.Version}
+		candidate := &Transaction{Transaction: found, Ledger: sequence, CloseTime: ledger.CloseTime, ProtocolVersion: header.GetApplyVersion()}
 		if candidate.supersedes(selected) {
 			selected = candidate
 		}
