@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -152,15 +153,8 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 // waitForPublication waits until a mirror has the checkpoint of anchor, or for publicationGrace.
 // A failed probe is never reported: it does not retry, so it proves no lack of a good copy.
 func (f *follower) waitForPublication(anchor chain.Anchor) error {
-	for f.poller.getLatest() < anchor.Ledger.Checkpoint() {
-		if network := f.node.network.Load(); network != nil {
-			if latest, err := network.GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= anchor.Ledger.Checkpoint() {
-				break
-			}
-		}
-		if !wait.Sleep(f.ctx, maxPollInterval) {
-			return context.Cause(f.ctx)
-		}
+	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil {
+		return context.Cause(f.ctx)
 	}
 	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {
 		if f.node.source.probePublication(f.ctx, anchor) == nil || !wait.Sleep(f.ctx, publicationRetryInterval) {
@@ -168,4 +162,23 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 		}
 	}
 	return context.Cause(f.ctx)
+}
+
+// waitForCheckpoint waits until the checkpoint of anchor has closed, or the lease ends. A mirror may show that before the network does.
+func (f *follower) waitForCheckpoint(anchor chain.Anchor) {
+	defer f.worker.problems.clearProblem(problemWindow)
+	checkpoint := anchor.Ledger.Checkpoint()
+	for startTime := time.Now(); f.poller.getLatest() < checkpoint; {
+		if network := f.node.network.Load(); network != nil {
+			if latest, err := network.GetLatestAnchor(f.ctx); err == nil && latest.Ledger >= checkpoint {
+				return
+			}
+		}
+		if f.node.source.probePublication(f.ctx, anchor) == nil || !wait.Sleep(f.ctx, maxPollInterval) {
+			return
+		}
+		if time.Since(startTime) > problemDelay {
+			f.worker.problems.raiseProblem(problemWindow, fmt.Errorf("ledger %d must come from a mirror, so the sync waits until checkpoint %d is published", anchor.Ledger, checkpoint))
+		}
+	}
 }

@@ -26,6 +26,7 @@ var (
 	problemLookup   = problemKind{"no store answers for a deep bucket", protocol.PartyCluster, time.Minute}
 	problemMirrors  = problemKind{"no store can fetch a deep bucket", protocol.PartyMirror, 5 * time.Minute}
 	problemNetwork  = problemKind{"the network does not answer", protocol.PartyTrust, time.Minute}
+	problemWindow   = problemKind{"the network does not retain a needed ledger", protocol.PartyTrust, time.Minute}
 )
 
 // problemSet holds the problems to report. It is safe for concurrent use.
