@@ -16,6 +16,7 @@ import (
 
 	"github.com/creachadair/jrpc2"
 	json "github.com/go-json-experiment/json/v1" // It has the rules of encoding/json, and decodes a page in under a third of the time.
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
@@ -62,6 +63,8 @@ type endpoint struct {
 	hashCheck atomic.Pointer[hashCheck]
 	// passphraseFailureCount counts the failures of getNetwork since another method last failed too.
 	passphraseFailureCount atomic.Int32
+	// passphraseRateLimitCount counts the rate-limited replies to getNetwork since another method last had one.
+	passphraseRateLimitCount atomic.Int32
 	// pollFailure is set while GetLatestAnchor gets no usable answer.
 	pollFailure atomic.Pointer[Failure]
 	// failsOnlyGetNetwork is true once another method has answered throughout maxPassphraseFailures.
@@ -131,13 +134,24 @@ func (c *endpoint) redactError(err error) error { return httpclient.RedactError(
 // Retry-After states, and waits for that time only if it is near and no other endpoint can answer sooner.
 func (c *endpoint) callMethod(ctx context.Context, method string, parameters, result any) error {
 	for deadline := time.Now().Add(maxRateLimitWait); ; {
-		if delay := c.getRetryDelay(); delay > 0 && (delay > time.Until(deadline) || c.hasAlternative() || !wait.Sleep(ctx, delay)) {
-			return fmt.Errorf("%s at network %s: %w until %s", method, c.name, errRateLimited, c.retryTime.Load().UTC().Format(time.RFC3339))
+		if err := c.waitForRetryTime(ctx, method, deadline); err != nil {
+			return err
 		}
 		if err := c.attemptCall(ctx, method, parameters, result); !errors.Is(err, errRateLimited) {
 			return err
 		}
+		if method != rpc.GetNetworkMethodName {
+			c.passphraseRateLimitCount.Store(0)
+		}
 	}
+}
+
+// waitForRetryTime returns errRateLimited unless a request may be sent, by deadline and before another endpoint can answer.
+func (c *endpoint) waitForRetryTime(ctx context.Context, method string, deadline time.Time) error {
+	if delay := c.getRetryDelay(); delay > 0 && (delay > time.Until(deadline) || c.hasAlternative() || !wait.Sleep(ctx, delay)) {
+		return fmt.Errorf("%s at network %s: %w until %s", method, c.name, errRateLimited, c.retryTime.Load().UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // hasAlternative reports whether another endpoint that is not known to fail accepts a request sooner.

@@ -48,11 +48,16 @@ func (e *OutOfWindowError) Error() string {
 }
 
 func (c *endpoint) getPassphrase(ctx context.Context) (string, error) {
+	return c.fetchPassphrase(ctx, c.callMethod)
+}
+
+// fetchPassphrase returns the cached passphrase, or else requests it with call.
+func (c *endpoint) fetchPassphrase(ctx context.Context, call func(ctx context.Context, method string, parameters, result any) error) (string, error) {
 	if known := c.passphrase.Load(); known != nil {
 		return *known, nil
 	}
 	var reply rpc.GetNetworkResponse
-	if err := c.callMethod(ctx, rpc.GetNetworkMethodName, nil, &reply); err != nil {
+	if err := call(ctx, rpc.GetNetworkMethodName, nil, &reply); err != nil {
 		return "", err
 	}
 	if reply.Passphrase == "" {
@@ -60,6 +65,7 @@ func (c *endpoint) getPassphrase(ctx context.Context) (string, error) {
 	}
 	c.passphrase.Store(&reply.Passphrase)
 	c.passphraseFailureCount.Store(0)
+	c.passphraseRateLimitCount.Store(0)
 	return reply.Passphrase, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -84,19 +86,28 @@ func (c *endpoint) acceptLatest(ctx context.Context, latest chain.Sequence) erro
 // findPassphrase is getPassphrase, but returns "" if the endpoint does not offer getNetwork.
 func (c *endpoint) findPassphrase(ctx context.Context) (string, error) {
 	for {
-		passphrase, err := c.getPassphrase(ctx)
-		if err == nil || ctx.Err() != nil || errors.Is(err, errRateLimited) {
+		if c.passphrase.Load() == nil {
+			if err := c.waitForRetryTime(ctx, rpc.GetNetworkMethodName, time.Now().Add(maxRateLimitWait)); err != nil {
+				return "", err
+			}
+		}
+		passphrase, err := c.fetchPassphrase(ctx, c.attemptCall)
+		if err == nil || ctx.Err() != nil {
 			return passphrase, err
 		}
 		// A gateway may give any HTTP status for every method, during an outage.
 		if _, isStatus := errors.AsType[statusError](err); isRefusal(err) && !isStatus || c.failsOnlyGetNetwork.Load() {
 			return "", nil
 		}
+		failureCount, isRateLimited := &c.passphraseFailureCount, errors.Is(err, errRateLimited)
+		if isRateLimited {
+			failureCount = &c.passphraseRateLimitCount
+		}
 		// The runs of requests double, so that a load balancer with some failing servers cannot fail only those.
-		if count := c.passphraseFailureCount.Add(1); count&(count-1) == 0 || count > maxPassphraseFailures {
+		if count := failureCount.Add(1); count&(count-1) == 0 || count > maxPassphraseFailures {
 			if _, err := c.fetchLatestAnchor(ctx); err != nil {
-				if ctx.Err() == nil && !errors.Is(err, errRateLimited) {
-					c.passphraseFailureCount.Store(0)
+				if ctx.Err() == nil && (isRateLimited || !errors.Is(err, errRateLimited)) {
+					failureCount.Store(0)
 				}
 				return "", err
 			}

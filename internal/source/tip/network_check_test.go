@@ -69,3 +69,35 @@ func TestLatestSeenFallsAfterAForeignTip(t *testing.T) {
 		requireEqual(t, "newest ledger", expected, uint32(client.GetLatestSeen()))
 	}
 }
+
+func TestEndpointThatLimitsOnlyGetNetworkIsFollowed(t *testing.T) {
+	t.Parallel()
+	client := newClientOf(t, overrideMethod(openNetwork(t, 100, 100), "getNetwork", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}))
+	client.RequirePassphrase("any network")
+	latest, err := client.GetLatestAnchor(t.Context())
+	requireNoError(t, err)
+	requireEqual(t, "newest ledger", 100, latest.Ledger)
+}
+
+func TestRateLimitOfSeveralMethodsDoesNotSkipThePassphrase(t *testing.T) {
+	t.Parallel()
+	live := openNetwork(t, 100, 100)
+	limitRequests := func(isLimited func(requestCount int32) bool) http.HandlerFunc {
+		var requestCount atomic.Int32
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if isLimited(requestCount.Add(1)) {
+				writer.WriteHeader(http.StatusTooManyRequests)
+			} else {
+				live.ServeHTTP(writer, request)
+			}
+		}
+	}
+	client := newClientOf(t, overrideMethod(limitRequests(func(count int32) bool { return count == 1 }),
+		"getNetwork", limitRequests(func(count int32) bool { return count <= maxPassphraseFailures })))
+	client.RequirePassphrase("another network")
+	if _, err := client.GetLatestAnchor(t.Context()); !errors.As(err, new(*MixedNetworksError)) {
+		t.Fatalf("expected a MixedNetworksError, actual %v", err)
+	}
+}
