@@ -62,6 +62,21 @@ func TestMetaThatContradictsTheResultsIsRefetchedUnlessItIsTrusted(t *testing.T)
 	requireSameArchive(t, n.archiveDirectory, url)
 }
 
+// The lakes differ in the first of the three checkpoints of an unfinished segment, whose digest only the catalog still has.
+func TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "standalone-protocol-23")
+	records, _, parsed := n.copyRecords(t)
+	changeIntermediateValue(parsed, lastModifiedByte)
+	lakes := []string{n.lakeDirectory, laketest.WriteLake(t, n.Passphrase, 64, records)}
+	for _, stitched := range lakes {
+		directory := t.TempDir()
+		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", stitched).requireExit(t, exitSuccess)
+		requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0")))
+		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", lakes[0], "--meta-source", lakes[1]).requireExit(t, exitSuccess)
+	}
+}
+
 func TestRepairSelectsTheSourceByTheStitchedDigest(t *testing.T) {
 	t.Parallel()
 	n := buildRecordedNetwork(t, "standalone-protocol-23")

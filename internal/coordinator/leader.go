@@ -88,6 +88,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	if err := loadPrefix(ctx, term, l.prefix); err != nil {
 		return nil, err
 	}
+	l.prefix.stitcher.AddRecordedDigests(stored.TailDigests.Start, stored.TailDigests.Values)
 	if err := loadValues(ctx, term, countersKey, func(counters auditCounters) error { l.counters.restore(counters, &l.mirrorUse); return nil }); err != nil {
 		return nil, err
 	}

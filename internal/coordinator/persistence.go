@@ -35,8 +35,9 @@ type metadata struct {
 	Identity protocol.Identity
 	recovery.State
 	LastHalt savedHalt
-	// TailFingerprints covers the stitched ledgers after the last saved receipt.
+	// TailFingerprints and TailDigests cover the stitched ledgers after the last saved receipt.
 	TailFingerprints stitcher.Fingerprints
+	TailDigests      stitcher.TailDigests
 }
 
 // storedMetadata is metadata with the fields that format 1 had outside the record.
@@ -143,7 +144,8 @@ func (l *leader) saveCatalog() error {
 		case <-w.wake:
 		}
 		l.mutex.Lock()
-		current, isRecovered := metadata{l.getCatalogIdentity(), l.machine.GetState(), l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints()}, l.machine.IsRecovered()
+		state, isRecovered := l.machine.GetState(), l.machine.IsRecovered()
+		current := metadata{l.getCatalogIdentity(), state, l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints(), l.prefix.stitcher.GetTailDigests(state.Record.Watermark.Ledger)}
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

@@ -43,6 +43,8 @@ type lease struct {
 	homes sync.Map
 	// inputOrigins holds the inputSource of each checkpoint whose input came from a clone source.
 	inputOrigins sync.Map
+	// replayedDigest belongs to the goroutine that closes ledgers.
+	replayedDigest replayedDigest
 }
 
 type leaseKey struct{}

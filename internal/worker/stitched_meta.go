@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/source/mirror"
@@ -55,7 +57,11 @@ func (l *lease) countStitchedLedgers(first chain.Sequence) int {
 func (r *replayer) confirmStitchedMeta(batch *chain.Batch, input []chain.Ledger) error {
 	l := r.lease.Load()
 	prover, isProver := l.node.engine.(*meta.Engine)
-	if !isProver || l.countStitchedLedgers(batch.Ledgers[0].Sequence) == 0 {
+	if !isProver {
+		return nil
+	}
+	if l.countStitchedLedgers(batch.Ledgers[0].Sequence) == 0 {
+		l.extendReplayedDigest(batch.Ledgers)
 		return nil
 	}
 	for index := range batch.Ledgers {
@@ -73,7 +79,11 @@ func (r *replayer) confirmStitchedMeta(batch *chain.Batch, input []chain.Ledger)
 // selectStitchedMeta gives closed, the stitched ledgers of one checkpoint, the meta that has their
 // stitched digest. If no store has a copy, only that digest and the fingerprints tell which source they came from.
 func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) error {
-	previous, expected := l.StitchedDigests[closed[0].Sequence-1], l.StitchedDigests[closed[len(closed)-1].Sequence]
+	previous, isKnown := l.getCheckpointDigest(closed[0].Sequence - 1)
+	if !isKnown {
+		return nil // Only the stitcher, which has the earlier segments, can compare closed with the watermark's digest.
+	}
+	expected := l.StitchedDigests[closed[len(closed)-1].Sequence]
 	fingerprints := l.StitchedFingerprints[min(len(l.StitchedFingerprints), int(closed[0].Sequence-l.Range.First)):]
 	err := prover.SelectStitchedMeta(l.ctx, closed, fingerprints, func(running chain.Hash) bool { return chain.ComputeContentDigest(previous, running) == expected })
 	mismatch, isMismatch := errors.AsType[*meta.StitchedMetaError](err)
@@ -89,4 +99,32 @@ func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) e
 		failure.Answers = append(failure.Answers, answer)
 	}
 	return &mirror.NoGoodCopyError{Failure: failure}
+}
+
+// replayedDigest holds the digests of a lease's own output, for the stitched checkpoints that StitchedDigests omits.
+type replayedDigest struct {
+	checkpoint chain.Anchor // the content digest at the last such checkpoint ledger
+	running    chain.Hash
+}
+
+// getCheckpointDigest returns the stitched content digest at checkpoint, or else the replayed one.
+func (l *lease) getCheckpointDigest(checkpoint chain.Sequence) (digest chain.Hash, isKnown bool) {
+	if digest, isKnown = l.StitchedDigests[checkpoint]; isKnown {
+		return digest, true
+	}
+	return l.replayedDigest.checkpoint.Hash, l.replayedDigest.checkpoint.Ledger == checkpoint
+}
+
+// extendReplayedDigest adds closed, consecutive ledgers of one checkpoint, if a later ledger has a stitched digest.
+func (l *lease) extendReplayedDigest(closed []chain.Ledger) {
+	digest, last := &l.replayedDigest, closed[len(closed)-1].Sequence
+	if len(l.StitchedDigests) == 0 || slices.Max(slices.Collect(maps.Keys(l.StitchedDigests))) < last {
+		return
+	}
+	for index := range closed {
+		digest.running = chain.ComputeRunningDigest(digest.running, &closed[index])
+	}
+	if previous, isKnown := l.getCheckpointDigest(last.CheckpointRange().First - 1); isKnown && last.IsCheckpoint() {
+		digest.checkpoint = chain.Anchor{Ledger: last, Hash: chain.ComputeContentDigest(previous, digest.running)}
+	}
 }

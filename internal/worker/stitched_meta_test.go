@@ -42,3 +42,20 @@ func TestStitchedLedgersAreUploadedOnlyWithTheirDigest(t *testing.T) {
 		requireEqual(t, "segment count", 0, len(f.stores[0].listRanges()))
 	})
 }
+
+// The catalog of an earlier release lacks the digests between the last full segment and the watermark.
+func TestRepairChainsOverCheckpointsWithoutAStitchedDigest(t *testing.T) {
+	t.Parallel()
+	f, ledgers := newFixture(t, 575), chain.Range{First: 1, Last: 127}
+	f.startWorker()
+	f.waitForResult(f.assignReplay(ledgers.First, ledgers.Last), protocol.OutcomeDone)
+	var stitched chain.Hash
+	for _, running := range f.stores[0].receipts[ledgers].CheckpointDigests {
+		stitched = chain.ComputeContentDigest(stitched, running)
+	}
+	for digest, expected := range map[chain.Hash]protocol.Outcome{stitched: protocol.OutcomeDone, {1}: protocol.OutcomeNoGoodCopy} {
+		f.waitForResult(f.assignLease(protocol.Lease{
+			Kind: protocol.LeaseReplay, Range: ledgers, StitchedDigests: map[chain.Sequence]chain.Hash{0: {}, ledgers.Last: digest},
+		}), expected)
+	}
+}

@@ -29,7 +29,27 @@ func (s *Stitcher) GetProvenDigests(last chain.Sequence) []chain.Hash {
 	return s.digests[:min(len(s.digests), (int(last)+1)/chain.CheckpointLedgers)]
 }
 
-// AddRecordedDigests offers the content digests that a store has from the checkpoint with index start on.
+// TailDigests holds the content digests of consecutive checkpoints from index Start.
+type TailDigests struct {
+	Start  int
+	Values []chain.Hash
+}
+
+// GetTailDigests returns the known digests from the end of GetProvenReceipts up to last, for the AddRecordedDigests of a later leadership.
+func (s *Stitcher) GetTailDigests(last chain.Sequence) TailDigests {
+	aligned := s.size.Range(s.provenCount)
+	tail := TailDigests{Start: max(aligned.First.CheckpointIndex()-1, 0)}
+	for index := tail.Start; s.provenCount == len(s.receipts) && index < (int(min(last, aligned.Last))+1)/chain.CheckpointLedgers; index++ {
+		digest, isKnown := s.getDigest(index)
+		if !isKnown {
+			break
+		}
+		tail.Values = append(tail.Values, digest)
+	}
+	return tail
+}
+
+// AddRecordedDigests offers the content digests that a store or the catalog has from the checkpoint with index start on.
 // Up to the floor they stand in for those that the catalog lacks, while they agree with the stitched ones.
 func (s *Stitcher) AddRecordedDigests(start int, digests []chain.Hash) {
 	if s.continuesDigests(start, digests) && (!s.continuesDigests(s.recordedStart, s.recorded) || start+len(digests) > s.recordedStart+len(s.recorded)) {
