@@ -93,3 +93,25 @@ func TestCloneFollowsASourceThatIsStillSyncing(t *testing.T) {
 		t.Errorf("expected no history from the mirror, actual %d requests", count)
 	}
 }
+
+func TestFollowerReadsExpiredLedgersOfTheLastSegmentFromTheCloneSource(t *testing.T) {
+	t.Parallel()
+	const last, digestLedger = 703, 575
+	source := generatortest.Generate(t, last, 2)
+	live, err := network.Open(t.Context(), network.Options{Directory: source.Directory, PublishDirectory: t.TempDir(), RetentionLedgers: 100})
+	requireNoError(t, err)
+	t.Cleanup(func() { live.Close() })
+	server := httptest.NewServer(live)
+	t.Cleanup(server.Close)
+	anchors, err := archive.LoadAnchors(source.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	trustedHash := "--trusted-hash=" + formatLedgerHash(digestLedger, anchors[chain.Sequence(digestLedger).CheckpointIndex()].Hash)
+	node := startNode(t, "", "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
+	digest := startNode(t, "", "--mirror", source.ArchiveDirectory, trustedHash).waitForLedger(t, digestLedger).ContentDigest
+	expected := node.waitForLedger(t, last)
+	clone := startNode(t, "", "--clone-from", node.url, "--engine", "meta", "--network", server.URL, trustedHash, "--content-digest", formatLedgerHash(digestLedger, digest))
+	actual := clone.waitForStatus(t, "the tip or a halt", func(status *protocol.Status) bool { return status.Watermark == last || status.Halt != nil })
+	if actual.ContentDigest != expected.ContentDigest {
+		t.Errorf("expected ledger %d with digest %s, actual ledger %d with halt %+v", last, expected.ContentDigest, actual.Watermark, actual.Halt)
+	}
+}

@@ -30,14 +30,14 @@ type cloneState struct {
 	startTime, digestRequestTime time.Time
 }
 
-// needsClone reports whether more is absent than a follower replays anyway.
+// needsClone reports whether more is absent than a follower replays anyway, or the follower is blocked and a source may have its input.
 func (l *leader) needsClone() bool {
 	stitched := l.prefix.getStitchedLedger()
 	if stitched == 0 || !l.prefix.unavailable.IsEmpty() {
 		return true
 	}
 	if l.network != nil {
-		return l.getTarget() > stitched+chain.Sequence(l.prefix.size)
+		return l.getTarget() > stitched+chain.Sequence(l.prefix.size) || len(l.options.CloneSources) > 0 && l.getTarget() > stitched && len(l.condition.dueBlocks) > 0
 	}
 	return l.getTarget() > stitched
 }
@@ -61,7 +61,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 			c.monitor.Stop()
 			c.monitor = nil
 		}
-		planner.SetSources(nil, nil)
+		planner.ReleaseSources(l.prefix.getStitchedLedger())
 		return nil
 	}
 	isWaiting, err := l.updateCloneSources(now)

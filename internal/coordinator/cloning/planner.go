@@ -85,6 +85,13 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 	}
 }
 
+// ReleaseSources drops the sources unless one has a ledger after stitched, which the network may no longer retain.
+func (p *Planner) ReleaseSources(stitched chain.Sequence) {
+	if p.end <= stitched && !slices.ContainsFunc(p.inputOnly, func(source protocol.CloneSource) bool { return source.End > stitched }) {
+		p.SetSources(nil, nil)
+	}
+}
+
 // ListInputSources returns protocol.Lease.CloneSources for a lease of ledgers. A rejected segment is among
 // the found ones, so for its range those have no End, which makes them the last resort.
 func (p *Planner) ListInputSources(ledgers chain.Range) (sources []protocol.CloneSource) {
