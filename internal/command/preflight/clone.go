@@ -73,6 +73,7 @@ func checkCloneSource(ctx context.Context, url string, identity protocol.Identit
 }
 
 // probeSource is probeMirror, but accepts a clone source that ends before the first checkpoint, and so has no header file.
+// A node may have no ledger yet.
 func (o *Options) probeSource(ctx context.Context, mirror protocol.MirrorConfig) probe {
 	result := probeMirror(ctx, mirror)
 	if !mirror.IsCloneSource || !result.isPermanent {
@@ -82,7 +83,7 @@ func (o *Options) probeSource(ctx context.Context, mirror protocol.MirrorConfig)
 	defer cancel()
 	for _, url := range o.CloneSources {
 		if source, err := clonesource.Open(url); err == nil && source.GetArchiveURL() == mirror.URL {
-			if manifest, err := source.GetManifest(ctx); err == nil && manifest.End.Ledger > 0 && manifest.End.Ledger.LastCheckpoint() == 0 {
+			if manifest, err := source.GetManifest(ctx); err == nil && (manifest.End.Ledger > 0 || clonesource.IsNodeURL(url)) && manifest.End.Ledger.LastCheckpoint() == 0 {
 				return probe{name: result.name}
 			}
 		}

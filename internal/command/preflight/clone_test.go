@@ -3,6 +3,8 @@ package preflight
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,6 +21,19 @@ func TestBackupBelowTheFirstCheckpointIsUsable(t *testing.T) {
 	}
 	url := "file://" + directory
 	options := Options{Mirrors: []protocol.MirrorConfig{{URL: url, IsCloneSource: true}}, CloneSources: []string{url}, Warn: func(string) {}}
+	if err := Run(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNodeAtWatermarkZeroIsUsable(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc(clonesource.ManifestPath, func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(&clonesource.Manifest{Identity: protocol.Identity{SegmentSize: 256}})
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	options := Options{Mirrors: []protocol.MirrorConfig{{URL: server.URL + "/archive", IsCloneSource: true}}, CloneSources: []string{server.URL}, Warn: func(string) {}}
 	if err := Run(t.Context(), options); err != nil {
 		t.Fatal(err)
 	}
