@@ -82,7 +82,9 @@ func (l *leader) updateCondition(now time.Time) {
 	if c.update(now, &input); c.state != previous || l.progress.isDue(now) {
 		c.hasWork = search.block == nil && (!workers.isScheduling || workers.scheduler.HasWork(now))
 		workers.releaseWorkers(!c.hasWork && (c.state == protocol.StateSynced || c.state == protocol.StateHalted))
-		l.updateAbsences(now)
+		if l.updateAbsences(now); l.isReportable && l.isWorking {
+			l.updateDerivedProblems(now, listMirrors(&l.nodeSettings))
+		}
 		l.measureProgress(now, l.getTarget())
 	}
 	if l.isReportable {

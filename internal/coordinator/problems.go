@@ -17,12 +17,16 @@ const (
 )
 
 // problemLog holds recent errors, oldest first. The zero value is empty.
-type problemLog struct{ entries []loggedProblem }
+type problemLog struct {
+	entries []loggedProblem
+	// derived is the last argument of setDerived.
+	derived []protocol.Problem
+}
 
 type loggedProblem struct {
 	protocol.Problem
 	isResolved func() bool // nil if the cause stays
-	hasEnded   bool
+	endTime    time.Time   // zero while the cause remains
 }
 
 // add records and logs an error, or renews an equal one. isResolved, if not nil, tells when its cause is gone.
@@ -33,28 +37,44 @@ func (p *problemLog) add(now time.Time, problem protocol.Problem, isResolved fun
 	} else {
 		p.entries = slices.Delete(p.entries, index, index+1)
 	}
-	p.entries = append(p.entries[max(0, len(p.entries)+1-maxProblems):], loggedProblem{Problem: problem, isResolved: isResolved})
+	p.appendEntry(loggedProblem{Problem: problem, isResolved: isResolved})
 }
 
-// addEnded records as resolved each of a process's previous problems that current no longer has.
-func (p *problemLog) addEnded(previous, current []protocol.Problem) {
-	for _, problem := range previous {
+// appendEntry keeps at most maxProblems entries. It evicts the oldest ended one, or else the oldest.
+func (p *problemLog) appendEntry(entry loggedProblem) {
+	if p.entries = append(p.entries, entry); len(p.entries) > maxProblems {
+		index := max(0, slices.IndexFunc(p.entries, func(other loggedProblem) bool { return !other.endTime.IsZero() }))
+		p.entries = slices.Delete(p.entries, index, index+1)
+	}
+}
+
+// setDerived records as resolved each problem of the previous call that current no longer has.
+func (p *problemLog) setDerived(now time.Time, current []protocol.Problem) {
+	for _, problem := range p.derived {
 		// The text of a problem that lasts may change, but its time does not.
 		if !slices.ContainsFunc(current, func(other protocol.Problem) bool {
-			return other.Message == problem.Message || other.Time.Equal(problem.Time)
+			return other.Message == problem.Message || other.Party == problem.Party && other.Time.Equal(problem.Time) &&
+				!slices.ContainsFunc(p.derived, func(previous protocol.Problem) bool { return previous.Message == other.Message })
 		}) {
-			p.entries = append(p.entries[max(0, len(p.entries)+1-maxProblems):], loggedProblem{Problem: problem, hasEnded: true})
+			p.entries = slices.DeleteFunc(p.entries, func(other loggedProblem) bool { return other.Message == problem.Message && !other.endTime.IsZero() })
+			p.appendEntry(loggedProblem{Problem: problem, endTime: now})
 		}
 	}
+	p.derived = slices.Clone(current)
 }
 
 // list returns the errors whose cause remains and the others, newest first.
 func (p *problemLog) list(now time.Time) (present, resolved []protocol.Problem) {
 	for index, entry := range slices.Backward(p.entries) {
 		switch age := now.Sub(entry.Time); {
+		case !entry.endTime.IsZero():
+			hasRecurred := slices.ContainsFunc(p.derived, func(other protocol.Problem) bool { return other.Message == entry.Message })
+			if !hasRecurred && now.Sub(entry.endTime) < problemLifetime {
+				resolved = append(resolved, entry.Problem)
+			}
 		case age >= problemLifetime:
-		case entry.hasEnded, age >= minProblemDuration && entry.isResolved != nil && entry.isResolved():
-			p.entries[index].hasEnded = true
+		case age >= minProblemDuration && entry.isResolved != nil && entry.isResolved():
+			p.entries[index].endTime = now
 			resolved = append(resolved, entry.Problem)
 		default:
 			present = append(present, entry.Problem)

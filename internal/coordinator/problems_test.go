@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +39,16 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 		if present, _ := workers.problems.list(now); len(present) > 0 {
 			t.Errorf("%s: expected no error, actual %+v", file.Path, present)
 		}
+	}
+}
+
+func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
+	node, stores := newTestNode(t, 3)
+	stopStores(stores[2])
+	node.waitForProblem(protocol.PartyCluster, "is not connected")
+	startStores(stores[2])
+	status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+	if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
+		t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
 	}
 }

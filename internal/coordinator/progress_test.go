@@ -214,7 +214,8 @@ func TestErrorIsResolvedOnceItsCauseIsGone(t *testing.T) {
 	var log problemLog
 	now, isRepaired := time.Now(), false
 	log.add(now, protocol.Problem{Message: "lost"}, func() bool { return isRepaired })
-	log.addEnded([]protocol.Problem{{Message: "disk full", Time: now}}, nil)
+	log.setDerived(now, []protocol.Problem{{Message: "disk full", Time: now}})
+	log.setDerived(now, nil)
 	for _, expectedCount := range []int{1, 0} {
 		if present, resolved := log.list(now.Add(minProblemDuration)); len(present) != expectedCount || len(resolved) != 2-expectedCount {
 			t.Fatalf("repaired %t: expected %d present errors of 2, actual %+v and %+v", isRepaired, expectedCount, present, resolved)

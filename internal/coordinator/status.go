@@ -141,6 +141,14 @@ func describeSettings(settings *protocol.NodeSettings, storeCount int) protocol.
 
 // listProblems returns the errors whose cause remains, and the recent ones whose cause is gone.
 func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (present, resolved []protocol.Problem) {
+	present = l.updateDerivedProblems(now, mirrors)
+	logged, resolved := l.problems.list(now)
+	present = append(slices.Clip(present), logged...)
+	return present[:min(len(present), 4*maxProblems)], resolved
+}
+
+// updateDerivedProblems returns the errors that follow from the leader's present state, and records those that have ended.
+func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorConfig) (present []protocol.Problem) {
 	present = append([]protocol.Problem{}, l.condition.listProblems()...)
 	add := func(party protocol.Party, since time.Time, message string) {
 		present = append(present, protocol.Problem{Party: party, Message: message, Time: since})
@@ -170,9 +178,9 @@ func (l *leader) listProblems(now time.Time, mirrors []protocol.MirrorConfig) (p
 	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options, len(l.machine.GetState().Record.Members)) {
 		add(protocol.PartyCluster, l.startTime, message)
 	}
-	logged, resolved := l.problems.list(now)
-	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems(), logged)
-	return present[:min(len(present), 4*maxProblems)], resolved
+	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems())
+	l.problems.setDerived(now, present)
+	return present
 }
 
 // countCommitted returns the committed ledgers. They are measured at intervals, in which the watermark may pass them.

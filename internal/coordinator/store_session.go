@@ -191,7 +191,6 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		s.problems = report.Problems
 		return
 	}
-	set.problems.addEnded(s.problems, report.Problems)
 	s.problems, store.FreeBytes, store.StoredBytes = report.Problems, report.FreeBytes, report.StoredBytes
 	store.isDiskBlocked, store.hasWriteFailure = report.DiskBlocked, report.HasWriteFailure
 	store.HasSlowDisk = report.HasSlowDisk
