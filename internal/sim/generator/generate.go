@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/stellar/go-stellar-sdk/xdr"
@@ -103,7 +104,7 @@ func GenerateFork(ctx context.Context, directory string, fraction float64, overl
 	return err
 }
 
-// claimDirectory locks directory and marks it with an incomplete manifest.
+// claimDirectory locks directory, removes the temporary files of a killed run, and marks it with an incomplete manifest.
 func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return nil, fmt.Errorf("create the output directory: %w", err)
@@ -113,10 +114,13 @@ func claimDirectory(directory string, manifest *Manifest) (io.Closer, error) {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
-	if err == nil && len(entries) > 0 {
+	if err == nil && slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return parseTemporaryName(entry.Name()) != manifestName }) {
 		if existing, readErr := decodeManifest(directory); readErr != nil || existing.Passphrase != manifest.Passphrase || existing.Shard != manifest.Shard {
 			err = fmt.Errorf("%w: %s holds another chain, another shard or other files; remove it or choose another directory", ErrDirectoryNotEmpty, directory)
 		}
+	}
+	if err == nil {
+		err = removeTemporaryFiles(directory)
 	}
 	if err == nil {
 		err = writeManifest(directory, manifest)

@@ -156,6 +156,21 @@ func TestGenerateResumesOnlyItsOwnDirectory(t *testing.T) {
 	}
 }
 
+func TestGenerateRemovesTheTemporaryFilesOfAKilledRun(t *testing.T) {
+	directory, expected := t.TempDir(), hashFiles(t, generatortest.GenerateFrom(t, testParameters).Directory)
+	for _, path := range []string{"manifest.json.1f.tmp", "archive/bucket/00/bucket-00.xdr.gz.2e.tmp"} {
+		if _, err := generator.WriteBytes(filepath.Join(directory, path), nil); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := generator.Generate(t.Context(), testParameters, directory, nil); err != nil {
+			t.Fatalf("with %s: %v", path, err)
+		}
+		if !maps.Equal(hashFiles(t, directory), expected) {
+			t.Errorf("with %s: the files differ from those of a fresh generation", path)
+		}
+	}
+}
+
 // Directories from other builds and platforms must continue identically. A
 // deliberate change of the chain increments formatVersion and updates this hash.
 func TestChainIsStable(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 
 	"ledgersync/internal/stellar/archive"
@@ -49,6 +50,31 @@ func writeFile(path string, write func(io.Writer) error) (sizeBytes int64, err e
 		return 0, fmt.Errorf("write %s: %w", path, err)
 	}
 	return sizeBytes, nil
+}
+
+var temporaryNamePattern = regexp.MustCompile(`^(.+)\.[0-9a-f]{1,16}` + regexp.QuoteMeta(vfs.TemporarySuffix) + `$`)
+
+// parseTemporaryName returns the final name of a temporary file of writeFile, or "" for any other name.
+func parseTemporaryName(name string) string {
+	if match := temporaryNamePattern.FindStringSubmatch(name); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+// removeTemporaryFiles removes the temporary files of writeFile from a chain's directory and its archive.
+func removeTemporaryFiles(directory string) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(relativePath string, entry fs.DirEntry, err error) error {
+		switch path := filepath.Join(directory, relativePath); {
+		case err != nil || relativePath == ".":
+			return err
+		case entry.IsDir() && relativePath == entry.Name() && path != GetArchiveDirectory(directory):
+			return fs.SkipDir
+		case !entry.IsDir() && parseTemporaryName(entry.Name()) != "":
+			return os.Remove(path)
+		}
+		return nil
+	})
 }
 
 // WriteBytes replaces path atomically with data, without a sync. It creates its parents and returns its size.
