@@ -45,7 +45,6 @@ func TestStitchedLedgersAreUploadedOnlyWithTheirDigest(t *testing.T) {
 
 // The catalog of an earlier release lacks the digests between the last full segment and the watermark.
 func TestRepairChainsOverCheckpointsWithoutAStitchedDigest(t *testing.T) {
-	t.Parallel()
 	f, ledgers := newFixture(t, 575), chain.Range{First: 1, Last: 127}
 	f.startWorker()
 	f.waitForResult(f.assignReplay(ledgers.First, ledgers.Last), protocol.OutcomeDone)
