@@ -42,8 +42,15 @@ func (h *hub) confirmSegmentSize(stored chain.SegmentSize) error {
 		h.end(err)
 		return err
 	}
-	h.isSegmentSizeAssumed = false
+	h.acceptSegmentSize()
 	return nil
+}
+
+// acceptSegmentSize ends the assumption, unless the leadership has ended: steps and sessions can still run after a segmentSizeError.
+func (h *hub) acceptSegmentSize() {
+	if h.isSegmentSizeAssumed && h.ctx.Err() == nil {
+		h.isSegmentSizeAssumed = false
+	}
 }
 
 // backupSizeSearch is the wait of a new node for the segment size of its backups.
@@ -107,7 +114,7 @@ func (l *leader) updateSegmentSize(now time.Time) {
 		return
 	}
 	if cmp.Or(l.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
-		l.isSegmentSizeAssumed = false
+		l.acceptSegmentSize()
 		return
 	}
 	search := &l.backupSizeSearch

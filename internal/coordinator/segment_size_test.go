@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/wire/protocol"
 )
@@ -84,5 +86,25 @@ func TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout(t *testing.T) {
 		if search.getFailure(time.Second).block == nil {
 			t.Errorf("error %v after the timeout: expected a block, actual none", err)
 		}
+	}
+}
+
+func TestContradictedSegmentSizeIsNeverConfirmed(t *testing.T) {
+	for name, applyEvent := range map[string]func(*leader){
+		"a last step":                   func(l *leader) { l.updateSegmentSize(time.Now()) },
+		"a store with the assumed size": func(l *leader) { _ = l.confirmSegmentSize(testSegmentSize) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := &leader{server: new(server), hub: newHub(testIdentity), machine: recovery.New(recovery.State{}, recovery.Config{StoreCount: 1}, false)}
+			l.ctx, l.end = context.WithCancelCause(t.Context())
+			l.isSegmentSizeAssumed = true
+			if err := l.confirmSegmentSize(2 * testSegmentSize); err == nil {
+				t.Fatal("another segment size: expected an error, actual none")
+			}
+			applyEvent(l)
+			if l.hasIdentity() || l.getCatalogIdentity().Passphrase != "" {
+				t.Fatalf("expected no identity to distribute or save, actual %+v", l.identity)
+			}
+		})
 	}
 }
