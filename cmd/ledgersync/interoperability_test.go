@@ -70,14 +70,29 @@ func downloadStatus(t *testing.T, url string) (status protocol.Status) {
 	return status
 }
 
-// decodeArchiveFile returns the XDR of a compressed file, or the fields of a state file that a hash covers.
-func decodeArchiveFile(t *testing.T, path string, content []byte) any {
+// pendingMerge is the field next of a level in a state file.
+type pendingMerge struct {
+	State              int
+	Output, Curr, Snap string
+	Shadow             []string
+}
+
+// decodeArchiveFile returns the XDR of a compressed file, or the ledger and the bucket lists of a state file, with its pending merges unless clearsMerges.
+func decodeArchiveFile(t *testing.T, path string, content []byte, clearsMerges bool) any {
 	if strings.HasSuffix(path, ".json") {
 		var state struct {
-			CurrentLedger  int
-			CurrentBuckets []struct{ Curr, Snap string }
+			CurrentLedger                     int
+			CurrentBuckets, HotArchiveBuckets []struct {
+				Curr, Snap string
+				Next       pendingMerge
+			}
 		}
 		requireNoError(t, json.Unmarshal(content, &state))
+		if clearsMerges {
+			for index := range state.CurrentBuckets {
+				state.CurrentBuckets[index].Next = pendingMerge{}
+			}
+		}
 		return state
 	}
 	decompressor, err := gzip.NewReader(bytes.NewReader(content))
@@ -89,6 +104,11 @@ func decodeArchiveFile(t *testing.T, path string, content []byte) any {
 
 // requireSameArchive compares every file of directory with that of the node at url, which keeps no scp/ files.
 func requireSameArchive(t *testing.T, directory, url string) {
+	compareArchives(t, directory, url, false)
+}
+
+// compareArchives is requireSameArchive. With expectsClearedMerges, the node's state files must have no pending merge.
+func compareArchives(t *testing.T, directory, url string, expectsClearedMerges bool) {
 	fileCount := 0
 	requireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -100,7 +120,7 @@ func requireSameArchive(t *testing.T, directory, url string) {
 		}
 		expected, err := os.ReadFile(filepath.Join(directory, path))
 		actual := downloadBody(t, url+"/archive/"+path, http.StatusOK)
-		if fileCount++; err == nil && !reflect.DeepEqual(decodeArchiveFile(t, path, expected), decodeArchiveFile(t, path, actual)) {
+		if fileCount++; err == nil && !reflect.DeepEqual(decodeArchiveFile(t, path, expected, expectsClearedMerges), decodeArchiveFile(t, path, actual, false)) {
 			t.Errorf("the node's %s differs from that of %s", path, directory)
 		}
 		return err
@@ -150,7 +170,7 @@ func TestRealArchivesSyncAndAreServedBack(t *testing.T) {
 					return false
 				})
 			}
-			requireSameArchive(t, reference.Directory, archiveURL)
+			compareArchives(t, reference.Directory, archiveURL, test.engine == engine.NameNone)
 			requireRealTransactions(t, reference, url, test.engine == engine.NameReplay)
 			requireArchivistScan(t, archiveURL)
 			startCommand(t, "verify", "--node", url).requireExit(t, exitSuccess)
