@@ -68,13 +68,9 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 	if reporter.Finish(); err != nil {
 		return err
 	}
-	var engineFlag string
-	if !engine.ComputesState(summary.Engine) {
-		engineFlag = " --engine " + engine.NameNone
-	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Backed up ledgers 1..%d to %s: %d segments written (%d bytes), %d kept.\n"+
 		"To restore it: sync --clone-from '%[2]s' --trusted-hash %[1]d:%[6]s --content-digest %[1]d:%[7]s%[8]s\n",
-		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest, engineFlag)
+		summary.End.Ledger, options.Output, summary.SegmentsWritten, summary.BytesWritten, summary.SegmentsKept, summary.End.HeaderHash, summary.End.ContentDigest, formatEngineFlag(summary.Engine))
 	if err != nil || summary.IncompleteReason == "" {
 		return err
 	}
@@ -83,4 +79,12 @@ func runBackup(command *cobra.Command, node *nodeFlags, location string, options
 		return &exitError{exitNoGoodCopy, err}
 	}
 	return err
+}
+
+// formatEngineFlag returns the flag that selects the engine name, with a leading space, or "" for the default engine.
+func formatEngineFlag(name string) string {
+	if name == engine.NameReplay {
+		return ""
+	}
+	return " --engine " + name
 }

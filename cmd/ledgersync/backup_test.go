@@ -122,6 +122,14 @@ func TestCheckAcceptsTheRestoreFlagsOfABackup(t *testing.T) {
 	startCommand(t, "check", "--clone-from", location, "--trusted-hash", formatLedgerHash(134, chain.Hash{1})).requireExit(t, exitFailure, "ledger 134")
 }
 
+func TestRestoreFlagsNameEveryEngineButTheDefault(t *testing.T) {
+	for name, expected := range map[string]string{"replay": "", "meta": " --engine meta", "none": " --engine none"} {
+		if actual := formatEngineFlag(name); actual != expected {
+			t.Errorf("engine %s: expected %q, actual %q", name, expected, actual)
+		}
+	}
+}
+
 func TestBackupWithoutAnEngineIsRestoredWithItsPrintedFlags(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 127, 1)

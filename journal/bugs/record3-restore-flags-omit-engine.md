@@ -1,0 +1,25 @@
+# The flags that backup prints restored a meta node as replay
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+The restored node had the engine `replay`, and then refused the original node's `--engine meta`.
+
+## Cause
+
+`backup` printed `--engine` only for `none`.
+
+## Fix
+
+It prints the flag for every engine but the default.
+
+## Test
+
+`TestRestoreFlagsNameEveryEngineButTheDefault`.
+
+## Cost
+
+None.
