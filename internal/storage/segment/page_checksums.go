@@ -37,6 +37,16 @@ func (r *Reader) WithPageChecksums(getChecksums func() (PageChecksums, error)) *
 	return &copied
 }
 
+// MatchesProvenancePages reports whether checksums has those of the pages with the provenance.
+// Two files of one segment may have the same size and differ only there.
+func (r *Reader) MatchesProvenancePages(checksums PageChecksums) bool {
+	if r.info.FormatVersion == 1 {
+		return true
+	}
+	_, err := r.WithPageChecksums(func() (PageChecksums, error) { return checksums, nil }).readExtent(r.footer.getProvenanceExtent())
+	return err == nil
+}
+
 // ProvePageChecksums reads the checksums of the file, and returns them if check accepts a reader of exactly those pages.
 func (r *Reader) ProvePageChecksums(check func(*Reader) error) (checksums PageChecksums, err error) {
 	if err = r.CopyFile(&checksums); err == nil {

@@ -87,14 +87,16 @@ func (s *Store) bindChecksums(held *entry, source *segment.Reader) *segment.Read
 }
 
 // loadChecksums returns the checksums of held. If there are none, it proves those of source by the hashes of its content.
+// So it does for those of another file of the same name, which a rewrite or a repair has replaced.
 func (s *Store) loadChecksums(held *entry, source *segment.Reader) (segment.PageChecksums, error) {
 	held.checksumMutex.Lock()
 	defer held.checksumMutex.Unlock()
-	if checksums := s.unsaved.get(held); checksums != nil {
+	if checksums := s.unsaved.get(held); checksums != nil && source.MatchesProvenancePages(checksums) {
 		return checksums, nil
 	}
 	if content, err := vfs.ReadFile(s.options.FS, s.getChecksumPath(held)); err == nil && len(content) > crc32.Size {
-		if checksums := content[:len(content)-crc32.Size]; bytes.HasSuffix(content, computeChecksumTrailer(held, checksums)) {
+		checksums := content[:len(content)-crc32.Size]
+		if bytes.HasSuffix(content, computeChecksumTrailer(held, checksums)) && source.MatchesProvenancePages(checksums) {
 			return checksums, nil
 		}
 	}

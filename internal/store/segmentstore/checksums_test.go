@@ -98,6 +98,20 @@ func TestChecksumFileSavesTheProofAndIsRemovedWithItsSegment(t *testing.T) {
 	}
 }
 
+func TestChecksumFileOfAReplacedFileIsIgnored(t *testing.T) {
+	source, fileSystem := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), memfs.New()
+	ledgers := source.GetRange()
+	s := openTestStore(t, fileSystem, testChainIdentity)
+	requireNoError(t, s.Put(bytes.NewReader(source.WriteClonedSegment(t, ledgers, "https://a.example")), 0))
+	path := s.getPath(s.findExact(ledgers))
+	requireNoError(t, s.Close())
+	// This is the state after a kill between the rename of a rewritten file and FlushChecksums.
+	requireNoError(t, vfs.WriteFile(fileSystem, path, source.WriteClonedSegment(t, ledgers, "https://b.example")))
+	s = openTestStore(t, fileSystem, testChainIdentity)
+	defer s.Close()
+	requireNoError(t, s.VerifySegment(t.Context(), ledgers))
+}
+
 // BenchmarkPageChecksums measures the operations that record, load or compare them.
 func BenchmarkPageChecksums(b *testing.B) {
 	source := segmenttest.NewChain(b, segmenttest.Parameters{LedgerCount: 63, MaxTransactions: 600, BucketBytes: 9000})
