@@ -86,13 +86,17 @@ func (h *Handler) readBody(ctx context.Context, writer http.ResponseWriter, requ
 }
 
 // spillBody receives source, whose errors are sticky, into queue as far as that has space. It returns a replacement for source.
+// The last, partial buffer stays in memory, so a small body does not depend on the disk.
 func spillBody(source io.Reader, queue *spill.Queue) (_ io.Reader, spilledBytes int64) {
 	defer queue.CloseWrite()
 	buffer := make([]byte, bodyGrowthFactor*smallBodyBytes)
 	for {
-		readCount, readErr := io.ReadFull(source, buffer)
-		writtenCount, writeErr := queue.Write(buffer[:readCount])
-		if spilledBytes += int64(writtenCount); readErr != nil || writeErr != nil {
+		var writtenCount int
+		readCount, err := io.ReadFull(source, buffer)
+		if err == nil {
+			writtenCount, err = queue.Write(buffer)
+		}
+		if spilledBytes += int64(readCount); err != nil {
 			return io.MultiReader(spilledBody{queue}, bytes.NewReader(buffer[writtenCount:readCount]), source), spilledBytes
 		}
 	}

@@ -14,7 +14,7 @@ Each retry was admitted, and kept its grant while it blocked.
 
 ## Fix
 
-The reads of one segment take at most half of the budget. A blocked read still keeps its grant, since it cannot be interrupted and its buffers exist. So blocked reads of several segments can still fill the budget, and peers then use other holders.
+The reads of one segment take at most half of the budget, and three quarters since [a later fix](disks3-2-downloads-delay-ledger-reads.md). A blocked read still keeps its grant, since it cannot be interrupted and its buffers exist. So blocked reads of several segments can still fill the budget, and peers then use other holders.
 
 ## Test
 

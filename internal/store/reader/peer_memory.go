@@ -54,23 +54,31 @@ func getFirstLedger(request any) chain.Sequence {
 // segmentShareCount is large, so that few segments have the share of one whose reads block.
 const segmentShareCount = 1021
 
-type segmentShares [segmentShareCount]*semaphore.Weighted
+type segmentShares struct {
+	shareBytes int64
+	semaphores [segmentShareCount]*semaphore.Weighted
+}
 
 func newSegmentShares(shareBytes int64) (shares segmentShares) {
-	for index := range shares {
-		shares[index] = semaphore.NewWeighted(shareBytes)
+	shares.shareBytes = shareBytes
+	for index := range shares.semaphores {
+		shares.semaphores[index] = semaphore.NewWeighted(shareBytes)
 	}
 	return shares
 }
 
 // reservePeerMemory waits for the memory of a peer's request. A read that blocks on the disk cannot be interrupted and keeps its
-// buffers, so those of one segment take at most half of the budget. The caller must call endRead, and the memory is held until ctx ends too.
+// buffers, so those of one segment take at most three quarters of the budget. The caller must call endRead, and the memory is held until ctx ends too.
 func (r *Reader) reservePeerMemory(ctx context.Context, local *localStore, request any) (endRead func(), _ error) {
 	sizeBytes := r.estimatePeerBytes(request)
 	if sizeBytes <= 0 {
 		return func() {}, nil
 	}
-	share, shareBytes := r.segmentShares[local.segmentSize.Index(getFirstLedger(request))%segmentShareCount], min(sizeBytes, r.options.PeerMemoryBytes/2)
+	shares := &r.segmentShares
+	if _, isFile := request.(*readFileRequest); isFile && sizeBytes >= ledgerBucketBytes {
+		shares = &r.derivedFileShares
+	}
+	share, shareBytes := shares.semaphores[local.segmentSize.Index(getFirstLedger(request))%segmentShareCount], min(sizeBytes, shares.shareBytes)
 	if err := share.Acquire(ctx, shareBytes); err != nil {
 		return nil, err
 	}

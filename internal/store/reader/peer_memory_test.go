@@ -1,0 +1,34 @@
+package reader
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ledgersync/internal/platform/admission"
+	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestLedgerReadDoesNotQueueBehindDerivedFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budgetBytes = 128 << 20
+		r := &Reader{
+			cache: newLedgerCache(1 << 20), peerMemory: admission.NewBudget(budgetBytes),
+			segmentShares: newSegmentShares(budgetBytes / 4), derivedFileShares: newSegmentShares(budgetBytes / 2),
+		}
+		local := &localStore{segmentSize: 64}
+		for range 8 {
+			go func() {
+				_, _ = r.reservePeerMemory(t.Context(), local, &readFileRequest{File: archive.File{Category: archive.CategoryTransactions}, Checkpoint: 63})
+			}()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := r.reservePeerMemory(ctx, local, &readLedgersRequest{Range: chain.Range{First: 2, Last: 2}, TargetBytes: 1 << 20}); err != nil {
+			t.Errorf("expected memory for a ledger, actual error %v", err)
+		}
+	})
+}
