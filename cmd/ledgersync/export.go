@@ -46,7 +46,7 @@ func newExportCommand() *cobra.Command {
 	var options export.Options
 	var format exportFormat
 	command := &cobra.Command{
-		Use:   "export --node URL --output DIR",
+		Use:   "export --node URL --output LOCATION",
 		Short: "Write a node's stitched history as a standard archive or a data lake",
 		Long: `Export writes ledgers 1 to the node's last stitched checkpoint and checks every
 file by hash. Running it again keeps the valid files and adds the rest. The

@@ -34,7 +34,7 @@ func newScanCommand() *cobra.Command {
 		Short: "Check any history archive by hashes, without a node",
 		Long: `Scan reads every header, transactions, results, state and bucket file of the
 selected checkpoints, for any protocol version, and lists each file that is bad
-or missing. URL is an http, https or file URL, or a directory.
+or missing. URL is an http, https, s3 or file URL, or a directory.
 
 Without a trusted hash, a clean scan shows only that the archive is
 self-consistent. A trusted hash proves the ledgers up to it.

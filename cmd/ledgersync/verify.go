@@ -39,8 +39,8 @@ checksums, hashes and digests. It then checks that every ledger has all its
 copies and that they form the chain that the node reports. Stores repair the
 damaged copies that they find.
 
-A backup is checked in place and not modified. To repair it, delete the damaged
-files and run backup again.
+A backup is checked in place and not modified. To repair it, run backup again
+without --no-check.
 
 A backup whose latest run did not finish fails if a trusted hash or --to lies
 beyond the ledgers that it holds.

@@ -138,11 +138,7 @@ func checkOutputFiles(ctx context.Context, pool *mirror.Pool, ledgers []chain.Le
 	var group errgroup.Group
 	for _, hash := range state.ListBuckets() {
 		group.Go(func() error {
-			file := archive.File{Category: archive.CategoryBucket, Bucket: hash}
-			sizeBytes, err := pool.GetSize(ctx, file)
-			if err == nil && sizeBytes == 0 {
-				return fmt.Errorf("%s is empty", file.Path())
-			}
+			_, err := pool.GetSize(ctx, archive.File{Category: archive.CategoryBucket, Bucket: hash})
 			if mirror.IsTransientFailure(err) || ctx.Err() != nil { // GetSize does not retry, but the sync does.
 				return nil
 			}

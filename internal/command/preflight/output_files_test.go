@@ -45,19 +45,36 @@ func TestCheckWithoutAnEngineAgreesWithTheSync(t *testing.T) {
 		emptyPathPart     string
 		isWarningExpected bool
 	}{{100, "results-0000007f", false}, {127, "/bucket/", true}, {40, "/scp/", true}} {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if !strings.Contains(request.URL.Path, test.emptyPathPart) {
-				http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
-			}
-		}))
-		t.Cleanup(server.Close)
 		var warnings []string
 		options := Options{
-			Engine: engine.NameNone, Mirrors: []protocol.MirrorConfig{{URL: server.URL}}, isThorough: true,
+			Engine: engine.NameNone, Mirrors: []protocol.MirrorConfig{{URL: startPartlyEmptyMirror(t, source, test.emptyPathPart)}}, isThorough: true,
 			Warn: func(message string) { warnings = append(warnings, message) },
 		}
 		if options.checkHistory(t.Context(), test.target); (len(warnings) > 0) != test.isWarningExpected {
 			t.Errorf("%+v: actual warnings %q", test, warnings)
 		}
 	}
+}
+
+func TestEmptyBucketsOfOneMirrorAreNoLackOfHistory(t *testing.T) {
+	source := generatortest.Generate(t, 127, 1)
+	server := httptest.NewServer(http.FileServer(http.Dir(source.ArchiveDirectory)))
+	t.Cleanup(server.Close)
+	options := Options{
+		Engine: engine.NameNone, Mirrors: []protocol.MirrorConfig{{URL: startPartlyEmptyMirror(t, source, "/bucket/")}, {URL: server.URL}}, isThorough: true,
+		Warn: func(message string) { t.Errorf("expected no warning, actual %q", message) },
+	}
+	options.checkHistory(t.Context(), 127)
+}
+
+// startPartlyEmptyMirror returns the URL of a mirror of source whose files are empty if their path contains emptyPathPart.
+func startPartlyEmptyMirror(t *testing.T, source *generatortest.Chain, emptyPathPart string) string {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(request.URL.Path, emptyPathPart) {
+			http.ServeFile(writer, request, filepath.Join(source.ArchiveDirectory, request.URL.Path))
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
 }

@@ -55,6 +55,9 @@ func (f *fetch) finishProbe(t *transfer) error {
 		}
 	}
 	f.probe.fileBytes, f.probe.receivedBytes = t.progress.response.fileBytes, t.progress.receivedBytes
+	if f.probe.fileBytes == 0 && f.only == nil {
+		return errors.New("the file is empty")
+	}
 	if f.probe.fileBytes < 0 && errors.Is(t.err, io.EOF) {
 		f.probe.measuredBytes = f.probe.receivedBytes
 	}

@@ -1,23 +1,37 @@
 package segmentstore
 
 import (
-	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgersync/internal/storage/vfs"
 )
 
+// maxWritebackDelay bounds the time until the kernel writes a changed file by itself. Linux starts after 30 s by default.
+const maxWritebackDelay = 10 * time.Minute
+
 // syncCopiedFiles makes the segments that an operator may just have copied durable, and with them the objects, before Open lets them count as replicas.
 func (s *Store) syncCopiedFiles() {
-	copied := slices.DeleteFunc(s.listEntries(), func(held *entry) bool { return !s.hasUnknownOrigin(held) })
-	if len(copied) == 0 {
-		return
-	}
-	for _, held := range copied {
-		s.syncFile(s.getPath(held))
+	hasUnknownSegment := false
+	for _, held := range s.listEntries() {
+		isUnknown := s.hasUnknownOrigin(held)
+		if path := s.getPath(held); isUnknown || isRecentlyChanged(path) {
+			s.syncFile(path)
+		}
+		hasUnknownSegment = hasUnknownSegment || isUnknown
 	}
 	for id, sizeBytes := range s.objects.sizes {
-		s.syncFile(s.getObjectPath(objectFile{id, sizeBytes}.getName(objectSuffix)))
+		if path := s.getObjectPath(objectFile{id, sizeBytes}.getName(objectSuffix)); hasUnknownSegment || isRecentlyChanged(path) {
+			s.syncFile(path)
+		}
 	}
+}
+
+// isRecentlyChanged uses the ctime, since a copy can preserve the mtime.
+func isRecentlyChanged(path string) bool {
+	var status unix.Stat_t
+	return unix.Stat(path, &status) == nil && time.Since(time.Unix(status.Ctim.Unix())) < maxWritebackDelay
 }
 
 func (s *Store) syncFile(path string) {

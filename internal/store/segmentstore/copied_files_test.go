@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -54,5 +55,46 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 	}
 	for id, object := range objects {
 		requireNoError(t, s.verifyObjectFile(objectFile{id, int64(len(object))}))
+	}
+}
+
+// syncCountingFS counts the syncs of files that were opened for reading.
+type syncCountingFS struct {
+	vfs.OS
+	syncCount *atomic.Int32
+}
+
+type syncCountingFile struct {
+	vfs.File
+	syncCount *atomic.Int32
+}
+
+func (c syncCountingFS) Open(path string) (vfs.File, error) {
+	file, err := c.OS.Open(path)
+	return syncCountingFile{file, c.syncCount}, err
+}
+
+func (c syncCountingFile) Sync() error {
+	c.syncCount.Add(1)
+	return c.File.Sync()
+}
+
+func TestKnownSegmentThatWasJustWrittenIsSyncedAtOpen(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63})
+	var syncCount atomic.Int32
+	options := Options{
+		FS: syncCountingFS{syncCount: &syncCount}, Directory: t.TempDir(), ReportProblem: func(protocol.Problem) {},
+		Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
+	}
+	s, err := Open(options)
+	requireNoError(t, err)
+	requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, source.GetRange())), 0))
+	s.Close()
+	syncCount.Store(0)
+	s, err = Open(options)
+	requireNoError(t, err)
+	defer s.Close()
+	if actual := syncCount.Load(); actual != 1 || s.hasUnknownOrigin(s.findExact(source.GetRange())) {
+		t.Errorf("expected one sync of a segment of known origin, actual %d", actual)
 	}
 }
