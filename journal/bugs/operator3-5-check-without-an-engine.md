@@ -16,9 +16,11 @@ It reported a missing file above the last checkpoint that the sync reads, a regr
 
 It does both, and warns if the target becomes 0.
 
+The first fix judged one mirror's answer, so a tester got a warning beside a good mirror. `GetSize` now asks the next mirror after an empty file.
+
 ## Test
 
-`TestCheckWithoutAnEngineAgreesWithTheSync` and `check_disagrees_with_sync.py`.
+`TestCheckWithoutAnEngineAgreesWithTheSync`, `TestEmptyBucketsOfOneMirrorAreNoLackOfHistory`, `check_rejects_one_empty_bucket.py` and `check_disagrees_with_sync.py`.
 
 ## Cost
 

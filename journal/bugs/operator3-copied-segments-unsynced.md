@@ -14,11 +14,13 @@ Only files that appeared while the store ran were synced.
 
 ## Fix
 
-`Open` syncs each segment that the store has neither received nor marked, and then the objects. A copy of a whole directory brings its marks along, so it is as durable as the operator has made it.
+`Open` syncs each segment that the store has neither received nor marked, and then the objects. A tester showed that this missed files that are copied back, since marks outlive them. It now also syncs each file that changed in the last 10 minutes.
+
+`syncfs` was rejected because it waits for every other writer of the disk, and syncing every file because a store can have 187,500.
 
 ## Test
 
-`TestFilesCopiedBeforeOpenSurviveAPowerLoss`.
+`TestFilesCopiedBeforeOpenSurviveAPowerLoss`, `TestKnownSegmentThatWasJustWrittenIsSyncedAtOpen` and `copied_segments_are_not_synced.py`.
 
 ## Cost
 
