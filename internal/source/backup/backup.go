@@ -81,6 +81,8 @@ type writer struct {
 	storedManifest []byte
 	// isManifestUnreadable is true if the manifest had a bad sector at the start.
 	isManifestUnreadable bool
+	// unlistedEnd is the last ledger of the segments found without a valid manifest, or 0. An earlier run may have reported it.
+	unlistedEnd chain.Sequence
 	// knownVersions holds the keys of the manifest's copies at the start.
 	knownVersions []string
 	digests       []chain.Hash // the node's running digest of each checkpoint up to summary.End
@@ -146,7 +148,10 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	}
 	w.manifest.Identity, w.manifest.Target = status.Identity, end
 	// Target lets the next run check that the files which it finds are of its chain.
-	err = w.writeManifest(ctx)
+	// Existing segments show that too, so publish replaces their lost manifest, unless this write must fence other runs in S3.
+	if w.unlistedEnd == 0 || !w.isLocked && !w.isManifestUnreadable {
+		err = w.writeManifest(ctx)
+	}
 	if release(); err != nil {
 		return Summary{}, err
 	}
@@ -223,7 +228,7 @@ func (w *writer) publish(ctx context.Context) (err error) {
 	}
 	fullSizes := slices.Clone(w.fullSizes)
 	w.mutex.Unlock()
-	if last < w.manifest.End.Ledger {
+	if last < max(w.manifest.End.Ledger, w.unlistedEnd) {
 		return nil
 	}
 	end, err := w.getPoint(ctx, last)

@@ -110,8 +110,14 @@ func (w *writer) checkFilesWithoutManifest(ctx context.Context) error {
 		}
 	}
 	segments := w.listSegments()
+	if len(segments) > 0 {
+		w.unlistedEnd = segments[len(segments)-1].Last
+	}
+	hasFullSegment := slices.ContainsFunc(segments, w.size.IsFull)
 	for _, ledgers := range segments {
-		if ledgers.First > w.summary.End.Ledger || !w.size.Range(w.size.Index(ledgers.First)).Covers(ledgers) {
+		aligned := w.size.Range(w.size.Index(ledgers.First))
+		hasSmallerSize := !hasFullSegment && aligned.Last < w.unlistedEnd
+		if ledgers.Last > w.summary.End.Ledger || !aligned.Covers(ledgers) || hasSmallerSize {
 			return fmt.Errorf("it has %s, but the node has segments of %d ledgers up to its watermark %d", clonesource.GetSegmentKey(ledgers), w.size, w.summary.End.Ledger)
 		}
 	}

@@ -197,3 +197,27 @@ func TestBadSectorInTheManifestIsRepairedOnlyByItsNode(t *testing.T) {
 	}
 	requireIntact(t, store.memoryStore, summary)
 }
+
+func TestRunWithUnreadableManifestNeverLowersTheBackup(t *testing.T) {
+	const key = clonesource.ManifestKey
+	source, original := newChain(t, 1), newMemoryStore(nil)
+	reported := requireBackup(t, startNode(t, source, 63, 127, 140), original)
+	files := deletePrefixes(original.copyObjects(), "versions")
+	newStore := func() failingStore {
+		return failingStore{newMemoryStore(files), key, files[key], &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}}
+	}
+	store := newStore()
+	if _, err := runBackup(t, startNode(t, source, 63, 127, 130), store); err == nil || !maps.EqualFunc(files, store.copyObjects(), bytes.Equal) {
+		t.Errorf("a node at ledger 130: expected an error and unmodified files, actual error %v", err)
+	}
+	node, store := startNode(t, source, 63, 127, 191), newStore()
+	var snapshots []memoryStore // the files that a kill before each write would leave
+	store.beforeWrite = func() error {
+		snapshots = append(snapshots, newMemoryStore(store.copyObjects()))
+		return nil
+	}
+	requireBackup(t, node, store)
+	for _, snapshot := range snapshots {
+		requireIntact(t, snapshot, reported)
+	}
+}
