@@ -15,7 +15,7 @@ and it answered 503, which breaks no promise.
 
 ## Fix
 
-The history and the data are checked with the fault active, as before. If the store has no identity file, the fault then ends, the store must serve without a restart, and the same `verify` runs through all stores.
+The history and the data are checked with the fault active, as before. If the store had no identity file when the fault fired and still has none, the fault then ends, the store must serve without a restart, and the same `verify` runs through all stores.
 The scenario, its seed and its timeouts are unchanged. Skipping `verify`, as for a lost store, was rejected as less strict.
 
 ## Test

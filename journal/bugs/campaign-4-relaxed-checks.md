@@ -14,7 +14,7 @@ Both original checks were wrong: a worker may need no write, and a clone no mirr
 
 ## Fix
 
-`sim worker` creates an empty file when its engine fails a write, and status must then blame that worker's disk. A failed write of the segment spool is not detected.
+`sim worker` creates an empty file when its engine fails a write, and status must then blame that worker's disk. It matches the error's text, so a lost `%w` does not disable the check. A failed write of the segment spool is not detected.
 A mirror's outage is excused only if a clone sent that mirror no request, and the report lists it.
 
 ## Test

@@ -3,12 +3,12 @@ package runner
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -67,7 +67,7 @@ const failedWriteFileName = "failed-write"
 
 // recordFailedWrite creates failedWriteFileName if err is the error of scenario.ActionFailWrites.
 func (e *Emulation) recordFailedWrite(err error) {
-	if errors.Is(err, syscall.EFBIG) {
+	if err != nil && strings.Contains(err.Error(), syscall.EFBIG.Error()) { // Unlike errors.Is, this needs no %w in the engine.
 		_ = os.WriteFile(filepath.Join(e.Directory, failedWriteFileName), nil, 0o600) // The process has no log for another error.
 	}
 }

@@ -1,7 +1,10 @@
 package runner
 
 import (
+	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -35,5 +38,13 @@ func TestOutageOfACloneMustFireIfItsMirrorIsUsed(t *testing.T) {
 		if len(r.report.Violations) != requestCount || len(r.report.MirrorFaultsNotDrawn) != 1-requestCount {
 			t.Errorf("%d requests: unexpected violations %v or faults not drawn %v", requestCount, r.report.Violations, r.report.MirrorFaultsNotDrawn)
 		}
+	}
+}
+
+func TestFailedWriteIsRecordedWithoutAWrappedError(t *testing.T) {
+	emulation := &Emulation{Directory: t.TempDir()}
+	emulation.recordFailedWrite(errors.New("write bucket: " + syscall.EFBIG.Error()))
+	if _, err := os.Stat(filepath.Join(emulation.Directory, failedWriteFileName)); err != nil {
+		t.Error(err)
 	}
 }

@@ -48,6 +48,8 @@ type plannedFault struct {
 	report            FiredFault
 	// workersWithoutWrites holds the targets of scenario.ActionFailWrites whose engine has not attempted a write.
 	workersWithoutWrites []*cluster.Process
+	// storesWithoutIdentity holds the targets of scenario.ActionFailWrites that had no identity file when it fired.
+	storesWithoutIdentity []*cluster.Process
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.

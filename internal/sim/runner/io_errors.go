@@ -3,8 +3,10 @@ package runner
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,6 +35,9 @@ func (f *plannedFault) startIOErrors(target *cluster.Process) error {
 		return err
 	}
 	f.ioErrorStops = append(f.ioErrorStops, stop)
+	if f.Role == scenario.RoleStore && f.Action == scenario.ActionFailWrites && isIdentityAbsent(target) {
+		f.storesWithoutIdentity = append(f.storesWithoutIdentity, target)
+	}
 	if f.Role == scenario.RoleWorker && f.Action == scenario.ActionFailWrites { // It may finish a small chain without a write.
 		f.workersWithoutWrites = append(f.workersWithoutWrites, target)
 	} else {
@@ -59,6 +64,16 @@ func (f *plannedFault) stopIOErrors() {
 	f.ioErrorStops = nil
 }
 
+func isIdentityAbsent(store *cluster.Process) bool {
+	_, err := os.Stat(filepath.Join(store.Directory, "identity.json"))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// hasPreventedIdentity reports whether store had no identity file when its writes began to fail, and still has none.
+func (f *plannedFault) hasPreventedIdentity(store *cluster.Process) bool {
+	return slices.Contains(f.storesWithoutIdentity, store) && isIdentityAbsent(store)
+}
+
 // initializeUnwritableStores ends each scenario.ActionFailWrites that has kept a new store from writing its identity. Such a
 // store has never served, and verify needs every store. It returns an error unless the store then serves within the stall timeout.
 func (r *run) initializeUnwritableStores(ctx context.Context) error {
@@ -66,7 +81,7 @@ func (r *run) initializeUnwritableStores(ctx context.Context) error {
 	defer cancel()
 	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
 		fault := r.injector.affected[store]
-		if _, err := os.Stat(filepath.Join(store.Directory, "identity.json")); err == nil || fault == nil || fault.Action != scenario.ActionFailWrites {
+		if fault == nil || !fault.hasPreventedIdentity(store) {
 			continue
 		}
 		fault.stopIOErrors()
