@@ -159,11 +159,13 @@ func (f *passphraseFinder) askNetwork(ctx context.Context, urls []string) (passp
 		return "", true, err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, passphraseTimeout)
+	passphraseContext, cancel := context.WithTimeout(ctx, passphraseTimeout)
 	defer cancel()
-	if passphrase, err = client.GetPassphrase(ctx); err == nil {
+	if passphrase, err = client.GetPassphrase(passphraseContext); err == nil {
 		return passphrase, false, nil
 	}
+	ctx, cancel = context.WithTimeout(ctx, passphraseTimeout)
+	defer cancel()
 	_, checkpoint, tipError := fetchTip(ctx, client, 0)
 	if len(f.prover.anchors) == 0 && checkpoint.Ledger > 0 {
 		f.prover.anchors = []chain.Anchor{checkpoint}

@@ -37,12 +37,20 @@ func (f *fixture) startShortNetwork() *atomic.Uint32 {
 }
 
 func TestFollowerReportsItsWaitForACheckpointBelowTheWindow(t *testing.T) {
+	for _, statusCode := range []int{http.StatusNotFound, http.StatusOK} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) { testWaitForACheckpoint(t, statusCode) })
+	}
+}
+
+// testWaitForACheckpoint has the mirror answer an unpublished file with statusCode and an error text.
+func testWaitForACheckpoint(t *testing.T, statusCode int) {
+	t.Helper()
 	f := newFixture(t, 63)
 	tip := f.startShortNetwork()
 	f.replaceFile = func(response http.ResponseWriter, _ string) bool {
 		isUnpublished := tip.Load() < 63
 		if isUnpublished {
-			response.WriteHeader(http.StatusNotFound)
+			http.Error(response, "no such file", statusCode)
 		}
 		return isUnpublished
 	}

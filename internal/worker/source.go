@@ -65,7 +65,10 @@ func (s *source) getHeaderFile(ctx context.Context, request mirror.HeaderRequest
 func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) error {
 	file := archive.File{Category: archive.CategoryHistory, Checkpoint: anchor.Ledger.Checkpoint()}
 	_, err := s.pool.Fetch(ctx, mirror.Request{File: file, IsOptional: true}, func(content io.Reader) error {
-		_, err := io.Copy(io.Discard, content)
+		data, err := archive.ReadStateFile(content)
+		if err == nil {
+			_, err = archive.ParseState(data)
+		}
 		return err
 	})
 	return err
