@@ -55,6 +55,10 @@ func (f *cloneFixture) testForgedRows(t *testing.T) {
 				testutil.WaitUntil(t, "the store reports the damage", func() bool {
 					return strings.Contains(readTextFile(t, filepath.Join(directory, "logs", "store-0.log")), "segment 256..511 is damaged")
 				})
+				testutil.WaitUntil(t, "verify passes after the repair", func() bool {
+					verify := startCommand(t, "verify", "--node", node.url)
+					return !verify.waitForExit() && verify.ProcessState.Success()
+				})
 			} else {
 				startCommand(t, "verify", "--node", node.url).requireExit(t, exitFailure, "damaged: ledgers 256..511")
 			}

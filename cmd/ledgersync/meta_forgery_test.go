@@ -71,9 +71,7 @@ func TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment(t *testing.T) {
 	lakes := []string{n.lakeDirectory, laketest.WriteLake(t, n.Passphrase, 64, records)}
 	for _, stitched := range lakes {
 		directory := t.TempDir()
-		for range 2 { // The first run may exit before the catalog has the watermark.
-			n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", stitched).requireExit(t, exitSuccess)
-		}
+		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", stitched).requireExit(t, exitSuccess)
 		requireNoError(t, os.RemoveAll(filepath.Join(directory, "store-0")))
 		n.startSyncIn(t, directory, "--segment-ledgers", "256", "--exit-when-synced", "--meta-source", lakes[0], "--meta-source", lakes[1]).requireExit(t, exitSuccess)
 	}

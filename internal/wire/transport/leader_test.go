@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 )
@@ -13,16 +14,20 @@ const silentProcedure = "/ledgersync.Test/RunSilentSession"
 
 // startSilentLeaders returns a client of servers that all claim to lead and send nothing in a session.
 func startSilentLeaders(t *testing.T, count int) *LeaderClient {
+	return startLeaders(t, count, func(ctx context.Context, _ Stream[struct{}, struct{}]) error {
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func startLeaders(t *testing.T, count int, serveSession func(context.Context, Stream[struct{}, struct{}]) error) *LeaderClient {
 	credentials, err := DeriveCredentials(GenerateSecret())
 	if err != nil {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
 	HandleAwaitLeadership(mux, func(context.Context, string) error { return nil })
-	HandleSession(mux, silentProcedure, func(ctx context.Context, _ Stream[struct{}, struct{}]) error {
-		<-ctx.Done()
-		return nil
-	})
+	HandleSession(mux, silentProcedure, serveSession)
 	var addresses []string
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -82,5 +87,34 @@ func TestSessionsThatFailAtOnceBackOff(t *testing.T) {
 	})
 	if err != nil || sessionCount > 10 {
 		t.Fatalf("sessions in 2 s: expected at most 10, actual %d and error %v", sessionCount, err)
+	}
+}
+
+func TestQueuedCommandsOfAnEndedSessionAreNotApplied(t *testing.T) {
+	const commandCount = 1000
+	client := startLeaders(t, 1, func(_ context.Context, stream Stream[struct{}, struct{}]) (err error) {
+		for range commandCount {
+			err = errors.Join(err, stream.Send(&struct{}{}))
+		}
+		return errors.Join(err, errors.New("injected end"))
+	})
+	appliedCount, senderDone := 0, make(chan struct{})
+	err := runSession(t.Context(), client, &client.addresses[0], silentProcedure, SessionHandler[struct{}, struct{}]{
+		SendReports: func(_ context.Context, send func(*struct{}) error) (err error) {
+			defer close(senderDone)
+			for ; err == nil; time.Sleep(time.Millisecond) {
+				err = send(&struct{}{})
+			}
+			return err
+		},
+		ApplyCommand: func(context.Context, *struct{}) error {
+			<-senderDone
+			appliedCount++
+			time.Sleep(5 * time.Millisecond)
+			return nil
+		},
+	})
+	if appliedCount == commandCount || !strings.Contains(err.Error(), "injected end") {
+		t.Errorf("expected fewer than %d applied commands and the leader's error, actual %d and %v", commandCount, appliedCount, err)
 	}
 }

@@ -113,8 +113,12 @@ func runSession[Report, Command any](ctx context.Context, c *LeaderClient, leade
 		silence.Stop()
 		successor.Stop()
 		stopPoll()
-		if err == nil {
-			err = handler.ApplyCommand(ctx, command)
+		select {
+		case <-senderDone: // The leader hears no result, and on a slow disk the queued commands would delay the next session.
+		default:
+			if err == nil {
+				err = handler.ApplyCommand(ctx, command)
+			}
 		}
 		if err != nil {
 			cancel(decodeError(err))
