@@ -126,10 +126,15 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 	}
 	view := c.monitor.GetView()
 	if view != c.view {
+		planner, stitched := l.prefix.clones, l.prefix.getStitchedLedger()
+		hadInput, hasNewDigests := planner.HasLedgerAfter(stitched), view.Digests != nil && (c.view == nil || c.view.Digests == nil)
 		c.view = view
-		l.prefix.clones.SetSources(view.Sources, view.InputOnly)
+		planner.SetSources(view.Sources, view.InputOnly)
 		if view.Digests != nil {
-			l.prefix.clones.SetDigests(view.Digests)
+			planner.SetDigests(view.Digests)
+		}
+		if planner.HasLedgerAfter(stitched) && (!hadInput || hasNewDigests) { // The leases that failed did not have this input.
+			l.workers.scheduler.RetryBlocks(now)
 		}
 		for _, failure := range view.Failures {
 			l.addCloneProblem(now, failure, nil)

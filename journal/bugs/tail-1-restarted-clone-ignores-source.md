@@ -1,0 +1,25 @@
+# A restarted clone halted although its source had the ledgers
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+A clone that closes ledgers from meta, restarted within a segment of the tip and below the endpoint's oldest ledger, halted as `unsupported` for 40 to 100 s.
+
+## Cause
+
+A new leader polls the sources only once the follower is blocked. Their answer did not advance the block's retry, which is due after a minute.
+
+## Fix
+
+`updateCloneSources` retries the blocks when a source is first known to have a ledger after the stitched one, and when the running digests arrive. The halt can still appear until then.
+
+## Test
+
+`connectors/restarted_clone_ignores_source.py` fails without the fix. There is no Go test.
+
+## Cost
+
+One more attempt at the blocked ranges for each of those events.
