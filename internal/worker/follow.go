@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
 )
 
 const (
@@ -150,9 +151,12 @@ func (f *follower) catchUp(top chain.Anchor, last chain.Sequence) error {
 	return nil
 }
 
-// waitForPublication waits until a mirror has the checkpoint of anchor, or for publicationGrace.
+// waitForPublication waits until a mirror or a clone source has the checkpoint of anchor, or for publicationGrace.
 // A failed probe is never reported: it does not retry, so it proves no lack of a good copy.
 func (f *follower) waitForPublication(anchor chain.Anchor) error {
+	if slices.ContainsFunc(f.CloneSources, func(source protocol.CloneSource) bool { return source.End >= anchor.Ledger.Checkpoint() }) {
+		return nil // A backup has the checkpoint's ledgers, but not the state file that probePublication requests.
+	}
 	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil {
 		return context.Cause(f.ctx)
 	}

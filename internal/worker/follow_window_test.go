@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -67,4 +69,19 @@ func TestFollowerUsesAMirrorThatIsAheadOfTheNetwork(t *testing.T) {
 	f.startShortNetwork()
 	f.startWorker()
 	f.waitForUploaded(f.assignFollow(1), 17)
+}
+
+func TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas(t *testing.T) {
+	f := newFixture(t, 63)
+	f.startShortNetwork()
+	f.replaceFile = func(response http.ResponseWriter, path string) bool {
+		isStateFile := strings.Contains(path, "history-")
+		if isStateFile {
+			response.WriteHeader(http.StatusNotFound)
+		}
+		return isStateFile
+	}
+	f.startWorker()
+	sources := []protocol.CloneSource{{URL: "file://" + t.TempDir(), End: 63}}
+	f.waitForUploaded(f.assignLease(protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: 1}, CloneSources: sources}), 17)
 }
