@@ -1,0 +1,1 @@
+../bugs/operator/common.py
