@@ -30,6 +30,7 @@ type storeOptions struct {
 	roleOptions
 	query                           config.Query
 	name, internalListen, advertise string
+	admissionDirectory              string
 	cacheMB, bucketCacheMB, scrubMB uint32
 }
 
@@ -51,9 +52,11 @@ and one with a known name and an empty disk is refilled from the others.`,
 	flags.StringVar(&options.internalListen, "internal-listen", "", fmt.Sprintf(
 		"`HOST:PORT` to bind for workers and other stores (default: port %d on every interface, or on loopback if the coordinators are there)", config.DefaultStorePort))
 	flags.StringVar(&options.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
+	flags.StringVar(&options.admissionDirectory, "admission-directory", "", "`directory` that records the node of --data and is not replaced with it; needed if the parent of --data is read-only or on the same volume")
 	flags.Uint32Var(&options.cacheMB, "cache-mb", store.DefaultCacheBytes>>20, "memory for decompressed ledgers, in `MiB`")
 	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", 0, "disk space for the buckets that workers query or load, in `MiB` (default: an eighth of the free space, and at least 32 GiB)")
 	flags.Uint32Var(&options.scrubMB, "scrub-mb-s", store.DefaultScrubBytesPerSecond>>20, "read rate of the background scrub, in `MiB` a second")
+	config.MarkPaths(flags, "admission-directory")
 	command.AddCommand(newStoreDrainCommand())
 	return makeConfigurable(command)
 }
@@ -62,6 +65,9 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	credentials, err := options.resolve()
 	if err != nil {
 		return err
+	}
+	if options.admissionDirectory != "" && isWithinDirectory(options.admissionDirectory, options.directory) {
+		return newUsageError("--admission-directory %s is within --data %s; give a directory that is not replaced with it", options.admissionDirectory, options.directory)
 	}
 	access, err := options.query.LoadAccess()
 	if err != nil {
@@ -87,7 +93,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	slog.Info("serving queries", "url", access.FormatURL(queryListener))
 	return options.run(ctx, func(ctx context.Context) error {
 		return store.Run(ctx, store.Options{
-			Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
+			Name: options.name, Directory: options.directory, AdmissionDirectory: options.admissionDirectory, Listener: listener, Address: options.advertise,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
@@ -99,6 +105,14 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			},
 		})
 	})
+}
+
+// isWithinDirectory reports whether path is directory or is below it. It does not resolve symbolic links.
+func isWithinDirectory(path, directory string) bool {
+	path, _ = filepath.Abs(path) // It fails only if the path cannot be opened.
+	directory, _ = filepath.Abs(directory)
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
 }
 
 // minPreparedHeapBytes is the heap growth below which queries see no stall.

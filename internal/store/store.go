@@ -57,6 +57,8 @@ const defaultRequestMemoryBytes = 128 << 20
 type Options struct {
 	Name      string // unique among the stores
 	Directory string // created if absent
+	// AdmissionDirectory, if not empty, is a directory outside Directory for a copy of the admission file. It is created if absent.
+	AdmissionDirectory string
 	// Listener is the internal endpoint. Run closes it.
 	Listener net.Listener
 	// Address is the host:port at which other processes reach Listener. It defaults to Listener's own.
@@ -257,6 +259,10 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 
 	s.identity.Store(identity)
 	s.admission = statefile.OpenAdmissionFile(options.FS, options.Directory, options.Credentials.KeyPEM, options.Coordinators)
+	if options.AdmissionDirectory != "" {
+		s.reportDiskError(options.FS.MkdirAll(options.AdmissionDirectory))
+		s.admission.AddCopyDirectory(options.AdmissionDirectory)
+	}
 	if s.metrics, err = registerMetrics(s); err == nil {
 		err = s.openAdmittedDirectory()
 	}

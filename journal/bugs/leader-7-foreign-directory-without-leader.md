@@ -20,7 +20,7 @@ Persisting only the refusal would not have covered a first start. Loopback ports
 
 An earlier node's directory with the same secret, addresses and path has a valid `admission`. A store therefore also writes that file beside its directory, as `.NAME.admission`, and waits for a leader if this copy is valid for another node.
 
-Still open, and without a fix under W3: that copy is absent, because the parent is read-only, as with the supplied store unit and manifests, or the later node never ran the store on that machine. Take two histories. In one, node A is the only node, and its coordinators and other stores are down. In the other, node B has replaced A, its coordinators and other stores are down, and A's directory is put back. The store has the same files, flags and unreachable peers in both, so it does the same in both. W3 requires it to serve in the first.
+Still open, and without a fix under W3: that copy is absent, because the parent is read-only and `--admission-directory` is not given (the supplied unit and manifests [give it](storage-deployed-store-serves-predecessor.md)), or the later node never ran the store on that machine. Take two histories. In one, node A is the only node, and its coordinators and other stores are down. In the other, node B has replaced A, its coordinators and other stores are down, and A's directory is put back. The store has the same files, flags and unreachable peers in both, so it does the same in both. W3 requires it to serve in the first.
 
 Binding the file to an inode would refuse a restored copy of the own directory, and accept a remounted one of the earlier node. A peer with another node ID does not show which of the two is right.
 

@@ -18,15 +18,23 @@ import (
 const admissionFileName = "admission"
 
 // AdmissionFile persists that a leader of the configured cluster has admitted a directory. All
-// other files move with the directory and agree with each other on any node. A copy beside the directory, if that
-// can be written, overrides the file of an earlier node with the same configuration. It is not safe for concurrent use.
+// other files move with the directory and agree with each other on any node. A copy outside the directory
+// overrides the file of an earlier node with the same configuration. It is not safe for concurrent use.
 type AdmissionFile struct {
-	fileSystem               vfs.FS
-	path                     string
-	absolutePath             string
-	clusterKey               []byte
-	coordinatorHosts         []string
-	content, externalContent []byte
+	fileSystem       vfs.FS
+	path             string
+	absolutePath     string
+	clusterKey       []byte
+	coordinatorHosts []string
+	content          []byte
+	externalCopies   []*externalCopy
+}
+
+// externalCopy is a copy of the admission file that does not move with the directory.
+type externalCopy struct {
+	path       string
+	content    []byte
+	isRequired bool // if false, its directory may be read-only
 }
 
 // OpenAdmissionFile reads the file of directory. clusterKey derives from the cluster secret. It modifies nothing.
@@ -40,15 +48,22 @@ func OpenAdmissionFile(fileSystem vfs.FS, directory string, clusterKey []byte, c
 	}
 	slices.Sort(hosts)
 	f := &AdmissionFile{fileSystem: fileSystem, path: filepath.Join(directory, admissionFileName), clusterKey: clusterKey, coordinatorHosts: slices.Compact(hosts)}
-	f.absolutePath, _ = filepath.Abs(f.path)                             // It fails only if the path cannot be opened.
-	f.content, _ = vfs.ReadFile(fileSystem, f.path)                      // An unreadable file admits nothing.
-	f.externalContent, _ = vfs.ReadFile(fileSystem, f.getExternalPath()) // An unreadable copy overrides nothing.
+	f.absolutePath, _ = filepath.Abs(f.path)        // It fails only if the path cannot be opened.
+	f.content, _ = vfs.ReadFile(fileSystem, f.path) // An unreadable file admits nothing.
+	parent, name := filepath.Split(filepath.Dir(f.absolutePath))
+	f.readExternalCopy(filepath.Join(parent, "."+name+"."+admissionFileName), false)
 	return f
 }
 
-func (f *AdmissionFile) getExternalPath() string {
-	parent, name := filepath.Split(filepath.Dir(f.absolutePath))
-	return filepath.Join(parent, "."+name+"."+admissionFileName)
+// AddCopyDirectory keeps a copy in copyDirectory too, which several stores may share. It modifies nothing.
+func (f *AdmissionFile) AddCopyDirectory(copyDirectory string) {
+	pathHash := sha256.Sum256([]byte(f.absolutePath))
+	f.readExternalCopy(filepath.Join(copyDirectory, fmt.Sprintf("%x.%s", pathHash[:8], admissionFileName)), true)
+}
+
+func (f *AdmissionFile) readExternalCopy(path string, isRequired bool) {
+	content, _ := vfs.ReadFile(f.fileSystem, path) // An unreadable copy overrides nothing.
+	f.externalCopies = append(f.externalCopies, &externalCopy{path: path, content: content, isRequired: isRequired})
 }
 
 func (f *AdmissionFile) computeContent(nodeID string) []byte {
@@ -67,33 +82,39 @@ func (f *AdmissionFile) GetNodeID() string {
 
 // IsAdmitted reports whether the cluster has admitted the directory to the node nodeID, and none at its path to another node since.
 func (f *AdmissionFile) IsAdmitted(nodeID string) bool {
-	return f.hasContentOf(nodeID) && !f.isOverridden(nodeID)
+	return f.hasContentOf(nodeID) && !slices.ContainsFunc(f.externalCopies, func(external *externalCopy) bool { return f.isOverridden(external, nodeID) })
 }
 
 func (f *AdmissionFile) hasContentOf(nodeID string) bool {
 	return bytes.Equal(f.content, f.computeContent(nodeID))
 }
 
-func (f *AdmissionFile) isOverridden(nodeID string) bool {
-	latestID, _, _ := strings.Cut(string(f.externalContent), " ")
-	return latestID != nodeID && bytes.Equal(f.externalContent, f.computeContent(latestID))
+func (f *AdmissionFile) isOverridden(external *externalCopy, nodeID string) bool {
+	latestID, _, _ := strings.Cut(string(external.content), " ")
+	return latestID != nodeID && bytes.Equal(external.content, f.computeContent(latestID))
 }
 
 // RecordAdmission durably makes IsAdmitted true for nodeID.
 func (f *AdmissionFile) RecordAdmission(nodeID string) error {
-	return errors.Join(f.writeExternalCopy(nodeID), f.writeContent(nodeID))
+	var err error
+	for _, external := range f.externalCopies {
+		err = errors.Join(err, f.writeExternalCopy(external, nodeID))
+	}
+	return errors.Join(err, f.writeContent(nodeID))
 }
 
-// writeExternalCopy ignores an unwritable parent directory, unless that keeps the copy of another node.
-func (f *AdmissionFile) writeExternalCopy(nodeID string) error {
+// writeExternalCopy ignores a failed write, unless the copy is required or is that of another node.
+func (f *AdmissionFile) writeExternalCopy(external *externalCopy, nodeID string) error {
 	content := f.computeContent(nodeID)
-	if bytes.Equal(f.externalContent, content) {
+	if bytes.Equal(external.content, content) {
 		return nil
 	}
-	if err := vfs.WriteFile(f.fileSystem, f.getExternalPath(), content); err == nil {
-		f.externalContent = content
-	} else if f.isOverridden(nodeID) {
-		return fmt.Errorf("delete %s, or each start of the store needs a leader: %w", f.getExternalPath(), err)
+	if err := vfs.WriteFile(f.fileSystem, external.path, content); err == nil {
+		external.content = content
+	} else if f.isOverridden(external, nodeID) {
+		return fmt.Errorf("delete %s, or each start of the store needs a leader: %w", external.path, err)
+	} else if external.isRequired {
+		return fmt.Errorf("record the admission in %s: %w", external.path, err)
 	}
 	return nil
 }

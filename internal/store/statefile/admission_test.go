@@ -3,6 +3,7 @@ package statefile
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,5 +57,34 @@ func TestAdmissionNeedsNoWritableParentDirectory(t *testing.T) {
 	requireNoError(t, OpenAdmissionFile(fileSystem, "/a", nil, nil).RecordAdmission("node"))
 	if !OpenAdmissionFile(fileSystem, "/a", nil, nil).IsAdmitted("node") {
 		t.Fatal("the directory is not admitted")
+	}
+}
+
+func TestCopyDirectoryOverridesAnEarlierNodeUnderAReadOnlyParent(t *testing.T) {
+	fileSystem, readOnlyPrefixes := memfs.New(), []string{"/x/.a", "/y/.a"}
+	requireNoError(t, errors.Join(fileSystem.MkdirAll("/x/a"), fileSystem.MkdirAll("/y/a"), fileSystem.MkdirAll("/copies")))
+	fileSystem.SetFault(func(_, path string) error {
+		if slices.ContainsFunc(readOnlyPrefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	openFile := func(directory string) *AdmissionFile {
+		file := OpenAdmissionFile(fileSystem, directory, nil, nil)
+		file.AddCopyDirectory("/copies")
+		return file
+	}
+	requireNoError(t, OpenAdmissionFile(fileSystem, "/x/a", nil, nil).RecordAdmission("earlier"))
+	earlier := openFile("/x/a")
+	if !earlier.IsAdmitted("earlier") {
+		t.Fatal("an empty copy directory revokes the admission")
+	}
+	requireNoError(t, errors.Join(openFile("/x/a").RecordAdmission("later"), openFile("/y/a").RecordAdmission("other")))
+	if requireNoError(t, vfs.WriteFile(fileSystem, earlier.path, earlier.content)); openFile("/x/a").IsAdmitted("earlier") {
+		t.Fatal("the restored directory is admitted without a leader")
+	}
+	readOnlyPrefixes = append(readOnlyPrefixes, "/copies")
+	if err := openFile("/y/a").RecordAdmission("later"); !errors.Is(err, fs.ErrPermission) {
+		t.Fatalf("RecordAdmission with a read-only copy directory: expected %v, actual %v", fs.ErrPermission, err)
 	}
 }
