@@ -17,7 +17,7 @@ The watchdog doubles its timeout after a blocked call returns. The store then co
 A disk is slow for 10 s after a blockage ends, or after a call exceeds 2.5 s under a doubled timeout. Status names it, and `RankStores` ranks its store last.
 It stays writable, since the replicas may need it. A busy disk that has never counted as blocked is not affected.
 
-An `fsync` below 2.5 s is still not detected. The tester saw a lag with 2 s and a ledger each second, and none with a ledger every 5 s.
+An `fsync` below 2.5 s is [still not detected](storage-fsync-below-timeout.md). The tester saw a lag with 2 s and a ledger each second, and none with a ledger every 5 s.
 
 ## Test
 

@@ -12,14 +12,20 @@ DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", 40))
 MAX_LAG_LEDGERS = 12  # that of /readyz
 
 
-def main(is_triggered: bool) -> bool:
+def start_cluster_with_slow_store(is_triggered: bool, injection: str):
+    """Returns the cluster, whose process "tracer" applies injection to each fsync of one store, and the name of another store."""
     cluster = Cluster(coordinator_count=1, store_count=3, worker_count=2, close_interval=CLOSE_INTERVAL)
     cluster.start_nodes()
     require_value(cluster.wait_for_status(lambda status: status["watermark"] > CHAIN["ledgers"] + 3, 60), "the node follows the tip")
     names = sorted(cluster.stores, key=lambda name: max(path.name for path in (cluster.directory / name).glob("segments/*.segment")))
     slow_name, healthy_name = names[-1 if is_triggered else 0], names[1]
     cluster.processes["tracer"] = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-e", "trace=fsync,fdatasync", "-e",
-                                                    f"inject=fsync,fdatasync:delay_enter={FSYNC_DELAY_MS}ms", "-p", str(cluster.processes[slow_name].pid)])
+                                                    f"inject=fsync,fdatasync:{injection}", "-p", str(cluster.processes[slow_name].pid)])
+    return cluster, healthy_name
+
+
+def main(is_triggered: bool) -> bool:
+    cluster, healthy_name = start_cluster_with_slow_store(is_triggered, f"delay_enter={FSYNC_DELAY_MS}ms")
     for _ in range(10):
         time.sleep(DURATION_SECONDS / 10)
         status = require_value(cluster.get_status(healthy_name), f"{healthy_name} reports a status")
@@ -29,4 +35,5 @@ def main(is_triggered: bool) -> bool:
     return lag_ledgers > MAX_LAG_LEDGERS
 
 
-run_script(main)
+if __name__ == "__main__":
+    run_script(main)
