@@ -67,8 +67,8 @@ ledgersync sim model --scenario scenarios/cluster.json --host-cores 0 --workers 
   --worker-cores 1 --store-cores 4 --worker-mbit-s 1800 --mtu-bytes 60000 --crash-fraction 0 --startup-seconds 1.6
 ```
 
-The runs took 59.4, 61.3 and 60.0 s at commit 2d5e0ab, under 500 queries a second as before: an error of -11%. The code before
-this round took 67.3 s once, which would have been -21%. Two more runs, of 64.5 and 71.1 s, had only 9 stores because a machine was
+The runs took 59.4, 61.3 and 60.0 s at commit 2d5e0ab, under 500 queries a second as before: an error of -11%. The earlier
+code took 67.3 s once, which would have been -21%. Two more runs, of 64.5 and 71.1 s, had only 9 stores because a machine was
 lost; they were repeated for that reason.
 
 The gap closed because the system stopped wasting its links (`multi-machine.md`), not because of the model. For 35 workers and 16

@@ -152,7 +152,7 @@ Mistakes:
 ## Third round: capped links and one-core workers
 
 Series 11 has the experiments, and series 12 the runs behind `docs/performance.md` of commit b07d963, on a fourth set of machines. The stores wrote to the root disk,
-which is faster than the disk of the earlier series, so compare only within this round. Each run began after all machines had deleted the previous
+which is faster than the disk of the earlier series, so compare only within these series. Each run began after all machines had deleted the previous
 one, and ended when it was synced. All gave the same digest, read at the last generated ledger. It equals the earlier series' one ledger before.
 
 ### Where the time went

@@ -47,6 +47,7 @@ or follows another chain is refused, and so is network=none during an unfinished
 		}
 		return protocol.AdminRequest{ChangeSettings: change}, nil
 	})
+	command.Flag("data").Usage = "data `directory` of a running sync command, which refuses every change; restart sync with other flags instead"
 	command.Flags().Bool("no-check", false, "set the network without probing it from this machine, or remove it during an unfinished sync")
 	return command
 }
