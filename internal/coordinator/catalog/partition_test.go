@@ -3,9 +3,16 @@ package catalog
 import (
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+
+	"ledgersync/internal/testutil"
 )
 
 // gatedWriter blocks while its gate is locked.
@@ -113,4 +120,81 @@ func TestDivergedMemberRejoins(t *testing.T) {
 	c.waitForAllVoters()
 	c.stopMember(c.saveValue(leader, "third").index)
 	c.requireValue("third")
+}
+
+// isolateLeader ends the raft traffic of leader and stalls the connections to it, until the result is called.
+func isolateLeader(t *testing.T, leader leadership, gate *sync.RWMutex) (reconnect func()) {
+	gate.Lock()
+	leader.server.cutPeers()
+	unlock := sync.OnceFunc(gate.Unlock)
+	t.Cleanup(unlock)
+	return func() {
+		unlock()
+		for _, peer := range leader.server.etcd.Cluster().Members() {
+			leader.server.etcd.MendPeer(peer.ID)
+		}
+	}
+}
+
+// An old directory elects a stale member that has never restarted. The current member then acknowledges
+// an index beyond that leader's log. raft answers with a snapshot, and panics if there is none.
+func TestStaleLeaderSurvivesAFollowerThatIsAhead(t *testing.T) {
+	t.Parallel()
+	for name, staleIndex := range map[string]int{"bootstrapped": 0, "joined": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 3)
+			gates := []*sync.RWMutex{c.insertProxy(0), c.insertProxy(1), c.insertProxy(2)}
+			stale := c.startWithValue()
+			time.Sleep(electionTimeout) // the copies must not overlap a write of the database
+			restorers := []func(){c.copyDirectory(0), c.copyDirectory(1), c.copyDirectory(2)}
+			for stale = c.saveValue(stale, "second"); stale.index != staleIndex; stale = c.saveValue(stale, "second") {
+				_ = stale.Transfer(t.Context(), c.options[staleIndex].Name) // repeated until it has taken effect
+			}
+			reconnectStale := isolateLeader(t, stale, gates[staleIndex])
+			current := c.waitForLeader()
+			for range 20 {
+				current = c.saveValue(current, "lost")
+			}
+			reconnectCurrent := isolateLeader(t, current, gates[current.index])
+			oldIndex := 3 - staleIndex - current.index
+			c.stopMember(oldIndex)
+			restorers[oldIndex]()
+			reconnectStale()
+			c.startMember(oldIndex)
+			leader := c.waitForLeader()
+			etcd := current.server.etcd
+			appliedIndex := etcd.AppliedIndex()
+			reconnectCurrent()
+			testutil.WaitUntil(t, "the member that is ahead rejoins or applies an entry", func() bool {
+				return current.member.server.Load() != current.server || etcd.AppliedIndex() > appliedIndex
+			})
+			c.waitForAllVoters()
+			c.stopMember(c.saveValue(leader, "third").index)
+			c.requireValue("third")
+		})
+	}
+}
+
+func TestEveryKindOfStartTakesASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	options := c.options[0]
+	m := &member{options: options, address: options.ListenAddress, directory: directory(options.Directory)}
+	requireNoError(t, m.directory.prepare(options.Credentials))
+	var previousIndex uint64
+	for _, how := range []bootstrap{{peers: options.Peers[:1]}, {isReforming: true}, {}} {
+		s, err := m.newServer(how)
+		requireNoError(t, err)
+		<-s.etcd.ReadyNotify()
+		requireNoError(t, s.stop())
+		requireNoError(t, m.inspectDirectory())
+		snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(m.directory.getDataPath()))
+		requireNoError(t, err)
+		snapshot := snapshots[len(snapshots)-1]
+		if snapshot.GetIndex() <= previousIndex || !slices.Equal(snapshot.GetConfState().GetVoters(), []uint64{uint64(s.etcd.MemberID())}) {
+			t.Fatalf("start %+v: expected a snapshot above index %d with this member as its voter, actual %v", how, previousIndex, snapshot)
+		}
+		previousIndex = snapshot.GetIndex()
+	}
 }

@@ -157,8 +157,9 @@ func (m *member) newServer(how bootstrap) (*server, error) {
 			}
 		}
 	}
-	if len(m.options.Peers) > 1 && len(how.peers) == 0 && !how.isReforming {
-		// A leader with a rolled-back log answers a follower that is ahead with a snapshot, and panics if it has none.
+	if len(m.options.Peers) > 1 || len(s.etcd.Cluster().Members()) > 1 {
+		// An old directory can elect any member with a stale log. That leader answers a follower that is ahead
+		// with a snapshot, and panics if it has none. The call sets an unsynchronized flag, so it precedes Start.
 		s.etcd.ForceSnapshot()
 	}
 	s.etcd.Start()
