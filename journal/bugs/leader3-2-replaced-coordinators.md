@@ -23,7 +23,7 @@ No rule can do without that statement. The former side has the inputs of a node 
 | A majority for every read | Status stops whenever one of two stores restarts, and a drained majority still confirms |
 | `--reform` only for the drain of half of the stores | An empty store under the same name needs no drain, and a store can return to the former coordinators with an old disk |
 
-As the catalog does, this assumes that an address leads to one process. It does not see a host name that is moved while the former process keeps its connections.
+As the catalog does, this assumes that an address leads to one process. It does not see [a host name that is moved](leader4-4-moved-coordinator-address.md) while the former process keeps its connections.
 
 ## Test
 
