@@ -267,6 +267,7 @@ type fakeStore struct {
 	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
 	isRecordStuck     bool
 	hasAcceptedRecord bool // since the last start
+	wasAdmitted       bool // likewise
 	isDrained         bool
 	ignoresCopies     bool
 	copyFailure       string // if not empty, every copy fails with it
@@ -289,7 +290,7 @@ func (n *testNode) startStore(name string) *fakeStore {
 }
 
 func (s *fakeStore) start() {
-	s.update(func() { s.hasAcceptedRecord = false })
+	s.update(func() { s.hasAcceptedRecord, s.wasAdmitted = false, false })
 	credentials, addresses := s.node.options.Credentials, s.node.addresses
 	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
 		client := transport.NewLeaderClient(credentials, addresses)
@@ -303,7 +304,7 @@ func (s *fakeStore) start() {
 		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
 			s.update(func() {
 				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address, HasAcceptedRecord: s.hasAcceptedRecord}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
-				s.pending.Hello.Digests = protocol.NewDigestSample(s.digests)
+				s.pending.Hello.Digests, s.pending.Hello.WasAdmitted = protocol.NewDigestSample(s.digests), s.wasAdmitted
 				for ledgers := range s.receipts {
 					s.pending.Hello.Ledgers = append(s.pending.Hello.Ledgers, ledgers)
 				}
@@ -358,6 +359,7 @@ func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreComma
 	if command.Epoch != 0 && command.Epoch < s.record.Epoch {
 		return errors.New("stale epoch")
 	}
+	s.wasAdmitted = s.wasAdmitted || command.Settings != nil
 	if command.Inventory != nil {
 		s.pending.Changes, s.pending.InventoryComplete = nil, true
 		for _, receipt := range s.receipts {

@@ -38,6 +38,8 @@ type metadata struct {
 	// TailFingerprints and TailDigests cover the stitched ledgers after the last saved receipt.
 	TailFingerprints stitcher.Fingerprints
 	TailDigests      stitcher.TailDigests
+	// RemovedStores is recovery.Machine.ListRemoved.
+	RemovedStores []string
 }
 
 // storedMetadata is metadata with the fields that format 1 had outside the record.
@@ -145,7 +147,7 @@ func (l *leader) saveCatalog() error {
 		}
 		l.mutex.Lock()
 		state, isRecovered := l.machine.GetState(), l.machine.IsRecovered()
-		current := metadata{l.getCatalogIdentity(), state, l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints(), l.prefix.stitcher.GetTailDigests(state.Record.Watermark.Ledger)}
+		current := metadata{l.getCatalogIdentity(), state, l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints(), l.prefix.stitcher.GetTailDigests(state.Record.Watermark.Ledger), l.machine.ListRemoved()}
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

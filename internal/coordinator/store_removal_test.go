@@ -99,3 +99,35 @@ func TestPendingRemovalKeepsAStoreThatHasTheLastCopies(t *testing.T) {
 		t.Fatalf("segments of store-b: expected 1, actual %d", count)
 	}
 }
+
+func TestDrainedStoreWithoutARecordStaysDrainedUnderALaterLeader(t *testing.T) {
+	n, stores := newTestNode(t, 3)
+	n.waitForMembers(stores[2], "store-a", "store-b", "store-c")
+	drained := stores[2]
+	drained.wipeDisk()
+	drained.isRecordStuck = true
+	drained.start()
+	testutil.WaitUntil(t, "the leader admits store-c", func() (wasAdmitted bool) {
+		drained.update(func() { wasAdmitted = drained.wasAdmitted })
+		return wasAdmitted
+	})
+	testutil.WaitUntil(t, "the drain is accepted", func() bool { return n.drainStore("store-c") == nil })
+	testutil.WaitUntil(t, "store-c is drained", func() bool { return slices.Contains(stores[0].getRecord().Drained, "store-c") })
+
+	epoch := stores[0].getRecord().Epoch
+	n.restart("")
+	testutil.WaitUntil(t, "the next leader has answered store-c", func() (isAnswered bool) {
+		drained.update(func() { isAnswered = drained.unpublished != nil && drained.unpublished.Epoch > epoch })
+		return isAnswered
+	})
+	drained.update(func() {
+		if record := drained.unpublished; !slices.Contains(record.Drained, "store-c") {
+			t.Errorf("drained stores: expected [store-c], actual %v with the members %v", record.Drained, record.Members)
+		}
+	})
+
+	drained.wipeDisk()
+	drained.isRecordStuck = false
+	drained.start()
+	n.waitForMembers(stores[0], "store-a", "store-b", "store-c")
+}

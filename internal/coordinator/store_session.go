@@ -66,7 +66,7 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
 		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, initialLedgers: report.Hello.Ledgers,
-		disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord, Digests: report.Hello.Digests},
+		disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord, WasAdmitted: report.Hello.WasAdmitted, Digests: report.Hello.Digests},
 	}
 	if identity := report.Hello.Identity; identity != nil {
 		current.disk.Passphrase = identity.Passphrase

@@ -46,6 +46,7 @@ func (s *server) describeDirectory() (hello *protocol.StoreHello, segmentBytes u
 		Digests: protocol.NewDigestSample(digests[:min(len(digests), (int(state.Record.Watermark.Ledger)+1)/chain.CheckpointLedgers)]),
 	}
 	hello.Identity, hello.HasAcceptedRecord = s.identity.Load(), s.record.HasAcceptedRecord()
+	hello.WasAdmitted = s.wasAdmitted.Load()
 	return hello, segmentBytes
 }
 
@@ -56,6 +57,7 @@ func (s *server) applyAdmission(command *protocol.StoreCommand) error {
 		s.isRefused = true
 		s.reportDiskError(s.admission.RevokeAdmission(s.record.GetState().Record.NodeID))
 	case command.Settings != nil:
+		s.wasAdmitted.Store(true)
 		if err := s.acceptIdentity(command.Settings.Identity, command.NodeID); err != nil {
 			return err
 		}

@@ -141,6 +141,8 @@ type server struct {
 	admission *statefile.AdmissionFile          // used only by applyCommand
 	isRefused bool                              // likewise; true from a refusal until an admission
 	identity  atomic.Pointer[protocol.Identity] // nil while the directory has none
+	// wasAdmitted is protocol.StoreHello.WasAdmitted.
+	wasAdmitted atomic.Bool
 	// segments is nil until this or an earlier run has been admitted to the node; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]
 	hasIdentity chan struct{}

@@ -15,7 +15,7 @@ A store with an empty record counted as a new store that reuses a drained name.
 ## Fix
 
 The leader remembers the stores that it has removed, until a directory without an identity, or with a record, connects under that name.
-A later leader cannot distinguish such a store from a new one. It admits it [only once it can write](storage3-1-added-unwritable-store.md).
+A [later fix](leader4-2-drained-store-rejoins-after-failover.md) extends that to the next leaders.
 
 ## Test
 

@@ -16,7 +16,9 @@ type Disk struct {
 	Passphrase string
 	// IsCurrent is true if the running process of the store has accepted a record, so that Record is not a restored one.
 	IsCurrent bool
-	Digests   protocol.DigestSample
+	// WasAdmitted is true if a leader has admitted the running process of the store.
+	WasAdmitted bool
+	Digests     protocol.DigestSample
 	// ContradictsPrefix is true if Digests differs from the digests that the leader has stitched.
 	ContradictsPrefix bool
 }

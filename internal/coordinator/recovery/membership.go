@@ -44,10 +44,17 @@ func (m *Machine) GetRole(name string) Role {
 
 // isDrained is false for an empty store that reuses the name of a drained one, also if it was refused while that one ran.
 func (m *Machine) isDrained(name string) bool {
-	record, wasHeard := m.records[name]
-	isNewStore := wasHeard && (record.Epoch == 0 || record.IsDuplicate) && !slices.Contains(m.removed, name)
+	_, wasHeard := m.records[name]
+	isNewStore := wasHeard && m.lacksRecord(name) && !slices.Contains(m.removed, name)
 	return slices.Contains(m.gone, name) || slices.Contains(m.state.Record.Drained, name) && !isNewStore
 }
+
+func (m *Machine) lacksRecord(name string) bool {
+	return m.records[name].Epoch == 0 || m.records[name].IsDuplicate
+}
+
+// ListRemoved returns the stores that stay drained even without a record. The catalog should hold them, for Config.RemovedStores.
+func (m *Machine) ListRemoved() []string { return m.removed }
 
 // ListStores returns the active and the draining stores, by ascending name. A disconnected store has no address after ExcludeFromQuorums.
 func (m *Machine) ListStores() []protocol.Member {
@@ -295,7 +302,9 @@ func (m *Machine) RemoveDrainingStore(name string) {
 	remaining := withoutMember(record.Members, name)
 	if m.isRecovered && m.isExcluded(name) {
 		m.removeGoneStore(name)
-		m.removed = append(withoutName(m.removed, name), name)
+		if m.lacksRecord(name) {
+			m.removed = append(withoutName(m.removed, name), name)
+		}
 	} else if m.isRecovered && slices.Contains(record.Draining, name) && len(record.PreviousMembers) == 0 && m.isMajorityConnected(record.Members) && m.isMajorityConnected(remaining) {
 		m.startChange(remaining)
 	}

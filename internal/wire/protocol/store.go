@@ -41,6 +41,8 @@ type StoreHello struct {
 	Ledgers []chain.Range
 	// HasAcceptedRecord is true if this process has persisted a record from a leader.
 	HasAcceptedRecord bool
+	// WasAdmitted is true if a leader has admitted this process, even if it could not write that to its directory.
+	WasAdmitted bool
 	// Digests samples the checkpoint digests up to the watermark of its record.
 	Digests DigestSample
 }
