@@ -19,7 +19,7 @@ The check of the segments compared their first ledger with the watermark, and ac
 The last ledger of the segments is a lower bound for the node's watermark and for each publication. In a directory, no manifest is written before that publication.
 A node is also refused if the segments span several of its ranges and none has its size.
 
-In S3 with `backup.json` and all its copies lost, the run still starts with an empty manifest, since that write fences other runs. It replaces nothing readable.
+In S3 with `backup.json` and all its copies lost, the run must still start with a manifest, since that write fences other runs. It was empty until [a later fix](restore-killed-run-rebuilds-empty-manifest.md).
 
 ## Test
 

@@ -149,8 +149,10 @@ func Run(ctx context.Context, client *nodeclient.Client, options Options) (Summa
 	w.manifest.Identity, w.manifest.Target = status.Identity, end
 	// Target lets the next run check that the files which it finds are of its chain.
 	// Existing segments show that too, so publish replaces their lost manifest, unless this write must fence other runs in S3.
-	if w.unlistedEnd == 0 || !w.isLocked && !w.isManifestUnreadable {
+	if w.unlistedEnd == 0 {
 		err = w.writeManifest(ctx)
+	} else if !w.isLocked && !w.isManifestUnreadable {
+		err = w.rebuildManifest(ctx)
 	}
 	if release(); err != nil {
 		return Summary{}, err

@@ -79,6 +79,28 @@ func (w *writer) writeManifest(ctx context.Context) error {
 	return w.writeVersion(ctx, clonesource.ManifestKey, version, content, w.checkOtherRun)
 }
 
+// rebuildManifest replaces a lost manifest with one that names the longest sequence of adjacent
+// segments from ledger 1 that was present at the start. WriteSegment writes a segment after its other files.
+func (w *writer) rebuildManifest(ctx context.Context) (err error) {
+	var end chain.Sequence
+	byLastLedger := map[chain.Sequence]chain.Range{0: {}}
+	for _, ledgers := range w.listSegments() { // Of those with one last ledger, the longest comes first.
+		if _, isAdjacent := byLastLedger[ledgers.First-1]; isAdjacent && ledgers.Last > end && w.sizes[clonesource.GetSegmentKey(ledgers)] > 0 {
+			byLastLedger[ledgers.Last], end = ledgers, ledgers.Last
+		}
+	}
+	for last := end; last > 0; last = byLastLedger[last].First - 1 {
+		if ledgers := byLastLedger[last]; !w.size.IsFull(ledgers) {
+			w.manifest.ShortSegments = append(w.manifest.ShortSegments, ledgers)
+		}
+	}
+	slices.Reverse(w.manifest.ShortSegments)
+	if w.manifest.End, err = w.getPoint(ctx, end); err != nil {
+		return err
+	}
+	return w.writeManifest(ctx)
+}
+
 // checkOtherRun applies the check of readExisting to a copy of the manifest that has appeared since.
 func (w *writer) checkOtherRun(ctx context.Context, versionKey string) error {
 	if slices.Contains(w.knownVersions, versionKey) {

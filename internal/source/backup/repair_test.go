@@ -221,3 +221,27 @@ func TestRunWithUnreadableManifestNeverLowersTheBackup(t *testing.T) {
 		requireIntact(t, snapshot, reported)
 	}
 }
+
+func TestKilledRunWithoutAnyManifestKeepsTheLedgers(t *testing.T) {
+	source, original := newChain(t, 1), newMemoryStore(nil)
+	requireBackup(t, startNode(t, source, 63, 127, 145), original) // Its short segment overlaps the later ones.
+	reported := requireBackup(t, startNode(t, source, 63, 127, 140, 150), original)
+	files := deletePrefixes(original.copyObjects(), "versions")
+	delete(files, clonesource.ManifestKey)
+	store := newMemoryStore(files)
+	var snapshots []memoryStore // the files that a kill before each write would leave
+	store.beforeWrite = func() error {
+		if objects := store.copyObjects(); objects[clonesource.ManifestKey] != nil {
+			snapshots = append(snapshots, newMemoryStore(objects))
+		}
+		return nil
+	}
+	requireBackup(t, startNode(t, source, 63, 127, 191), store)
+	if len(snapshots) == 0 {
+		t.Fatal("expected writes after the first manifest, actual none")
+	}
+	for _, snapshot := range snapshots {
+		requireIntact(t, snapshot, reported)
+		requireBackup(t, startNode(t, source, 63, 127, 191, 195), snapshot)
+	}
+}
