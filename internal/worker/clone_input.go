@@ -12,6 +12,7 @@ import (
 	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/platform/activity"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/mirror"
@@ -109,7 +110,7 @@ func (l *lease) readInputSource(ctx context.Context, source *inputSource, reques
 	state, store, err := source.state, "", errNoConnectedStore
 	if source.URL == clonesource.FoundLocation {
 		store = source.Store
-	} else if err = request.read(state.Source, source); err == nil || classifyCloneError(err) == protocol.AnswerInvalid {
+	} else if err = request.read(state.Source, source); err == nil || classifyCloneError(err) == protocol.AnswerInvalid || errors.Is(err, httpclient.ErrRetryAfter) {
 		state.hasAnswered.Store(true)
 	}
 	if relays := l.worker.cloner.sources.listRelays(source.URL, store, request.ledgers.First.CheckpointIndex()); len(relays) > 0 && !state.hasAnswered.Load() {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
@@ -85,7 +86,7 @@ func (j *cloneJob) tryCandidate(candidate *cloneCandidate) error {
 	} else if !state.isRelayed.Load() {
 		files := &spooledFiles{Origin: candidate.getDirect(), job: j}
 		err := j.cloneFrom(files, candidate.Name)
-		if _, isAnswer := errors.AsType[*nodeclient.StatusError](err); isAnswer || files.hasAnswered {
+		if _, isAnswer := errors.AsType[*nodeclient.StatusError](err); isAnswer || errors.Is(err, httpclient.ErrRetryAfter) || files.hasAnswered {
 			state.hasAnswered.Store(true)
 		}
 		if state.hasAnswered.Load() {

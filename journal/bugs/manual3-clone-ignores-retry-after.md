@@ -1,4 +1,4 @@
-# Open: clones and restores ignore `Retry-After`
+# Clones and restores ignored `Retry-After`
 
 ## Found by
 
@@ -10,16 +10,23 @@ After 429 with `Retry-After: 120`, S3 got 340 requests for four segments in 50 s
 
 ## Cause
 
-Only the clients of mirrors and of the network call `ParseRetryAfter`; `nodeclient`, `objectstore` and the clone planner do not.
+Only the clients of mirrors and of the network called `ParseRetryAfter`; `nodeclient`, `objectstore` and the clone planner did not.
 
 ## Fix
 
-None was attempted. A longer delay in one request's retry loop would not hold back other requests and workers. The delay must reach the planner, and must not count towards the timeouts that halt a clone.
+Each source that `clonesource.Open` returns has an `httpclient.RetryGate`, which all its requests pass, those of the S3 SDK's retry loop included. A request waits up to 2 s there, and otherwise fails
+as transient without being sent. The planner is unchanged: another source is asked at once, and replay after 10 s. As with a mirror, the delay is per process and counts towards `transient_timeout`.
+The mirrors' parser and limit are shared; their backoff is part of the pool's selection, and is not.
+
+A node states `Retry-After: 1` in its own 503 for meta and archive files. That reply may concern one lost segment, so it closes no gate, and its request can be repeated within that second.
 
 ## Test
 
-`restore/clone_source_retry_after_ignored.py [--s3]`, an expected failure.
+`TestSourceSendsNoRequestBeforeRetryAfter` fails without the fix, and `TestUnavailableFileOfANodeDelaysNoOtherRequest` without the exception. `TestSourceWaitsForAShortRetryAfter` covers the wait.
+`restore/clone_source_retry_after_ignored.py [--s3]` now counts 4 requests in 25 s.
+
+Single runs of 2047 ledgers with `Retry-After: 600`: 0.4 and 0.7 s beside a second source, and 10.7 and 10.8 s by replay. A restore from S3 alone took 15.6 s after one `Retry-After: 15`.
 
 ## Cost
 
-None.
+A single refusal now delays a clone with one source for the stated time. If that exceeds `transient_timeout`, a restore without a mirror halts until then (by reading).

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/objectstore"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/archive"
@@ -79,6 +80,7 @@ func Open(location string) (Source, error) {
 		}
 		if bucket, isBucket := store.(*objectstore.S3); isBucket {
 			bucket.RetryTimeout = time.Second // A clone retries by itself, and may have another source.
+			bucket.RetryGate = new(httpclient.RetryGate)
 		}
 		return NewBackup(store), nil
 	default:

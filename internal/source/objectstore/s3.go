@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"ledgersync/internal/platform/httpclient"
 )
 
 const (
@@ -41,6 +43,8 @@ var bucketName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 type S3 struct {
 	// RetryTimeout is how long after its first transient failure a request is repeated. Set it before the first request.
 	RetryTimeout time.Duration
+	// RetryGate, if not nil, applies Retry-After to all requests. Set it before the first request.
+	RetryGate *httpclient.RetryGate
 
 	name, bucket, prefix string
 	parameters           url.Values

@@ -92,7 +92,7 @@ func (s *S3) createClients(ctx context.Context) (*s3Clients, error) {
 	// Many compatible servers reject the newer checksums. Uploads have Content-MD5, and all content has hashes of its own.
 	settings.RequestChecksumCalculation, settings.ResponseChecksumValidation = aws.RequestChecksumCalculationWhenRequired, aws.ResponseChecksumValidationWhenRequired
 	settings.Region = cmp.Or(settings.Region, defaultRegion)
-	clients, policy := new(s3Clients), &retryPolicy{timeout: s.RetryTimeout, region: settings.Region, loadSettings: s.loadSettings}
+	clients, policy := new(s3Clients), &retryPolicy{timeout: s.RetryTimeout, gate: s.RetryGate, region: settings.Region, loadSettings: s.loadSettings}
 	if !s.parameters.Has(anonymousParameter) {
 		switch _, err := settings.Credentials.Retrieve(ctx); {
 		case err == nil:

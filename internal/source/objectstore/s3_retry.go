@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyendpoints "github.com/aws/smithy-go/endpoints"
 	"github.com/aws/smithy-go/middleware"
+
+	"ledgersync/internal/platform/httpclient"
 )
 
 const (
@@ -37,6 +39,7 @@ var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9-]{0,62}$`)
 // waits; the policy ends that loop by time, and supplies each attempt's region and credentials.
 type retryPolicy struct {
 	timeout      time.Duration
+	gate         *httpclient.RetryGate
 	loadSettings func(context.Context) (aws.Config, error)
 
 	mutex      sync.Mutex
@@ -106,9 +109,15 @@ func (e classifiedError) Unwrap() error        { return e.error }
 func (e classifiedError) RetryableError() bool { return e.isRetryable }
 
 func (p *retryPolicy) classifyAttempt(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+	if err := p.gate.Wait(ctx); err != nil {
+		return middleware.FinalizeOutput{}, middleware.Metadata{}, classifiedError{err, false}
+	}
 	output, metadata, err := next.HandleFinalize(ctx, input)
 	if err == nil {
 		return output, metadata, nil
+	}
+	if response := getResponse(err); response != nil && (response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError) {
+		p.gate.RecordReply(response.StatusCode, httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now()))
 	}
 	state := getRequestState(ctx)
 	if state.failingSince.IsZero() {

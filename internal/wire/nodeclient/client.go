@@ -73,6 +73,8 @@ type StatusError struct {
 	StatusCode int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
+	// RetryAfter is the delay that the reply states, or 0.
+	RetryAfter time.Duration `json:"-"`
 }
 
 func (e *StatusError) Error() string {
@@ -97,7 +99,7 @@ var errTruncatedJSON = errors.New("it is truncated")
 
 // readStatusError decodes a reply that has failed. A proxy's message may quote the URL.
 func (c *Client) readStatusError(response *http.Response) *StatusError {
-	failure := &StatusError{StatusCode: response.StatusCode}
+	failure := &StatusError{StatusCode: response.StatusCode, RetryAfter: httpclient.ParseRetryAfter(response.Header.Get("Retry-After"), time.Now())}
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(failure) // A proxy's body need not be JSON.
 	failure.Message = httpclient.HideAllButOrigin(failure.Message, c.baseURL)
 	return failure
