@@ -158,13 +158,7 @@ func (l *leader) getSourceTimeout() time.Duration {
 
 // hasOnlyBackups reports whether every mirror is a backup, which has no archive files but the headers.
 func (h *hub) hasOnlyBackups() bool {
-	return h.settings != nil && areAllBackups(h.settings.Mirrors)
-}
-
-func areAllBackups(mirrors []protocol.MirrorConfig) bool {
-	return !slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool {
-		return !config.IsCloneSource || clonesource.IsNodeURL(config.URL)
-	})
+	return h.settings != nil && clonesource.AreAllBackups(h.settings.Mirrors)
 }
 
 // updateFoundSegments compares the segments that stores have found with the content

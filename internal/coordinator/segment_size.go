@@ -139,7 +139,7 @@ func isRestoreWithoutMirror(mirrors []protocol.MirrorConfig) bool {
 	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool {
 		return config.IsCloneSource && clonesource.IsNodeURL(config.URL)
 	})
-	return len(others) > 0 && areAllBackups(others)
+	return len(others) > 0 && clonesource.AreAllBackups(others)
 }
 
 // fetchSegmentSize returns the segment size of the first of urls that gives a manifest, or 0 once ctx has ended. A damaged manifest may be repaired.

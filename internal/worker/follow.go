@@ -157,7 +157,8 @@ func (f *follower) waitForPublication(anchor chain.Anchor) error {
 	if slices.ContainsFunc(f.CloneSources, func(source protocol.CloneSource) bool { return source.End >= anchor.Ledger.Checkpoint() }) {
 		return nil // A backup has the checkpoint's ledgers, but not the state file that probePublication requests.
 	}
-	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil {
+	// A backup never publishes the state file. The coordinator supplies the clone sources after the failure of a lease without them.
+	if f.waitForCheckpoint(anchor); f.ctx.Err() != nil || f.node.hasOnlyBackups.Load() {
 		return context.Cause(f.ctx)
 	}
 	for startTime := time.Now(); time.Since(startTime) < publicationGrace; {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/s3test"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -84,4 +85,23 @@ func TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas(t *testing.T) {
 	f.startWorker()
 	sources := []protocol.CloneSource{{URL: "file://" + t.TempDir(), End: 63}}
 	f.waitForUploaded(f.assignLease(protocol.Lease{Kind: protocol.LeaseFollow, Range: chain.Range{First: 1}, CloneSources: sources}), 17)
+}
+
+func TestFollowerDoesNotProbeABackupForAStateFile(t *testing.T) {
+	f := newFixture(t, 63)
+	f.startShortNetwork().Store(63)
+	var probeCount atomic.Int64
+	bucket := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "history-") {
+			probeCount.Add(1)
+		}
+		s3test.RefuseIf(true, response, http.StatusNotFound, "NoSuchKey")
+	}))
+	t.Cleanup(bucket.Close)
+	f.settings.Mirrors = []protocol.MirrorConfig{{URL: "s3://backup?anonymous=true&endpoint=" + bucket.URL, IsCloneSource: true}}
+	f.startWorker()
+	f.waitForResult(f.assignFollow(1), protocol.OutcomeNoGoodCopy)
+	if actual := probeCount.Load(); actual != 0 {
+		t.Fatalf("requests for a state file: expected 0, actual %d", actual)
+	}
 }

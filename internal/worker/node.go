@@ -9,6 +9,7 @@ import (
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/engine/none"
 	"ledgersync/internal/engine/replay"
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/datalake"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/source/tip"
@@ -28,6 +29,8 @@ type node struct {
 	// network is nil while no network URL is configured.
 	network     atomic.Pointer[tip.Client]
 	networkURLs []string
+	// hasOnlyBackups is true while every mirror is a backup.
+	hasOnlyBackups atomic.Bool
 }
 
 func (w *worker) makeMirrorConfig(settings *protocol.Settings) mirror.Config {
@@ -93,6 +96,7 @@ func (n *node) applySettings(settings *protocol.Settings) error {
 			previous.Close()
 		}
 	}
+	n.hasOnlyBackups.Store(len(settings.Mirrors) > 0 && clonesource.AreAllBackups(settings.Mirrors))
 	config := n.source.worker.makeMirrorConfig(settings)
 	if err := n.meta.Configure(datalake.Settings{
 		Sources: settings.MetaSources, NetworkURLs: settings.NetworkURLs, TransientTimeout: config.TransientTimeout, OnRejection: config.OnRejection,

@@ -14,11 +14,11 @@ Without a mirror, a follower waited 20 s at its start if the endpoint no longer 
 
 ## Fix
 
-It returns at once if a clone source of the lease has the whole checkpoint. A lease without clone sources, such as the first of a new leader within a segment of the tip, still waits (by reading).
+It returns at once if a clone source of the lease has the whole checkpoint. A lease without clone sources, such as the first of a new leader within a segment of the tip, waited until [a later fix](restore-new-leader-waits-for-state-file.md).
 
 ## Test
 
-`TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas` and `connectors/restored_follower_waits_for_state_file.py`.
+`TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas` and `connectors/restored_follower_waits_for_state_file.py`. The Go test fails without the fix.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +65,11 @@ type Source interface {
 func IsNodeURL(location string) bool {
 	scheme := objectstore.GetScheme(location)
 	return scheme == "http" || scheme == "https"
+}
+
+// AreAllBackups reports whether each of mirrors is the archive of a backup.
+func AreAllBackups(mirrors []protocol.MirrorConfig) bool {
+	return !slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool { return !config.IsCloneSource || IsNodeURL(config.URL) })
 }
 
 // Open returns the source at an http or https URL of a node, whose password is
