@@ -2,10 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -48,4 +54,39 @@ func TestReplayWaitsForTheFirstInventoryOfEveryStore(t *testing.T) {
 	}
 	stores[2].start()
 	testutil.WaitUntil(t, "the start of replay", func() bool { return len(worker.listLeases()) > 0 })
+}
+
+// Within a segment of the tip, a new leader polls its clone sources only after the follower has failed.
+func TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers(t *testing.T) {
+	// Without news of a source, the scheduler retries an unsupported ledger after a minute.
+	const retryTimeout = 45 * time.Second
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, testSegmentCount-1), stores...)
+	n.waitForWatermark(511)
+	backup := t.TempDir()
+	url, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(560))
+	n.options.NetworkURLs, n.options.CloneSources = []string{url}, []string{"file://" + backup}
+	n.restart("")
+	n.waitForWatermark(511)
+	worker := n.startWorker("worker", nil)
+	var follower protocol.LeaseProgress
+	hasNewFollower := func() bool {
+		leases := worker.listLeases()
+		index := slices.IndexFunc(leases, func(lease protocol.LeaseProgress) bool {
+			return lease.Kind == protocol.LeaseFollow && lease.ID != follower.ID
+		})
+		if index >= 0 {
+			follower = leases[index]
+		}
+		return index >= 0
+	}
+	testutil.WaitUntil(t, "the worker follows", hasNewFollower)
+	// The leader may have polled the source before the store's inventory arrived, so the manifest appears only now.
+	manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity, End: clonesource.Point{Ledger: 550}})
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(backup, clonesource.ManifestKey), manifest, 0o600)))
+	worker.mutex.Lock()
+	worker.leases = slices.DeleteFunc(worker.leases, func(lease protocol.LeaseProgress) bool { return lease.ID == follower.ID })
+	worker.results = []protocol.LeaseResult{{LeaseProgress: follower, Outcome: protocol.OutcomeUnsupported, Message: "no meta", Ledger: 512}}
+	worker.mutex.Unlock()
+	testutil.WaitUntilWithin(t, retryTimeout, "the worker follows again", hasNewFollower)
 }

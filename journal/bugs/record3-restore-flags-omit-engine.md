@@ -18,7 +18,7 @@ It prints the flag for every engine but the default.
 
 ## Test
 
-`TestRestoreFlagsNameEveryEngineButTheDefault`.
+`TestRestoreFlagsNameEveryEngineButTheDefault`. It tests a function that the fix added, and fails for `meta` when that has the former condition.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A new leader polls the sources only once the follower is blocked. Their answer d
 
 ## Test
 
-`connectors/restarted_clone_ignores_source.py` fails without the fix. There is no Go test.
+`TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers` and `connectors/restarted_clone_ignores_source.py` fail without the fix. No Go test covers the retry on the arrival of the digests.
 
 ## Cost
 
