@@ -1,7 +1,7 @@
 package store_test
 
 import (
-	"bytes"
+	"encoding/json"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 )
 
@@ -40,7 +41,10 @@ func TestFullDiskDefersTheUpgradeOfTheIdentity(t *testing.T) {
 
 	fileSystem.SetFault(func(_, _ string) error { return nil })
 	testutil.WaitUntilWithin(t, testTimeout, "the upload succeeds", func() bool { return s.upload(content) == nil })
-	if stored, err := vfs.ReadFile(fileSystem, "/store/identity.json"); err != nil || bytes.Contains(stored, []byte(`"format_version": 1`)) {
-		t.Fatalf("identity.json: expected the present format version, actual %s, error %v", stored, err)
+	stored, err := vfs.ReadFile(fileSystem, "/store/identity.json") // ReadIdentity would return the present version for any stored one.
+	requireNoError(t, err)
+	var actual protocol.Identity
+	if err := json.Unmarshal(stored, &actual); err != nil || actual != testIdentity {
+		t.Fatalf("identity.json: expected %+v, actual %s, error %v", testIdentity, stored, err)
 	}
 }
