@@ -85,6 +85,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 		return nil, err
 	}
 	l.prefix.stitcher.SetTailFingerprints(stored.TailFingerprints)
+	l.prefix.stitcher.SetTailProvenance(stored.TailProvenance)
 	if err := loadPrefix(ctx, term, l.prefix); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,10 @@ func (l *leader) listProvenance(limit int) []chain.Provenance {
 	if engine.GetCapabilities(l.identity.Engine).Has(chain.CapabilityMeta) {
 		defaultMethod = chain.MethodExecuted
 	}
-	return l.prefix.stitcher.ListProvenance(l.reported.Ledger, limit, defaultMethod)
+	runs := l.prefix.stitcher.ListProvenance(l.reported.Ledger, limit, defaultMethod)
+	return l.prefix.stitcher.AppendFloorProvenance(runs, l.reported.Ledger, limit, func(index int) []*chain.Receipt {
+		return collectReceipts(l.prefix.findReadableChain(index))
+	})
 }
 
 // mergeMetaSources returns stored with each of configured added, or replacing the source with its URL.

@@ -35,9 +35,10 @@ type metadata struct {
 	Identity protocol.Identity
 	recovery.State
 	LastHalt savedHalt
-	// TailFingerprints and TailDigests cover the stitched ledgers after the last saved receipt.
+	// TailFingerprints, TailDigests and TailProvenance cover the stitched ledgers after the last saved receipt.
 	TailFingerprints stitcher.Fingerprints
 	TailDigests      stitcher.TailDigests
+	TailProvenance   []chain.Provenance
 	// RemovedStores is recovery.Machine.ListRemoved.
 	RemovedStores []string
 }
@@ -147,7 +148,12 @@ func (l *leader) saveCatalog() error {
 		}
 		l.mutex.Lock()
 		state, isRecovered := l.machine.GetState(), l.machine.IsRecovered()
-		current := metadata{l.getCatalogIdentity(), state, l.condition.lastHalt, l.prefix.stitcher.GetTailFingerprints(), l.prefix.stitcher.GetTailDigests(state.Record.Watermark.Ledger), l.machine.ListRemoved()}
+		stitched, last := l.prefix.stitcher, state.Record.Watermark.Ledger
+		current := metadata{
+			l.getCatalogIdentity(), state, l.condition.lastHalt,
+			stitched.GetTailFingerprints(), stitched.GetTailDigests(last), stitched.GetTailProvenance(last, protocol.MaxStatusRanges),
+			l.machine.ListRemoved(),
+		}
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain
 			anchors, w.unsavedAnchors = w.unsavedAnchors, nil

@@ -71,12 +71,18 @@ func (p *prefix) getStitchedLedger() chain.Sequence {
 	return max(p.floor.Ledger, p.stitcher.GetWatermark().Ledger)
 }
 
+// findReadableChain returns the adjacent segments from the start of the aligned range with index that serve stitched ledgers.
+func (p *prefix) findReadableChain(index int) []*inventory.Segment {
+	stitched := p.getStitchedLedger()
+	return p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
+		return segment.Range.Last <= stitched && p.table.IsStitchable(segment, stitched)
+	})
+}
+
 // updateAvailability records whether the stitched ledgers of an aligned range can be read.
 func (p *prefix) updateAvailability(index int) {
 	stitched, readable := p.getStitchedLedger(), p.size.Range(index).First-1
-	for _, segment := range p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
-		return segment.Range.Last <= stitched && p.table.IsStitchable(segment, stitched)
-	}) {
+	for _, segment := range p.findReadableChain(index) {
 		readable = segment.Range.Last
 	}
 	if readable < min(stitched, p.size.Range(index).Last) {

@@ -1,6 +1,8 @@
 package stitcher
 
 import (
+	"sort"
+
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
@@ -23,6 +25,48 @@ func (s *Stitcher) ListProvenance(last chain.Sequence, limit int, defaultMethod 
 	}
 	add(chain.Provenance{Range: chain.Range{First: next, Last: last}, Method: defaultMethod})
 	return runs[:min(len(runs), limit)]
+}
+
+// AppendFloorProvenance continues runs, a result of ListProvenance, with the ledgers up to last that an earlier leadership
+// has stitched. listStored returns the receipts of the readable segments in the aligned range with index. Ledgers
+// that neither those nor SetTailProvenance cover are omitted, since nothing records how they were obtained.
+func (s *Stitcher) AppendFloorProvenance(runs []chain.Provenance, last chain.Sequence, limit int, listStored func(index int) []*chain.Receipt) []chain.Provenance {
+	for next := s.watermark.Ledger + 1; next <= last && len(runs) <= limit; {
+		index := s.size.Index(next)
+		remaining := chain.Range{First: next, Last: min(last, s.size.Range(index).Last)}
+		for _, receipt := range listStored(index) {
+			runs = appendProvenanceWithin(runs, receipt.Provenance, remaining)
+			remaining.First = max(remaining.First, receipt.Range.Last+1)
+		}
+		runs, next = appendProvenanceWithin(runs, s.tailProvenance, remaining), remaining.Last+1
+	}
+	return runs[:min(len(runs), limit)]
+}
+
+// GetTailProvenance returns the provenance of the aligned range after GetProvenReceipts up to last, in at most limit elements.
+func (s *Stitcher) GetTailProvenance(last chain.Sequence, limit int) []chain.Provenance {
+	ledgers := s.size.Range(s.provenCount)
+	ledgers.Last = min(ledgers.Last, last)
+	runs := appendProvenanceWithin(nil, s.provenance, ledgers)
+	ledgers.First = max(ledgers.First, s.watermark.Ledger+1)
+	runs = appendProvenanceWithin(runs, s.tailProvenance, ledgers)
+	return runs[:min(len(runs), limit)]
+}
+
+// SetTailProvenance restores the GetTailProvenance of an earlier leadership.
+func (s *Stitcher) SetTailProvenance(runs []chain.Provenance) { s.tailProvenance = runs }
+
+// appendProvenanceWithin appends the parts of added, which is in ascending order, that lie within ledgers.
+func appendProvenanceWithin(runs, added []chain.Provenance, ledgers chain.Range) []chain.Provenance {
+	for _, run := range added[sort.Search(len(added), func(index int) bool { return added[index].Range.Last >= ledgers.First }):] {
+		run.Range = chain.Range{First: max(run.Range.First, ledgers.First), Last: min(run.Range.Last, ledgers.Last)}
+		if run.Range.First > run.Range.Last {
+			break
+		}
+		run.ClonedFrom = httpclient.GetDisplayName(run.ClonedFrom) // The catalog of an earlier version has the keys in a source's path.
+		runs = chain.AppendProvenance(runs, run)
+	}
+	return runs
 }
 
 // FindMergeSource returns the clone source whose unproven pending merges the segment of receipt has, or "".
@@ -54,10 +98,5 @@ func (s *Stitcher) ListUnprovenStates(ledgers chain.Range) (checkpoints []chain.
 
 // extendProvenance adds the ledgers of joined above the watermark. The others keep the provenance of their first stitched copy.
 func (s *Stitcher) extendProvenance(joined *chain.Receipt) {
-	for _, run := range joined.Provenance {
-		if run.Range.First = max(run.Range.First, s.watermark.Ledger+1); run.Range.Count() > 0 {
-			run.ClonedFrom = httpclient.GetDisplayName(run.ClonedFrom) // The catalog of an earlier version has the keys in a source's path.
-			s.provenance = chain.AppendProvenance(s.provenance, run)
-		}
-	}
+	s.provenance = appendProvenanceWithin(s.provenance, joined.Provenance, chain.Range{First: s.watermark.Ledger + 1, Last: joined.Range.Last})
 }

@@ -34,6 +34,7 @@ type Stitcher struct {
 	transactionCount uint64 // in receipts
 	tailTransactions uint64 // after receipts
 	tailFingerprints Fingerprints
+	tailProvenance   []chain.Provenance // from the catalog, for ledgers up to floor
 
 	// floor is the watermark of an earlier leadership. Its ledgers are stitched again if the catalog lacks them.
 	floor chain.Watermark

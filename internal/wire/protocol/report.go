@@ -34,7 +34,7 @@ type Audit struct {
 
 	Ranges            []RangeStatus `json:"ranges"`
 	UnavailableRanges []chain.Range `json:"unavailable_ranges"`
-	// Provenance tells how each range of ledgers up to BoundariesThrough was obtained.
+	// Provenance tells how each range of ledgers up to Watermark was obtained.
 	Provenance []chain.Provenance `json:"provenance"`
 	// BoundariesThrough is the last ledger with known segment boundaries. It is
 	// below Watermark only while a lost catalog is rebuilt from the stores.

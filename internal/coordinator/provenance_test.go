@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestProvenanceReachesTheWatermarkDuringARepair(t *testing.T) {
+	for name, isCatalogLost := range map[string]bool{"unfinished segment": false, "catalog and full segment": true} {
+		t.Run(name, func(t *testing.T) {
+			n, stores := newTestNode(t, 1)
+			receipts := append(listReceipts(0, 2), newReceipt(192, 200), newReceipt(201, 210))
+			var expected []chain.Provenance
+			for index, receipt := range receipts {
+				receipt.Provenance = []chain.Provenance{{Range: receipt.Range, Method: []chain.Method{chain.MethodProvenMeta, chain.MethodTrustedMeta}[index%2]}}
+				expected = append(expected, receipt.Provenance...)
+			}
+			upload(receipts, stores...)
+			n.waitForWatermark(210)
+			lostRange, catalogDirectory := receipts[4].Range, ""
+			if isCatalogLost {
+				lostRange, catalogDirectory, expected = receipts[1].Range, filepath.Join(t.TempDir(), "empty"), slices.Delete(expected, 1, 2)
+			}
+			for range 2 { // The second leader reads the catalog that the first has saved during the repair.
+				_ = stores[0].stop()
+				delete(stores[0].receipts, lostRange)
+				n.restart(catalogDirectory)
+				stores[0].start()
+				status, audit := n.waitForWatermark(210), n.getAudit()
+				if !slices.Equal(status.Provenance, expected) || !slices.Equal(audit.Provenance, expected) {
+					t.Fatalf("provenance: expected %v, actual %v in status and %v in the audit report", expected, status.Provenance, audit.Provenance)
+				}
+			}
+		})
+	}
+}
