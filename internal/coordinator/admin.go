@@ -63,7 +63,7 @@ func (l *leader) applyRequest(request *protocol.AdminRequest) (err error) {
 	default:
 		record := l.machine.GetState().Record
 		var settings protocol.NodeSettings
-		settings, err = changeSettings(record.Settings, request, len(record.Members)-len(record.Draining))
+		settings, err = changeSettings(pruneRemovals(record.Settings, l.options.NetworkURLs), request, len(record.Members)-len(record.Draining))
 		if cause := l.stores.checkWritable(settings.Replicas, ""); err == nil && cause != nil && settings.Replicas > l.nodeSettings.Replicas {
 			err = fmt.Errorf("replicas=%d would stop the watermark: %w", settings.Replicas, cause)
 		}
