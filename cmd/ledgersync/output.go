@@ -54,10 +54,9 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
 		return replaceFile(path, write)
 	}
-	return writeInPlace(path, write)
-}
-
-func writeInPlace(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 { // behind a descriptor
+		return stageAndOverwrite(path, write)
+	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
@@ -71,12 +70,9 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	createFile := func(directory string) (*renameio.PendingFile, error) {
-		return renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
-	}
-	file, err := createFile(directory)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
 	if isIrreplaceable(path, err) {
-		file, err = createFile(os.TempDir())
+		return stageAndOverwrite(path, write)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -86,14 +82,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); isIrreplaceable(path, err) {
-		return writeInPlace(path, func(output io.Writer) error {
-			input, err := os.Open(file.Name())
-			if err != nil {
-				return err
-			}
-			_, err = io.Copy(output, input)
-			return errors.Join(err, input.Close())
-		})
+		return overwriteFile(path, file.Name())
 	} else if err != nil {
 		return err
 	}
