@@ -20,6 +20,7 @@ A mirror's outage is excused only if a clone sent that mirror no request, and th
 ## Test
 
 `TestBlameIsRequiredOnceAWorkerHasFailedAWrite`, `TestOutageOfACloneMustFireIfItsMirrorIsUsed`, and the scenario `failing-writes-worker`, which also passed the original check.
+`TestFailedWriteIsRecordedWithoutAWrappedError` fails if the match is `errors.Is` again.
 
 ## Cost
 

@@ -20,6 +20,18 @@ segments of one checkpoint and delete only `segments/`, so the store keeps its d
 The catalog saves the digests of the unfinished segment. Where it lacks them, as that of an earlier release does, the worker chains the digest over its own output.
 If it has no digest to start from, only the stitcher compares. Without the catalog's digests, the worker cannot select among differing meta sources in the earlier checkpoints.
 
+That case is open. Commit 3652da2 synced one unfinished segment from one of two differing lakes, and this version then ran with both:
+
+| Loss | Checkpoints that differ | Result |
+|---|---|---|
+| The store's directory | 1 | Repaired in 8 of 8 runs; six were timed, at 0.7 to 20 s |
+| The store's directory | 10 | Still halted after 90 s in 2 of 2 runs |
+| The same, with only the original lake configured | 10 | Repaired in 2 of 2 runs |
+| The same, after one run of this version | 10 | Repaired in 2 of 2 runs |
+| Only the segment | 10 | Repaired in 2 of 2 runs |
+
+A fix would replay the segment from each source in turn, and was not attempted. The case has no script in CI, which lacks the earlier build.
+
 ## Test
 
 `TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment`, `TestRepairChainsOverCheckpointsWithoutAStitchedDigest` and `core/lost_store_disk_halts_repair.py`.
