@@ -23,6 +23,7 @@ No atomic replacement exists for such a file. Refusing it would bring back `oper
 ## Test
 
 `TestOverwriteOnAFullDiskKeepsTheEarlierOutput`, `TestInterruptedOverwriteNeverResemblesAnOutput` and `TestEarlierOutputBehindADescriptorIsOverwrittenOnlyOnSuccess` fail with a truncating copy. No test covers the lock or a power loss.
+`answers/killed_overwrite_loses_output.py` shows the remainder, as an expected failure.
 
 ## Cost
 
