@@ -31,7 +31,7 @@ func (f *cloneFixture) testDigestAboveTarget(t *testing.T) {
 	syncToTarget(t, existing, status, append(flags, "--clone-from", f.backup)...)
 	for _, directory := range []string{t.TempDir(), existing} {
 		startCommand(t, listSyncArguments(directory, []string{"--clone-from", f.backup, flags[0], flags[1], f.contentDigest, "--exit-when-synced"})...).
-			requireExit(t, exitFailure, "--content-digest is at ledger 1087", "at ledger 511")
+			requireExit(t, exitUsage, "--content-digest is at ledger 1087", "at ledger 511")
 	}
 }
 

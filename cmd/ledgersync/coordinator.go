@@ -101,7 +101,7 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 		return err
 	}
 	defer lock.Close()
-	return options.run(ctx, func(ctx context.Context) error {
+	err = options.run(ctx, func(ctx context.Context) error {
 		err := coordinator.Run(ctx, coordinator.Options{
 			Name: self.Name, Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Catalog: catalog.Options{
@@ -120,6 +120,10 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 		}
 		return err
 	})
+	if _, isFlagError := errors.AsType[*coordinator.FlagError](err); isFlagError && cluster.IsSupervised() {
+		return &exitError{cluster.ExitInvalidFlags, err}
+	}
+	return err
 }
 
 // resolvePeers sets o.index and returns the members of the catalog.

@@ -16,6 +16,7 @@ import (
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 )
 
@@ -84,6 +85,18 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	startSync(t, directory, source).requireExit(t, exitFailure, "format version is 99")
+}
+
+func TestSyncExitsWithTheUsageCodeForFlagsThatItsCoordinatorRefuses(t *testing.T) {
+	t.Parallel()
+	source := generatortest.Generate(t, 1023, 2)
+	mirror, _ := startHistoryMirror(t, source)
+	for expected, arguments := range map[string][]string{
+		"--content-digest is at ledger 2047": {"--content-digest", formatLedgerHash(2047, chain.Hash{1})},
+		"configure fewer or shorter URLs":    {"--mirror", mirror + "?padding=" + strings.Repeat("a", 32<<10)},
+	} {
+		startSync(t, t.TempDir(), source, append(arguments, "--exit-when-synced")...).requireExit(t, exitUsage, expected)
+	}
 }
 
 func TestSyncHaltsWithoutAGoodCopyAndResumesWithAnAddedMirror(t *testing.T) {

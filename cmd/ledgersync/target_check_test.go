@@ -5,5 +5,5 @@ import "testing"
 func TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine(t *testing.T) {
 	t.Parallel()
 	archiveDirectory, anchor := generateAnchoredArchive(t, 40)
-	startNewSync(t, "--engine", "none", "--mirror", archiveDirectory, "--trusted-hash", anchor).requireExit(t, exitFailure, "at or above ledger 63")
+	startNewSync(t, "--engine", "none", "--mirror", archiveDirectory, "--trusted-hash", anchor).requireExit(t, exitUsage, "at or above ledger 63")
 }

@@ -73,8 +73,8 @@ func (l *leader) checkDigestIsReachable() error {
 	if ledger <= end || !isFinal {
 		return nil
 	}
-	return &ConfigurationError{fmt.Errorf("--content-digest is at ledger %d, but the trusted hashes end the sync at ledger %d; "+
-		"add a --trusted-hash at or above ledger %[1]d, such as the one that backup printed, or a --network", ledger, end)}
+	return &FlagError{&ConfigurationError{fmt.Errorf("--content-digest is at ledger %d, but the trusted hashes end the sync at ledger %d; "+
+		"add a --trusted-hash at or above ledger %[1]d, such as the one that backup printed, or a --network", ledger, end)}}
 }
 
 // requestRunningDigest reports whether a store could be asked.

@@ -87,6 +87,11 @@ type Options struct {
 // ConfigurationError reports that the node cannot start without a change of its configuration.
 type ConfigurationError struct{ error }
 
+// FlagError wraps a ConfigurationError or a transport.RefusedError that is due to the values of the flags, and not to the content of a source.
+type FlagError struct{ error }
+
+func (e *FlagError) Unwrap() error { return e.error }
+
 // server hands requests to the present leadership, if this coordinator has one.
 type server struct {
 	options Options

@@ -172,7 +172,7 @@ func (l *leader) updateNodeSettings() (err error) {
 	}
 	if (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
 		if err := checkSettingsSize(&l.nodeSettings, &record.Settings); err != nil {
-			return newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)
+			return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
 		}
 		l.machine.SetSettings(l.nodeSettings)
 	}

@@ -19,6 +19,6 @@ func (l *leader) checkTargetIsSyncable() error {
 	if target, isFinal := l.findFinalTarget(); !isFinal || target > 0 || highest == 0 {
 		return nil
 	}
-	return &ConfigurationError{fmt.Errorf("the highest trusted hash is that of ledger %d, but --engine %s syncs only whole checkpoints; "+
-		"add a --trusted-hash at or above ledger %d, or a --network", highest, l.identity.Engine, highest.Checkpoint())}
+	return &FlagError{&ConfigurationError{fmt.Errorf("the highest trusted hash is that of ledger %d, but --engine %s syncs only whole checkpoints; "+
+		"add a --trusted-hash at or above ledger %d, or a --network", highest, l.identity.Engine, highest.Checkpoint())}}
 }

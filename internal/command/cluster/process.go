@@ -29,6 +29,10 @@ const (
 	maxLogBytes = 64 << 20
 )
 
+// ExitInvalidFlags is the exit code of a supervised role that refuses the supervisor's own flags. It is
+// EX_USAGE of sysexits.h. exitUsage cannot identify this case, since it also reports a fault of a source or a directory.
+const ExitInvalidFlags = 64
+
 // Exit reports that a process ended although the supervisor did not stop it.
 type Exit struct {
 	Name string
@@ -36,6 +40,8 @@ type Exit struct {
 	Err error
 	// Permanent is true if a restart cannot help. Otherwise the process is restarted.
 	Permanent bool
+	// HasInvalidFlags is true if the exit code was ExitInvalidFlags. It implies Permanent.
+	HasInvalidFlags bool
 }
 
 // Process is one supervised child. Its methods are safe for concurrent use.
@@ -174,9 +180,10 @@ func (p *Process) reap(command *exec.Cmd) {
 		message, panicked = readExitMessage(p.LogPath)
 		err = fmt.Errorf("%w: %s", err, message)
 	}
-	if state.ExitCode() == exitUsage && !panicked { // the Go runtime exits with 2 if it fails before main
+	hasInvalidFlags := state.ExitCode() == ExitInvalidFlags
+	if hasInvalidFlags || state.ExitCode() == exitUsage && !panicked { // the Go runtime exits with 2 if it fails before main
 		p.enabled = false
-		go p.reportExit(Exit{Name: p.Name, Err: err, Permanent: true})
+		go p.reportExit(Exit{Name: p.Name, Err: err, Permanent: true, HasInvalidFlags: hasInvalidFlags})
 		return
 	}
 	go p.reportExit(p.scheduleRestart(err, hasFailed && !stable))

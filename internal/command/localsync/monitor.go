@@ -78,7 +78,11 @@ func (m *monitor) run(ctx context.Context) error {
 			}
 		case exit := <-m.cluster.Exits:
 			if exit.Permanent {
-				return fmt.Errorf("%s failed: %w", exit.Name, exit.Err)
+				err := fmt.Errorf("%s failed: %w", exit.Name, exit.Err)
+				if exit.HasInvalidFlags {
+					return &InputError{err}
+				}
+				return err
 			}
 			m.printf("warning: %s ended (%s); restarting it", exit.Name, statustext.Sanitize(exit.Err.Error()))
 		case observation := <-observations:
