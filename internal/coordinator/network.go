@@ -39,8 +39,9 @@ type tipView struct {
 	// err is that of the last poll, which has recurred since errorTime.
 	err       error
 	errorTime time.Time
-	// unhealthy is set while the endpoint says that it is behind the network itself.
-	unhealthy error
+	// unhealthy is set while the endpoint says that it is behind the network itself, as it has since unhealthyTime.
+	unhealthy     error
+	unhealthyTime time.Time
 	// isRateLimited is true while the endpoints make polls wait.
 	isRateLimited bool
 }
@@ -145,6 +146,9 @@ func (m *networkMonitor) poll(parent context.Context, view *tipView, checksHealt
 	if checksHealth {
 		_, err := m.client.CheckHealth(ctx)
 		if _, isUnhealthy := errors.AsType[*tip.UnhealthyError](err); isUnhealthy || err == nil {
+			if view.unhealthy == nil {
+				view.unhealthyTime = view.answerTime
+			}
 			view.unhealthy = err
 		}
 	}

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -51,4 +53,40 @@ func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
 	if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
 		t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
 	}
+}
+
+// requireUnresolvedError lets setReason change the text of an error that persists, and fails if the first text is then listed as resolved.
+func (n *testNode) requireUnresolvedError(party protocol.Party, setReason func(reason string)) {
+	n.Helper()
+	setReason("first reason")
+	n.waitForProblem(party, "first reason")
+	setReason("second reason")
+	for _, problem := range n.waitForProblem(party, "second reason").ResolvedErrors {
+		if strings.Contains(problem.Message, "first reason") {
+			n.Errorf("expected no resolved error while the cause persists, actual %+v", problem)
+		}
+	}
+}
+
+func TestUnhealthyEndpointWithAChangingMessageIsNotResolved(t *testing.T) {
+	node, _ := newTestNode(t, 1)
+	endpoint := new(fakeEndpoint)
+	setReason := func(reason string) {
+		endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"error":{"code":-32603,"message":"`+reason+`"}}`))
+	}
+	setReason("initial reason")
+	endpoint.latest.Store(63)
+	server := httptest.NewServer(endpoint)
+	t.Cleanup(server.Close)
+	node.options.NetworkURLs = []string{server.URL}
+	node.wipeCatalog()
+	node.requireUnresolvedError(protocol.PartyTrust, setReason)
+}
+
+func TestFailingCopyWithAChangingMessageIsNotResolved(t *testing.T) {
+	node, stores := newTestNode(t, 2)
+	setReason := func(reason string) { stores[1].update(func() { stores[1].copyFailure = reason }) }
+	setReason("first reason")
+	upload(listReceipts(0, 0), stores[0])
+	node.requireUnresolvedError(protocol.PartyCluster, setReason)
 }

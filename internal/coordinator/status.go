@@ -166,7 +166,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 	case l.tip.err != nil:
 		add(protocol.PartyTrust, l.tip.errorTime, l.tip.err.Error())
 	case l.tip.unhealthy != nil:
-		add(protocol.PartyTrust, l.tip.answerTime, l.tip.unhealthy.Error())
+		add(protocol.PartyTrust, l.tip.unhealthyTime, l.tip.unhealthy.Error())
 	case l.tip.wasPolled && doubt != "":
 		add(protocol.PartyTrust, cmp.Or(l.tip.advanceTime, l.tip.answerTime), doubt)
 	}

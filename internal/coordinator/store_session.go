@@ -204,8 +204,12 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	for _, result := range report.Copied {
 		if set.prefix.table.EndCopy(now, store.Store, result.Range) && result.Failure != "" {
 			set.logger.Info("segment copy failed", "store", store.Name, "range", result.Range, "error", result.Failure)
+			startTime := now
+			if previous := store.copyFailure; previous != nil && set.prefix.table.AwaitsCopy(store.Store, *previous.Range) {
+				startTime = previous.Time
+			}
 			store.copyFailure = &protocol.Problem{
-				Party: protocol.PartyCluster, Source: store.Name, Range: &result.Range, Time: now,
+				Party: protocol.PartyCluster, Source: store.Name, Range: &result.Range, Time: startTime,
 				Message: fmt.Sprintf("store %s cannot copy segment %s, and tries again: %s", store.Name, result.Range, result.Failure),
 			}
 		}

@@ -3,7 +3,6 @@ package worker
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,11 +28,17 @@ var (
 	problemWindow   = problemKind{"the network does not retain a needed ledger", protocol.PartyTrust, time.Minute}
 )
 
+// raisedProblem has the latest message and the time of the first occurrence, by which the leader identifies a problem that persists.
+type raisedProblem struct {
+	protocol.Problem
+	expiryTime time.Time
+}
+
 // problemSet holds the problems to report. It is safe for concurrent use.
 type problemSet struct {
 	source   string
 	mutex    sync.Mutex
-	problems map[problemKind]protocol.Problem
+	problems map[problemKind]raisedProblem
 	warnings []protocol.Problem // since the last report
 }
 
@@ -61,13 +66,16 @@ func (s *problemSet) takeWarnings() []protocol.Problem {
 func (s *problemSet) raiseProblem(kind problemKind, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, exists := s.problems[kind]; !exists {
+	now, problem := time.Now(), s.problems[kind]
+	if now.After(problem.expiryTime) {
 		slog.Warn(kind.name, "error", err)
+		problem.Problem = protocol.Problem{Party: kind.party, Source: s.source, Time: now}
 	}
+	problem.Message, problem.expiryTime = kind.name+": "+err.Error(), now.Add(kind.lifetime)
 	if s.problems == nil {
-		s.problems = map[problemKind]protocol.Problem{}
+		s.problems = map[problemKind]raisedProblem{}
 	}
-	s.problems[kind] = protocol.Problem{Party: kind.party, Source: s.source, Message: kind.name + ": " + err.Error(), Time: time.Now()}
+	s.problems[kind] = problem
 }
 
 func (s *problemSet) clearProblem(kind problemKind) {
@@ -79,6 +87,12 @@ func (s *problemSet) clearProblem(kind problemKind) {
 func (s *problemSet) listProblems() []protocol.Problem {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.problems, func(kind problemKind, problem protocol.Problem) bool { return time.Since(problem.Time) > kind.lifetime })
-	return slices.SortedFunc(maps.Values(s.problems), func(a, b protocol.Problem) int { return cmp.Compare(a.Message, b.Message) })
+	var problems []protocol.Problem
+	for _, problem := range s.problems {
+		if !time.Now().After(problem.expiryTime) {
+			problems = append(problems, problem.Problem)
+		}
+	}
+	slices.SortFunc(problems, func(a, b protocol.Problem) int { return cmp.Compare(a.Message, b.Message) })
+	return problems
 }

@@ -1,0 +1,28 @@
+# An error that persisted was listed as resolved
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+While an endpoint was unhealthy with its latency in the message, `resolved_errors` gained about one entry a second. After 106 s they had evicted the error that did end.
+
+## Cause
+
+The leader identifies an error whose text changes by its time. An unhealthy endpoint, the problems of a worker and a failing copy had the time of their last occurrence.
+
+## Fix
+
+All three keep the time of their first occurrence.
+
+Not changed: "worker fails at files that other workers fetch" still adds a resolved entry for each failure with another text.
+
+## Test
+
+`TestUnhealthyEndpointWithAChangingMessageIsNotResolved`, `TestFailingCopyWithAChangingMessageIsNotResolved`,
+`TestPersistingProblemKeepsTheTimeOfItsFirstOccurrence` and `connectors/present_error_floods_resolved_errors.py`.
+
+## Cost
+
+The `time` of these errors no longer tells when they last occurred.
