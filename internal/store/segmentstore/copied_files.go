@@ -3,29 +3,38 @@ package segmentstore
 import (
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/storage/vfs"
 )
 
 // maxWritebackDelay bounds the time until the kernel writes a changed file by itself. Linux starts after 30 s by default.
 const maxWritebackDelay = 10 * time.Minute
 
+// maxConcurrentSyncs bounds the concurrent fsync calls of Open, which share the flushes of the device.
+const maxConcurrentSyncs = 128
+
 // syncCopiedFiles makes the segments that an operator may just have copied durable, and with them the objects, before Open lets them count as replicas.
 func (s *Store) syncCopiedFiles() {
+	var syncs errgroup.Group
+	syncs.SetLimit(min(maxConcurrentSyncs, max(machine.GetDescriptorLimit()/16, 1))) // One process may open several stores.
+	startSync := func(path string) { syncs.Go(func() error { s.syncFile(path); return nil }) }
 	hasUnknownSegment := false
 	for _, held := range s.listEntries() {
 		isUnknown := s.hasUnknownOrigin(held)
 		if path := s.getPath(held); isUnknown || isRecentlyChanged(path) {
-			s.syncFile(path)
+			startSync(path)
 		}
 		hasUnknownSegment = hasUnknownSegment || isUnknown
 	}
 	for id, sizeBytes := range s.objects.sizes {
 		if path := s.getObjectPath(objectFile{id, sizeBytes}.getName(objectSuffix)); hasUnknownSegment || isRecentlyChanged(path) {
-			s.syncFile(path)
+			startSync(path)
 		}
 	}
+	_ = syncs.Wait() // syncFile reports each error.
 }
 
 // isRecentlyChanged uses the ctime, since a copy can preserve the mtime.

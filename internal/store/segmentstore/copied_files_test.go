@@ -7,7 +7,10 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -97,4 +100,42 @@ func TestKnownSegmentThatWasJustWrittenIsSyncedAtOpen(t *testing.T) {
 	if actual := syncCount.Load(); actual != 1 || s.hasUnknownOrigin(s.findExact(source.GetRange())) {
 		t.Errorf("expected one sync of a segment of known origin, actual %d", actual)
 	}
+}
+
+// slowSyncFS delays the syncs of files that were opened for reading by a second, and counts those that have ended.
+type slowSyncFS struct{ syncCountingFS }
+
+type slowSyncFile struct{ vfs.File }
+
+func (s slowSyncFS) Open(path string) (vfs.File, error) {
+	file, err := s.syncCountingFS.Open(path)
+	return slowSyncFile{file}, err
+}
+
+func (s slowSyncFile) Sync() error {
+	time.Sleep(time.Second)
+	return s.File.Sync()
+}
+
+func TestSegmentsAreSyncedConcurrentlyAtOpen(t *testing.T) {
+	const segmentCount = 4
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 64*segmentCount - 1})
+	var syncCount atomic.Int32
+	s, err := Open(Options{
+		FS: vfs.OS{}, Directory: t.TempDir(), ReportProblem: func(protocol.Problem) {},
+		Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
+	})
+	requireNoError(t, err)
+	for index := range chain.Sequence(segmentCount) {
+		requireNoError(t, s.Put(bytes.NewReader(source.WriteSegment(t, (64*index+63).CheckpointRange())), 0))
+	}
+	s.Close()
+	s.options.FS = slowSyncFS{syncCountingFS{syncCount: &syncCount}}
+	synctest.Test(t, func(t *testing.T) { // The clock is virtual, and precedes the ctime of every file.
+		startTime := time.Now()
+		s.syncCopiedFiles()
+		if duration := time.Since(startTime); duration != time.Second || syncCount.Load() != segmentCount {
+			t.Errorf("expected %d completed syncs after 1s, actual %d after %v", segmentCount, syncCount.Load(), duration)
+		}
+	})
 }
