@@ -20,6 +20,8 @@ import (
 const (
 	// uncheckedBucketBytes is how much of a bucket is read before the other mirrors are asked for its size.
 	uncheckedBucketBytes = 32 << 20
+	// mirrorCheckBytes is how much of a bucket is then read between two checks for added and removed mirrors.
+	mirrorCheckBytes = 1 << 20
 	// uncheckedGrowth multiplies that size after each postponement of a copy, so a false small size cannot exclude the good copy.
 	uncheckedGrowth = 4
 	// plausibleBucketRatio is the size of a bucket over that of another mirror's file above which a copy is suspect. Real buckets have 2 to 5.
@@ -37,16 +39,21 @@ type postponedCopy struct {
 type bucketGuard struct {
 	content        io.Reader
 	uncheckedBytes int64
-	requestSizes   func()       // may be called repeatedly
+	checkedBytes   int64        // sizeBytes at the last call of requestSizes and isRemoved
+	requestSizes   func()       // asks each mirror that it has not asked yet
+	isRemoved      func() bool  // reports whether the mirror of content has left the pool
 	statedBytes    atomic.Int64 // the smallest file of another mirror
 	sizeBytes      atomic.Int64
 	isPostponed    bool
 }
 
 func (g *bucketGuard) Read(buffer []byte) (int, error) {
-	if g.sizeBytes.Load() > g.uncheckedBytes && len(buffer) > 0 {
-		g.requestSizes()
-		g.isPostponed = g.sizeBytes.Load()/plausibleBucketRatio > g.statedBytes.Load()
+	if sizeBytes := g.sizeBytes.Load(); sizeBytes > g.uncheckedBytes && len(buffer) > 0 && !g.isPostponed {
+		if sizeBytes-g.checkedBytes >= mirrorCheckBytes {
+			g.requestSizes()
+			g.checkedBytes, g.isPostponed = sizeBytes, g.isRemoved()
+		}
+		g.isPostponed = g.isPostponed || sizeBytes/plausibleBucketRatio > g.statedBytes.Load()
 	}
 	if g.isPostponed {
 		return 0, errPostponed
@@ -79,11 +86,20 @@ func (f *fetch) verifyBucket(content io.Reader, t *transfer) error {
 	}
 	guard := &bucketGuard{content: content, uncheckedBytes: max(uncheckedBucketBytes, uncheckedGrowth*previous.sizeBytes)}
 	guard.statedBytes.Store(archive.MaxBucketBytes)
-	guard.requestSizes = sync.OnceFunc(func() {
+	isAsked := map[*mirror]bool{}
+	guard.requestSizes = func() {
 		for _, other := range f.listOtherMirrors(t.mirror) {
-			requests.Go(func() { f.lowerToStatedSize(ctx, other, guard) })
+			if !isAsked[other] {
+				isAsked[other] = true
+				requests.Go(func() { f.lowerToStatedSize(ctx, other, guard) })
+			}
 		}
-	})
+	}
+	guard.isRemoved = func() bool {
+		f.pool.mutex.Lock()
+		defer f.pool.mutex.Unlock()
+		return t.stripe == nil && !slices.Contains(f.pool.mirrors, t.mirror) // The pieces of a stripe come from the present mirrors.
+	}
 	err := f.verifyWithinSpace(guard)
 	if guard.isPostponed || errors.Is(err, errPostponed) {
 		f.pool.mutex.Lock()

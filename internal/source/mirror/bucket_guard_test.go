@@ -161,3 +161,39 @@ func TestUnprovenBucketTakesAtMostHalfOfTheFreeSpace(t *testing.T) {
 		t.Errorf("expected the %d bytes of a good copy that fits and no rejection, actual %d and %+v", len(bucket.content), disk.usedBytes, stats)
 	}
 }
+
+func TestPaddedBucketIsAbandonedAfterAChangeOfMirrors(t *testing.T) {
+	const paddingMiB, changeBytes = 256, 40 << 20
+	bucket := newTestBucket(t, 1000)
+	for _, change := range []string{"add", "remove"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			paddingURL, goodURL := startPaddingServer(t, paddingMiB, new(atomic.Int32)), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				if change == "add" || request.Header.Get("Range") != "bytes=0-0" { // No stated size may end the removed mirror's copy.
+					bucket.serve(writer, request)
+				} else {
+					http.NotFound(writer, request)
+				}
+			})
+			changedConfig := newConfig(paddingURL, goodURL)
+			if change == "remove" {
+				changedConfig = newConfig(goodURL)
+			}
+			var disk slowDisk
+			pool, isChanged := newPool(t, newConfig(paddingURL)), false
+			requireNoError(t, pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+				if !isChanged {
+					if _, err := io.CopyN(io.Discard, content, changeBytes); err != nil {
+						return err
+					}
+					isChanged = true
+					requireNoError(t, pool.Configure(changedConfig))
+				}
+				return disk.storeBucket(content)
+			}))
+			if disk.peakBytes >= paddingMiB<<20-changeBytes {
+				t.Errorf("expected less than the rest of the %d MiB of padding, actual %d bytes", paddingMiB, disk.peakBytes)
+			}
+		})
+	}
+}

@@ -1,0 +1,28 @@
+# A padded bucket was read on after `mirror add` or `mirror remove`
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+25 s after a good mirror was added and the padding one removed, the worker still read the padded copy, and status had no error.
+
+## Cause
+
+Only the mirrors of the moment at which the copy passed 32 MiB were asked for their size, and nothing ended the transfer of a removed mirror.
+
+## Fix
+
+After each further MiB, the guard asks the mirrors that it has not asked yet, and abandons the copy if its mirror is removed.
+
+Open: a mirror whose file was invalid is not asked again during the download, so its repair has no effect until it is removed and added.
+Asking it for its size was rejected, without a trial: a truncated file would restart the good copy of a large bucket at each fourfold size.
+
+## Test
+
+`TestPaddedBucketIsAbandonedAfterAChangeOfMirrors` and `load/padded_bucket_ignores_added_mirror.py`. `load/padded_bucket_ignores_repaired_mirror.py` is an expected failure.
+
+## Cost
+
+The download of a good bucket above 32 MiB from a removed mirror starts again at another one, unless it is fetched in pieces.
