@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -66,8 +67,12 @@ func (s *source) probePublication(ctx context.Context, anchor chain.Anchor) erro
 	file := archive.File{Category: archive.CategoryHistory, Checkpoint: anchor.Ledger.Checkpoint()}
 	_, err := s.pool.Fetch(ctx, mirror.Request{File: file, IsOptional: true}, func(content io.Reader) error {
 		data, err := archive.ReadStateFile(content)
-		if err == nil {
-			_, err = archive.ParseState(data)
+		if err != nil {
+			return err
+		}
+		state, err := archive.ParseState(data)
+		if err == nil && state.CurrentLedger != file.Checkpoint {
+			return fmt.Errorf("state file has currentLedger %d, expected %d", state.CurrentLedger, file.Checkpoint)
 		}
 		return err
 	})

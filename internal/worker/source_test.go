@@ -1,0 +1,29 @@
+package worker
+
+import (
+	"net/http"
+	"testing"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+func TestStateFileOfAnotherCheckpointProvesNoPublication(t *testing.T) {
+	f := newFixture(t, 63)
+	stateFile := f.readState(63).Encode()
+	f.replaceFile = func(response http.ResponseWriter, _ string) bool {
+		_, _ = response.Write(stateFile)
+		return true
+	}
+	w, err := newWorker(f.options, f.memory, f.fs)
+	requireNoError(t, err)
+	w.leaseContext = t.Context()
+	w.node, err = newNode(w, &f.settings)
+	requireNoError(t, err)
+	defer w.node.close()
+	requireNoError(t, w.node.applySettings(&f.settings))
+
+	requireNoError(t, w.node.source.probePublication(t.Context(), chain.Anchor{Ledger: 60}))
+	if w.node.source.probePublication(t.Context(), chain.Anchor{Ledger: 100}) == nil {
+		t.Error("expected an error for checkpoint 127, whose state file has currentLedger 63")
+	}
+}

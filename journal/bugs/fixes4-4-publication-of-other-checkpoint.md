@@ -1,0 +1,25 @@
+# The state file of any checkpoint counted as a publication
+
+## Found by
+
+A model acting as an independent tester, by reading.
+
+## Symptom
+
+`probePublication` succeeded for checkpoint 127 with the state file of 63, which ends the wait of a follower for that checkpoint. Shown only in a unit test.
+
+## Cause
+
+The file was parsed, but its `currentLedger` was not compared.
+
+## Fix
+
+The probe compares it with the requested checkpoint.
+
+## Test
+
+`TestStateFileOfAnotherCheckpointProvesNoPublication`.
+
+## Cost
+
+None.
