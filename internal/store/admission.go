@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"sync"
 
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/stellar/chain"
@@ -55,20 +56,43 @@ func (s *server) applyAdmission(command *protocol.StoreCommand) error {
 	switch {
 	case command.IsOtherNode:
 		s.isRefused = true
-		s.reportDiskError(s.admission.RevokeAdmission(s.record.GetState().Record.NodeID))
+		nodeID := s.record.GetState().Record.NodeID
+		s.reportDiskError(s.admissionWrite.run(func() error { return s.admission.RevokeAdmission(nodeID) }))
 	case command.Settings != nil:
 		s.wasAdmitted.Store(true)
 		if err := s.acceptIdentity(command.Settings.Identity, command.NodeID); err != nil {
 			return err
 		}
 		s.isRefused = false
-		s.reportDiskError(s.admission.RecordAdmission(command.NodeID))
+		nodeID := command.NodeID
+		s.reportDiskError(s.admissionWrite.run(func() error { return s.admission.RecordAdmission(nodeID) }))
 	}
 	s.reader.SetForeign(s.isRefused || command.IsDisputed)
 	if s.reader.CheckNode() != nil || s.segments.Load() != nil {
 		s.receivedCommand.Notify()
 	}
 	return nil
+}
+
+// retriedWrite serializes writes, and keeps the latest one until it succeeds.
+type retriedWrite struct {
+	mutex   sync.Mutex
+	pending func() error
+}
+
+// run replaces the pending write by write, unless that is nil, and attempts it.
+func (w *retriedWrite) run(write func() error) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if write != nil {
+		w.pending = write
+	}
+	if w.pending != nil {
+		if err = w.pending(); err == nil {
+			w.pending = nil
+		}
+	}
+	return err
 }
 
 // acceptIdentity persists the identity of the cluster, or checks it against that of the directory, and opens the segments.

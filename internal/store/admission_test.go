@@ -3,11 +3,14 @@ package store_test
 import (
 	"bytes"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/testutil"
@@ -58,6 +61,37 @@ func TestOnlyAnAdmittedDirectoryIsServedWithoutALeader(t *testing.T) {
 			requireError(t, err, reader.ErrUnavailable)
 		})
 	}
+}
+
+func TestFailedWritesOfTheAdmissionAreRetried(t *testing.T) {
+	t.Parallel()
+	c, options := newCluster(t), newMemoryOptions("store")
+	options.AdmissionDirectory = "/admission"
+	fileSystem := options.FS.(*memfs.FS)
+	failWrites := func(_, path string) error {
+		if strings.Contains(path, "admission") {
+			return syscall.EIO
+		}
+		return nil
+	}
+	hasAdmission := func() bool {
+		_, err := vfs.ReadFile(fileSystem, "/store/admission")
+		return err == nil
+	}
+	fileSystem.SetFault(failWrites)
+	s := c.startStore(options)
+	s.waitForDiskProblem("record the admission in /admission/")
+	fileSystem.SetFault(nil)
+	testutil.WaitUntilWithin(t, testTimeout, "the admission and its copy are written", func() bool {
+		names, _ := fileSystem.List(options.AdmissionDirectory) // It is absent until a retry.
+		return hasAdmission() && slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".admission") })
+	})
+
+	fileSystem.SetFault(failWrites)
+	s.send(&protocol.StoreCommand{IsOtherNode: true})
+	s.waitForDiskProblem("revoke the admission")
+	fileSystem.SetFault(nil)
+	testutil.WaitUntilWithin(t, testTimeout, "the admission is revoked", func() bool { return !hasAdmission() })
 }
 
 func TestDirectoryIsUpgradedOnlyAfterItsAdmission(t *testing.T) {

@@ -29,6 +29,7 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reportDiskError(s.admissionWrite.run(nil)) })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
 		if count := segments.ConvertSegments(s.ctx); count > 0 {

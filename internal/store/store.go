@@ -138,9 +138,10 @@ type server struct {
 	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
 	replicatedLedger atomic.Uint32
 
-	admission *statefile.AdmissionFile          // used only by applyCommand
-	isRefused bool                              // likewise; true from a refusal until an admission
-	identity  atomic.Pointer[protocol.Identity] // nil while the directory has none
+	admissionWrite retriedWrite
+	admission      *statefile.AdmissionFile          // used only through admissionWrite once segments is set
+	isRefused      bool                              // used only by applyCommand; true from a refusal until an admission
+	identity       atomic.Pointer[protocol.Identity] // nil while the directory has none
 	// wasAdmitted is protocol.StoreHello.WasAdmitted.
 	wasAdmitted atomic.Bool
 	// segments is nil until this or an earlier run has been admitted to the node; hasIdentity is then closed.
@@ -262,7 +263,6 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	s.identity.Store(identity)
 	s.admission = statefile.OpenAdmissionFile(options.FS, options.Directory, options.Credentials.KeyPEM, options.Coordinators)
 	if options.AdmissionDirectory != "" {
-		s.reportDiskError(options.FS.MkdirAll(options.AdmissionDirectory))
 		s.admission.AddCopyDirectory(options.AdmissionDirectory)
 	}
 	if s.metrics, err = registerMetrics(s); err == nil {

@@ -109,6 +109,9 @@ func (f *AdmissionFile) writeExternalCopy(external *externalCopy, nodeID string)
 	if bytes.Equal(external.content, content) {
 		return nil
 	}
+	if external.isRequired {
+		_ = f.fileSystem.MkdirAll(filepath.Dir(external.path)) // After a failure, the write fails too.
+	}
 	if err := vfs.WriteFile(f.fileSystem, external.path, content); err == nil {
 		external.content = content
 	} else if f.isOverridden(external, nodeID) {
