@@ -73,19 +73,28 @@ func checkCloneSource(ctx context.Context, url string, identity protocol.Identit
 }
 
 // probeSource is probeMirror, but accepts a clone source that ends before the first checkpoint, and so has no header file.
-// A node may have no ledger yet.
+// A node may have no ledger yet. Until it knows its chain it has no manifest either, which is an outage.
 func (o *Options) probeSource(ctx context.Context, mirror protocol.MirrorConfig) probe {
 	result := probeMirror(ctx, mirror)
 	if !mirror.IsCloneSource || !result.isPermanent {
 		return result
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	manifestContext, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for _, url := range o.CloneSources {
-		if source, err := clonesource.Open(url); err == nil && source.GetArchiveURL() == mirror.URL {
-			if manifest, err := source.GetManifest(ctx); err == nil && (manifest.End.Ledger > 0 || clonesource.IsNodeURL(url)) && manifest.End.Ledger.LastCheckpoint() == 0 {
-				return probe{name: result.name}
+		source, err := clonesource.Open(url)
+		if err != nil || source.GetArchiveURL() != mirror.URL {
+			continue
+		}
+		switch manifest, err := source.GetManifest(manifestContext); {
+		case err != nil:
+			if result.lacksFiles && !errors.Is(err, clonesource.ErrWrongData) && !errors.Is(err, fs.ErrNotExist) {
+				return probe{name: result.name, problem: fmt.Sprintf("get its manifest: %v", err)}
 			}
+		case manifest.End.Ledger.LastCheckpoint() > 0: // The source may have reached its first checkpoint after the probe.
+			return probeMirror(ctx, mirror)
+		case manifest.End.Ledger > 0 || clonesource.IsNodeURL(url):
+			return probe{name: result.name}
 		}
 	}
 	return result

@@ -38,3 +38,16 @@ func TestNodeAtWatermarkZeroIsUsable(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently(t *testing.T) {
+	for statusCode, isRefused := range map[int]bool{http.StatusServiceUnavailable: false, http.StatusNotFound: true, http.StatusUnauthorized: true} {
+		routes := http.NewServeMux()
+		routes.HandleFunc(clonesource.ManifestPath, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
+		server := httptest.NewServer(routes)
+		t.Cleanup(server.Close)
+		options := Options{Mirrors: []protocol.MirrorConfig{{URL: server.URL + "/archive", IsCloneSource: true}}, CloneSources: []string{server.URL}, Warn: func(string) {}}
+		if result := options.probeSource(t.Context(), options.Mirrors[0]); result.isPermanent != isRefused {
+			t.Errorf("manifest with status %d: expected isPermanent %t, actual %+v", statusCode, isRefused, result)
+		}
+	}
+}

@@ -215,6 +215,8 @@ type probe struct {
 	problem    string // empty if the mirror is usable
 	// isPermanent is true if the problem points to a wrong URL and not to an outage.
 	isPermanent bool
+	// lacksFiles is true if the mirror has answered, but has no valid root state or first header file.
+	lacksFiles bool
 }
 
 func (o *Options) checkProbePassphrase(result *probe) {
@@ -248,7 +250,7 @@ func probeMirror(ctx context.Context, config protocol.MirrorConfig) (result prob
 		answer := failure.Failure.Answers[0]
 		if answer.Kind != protocol.AnswerTransient {
 			result.problem = fmt.Sprintf("not a history archive: it has no valid %s or %s (%s)", archive.RootStatePath, failure.Failure.Path, answer.Reason)
-			result.isPermanent = true
+			result.isPermanent, result.lacksFiles = true, true
 			return result
 		}
 		result.problem = answer.Reason
