@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/trust"
@@ -37,9 +38,30 @@ func (l *leader) needsClone() bool {
 		return true
 	}
 	if l.network != nil {
-		return l.getTarget() > stitched+chain.Sequence(l.prefix.size) || len(l.options.CloneSources) > 0 && l.getTarget() > stitched && len(l.condition.dueBlocks) > 0
+		return l.getTarget() > stitched+chain.Sequence(l.prefix.size) || l.condition.isBlocked && l.mayNeedCloneInput()
 	}
 	return l.getTarget() > stitched
+}
+
+// mayNeedCloneInput reports whether a block would start the monitor.
+func (l *leader) mayNeedCloneInput() bool {
+	return len(l.options.CloneSources) > 0 && l.getTarget() > l.prefix.getStitchedLedger()
+}
+
+// awaitsCloneSources reports whether the monitor has yet to start, or lacks a definite answer within its first cloning.SourceTimeout.
+func (l *leader) awaitsCloneSources(now time.Time) bool {
+	if c := &l.clone; c.monitor != nil {
+		return c.view.IsUndecided && now.Sub(c.view.StartTime) < cloning.SourceTimeout
+	}
+	return l.mayNeedCloneInput()
+}
+
+// getCloneInput summarizes what addCloneFields adds to a lease.
+func (s *workerSet) getCloneInput() scheduler.CloneInput {
+	if !hasMeta(s.identity) {
+		return scheduler.CloneInput{}
+	}
+	return scheduler.CloneInput{End: s.prefix.clones.GetInputEnd(), HasDigests: !s.prefix.clones.NeedsDigests()}
 }
 
 // updateClone applies the workers' results and sends the next requests. It leases no ledger up to heldThrough.
@@ -126,15 +148,11 @@ func (l *leader) updateCloneSources(now time.Time) (isWaiting bool, err error) {
 	}
 	view := c.monitor.GetView()
 	if view != c.view {
-		planner, stitched := l.prefix.clones, l.prefix.getStitchedLedger()
-		hadInput, hasNewDigests := planner.HasLedgerAfter(stitched), view.Digests != nil && (c.view == nil || c.view.Digests == nil)
+		planner := l.prefix.clones
 		c.view = view
 		planner.SetSources(view.Sources, view.InputOnly)
 		if view.Digests != nil {
 			planner.SetDigests(view.Digests)
-		}
-		if planner.HasLedgerAfter(stitched) && (!hadInput || hasNewDigests) { // The leases that failed did not have this input.
-			l.workers.scheduler.RetryBlocks(now)
 		}
 		for _, failure := range view.Failures {
 			l.addCloneProblem(now, failure, nil)

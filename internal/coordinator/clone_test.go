@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"ledgersync/internal/coordinator/cloning"
 	"ledgersync/internal/source/clonesource"
+	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -56,37 +59,92 @@ func TestReplayWaitsForTheFirstInventoryOfEveryStore(t *testing.T) {
 	testutil.WaitUntil(t, "the start of replay", func() bool { return len(worker.listLeases()) > 0 })
 }
 
+// followingClone is a restarted node at watermark 511, with the tip at 560 and one worker.
+type followingClone struct {
+	*testNode
+	worker   *fakeWorker
+	follower protocol.LeaseProgress
+}
+
+func startFollowingClone(t *testing.T, sourceURL string) *followingClone {
+	n, stores := newTestNode(t, 1)
+	upload(listReceipts(0, testSegmentCount-1), stores...)
+	n.waitForWatermark(511)
+	url, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(560))
+	n.options.NetworkURLs, n.options.CloneSources = []string{url}, []string{sourceURL}
+	n.restart("")
+	n.waitForWatermark(511)
+	c := &followingClone{testNode: n, worker: n.startWorker("worker", nil)}
+	testutil.WaitUntil(t, "the worker follows", c.hasNewFollower)
+	return c
+}
+
+func (c *followingClone) hasNewFollower() bool {
+	leases := c.worker.listLeases()
+	index := slices.IndexFunc(leases, func(lease protocol.LeaseProgress) bool {
+		return lease.Kind == protocol.LeaseFollow && lease.ID != c.follower.ID
+	})
+	if index >= 0 {
+		c.follower = leases[index]
+	}
+	return index >= 0
+}
+
+func (c *followingClone) failFollower() {
+	c.worker.mutex.Lock()
+	defer c.worker.mutex.Unlock()
+	c.worker.leases = slices.DeleteFunc(c.worker.leases, func(lease protocol.LeaseProgress) bool { return lease.ID == c.follower.ID })
+	c.worker.results = []protocol.LeaseResult{{LeaseProgress: c.follower, Outcome: protocol.OutcomeUnsupported, Message: "no meta", Ledger: 512}}
+}
+
+func (c *followingClone) waitForHalt() *protocol.Status {
+	return c.waitForStatus("a halt", func(status *protocol.Status) bool { return status.Halt != nil })
+}
+
+func writeManifest(t *testing.T, backup string, end chain.Sequence) {
+	manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity, End: clonesource.Point{Ledger: end}})
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(backup, clonesource.ManifestKey), manifest, 0o600)))
+}
+
 // Within a segment of the tip, a new leader polls its clone sources only after the follower has failed.
 func TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers(t *testing.T) {
 	// Without news of a source, the scheduler retries an unsupported ledger after a minute.
 	const retryTimeout = 45 * time.Second
-	n, stores := newTestNode(t, 1)
-	upload(listReceipts(0, testSegmentCount-1), stores...)
-	n.waitForWatermark(511)
 	backup := t.TempDir()
-	url, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(560))
-	n.options.NetworkURLs, n.options.CloneSources = []string{url}, []string{"file://" + backup}
-	n.restart("")
-	n.waitForWatermark(511)
-	worker := n.startWorker("worker", nil)
-	var follower protocol.LeaseProgress
-	hasNewFollower := func() bool {
-		leases := worker.listLeases()
-		index := slices.IndexFunc(leases, func(lease protocol.LeaseProgress) bool {
-			return lease.Kind == protocol.LeaseFollow && lease.ID != follower.ID
-		})
-		if index >= 0 {
-			follower = leases[index]
-		}
-		return index >= 0
-	}
-	testutil.WaitUntil(t, "the worker follows", hasNewFollower)
+	c := startFollowingClone(t, "file://"+backup)
 	// The leader may have polled the source before the store's inventory arrived, so the manifest appears only now.
-	manifest, err := json.Marshal(&clonesource.Manifest{Identity: testIdentity, End: clonesource.Point{Ledger: 550}})
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(backup, clonesource.ManifestKey), manifest, 0o600)))
-	worker.mutex.Lock()
-	worker.leases = slices.DeleteFunc(worker.leases, func(lease protocol.LeaseProgress) bool { return lease.ID == follower.ID })
-	worker.results = []protocol.LeaseResult{{LeaseProgress: follower, Outcome: protocol.OutcomeUnsupported, Message: "no meta", Ledger: 512}}
-	worker.mutex.Unlock()
-	testutil.WaitUntilWithin(t, retryTimeout, "the worker follows again", hasNewFollower)
+	writeManifest(t, backup, 550)
+	c.failFollower()
+	testutil.WaitUntilWithin(t, retryTimeout, "the worker follows again", c.hasNewFollower)
+	if status := c.requireWatermark(511); status.Halt != nil {
+		t.Fatalf("expected no halt during the retry, actual %+v", status.Halt)
+	}
+	c.failFollower()
+	c.waitForHalt()
+}
+
+func TestHaltIsReportedOnceTheCloneSourceHasFailed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusBadGateway)
+	}))
+	t.Cleanup(server.Close)
+	backup := t.TempDir()
+	writeManifest(t, backup, 511)
+	for name, url := range map[string]string{"outage": server.URL, "short backup": "file://" + backup} {
+		t.Run(name, func(t *testing.T) {
+			c := startFollowingClone(t, url)
+			c.failFollower()
+			c.waitForStatus("a settled halt", func(status *protocol.Status) bool { return status.Halt != nil && status.Halt.Settled })
+		})
+	}
+}
+
+func TestLeaderAwaitsTheFirstAnswerOfItsCloneSources(t *testing.T) {
+	now := time.Now()
+	l := &leader{clone: cloneState{monitor: new(clonesource.Monitor), view: &clonesource.View{StartTime: now, IsUndecided: true}}}
+	for age, expected := range map[time.Duration]bool{0: true, cloning.SourceTimeout: false} {
+		if actual := l.awaitsCloneSources(now.Add(age)); actual != expected {
+			t.Errorf("awaitsCloneSources after %v: expected %t, actual %t", age, expected, actual)
+		}
+	}
 }

@@ -42,6 +42,8 @@ type condition struct {
 	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
 	// those that are not due although a mirror serves wrong content for them.
 	dueBlocks, listedBlocks []scheduler.Block
+	// isBlocked is true if a block is due, even a provisional one, which dueBlocks omits.
+	isBlocked bool
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
 	caughtUpLedger chain.Sequence
 	caughtUpTime   time.Time
@@ -72,6 +74,11 @@ func (l *leader) updateCondition(now time.Time) {
 			input.target = max(input.reported, c.checkpoints.getDueTarget(now, input.target))
 		}
 	}
+	if l.awaitsCloneSources(now) {
+		for index := range input.blocks {
+			input.blocks[index].IsProvisional = true
+		}
+	}
 	input.blocks = append(l.prefix.digestCheck.listBlocks(l.prefix.floor.Ledger), input.blocks...)
 	input.isUnproven = l.prefix.digestCheck.holdsBack(l.reported.Ledger)
 	search := l.getIdentityFailure()
@@ -97,10 +104,12 @@ func (c *condition) update(now time.Time, input *conditionInput) {
 	if isAtTarget && input.reported > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = input.reported, now
 	}
+	c.isBlocked = slices.ContainsFunc(input.blocks, func(block scheduler.Block) bool { return input.isDue(now, &block) })
+	isDeferred := func(block scheduler.Block) bool { return block.IsProvisional || !input.isDue(now, &block) }
 	c.listedBlocks = slices.DeleteFunc(input.blocks, func(block scheduler.Block) bool {
-		return !input.isDue(now, &block) && !block.File.HasAnswer(protocol.AnswerInvalid)
+		return isDeferred(block) && (block.File == nil || !block.File.HasAnswer(protocol.AnswerInvalid))
 	})
-	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), func(block scheduler.Block) bool { return !input.isDue(now, &block) })
+	c.dueBlocks = slices.DeleteFunc(slices.Clone(c.listedBlocks), isDeferred)
 
 	state := protocol.StateSyncing
 	switch {

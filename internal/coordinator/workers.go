@@ -202,6 +202,7 @@ func (s *workerSet) schedule(now time.Time, heldThrough chain.Sequence, stitched
 	s.scheduledSettings = s.settings
 	s.scheduler.SetSuspended(s.anchorConflict != nil)
 	s.scheduler.HoldThrough(heldThrough)
+	s.scheduler.SetCloneInput(s.getCloneInput())
 	s.scheduler.SetVerifiedCheckpoint(s.verifiedCheckpoint)
 	for _, action := range s.scheduler.Schedule(now) {
 		s.logger.Debug("lease", "worker", action.Worker, "id", action.Lease.ID, "kind", action.Lease.Kind, "range", action.Lease.Range.String(), "cancel", action.Cancel)

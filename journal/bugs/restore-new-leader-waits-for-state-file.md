@@ -22,4 +22,4 @@ A follower skips those probes if every mirror is a backup. It fails at once, and
 
 ## Cost
 
-None measured. The first lease still fails, so status can show its halt until the retry. The follower still waits for a checkpoint that the network has not closed.
+None measured. The first lease still fails, but [that is no halt](clone-halt-precedes-answer-of-source.md). The follower still waits for a checkpoint that the network has not closed.

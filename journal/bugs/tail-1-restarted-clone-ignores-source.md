@@ -14,7 +14,7 @@ A new leader polls the sources only once the follower is blocked. Their answer d
 
 ## Fix
 
-`updateCloneSources` retries the blocks when a source is first known to have a ledger after the stitched one, and when the running digests arrive. The halt can still appear until then.
+`updateCloneSources` retries the blocks when a source is first known to have a ledger after the stitched one, and when the running digests arrive. The halt could still appear until then, and a lease that failed later was not retried: [a later fix](clone-halt-precedes-answer-of-source.md) replaced this one.
 
 ## Test
 

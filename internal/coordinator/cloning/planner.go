@@ -87,14 +87,18 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 
 // ReleaseSources drops the sources unless one has a ledger after stitched, which the network may no longer retain.
 func (p *Planner) ReleaseSources(stitched chain.Sequence) {
-	if !p.HasLedgerAfter(stitched) {
+	if p.GetInputEnd() <= stitched {
 		p.SetSources(nil, nil)
 	}
 }
 
-// HasLedgerAfter reports whether a source is known to have a ledger after stitched.
-func (p *Planner) HasLedgerAfter(stitched chain.Sequence) bool {
-	return p.end > stitched || slices.ContainsFunc(p.inputOnly, func(source protocol.CloneSource) bool { return source.End > stitched })
+// GetInputEnd returns the last ledger that a source is known to have for replay.
+func (p *Planner) GetInputEnd() chain.Sequence {
+	end := p.end
+	for _, source := range p.inputOnly {
+		end = max(end, source.End)
+	}
+	return end
 }
 
 // ListInputSources returns protocol.Lease.CloneSources for a lease of ledgers. A rejected segment is among

@@ -31,14 +31,26 @@ type Block struct {
 	Message  string
 	File     *protocol.FileFailure
 	Since    time.Time
+	// IsProvisional is true while the clone sources may have input that the failed lease lacked, so that the block is no halt yet.
+	IsProvisional bool
 
-	retryTime time.Time
+	// cloneInput is that of the failed lease.
+	cloneInput CloneInput
+	retryTime  time.Time
 	// highestAnchor is the highest anchored ledger at Since.
 	highestAnchor chain.Sequence
 	// checkpoint has the input that failed. It is below Boundary if that input is committed, but must be replayed again to get past Boundary.
 	checkpoint chain.Sequence
 	// isPassed is true if short segments hold the whole aligned range, so that only their replacement by a full one fails.
 	isPassed bool
+}
+
+// CloneInput is what a lease is told about the clone sources.
+type CloneInput struct {
+	// End is the last ledger that a source is known to have, or 0.
+	End chain.Sequence
+	// HasDigests is true if the digests that prove their meta are known.
+	HasDigests bool
 }
 
 // badStart marks a segment boundary at which no chunk should start.
@@ -66,7 +78,7 @@ func newRetryState() retryState {
 	return retryState{failedStarts: map[int]bool{}, rejectionCounts: map[int]int{}, failureTimes: map[task]map[string]time.Time{}, confirmations: map[task]confirmation{}}
 }
 
-func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseResult) {
+func (s *Scheduler) addBlock(now time.Time, l *lease, result *protocol.LeaseResult) {
 	failed := result.Uploaded + 1
 	if result.File != nil && result.File.Range.First > 0 {
 		failed = max(failed, result.File.Range.First) // a retry fails before it uploads
@@ -78,7 +90,7 @@ func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseRes
 	}
 	block := &Block{
 		Cause: result.Outcome, Boundary: max(failed-1, s.segments[index].covered), Message: result.Message, File: result.File, Since: now,
-		retryTime: now.Add(engineRetryInterval), highestAnchor: s.config.Anchors.GetHighest(), checkpoint: failed.Checkpoint(),
+		retryTime: now.Add(engineRetryInterval), highestAnchor: s.config.Anchors.GetHighest(), checkpoint: failed.Checkpoint(), cloneInput: l.cloneInput,
 	}
 	block.isPassed = block.Boundary == s.size.Range(index).Last
 	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
@@ -87,7 +99,7 @@ func (s *Scheduler) addBlock(now time.Time, w *worker, result *protocol.LeaseRes
 		delete(s.retries.confirmations, newReplayTask(index))
 	}
 	s.blocks[index] = block
-	s.recordFailure(now, newReplayTask(index), w)
+	s.recordFailure(now, newReplayTask(index), l.worker)
 	if block.Cause == protocol.OutcomeNoGoodCopy {
 		block.retryTime = s.retries.queue.ReserveTime(now, index == s.findLowestBlock(), block.Since.Equal(now))
 	}
@@ -188,6 +200,23 @@ func (s *Scheduler) advanceRetries(now time.Time) {
 	}
 }
 
+// isOutdated reports whether a new lease would have input for the ledger after block that the failed one lacked.
+// A lease may need the whole checkpoint of that ledger. Other growth of the sources is ignored, so that a halt beside a following source settles.
+func (s *Scheduler) isOutdated(block *Block) bool {
+	current, previous, next := s.cloneInput, block.cloneInput, block.Boundary+1
+	isNew := func(ledger chain.Sequence) bool { return previous.End < ledger && ledger <= current.End }
+	return isNew(next) || isNew(next.Checkpoint()) || current.End >= next && current.HasDigests && !previous.HasDigests
+}
+
+// advanceOutdatedRetries makes each outdated block due, whether its lease failed before or after the input became known.
+func (s *Scheduler) advanceOutdatedRetries(now time.Time) {
+	for _, block := range s.blocks {
+		if s.isOutdated(block) && block.retryTime.After(now) {
+			block.retryTime = now
+		}
+	}
+}
+
 // RetryBlocks makes the lowest block due at once, and the others soon, because the sources have changed.
 func (s *Scheduler) RetryBlocks(now time.Time) {
 	s.retries.isSourceRepaired = true
@@ -224,7 +253,9 @@ func (s *Scheduler) ListBlocks() []Block {
 	isConfirming := s.isUnconfirmed(newReplayTask(s.findLowestBlock()))
 	for index, block := range s.blocks {
 		if !block.isPassed && !s.isObsolete(index) && (!isConfirming || !s.isUnconfirmed(newReplayTask(index))) {
-			blocks = append(blocks, *block)
+			listed := *block
+			listed.IsProvisional = s.isOutdated(block)
+			blocks = append(blocks, listed)
 		}
 	}
 	failures := s.walker.ListFailures()

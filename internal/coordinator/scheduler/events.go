@@ -140,10 +140,10 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.markBadStart(now, s.size.Index(result.Range.First))
 		if s.isOutageAtStart(result) {
-			s.addBlock(now, w, result)
+			s.addBlock(now, l, result)
 		}
 	case result.Outcome != protocol.OutcomeDone:
-		s.addBlock(now, w, result)
+		s.addBlock(now, l, result)
 	}
 	return nil
 }

@@ -150,8 +150,69 @@ func TestChangeOfSourcesRetriesAnEngineFailureAtOnce(t *testing.T) {
 	h.badInput[575] = true
 	requireBlock(t, h, time.Minute)
 	h.runFor(time.Second, 0)
-	h.addBlock(h.now, h.Scheduler.workers[0], &protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{Uploaded: 511}})
+	h.addBlock(h.now, &lease{worker: h.Scheduler.workers[0]}, &protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{Uploaded: 511}})
 	clear(h.badInput)
 	h.RetryBlocks(h.now)
 	requireSynced(t, h, trust.RetryInterval)
+}
+
+func TestFailureWithOutdatedCloneInputIsRetriedOnce(t *testing.T) {
+	complete := CloneInput{End: 900, HasDigests: true}
+	for name, test := range map[string]struct {
+		leased, current CloneInput
+		isOutdated      bool
+	}{
+		"no source":           {CloneInput{}, complete, true},
+		"no digests":          {CloneInput{End: 900}, complete, true},
+		"first ledger":        {CloneInput{End: 511}, CloneInput{End: 512}, true},
+		"whole checkpoint":    {CloneInput{End: 520}, CloneInput{End: 575}, true},
+		"source lacks ledger": {CloneInput{}, CloneInput{End: 511, HasDigests: true}, false},
+		"source has grown":    {CloneInput{End: 575, HasDigests: true}, complete, false},
+	} {
+		for _, failsFirst := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, failsFirst=%t", name, failsFirst), func(t *testing.T) {
+				now, s := time.Unix(1e9, 0), newHarness(1023, 0).Scheduler
+				s.SetCoverage(0, 255, true)
+				s.SetCoverage(1, 511, true)
+				s.SetCoverage(3, 1023, true)
+				applyResults := func(results ...protocol.LeaseResult) {
+					if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: results}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				failLease := func(actions []Action) {
+					if len(actions) != 1 {
+						t.Fatalf("expected one lease, actual %+v", actions)
+					}
+					leased := actions[0].Lease
+					applyResults(protocol.LeaseResult{Outcome: protocol.OutcomeUnsupported, LeaseProgress: protocol.LeaseProgress{
+						ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511,
+					}})
+				}
+				requireProvisional := func(expected bool) {
+					if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].IsProvisional != expected {
+						t.Fatalf("expected one block with IsProvisional %t, actual %+v", expected, blocks)
+					}
+				}
+				applyResults()
+				s.SetCloneInput(test.leased)
+				actions := s.Schedule(now)
+				if failsFirst {
+					failLease(actions)
+				}
+				s.SetCloneInput(test.current)
+				if !failsFirst {
+					s.Schedule(now)
+					failLease(actions)
+				}
+				if requireProvisional(test.isOutdated); test.isOutdated {
+					failLease(s.Schedule(now))
+					requireProvisional(false)
+				}
+				if actions := s.Schedule(now); len(actions) > 0 || s.HasWork(now) {
+					t.Fatalf("expected no further retry and no work, actual %+v", actions)
+				}
+			})
+		}
+	}
 }
