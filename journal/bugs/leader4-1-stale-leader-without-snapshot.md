@@ -26,3 +26,8 @@ The earlier exception for a re-formation guarded against an explicit campaign, w
 ## Cost
 
 The snapshot compacts the first entry, so the members of a new catalog join by a transfer of the database, as they do after any restart of the leader.
+
+## A panic of the tests
+
+One run of the package under load ended with "close of closed channel". etcd's `CutPeer` stops the pipelines that a joined member opened at its start, and its shutdown stops them again.
+The log does not name the test. The new one and `TestReformKeepsEntriesWithoutAKnownCommit` could both stop such a member, and now mend its peers first.

@@ -74,17 +74,17 @@ func TestLearnerRanksAfterEveryVoter(t *testing.T) {
 func TestReformKeepsEntriesWithoutAKnownCommit(t *testing.T) {
 	c, leader := startCluster(t, 3)
 	for leader = c.saveValue(leader, "first"); ; leader = c.saveValue(c.waitForLeader(), "first") {
-		etcd := leader.server.etcd
 		leader.server.cutPeers()
 		_ = leader.Save(t.Context(), Entry{Key: "key", Value: []byte("second")})
 		if c.hasLogged(leader.index, "second") {
 			break
 		}
-		for _, peer := range etcd.Cluster().Members() { // The term had ended before the proposal.
-			etcd.MendPeer(peer.ID)
-		}
+		leader.server.mendPeers() // The term had ended before the proposal.
 	}
-	c.stopAll()
+	c.stopMember((leader.index + 1) % 3)
+	c.stopMember((leader.index + 2) % 3)
+	leader.server.mendPeers()
+	c.stopMember(leader.index)
 	c.options[leader.index].Reform = true
 	c.startMember(leader.index)
 	c.requireValue("second")
