@@ -70,18 +70,26 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	permissions := renameio.WithPermissions(0o644)
+	if info, err := os.Stat(path); err == nil {
+		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
+	}
+	// renameio appends digits to this name, for which that of path may be too long.
+	file, err := renameio.NewPendingFile("ledgersync-output-", renameio.WithTempDir(directory), permissions)
 	if isIrreplaceable(path, err) {
 		return stageAndOverwrite(path, write)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	defer func() { _ = file.Cleanup() }() // It does nothing after the replacement.
+	defer func() { _ = file.Cleanup() }() // After the rename it only closes the file.
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); isIrreplaceable(path, err) {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); isIrreplaceable(path, err) {
 		return overwriteFile(path, file.Name())
 	} else if err != nil {
 		return err

@@ -35,7 +35,11 @@ func overwriteFile(path, sourcePath string) error {
 	if err != nil {
 		return err
 	}
-	_ = syscall.Flock(int(target.Fd()), syscall.LOCK_EX) // This orders overlapping commands, if the file system has locks.
+	// A record lock excludes overlapping commands, if the file system has locks. A caller's flock(2) does not conflict with it.
+	err = syscall.FcntlFlock(target.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
+	if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EACCES) {
+		return errors.Join(fmt.Errorf("write %s: another process has locked it", path), target.Close())
+	}
 	return errors.Join(overwriteContent(target, source), target.Close())
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"ledgersync/internal/storage/segment/segmenttest"
 )
 
@@ -77,5 +79,23 @@ func TestEarlierOutputBehindADescriptorIsOverwrittenOnlyOnSuccess(t *testing.T) 
 		if actual, _ := os.ReadFile(file.Name()); !errors.Is(err, step.result) || string(actual) != step.expected {
 			t.Fatalf("%+v: actual content %q, error %v", step, actual, err)
 		}
+	}
+}
+
+func TestOverwriteIgnoresTheFlockOfItsCaller(t *testing.T) {
+	file := createOutputFile(t, "previous")
+	segmenttest.RequireNoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+	err := overwriteFile(file.Name(), createOutputFile(t, "rows").Name())
+	if actual, _ := os.ReadFile(file.Name()); err != nil || string(actual) != "rows" {
+		t.Fatalf("expected the new output, actual %q, error %v", actual, err)
+	}
+}
+
+func TestOverwriteRefusesAFileThatAnotherCommandWrites(t *testing.T) {
+	file := createOutputFile(t, "previous")
+	segmenttest.RequireNoError(t, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})) // conflicts within one process too
+	err := overwriteFile(file.Name(), createOutputFile(t, "rows").Name())
+	if actual, _ := os.ReadFile(file.Name()); !strings.Contains(fmt.Sprint(err), "another process has locked it") || string(actual) != "previous" {
+		t.Fatalf("expected a refusal and the earlier output, actual %q, error %v", actual, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -62,5 +63,17 @@ func TestOutputKeepsItsModeAndIsWholeAfterOverlappingCommands(t *testing.T) {
 	info, err := os.Stat(path)
 	if segmenttest.RequireNoError(t, err); info.Mode() != 0o600 {
 		t.Errorf("expected mode 0600, actual %s", info.Mode())
+	}
+}
+
+func TestOutputMayHaveTheLongestFileName(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, strings.Repeat("a", 255))
+	for _, expected := range []string{"first", "second"} {
+		err := writeOutputText(path, expected, nil)
+		entries, _ := os.ReadDir(directory)
+		if actual, _ := os.ReadFile(path); err != nil || string(actual) != expected || len(entries) != 1 {
+			t.Fatalf("expected one file with %q, actual %q among %d files, error %v", expected, actual, len(entries), err)
+		}
 	}
 }
