@@ -14,14 +14,12 @@ The leader identifies an error whose text changes by its time. An unhealthy endp
 
 ## Fix
 
-All three keep the time of their first occurrence.
-
-Not changed: "worker fails at files that other workers fetch" still adds a resolved entry for each failure with another text.
+All three keep the time of their first occurrence, and so does "worker fails at files that other workers fetch".
 
 ## Test
 
 `TestUnhealthyEndpointWithAChangingMessageIsNotResolved`, `TestFailingCopyWithAChangingMessageIsNotResolved`,
-`TestPersistingProblemKeepsTheTimeOfItsFirstOccurrence` and `connectors/present_error_floods_resolved_errors.py`.
+`TestPersistingProblemKeepsTheTimeOfItsFirstOccurrence`, `TestWorkerThatKeepsFailingIsOneProblem` and `connectors/present_error_floods_resolved_errors.py`.
 
 ## Cost
 

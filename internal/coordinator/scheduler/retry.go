@@ -151,17 +151,25 @@ func (s *Scheduler) recordOutcome(now time.Time, l *lease, result *protocol.Leas
 	}
 	l.worker.refutedCount = 0
 	if w := l.failedWorker; w != nil {
+		if !w.isFaulty(now) {
+			w.faultTime = now
+		}
 		w.refutedCount++
 		w.retryTime = now.Add(wait.ComputeBackoff(time.Second, maxFaultBackoff, w.refutedCount))
 	}
 }
 
-// ListProblems names the workers that repeatedly fail where others succeed.
+// isFaulty reports whether w has repeatedly and recently failed where others succeeded.
+func (w *worker) isFaulty(now time.Time) bool {
+	return w.refutedCount > 1 && now.Sub(w.retryTime) < maxFaultBackoff
+}
+
+// ListProblems names the faulty workers.
 func (s *Scheduler) ListProblems(now time.Time) (problems []protocol.Problem) {
 	for _, w := range s.workers {
-		if w.refutedCount > 1 && now.Sub(w.retryTime) < maxFaultBackoff {
+		if w.isFaulty(now) {
 			problems = append(problems, protocol.Problem{
-				Party: protocol.PartyCluster, Source: w.name, Time: w.lastFailureTime,
+				Party: protocol.PartyCluster, Source: w.name, Time: w.faultTime,
 				Message: "worker " + w.name + " fails at files that other workers fetch; check its proxy and its link to the sources: " + w.lastFailure,
 			})
 		}

@@ -216,3 +216,24 @@ func TestFailureWithOutdatedCloneInputIsRetriedOnce(t *testing.T) {
 		}
 	}
 }
+
+// The leader identifies a problem whose text changes by its time.
+func TestWorkerThatKeepsFailingIsOneProblem(t *testing.T) {
+	h := newHarness(4095, 1, 63)
+	failing, now := &worker{name: "failing"}, time.Unix(1000, 0)
+	h.Scheduler.workers = append(h.Scheduler.workers, failing)
+	refuteFailure := func(delay time.Duration) []protocol.Problem {
+		now = now.Add(delay)
+		h.recordOutcome(now, &lease{worker: failing}, &protocol.LeaseResult{Message: now.String()})
+		h.recordOutcome(now, &lease{worker: &worker{}, failedWorker: failing}, &protocol.LeaseResult{Outcome: protocol.OutcomeDone})
+		return h.ListProblems(now)
+	}
+	refuteFailure(0)
+	first, second := refuteFailure(time.Second), refuteFailure(time.Second)
+	if len(first) != 1 || len(second) != 1 || !first[0].Time.Equal(second[0].Time) || first[0].Message == second[0].Message {
+		t.Fatalf("expected one time and the latest message, actual %+v and %+v", first, second)
+	}
+	if later := refuteFailure(3 * maxFaultBackoff); len(later) != 1 || !later[0].Time.Equal(now) {
+		t.Fatalf("expected a new problem at %v after the first has ended, actual %+v", now, later)
+	}
+}

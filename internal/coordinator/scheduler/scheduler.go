@@ -71,6 +71,7 @@ type worker struct {
 	retryTime      time.Time // end of its backoff
 	// refutedCount is the number of its failures, since it last finished a lease, at which another worker succeeded at once.
 	refutedCount    int
+	faultTime       time.Time // when isFaulty last became true
 	lastFailure     string
 	lastFailureTime time.Time
 	// replacementTime is when its follow lease last failed or was replaced after a stall.
