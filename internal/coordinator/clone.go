@@ -31,8 +31,13 @@ type cloneState struct {
 	startTime, digestRequestTime time.Time
 }
 
-// needsClone reports whether more is absent than a follower replays anyway, or the follower is blocked and a source may have its input.
+// needsClone is exceedsFollower, but also true below the configured content digest, from which the network's meta may differ.
 func (l *leader) needsClone() bool {
+	return l.exceedsFollower() || l.prefix.getStitchedLedger() < l.options.ContentDigest.Ledger
+}
+
+// exceedsFollower reports whether more is absent than a follower replays anyway, or the follower is blocked and a source may have its input.
+func (l *leader) exceedsFollower() bool {
 	stitched := l.prefix.getStitchedLedger()
 	if stitched == 0 || !l.prefix.unavailable.IsEmpty() {
 		return true
@@ -102,7 +107,8 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 		c.isActive = true
 		return nil
 	}
-	isAnchoring := len(l.workers.scheduler.GetWalker().ListFailures()) == 0
+	// A follower needs no anchors, so it does not wait for one that no walk may reach.
+	isAnchoring := l.exceedsFollower() && len(l.workers.scheduler.GetWalker().ListFailures()) == 0
 	assignments, isActive := planner.Plan(now, l.storeList, heldThrough, l.getTarget(), isAnchoring)
 	for _, assignment := range assignments {
 		session := l.workers.sessions[assignment.Worker] // The planner has only connected workers.

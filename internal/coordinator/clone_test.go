@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,12 +67,12 @@ type followingClone struct {
 	follower protocol.LeaseProgress
 }
 
-func startFollowingClone(t *testing.T, sourceURL string) *followingClone {
+func startFollowingClone(t *testing.T, sourceURL string, contentDigest chain.Anchor) *followingClone {
 	n, stores := newTestNode(t, 1)
 	upload(listReceipts(0, testSegmentCount-1), stores...)
 	n.waitForWatermark(511)
 	url, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(560))
-	n.options.NetworkURLs, n.options.CloneSources = []string{url}, []string{sourceURL}
+	n.options.NetworkURLs, n.options.CloneSources, n.options.ContentDigest = []string{url}, []string{sourceURL}, contentDigest
 	n.restart("")
 	n.waitForWatermark(511)
 	c := &followingClone{testNode: n, worker: n.startWorker("worker", nil)}
@@ -111,7 +112,7 @@ func TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers(t *testing.T) {
 	// Without news of a source, the scheduler retries an unsupported ledger after a minute.
 	const retryTimeout = 45 * time.Second
 	backup := t.TempDir()
-	c := startFollowingClone(t, "file://"+backup)
+	c := startFollowingClone(t, "file://"+backup, chain.Anchor{})
 	// The leader may have polled the source before the store's inventory arrived, so the manifest appears only now.
 	writeManifest(t, backup, 550)
 	c.failFollower()
@@ -132,7 +133,7 @@ func TestHaltIsReportedOnceTheCloneSourceHasFailed(t *testing.T) {
 	writeManifest(t, backup, 511)
 	for name, url := range map[string]string{"outage": server.URL, "short backup": "file://" + backup} {
 		t.Run(name, func(t *testing.T) {
-			c := startFollowingClone(t, url)
+			c := startFollowingClone(t, url, chain.Anchor{})
 			c.failFollower()
 			c.waitForStatus("a settled halt", func(status *protocol.Status) bool { return status.Halt != nil && status.Halt.Settled })
 		})
@@ -147,4 +148,19 @@ func TestLeaderAwaitsTheFirstAnswerOfItsCloneSources(t *testing.T) {
 			t.Errorf("awaitsCloneSources after %v: expected %t, actual %t", age, expected, actual)
 		}
 	}
+}
+
+func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == clonesource.ManifestPath {
+			requestCount.Add(1)
+		}
+		response.WriteHeader(http.StatusNotFound)
+	}))
+	t.Cleanup(server.Close)
+	startFollowingClone(t, server.URL, chain.Anchor{Ledger: 550, Hash: chain.Hash{1}})
+	// One request of a monitor that has stopped may still arrive.
+	expected := requestCount.Load() + 2
+	testutil.WaitUntil(t, "further requests for the manifest", func() bool { return requestCount.Load() >= expected })
 }

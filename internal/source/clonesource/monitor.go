@@ -54,7 +54,7 @@ type View struct {
 	InputOnly []protocol.CloneSource
 	// Digests is nil until a source has listed running digests that yield the content digest.
 	Digests []chain.Hash
-	// Anchors holds the trusted network's hashes of the sources' last checkpoints, as far as it retains them.
+	// Anchors holds the trusted network's hashes of the sources' last checkpoints and of the content digest's ledger, as far as it retains them.
 	Anchors  []chain.Anchor
 	Failures []string
 	// IsUndecided is true while a configured source has given no definite answer.
@@ -74,7 +74,7 @@ type polledSource struct {
 
 	manifest *Manifest      // the latest that fitted
 	inputEnd chain.Sequence // of the latest manifest that fitted apart from its segment size
-	anchor   chain.Anchor
+	anchors  []chain.Anchor
 	err      error // of the latest poll
 	// syncingUntil is that of View.
 	syncingUntil time.Time
@@ -120,7 +120,7 @@ func isDefinite(err error) bool {
 }
 
 func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
-	var anchor chain.Anchor
+	var anchor, digestAnchor chain.Anchor
 	var inputEnd chain.Sequence
 	var digestError error // a definite one, which stands until digestRetryTime
 	var digestRetryTime time.Time
@@ -154,10 +154,12 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		if sizeError != nil { // Replay still needs the digests.
 			manifest, err = nil, cmp.Or(err, sizeError)
 		}
-		if manifest != nil && m.options.GetAnchor != nil && !source.isDiscovered && manifest.End.Ledger.LastCheckpoint() > anchor.Ledger {
+		if manifest != nil && m.options.GetAnchor != nil && !source.isDiscovered {
 			callContext, cancel := context.WithTimeout(ctx, pollInterval)
-			if trusted, err := m.options.GetAnchor(callContext, manifest.End.Ledger.LastCheckpoint()); err == nil { // otherwise a header walk anchors it
-				anchor = trusted
+			m.advanceAnchor(callContext, &anchor, manifest.End.Ledger.LastCheckpoint()) // otherwise a header walk anchors it
+			// A walk anchors only checkpoints, so the clone would end below this ledger.
+			if ledger := m.options.ContentDigest.Ledger; ledger <= manifest.End.Ledger && !ledger.IsCheckpoint() {
+				m.advanceAnchor(callContext, &digestAnchor, ledger)
 			}
 			cancel()
 		}
@@ -165,7 +167,7 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			return
 		}
 		m.mutex.Lock()
-		if source.anchor, source.inputEnd, source.err = anchor, inputEnd, err; manifest != nil {
+		if source.anchors, source.inputEnd, source.err = []chain.Anchor{anchor, digestAnchor}, inputEnd, err; manifest != nil {
 			source.manifest, source.syncingUntil = manifest, progress.syncingUntil
 			m.addStores(ctx, source)
 		}
@@ -189,6 +191,16 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 		if !wait.Sleep(ctx, interval) {
 			return
 		}
+	}
+}
+
+// advanceAnchor replaces anchor by that of ledger, if ledger is higher and the trusted network has it.
+func (m *Monitor) advanceAnchor(ctx context.Context, anchor *chain.Anchor, ledger chain.Sequence) {
+	if ledger <= anchor.Ledger {
+		return
+	}
+	if trusted, err := m.options.GetAnchor(ctx, ledger); err == nil {
+		*anchor = trusted
 	}
 }
 
@@ -290,8 +302,10 @@ func (m *Monitor) updateView() {
 		if source.syncingUntil.After(view.SyncingUntil) {
 			view.SyncingUntil = source.syncingUntil
 		}
-		if source.anchor.Ledger > 0 {
-			view.Anchors = append(view.Anchors, source.anchor)
+		for _, anchor := range source.anchors {
+			if anchor.Ledger > 0 {
+				view.Anchors = append(view.Anchors, anchor)
+			}
 		}
 	}
 	m.view.Store(view)

@@ -1,9 +1,11 @@
 package clonesource
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,4 +75,28 @@ func TestMonitorReadsWrongDigestsAgain(t *testing.T) {
 		view := monitor.GetView()
 		return view.Digests != nil && len(view.Failures) == 0
 	})
+}
+
+func TestMonitorAnchorsTheLedgerOfTheContentDigest(t *testing.T) {
+	identity := protocol.Identity{Engine: engine.NameReplay, Passphrase: "test", SegmentSize: 256}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(&Manifest{Identity: identity, End: Point{Ledger: 100}})
+	}))
+	defer server.Close()
+	var background sync.WaitGroup
+	defer background.Wait()
+	monitor, err := StartMonitor(t.Context(), &background, MonitorOptions{
+		URLs: []string{server.URL}, Identity: identity, ContentDigest: chain.Anchor{Ledger: 80}, Notify: func() {},
+		GetAnchor: func(_ context.Context, ledger chain.Sequence) (chain.Anchor, error) {
+			return chain.Anchor{Ledger: ledger}, nil
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer monitor.Stop()
+	testutil.WaitUntil(t, "the first manifest", func() bool { return len(monitor.GetView().Sources) > 0 })
+	if expected, actual := []chain.Anchor{{Ledger: 63}, {Ledger: 80}}, monitor.GetView().Anchors; !slices.Equal(actual, expected) {
+		t.Fatalf("anchors: expected %v, actual %v", expected, actual)
+	}
 }
