@@ -71,7 +71,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.isSegmentSizeAssumed = isSizeAssumed
 	l.machine = recovery.New(stored.State, recovery.Config{
 		StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, Coordinators: s.options.listCoordinators(),
-		HasStableAddresses: !s.options.IsSupervised, RemovedStores: stored.RemovedStores,
+		HasStableAddresses: !s.options.IsSupervised,
 	}, term.IsColdStart())
 	l.condition.lastHalt = stored.LastHalt
 	l.fence = newFence(l.hub)

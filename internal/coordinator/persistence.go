@@ -39,8 +39,6 @@ type metadata struct {
 	TailFingerprints stitcher.Fingerprints
 	TailDigests      stitcher.TailDigests
 	TailProvenance   []chain.Provenance
-	// RemovedStores is recovery.Machine.ListRemoved.
-	RemovedStores []string
 }
 
 // storedMetadata is metadata with the fields that format 1 had outside the record.
@@ -152,7 +150,6 @@ func (l *leader) saveCatalog() error {
 		current := metadata{
 			l.getCatalogIdentity(), state, l.condition.lastHalt,
 			stitched.GetTailFingerprints(), stitched.GetTailDigests(last), stitched.GetTailProvenance(last, protocol.MaxStatusRanges),
-			l.machine.ListRemoved(),
 		}
 		var anchors [][]chain.Anchor
 		if l.hasIdentity() { // until then, a corrected configuration may name another chain

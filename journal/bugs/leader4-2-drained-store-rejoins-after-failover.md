@@ -14,14 +14,16 @@ Only the leader's memory distinguished it from a new store that reuses the name.
 
 ## Fix
 
-The catalog holds the drained stores that have no record, and a hello states whether a leader has admitted the process.
-The first alone was tried, and the script still showed the bug. A restarted process on an empty directory is still a new store.
+A hello states whether a leader has admitted the process. An admission ends an earlier drain of the name, so such a process without a record is the drained one.
+A restarted process on an empty directory is still a new store.
+
+A list of these stores in the catalog was tried first. Alone it did not help. With the hello, a model acting as an independent tester showed the bug again after the loss of the catalog. It was removed.
 
 ## Test
 
-`TestDrainedStoreWithoutARecordStaysDrainedUnderALaterLeader` and `leader/drained_unwritable_store_after_failover.py` fail without the fix.
+`TestDrainedStoreWithoutARecordStaysDrainedUnderALaterLeader`, `TestDrainedStoreWithoutARecordStaysDrainedWithoutACatalog` and `leader/drained_unwritable_store_after_failover.py` fail without the fix.
 
 ## Cost
 
-The catalog's metadata and the hello each have a new optional field. If a leader fails between the admission of a new store under such a name and
-its next write of the catalog, that store stays drained until `store drain --cancel`.
+The hello has a new optional field. Like any drained store, this one no longer counts toward `stores` in a cold start. If a leader fails between the admission
+of a new store under a drained name and its next write of the catalog, that store stays drained until `store drain --cancel`.

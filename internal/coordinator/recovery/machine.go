@@ -30,8 +30,6 @@ type Config struct {
 	StoreNames []string
 	// KnownMembers holds stores that were members at some time.
 	KnownMembers []string
-	// RemovedStores is the result of Machine.ListRemoved in the last leadership.
-	RemovedStores []string
 	// Coordinators is protocol.Record.Coordinators of this leadership.
 	Coordinators []string
 	// HasStableAddresses is false if the stores have new addresses in each run.
@@ -72,7 +70,8 @@ type Machine struct {
 	sessions, connected []protocol.Member
 	// joining holds the connected stores that could join at the last Step. A later change of the record does not make them wait again.
 	joining []protocol.Member
-	// removed holds the stores without a record that RemoveDrainingStore has removed, until another directory connects with that name.
+	// removed holds the stores without a record that RemoveDrainingStore has removed, or that an earlier session has admitted,
+	// until another directory connects with that name.
 	removed []string
 
 	// floor is the highest ledger that an earlier leadership may have reported.
@@ -84,7 +83,7 @@ type Machine struct {
 
 // New returns the machine of a leader that has loaded stored from the catalog. After a cold start, stored may be old or empty.
 func New(stored State, config Config, isColdStart bool) *Machine {
-	m := &Machine{config: config, stored: stored, disks: map[string]Disk{}, removed: config.RemovedStores}
+	m := &Machine{config: config, stored: stored, disks: map[string]Disk{}}
 	if m.rebuildState(); !isColdStart {
 		m.finishRecovery()
 	}
@@ -95,8 +94,9 @@ func New(stored State, config Config, isColdStart bool) *Machine {
 func (m *Machine) Connect(store protocol.Member, disk Disk) {
 	m.sessions, m.connected = append(withoutMember(m.sessions, store.Name), store), withoutMember(m.connected, store.Name)
 	m.joining = withoutMember(m.joining, store.Name)
-	// A store that cannot write reconnects without a record, and has an identity only once its disk is repaired.
-	if disk.Passphrase == "" && !disk.WasAdmitted || disk.Record.Epoch > 0 {
+	if disk.WasAdmitted && disk.Record.Epoch == 0 { // An admission ends the drain of the name, so any drain is of this process.
+		m.removed = append(withoutName(m.removed, store.Name), store.Name)
+	} else if disk.Passphrase == "" || disk.Record.Epoch > 0 { // A store whose disk is repaired may have an identity and no record.
 		m.removed = withoutName(m.removed, store.Name)
 	}
 	if !m.isRecovered {

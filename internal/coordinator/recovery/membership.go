@@ -53,9 +53,6 @@ func (m *Machine) lacksRecord(name string) bool {
 	return m.records[name].Epoch == 0 || m.records[name].IsDuplicate
 }
 
-// ListRemoved returns the stores that stay drained even without a record. The catalog should hold them, for Config.RemovedStores.
-func (m *Machine) ListRemoved() []string { return m.removed }
-
 // ListStores returns the active and the draining stores, by ascending name. A disconnected store has no address after ExcludeFromQuorums.
 func (m *Machine) ListStores() []protocol.Member {
 	members := m.listMembers()

@@ -63,3 +63,16 @@ func TestDrainedStoreWithoutARecordStaysDrained(t *testing.T) {
 	}
 	requireRole(t, m, "c", Active)
 }
+
+func TestDrainedStoreWithoutARecordStaysDrainedWithoutACatalog(t *testing.T) {
+	record := newTestRecord("a", "b")
+	record.Drained = []string{"c"}
+	m := New(State{}, Config{StoreCount: 3}, true)
+	for _, member := range record.Members {
+		m.Connect(member, Disk{Record: record})
+	}
+	m.Connect(protocol.Member{Name: "c"}, Disk{WasAdmitted: true})
+	if m.Step(); m.GetRole("c") != Drained {
+		t.Fatalf("store c: expected the role %d, actual %d", Drained, m.GetRole("c"))
+	}
+}
