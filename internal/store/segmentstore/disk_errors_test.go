@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"bytes"
 	"io"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -85,5 +86,19 @@ func TestWriteFailureLastsUntilAProbeSucceeds(t *testing.T) {
 	fileSystem.SetFault(nil)
 	if s.ProbeWrites(); s.HasWriteFailure() {
 		t.Fatal("expected no write failure after a successful probe")
+	}
+}
+
+func TestFailedRenamesOfSegmentsHaveOneMessage(t *testing.T) {
+	fileSystem, identity := loadFormat1Store(t)
+	s := openTestStore(t, fileSystem, identity)
+	defer s.Close()
+	expected := "write segment: rename " + s.segmentDirectory + ": " + syscall.EIO.Error()
+	for _, name := range []string{"1", "2"} {
+		path := s.segmentDirectory + "/" + name
+		s.recordWriteFailure(&os.LinkError{Op: "rename", Old: path + vfs.TemporarySuffix, New: path, Err: syscall.EIO})
+		if actual := (*s.space.writeFailure.Load()).Error(); actual != expected {
+			t.Errorf("expected %q, actual %q", expected, actual)
+		}
 	}
 }

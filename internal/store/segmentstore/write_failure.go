@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -11,6 +12,9 @@ import (
 )
 
 func (s *Store) recordWriteFailure(cause error) {
+	if failure, isRename := errors.AsType[*os.LinkError](cause); isRename {
+		cause = &fs.PathError{Op: failure.Op, Path: failure.Old, Err: failure.Err}
+	}
 	if failure, isFileError := errors.AsType[*fs.PathError](cause); isFileError && strings.HasSuffix(failure.Path, vfs.TemporarySuffix) {
 		// Each attempt has another temporary name, and would be a separate entry in status.
 		cause = &fs.PathError{Op: failure.Op, Path: filepath.Dir(failure.Path), Err: failure.Err}
