@@ -27,6 +27,15 @@ The earlier exception for a re-formation guarded against an explicit campaign, w
 
 The snapshot compacts the first entry, so the members of a new catalog join by a transfer of the database, as they do after any restart of the leader.
 
+That slows a first start on slow disks. A model acting as an independent tester measured the seconds to the first status, at a load near 60:
+
+| Delay of each sync | Before | After |
+|---|---|---|
+| 150 ms | 9.8 | 12.5 |
+| 400 ms | 22.5 | 30.7 |
+| 700 ms, on the joining members | 18 to 22 | 26 |
+| 1 s | 32 to 73 | 51 to 86; one more run was ended at 70 without a status |
+
 ## A panic of the tests
 
 One run of the package under load ended with "close of closed channel". etcd's `CutPeer` stops the pipelines that a joined member opened at its start, and its shutdown stops them again.

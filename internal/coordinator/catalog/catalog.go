@@ -74,7 +74,7 @@ type member struct {
 	server atomic.Pointer[server]
 	// storedIndex is the applied index of the directory while no server runs; 0 if it is empty.
 	storedIndex atomic.Uint64
-	// isLearner is directory.isLearner.
+	// isLearner is directory.isLearner, once the directory has a log.
 	isLearner atomic.Bool
 	// sawLeadership is the negation of Term.IsColdStart.
 	sawLeadership atomic.Bool
@@ -200,7 +200,7 @@ func (m *member) runServer(ctx context.Context, s *server) error {
 	group.Go(func() { m.runWatch(ctx, s) })
 	group.Go(func() {
 		if s.promoteWhenCaughtUp(ctx); s.isVoter() {
-			m.setLearner(false)
+			m.markVoter()
 		}
 	})
 	select {

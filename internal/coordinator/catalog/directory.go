@@ -34,16 +34,18 @@ func (d directory) getKeyPath() string         { return filepath.Join(string(d),
 // getStartCountPath returns the file whose size is the number of unfinished starts.
 func (d directory) getStartCountPath() string { return filepath.Join(string(d), "unfinished-starts") }
 
-// getLearnerPath returns the file that exists from a join until the promotion.
+// getLearnerPath returns the file that exists from the start of a join until the promotion.
 func (d directory) getLearnerPath() string { return filepath.Join(d.getDataPath(), "learner") }
 
-// setLearner ignores errors: if a learner re-forms the catalog, etcd fails and the directory is discarded.
-func (m *member) setLearner(isLearner bool) {
-	if m.isLearner.Store(isLearner); isLearner {
-		_ = os.WriteFile(m.directory.getLearnerPath(), nil, 0o600)
-	} else {
-		_ = os.Remove(m.directory.getLearnerPath())
-	}
+// markLearner ignores errors: if a learner re-forms the catalog, etcd fails and the directory is discarded.
+func (d directory) markLearner() {
+	_ = os.MkdirAll(d.getDataPath(), 0o700)
+	_ = os.WriteFile(d.getLearnerPath(), nil, 0o600)
+}
+
+func (m *member) markVoter() {
+	m.isLearner.Store(false)
+	_ = os.Remove(m.directory.getLearnerPath())
 }
 
 func (d directory) isLearner() bool {
@@ -166,7 +168,7 @@ func (m *member) inspectDirectory() error {
 		return m.handleLoadError(err)
 	}
 	m.storedIndex.Store(index)
-	m.isLearner.Store(m.directory.isLearner())
+	m.isLearner.Store(index > 0 && m.directory.isLearner())
 	return nil
 }
 

@@ -128,3 +128,15 @@ func TestJoinIsAbandonedWhileAMemberIsPaused(t *testing.T) {
 		t.Fatal("the abandoned join has created a log")
 	}
 }
+
+// A process can end at any time of the load. An unmarked learner would re-form the catalog, and raft would panic.
+func TestJoinMarksTheDirectoryBeforeTheLoad(t *testing.T) {
+	t.Parallel()
+	options := newTestCluster(t, 3).options[1]
+	joiner := &member{options: options, address: options.ListenAddress, directory: directory(options.Directory)}
+	requireNoError(t, joiner.directory.prepare(options.Credentials))
+	_, err := joiner.newServer(bootstrap{peers: options.Peers, isJoining: true, isInterrupted: func() bool { return false }})
+	if err == nil || !joiner.directory.isLearner() {
+		t.Fatalf("join without running peers: expected an error and a marked directory, actual %v and %t", err, joiner.directory.isLearner())
+	}
+}

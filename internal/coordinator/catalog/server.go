@@ -121,7 +121,9 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 // fatal errors during the load as errors.
 func (m *member) newServer(how bootstrap) (*server, error) {
 	s := &server{crash: &crashHook{done: make(chan struct{})}, startTime: time.Now()}
-	s.isCatchingUp.Store(how.isJoining)
+	if s.isCatchingUp.Store(how.isJoining); how.isJoining {
+		m.directory.markLearner()
+	}
 	loaded, gate := make(chan struct{}), &joinGate{Core: debugCore{}}
 	go func() {
 		defer func() {

@@ -144,7 +144,7 @@ func (m *member) joinLeader(ctx context.Context, address string) (*server, error
 		return nil, err
 	}
 	s, err := m.newServer(bootstrap{peers: *peers, isJoining: true, isInterrupted: isInterrupted})
-	m.setLearner(err == nil)
+	m.isLearner.Store(err == nil)
 	return s, err
 }
 
