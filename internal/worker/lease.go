@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -45,13 +46,17 @@ type lease struct {
 	inputOrigins sync.Map
 	// replayedDigest belongs to the goroutine that closes ledgers.
 	replayedDigest replayedDigest
+	// sourceSeed selects the source of preferRetrySource. It is random, since retries rotate through the workers.
+	sourceSeed int
+	// hasSourceOutage ends preferRetrySource, which would wait for a transient timeout at each checkpoint. It belongs to the same goroutine.
+	hasSourceOutage bool
 }
 
 type leaseKey struct{}
 
 // newLease requires w.mutex.
 func newLease(ctx context.Context, w *worker, assignment protocol.Lease) *lease {
-	l := &lease{Lease: assignment, worker: w, node: w.node, assignedFirst: assignment.Range.First}
+	l := &lease{Lease: assignment, worker: w, node: w.node, assignedFirst: assignment.Range.First, sourceSeed: rand.Int()}
 	if assignment.Kind == protocol.LeaseReplay || assignment.MayBeShallow {
 		l.remoteLevel = w.remoteLevel
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"ledgersync/internal/engine"
 	"ledgersync/internal/engine/meta"
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/chain"
@@ -61,6 +62,7 @@ func (r *replayer) confirmStitchedMeta(batch *chain.Batch, input []chain.Ledger)
 		return nil
 	}
 	if l.countStitchedLedgers(batch.Ledgers[0].Sequence) == 0 {
+		l.preferRetrySource(prover, batch.Ledgers, input)
 		l.extendReplayedDigest(batch.Ledgers)
 		return nil
 	}
@@ -101,6 +103,27 @@ func (l *lease) selectStitchedMeta(prover *meta.Engine, closed []chain.Ledger) e
 	return &mirror.NoGoodCopyError{Failure: failure}
 }
 
+// preferRetrySource gives closed, stitched ledgers without a digest or a stored copy, the meta of one source for the whole
+// retry. Only a later digest tests that choice, and a choice for each checkpoint would almost never match it.
+func (l *lease) preferRetrySource(prover *meta.Engine, closed, input []chain.Ledger) {
+	last := closed[len(closed)-1].Sequence
+	mayBeRetry := last < l.RetryCheckpoint || l.Kind == protocol.LeaseFollow // A follow lease does not state that.
+	if !mayBeRetry || l.hasSourceOutage || input[0].StitchedMeta != nil || !l.hasDigestFrom(last) ||
+		!slices.ContainsFunc(closed, func(ledger chain.Ledger) bool { return ledger.Method == chain.MethodProvenMeta }) {
+		return
+	}
+	copies := l.node.meta.ListCopies(l.ctx, closed)
+	l.hasSourceOutage = slices.ContainsFunc(copies, func(current engine.MetaCopy) bool { return mirror.IsTransientFailure(current.Err) })
+	if len(copies) > 0 {
+		prover.PreferCopy(closed, copies[l.sourceSeed%len(copies)].Ledgers)
+	}
+}
+
+// hasDigestFrom reports whether ledger or a later one has a stitched digest.
+func (l *lease) hasDigestFrom(ledger chain.Sequence) bool {
+	return len(l.StitchedDigests) > 0 && slices.Max(slices.Collect(maps.Keys(l.StitchedDigests))) >= ledger
+}
+
 // replayedDigest holds the digests of a lease's own output, for the stitched checkpoints that StitchedDigests omits.
 type replayedDigest struct {
 	checkpoint chain.Anchor // the content digest at the last such checkpoint ledger
@@ -118,7 +141,7 @@ func (l *lease) getCheckpointDigest(checkpoint chain.Sequence) (digest chain.Has
 // extendReplayedDigest adds closed, consecutive ledgers of one checkpoint, if a later ledger has a stitched digest.
 func (l *lease) extendReplayedDigest(closed []chain.Ledger) {
 	digest, last := &l.replayedDigest, closed[len(closed)-1].Sequence
-	if len(l.StitchedDigests) == 0 || slices.Max(slices.Collect(maps.Keys(l.StitchedDigests))) < last {
+	if !l.hasDigestFrom(last) {
 		return
 	}
 	for index := range closed {

@@ -1,9 +1,20 @@
 package worker
 
 import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"testing"
+	"time"
 
+	"ledgersync/internal/engine"
+	"ledgersync/internal/sim/generator"
+	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/lake/laketest"
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -57,4 +68,89 @@ func TestRepairChainsOverCheckpointsWithoutAStitchedDigest(t *testing.T) {
 			Kind: protocol.LeaseReplay, Range: ledgers, StitchedDigests: map[chain.Sequence]chain.Hash{0: {}, ledgers.Last: digest},
 		}), expected)
 	}
+}
+
+// Two lakes differ in each of 15 checkpoints without a digest, and the segment was stitched from either one.
+func TestRetryTakesCheckpointsWithoutAStitchedDigestFromOneSource(t *testing.T) {
+	for _, kind := range []protocol.LeaseKind{protocol.LeaseReplay, protocol.LeaseFollow} {
+		t.Run(string(kind), func(t *testing.T) { requireRepairFromEitherLake(t, kind) })
+	}
+}
+
+func requireRepairFromEitherLake(t *testing.T, kind protocol.LeaseKind) {
+	const maxAttemptCount, lastModifiedByte = 64, 3
+	f, ledgers := newFixture(t, 63), chain.Range{First: 1, Last: 1023}
+	parameters := generatortest.NewPublicParameters(ledgers.Last, 2)
+	f.chain = generatortest.GenerateFrom(t, parameters)
+	stream, err := generator.OpenStream(t.Context(), generator.StreamOptions{Chain: parameters, HasMeta: true})
+	requireNoError(t, err)
+	defer stream.Close()
+	var records [2][][]byte
+	var running, digests [2]chain.Hash
+	for range ledgers.Count() {
+		closed, err := stream.CloseLedger(t.Context())
+		requireNoError(t, err)
+		closed.Snapshot.Release()
+		for index, ledger := range []chain.Ledger{closed.Ledger, closed.Ledger} {
+			var parsed ledgermeta.Ledger
+			// A difference in the last checkpoint would only make each failed attempt search it for seconds.
+			if index == 1 && ledger.Sequence.Checkpoint() < ledgers.Last && parsed.Parse(bytes.Clone(ledger.Meta)) == nil && len(parsed.Transactions) == 1 &&
+				len(parsed.Transactions[0].Before) > 0 && bytes.Equal(parsed.Transactions[0].Fee[1].Entry, parsed.Transactions[0].Before[0].Entry) {
+				parsed.Transactions[0].Fee[1].Entry[lastModifiedByte] ^= 1
+				parsed.Transactions[0].Before[0].Entry[lastModifiedByte] ^= 1
+				ledger.Meta = parsed.Encode()
+			}
+			records[index] = append(records[index], ledger.Meta)
+			if running[index] = chain.ComputeRunningDigest(running[index], &ledger); ledger.Sequence.IsCheckpoint() {
+				digests[index], running[index] = chain.ComputeContentDigest(digests[index], running[index]), chain.Hash{}
+			}
+		}
+	}
+	requireEqual(t, "the lakes differ", true, digests[0] != digests[1])
+	f.anchors, err = archive.LoadAnchors(f.chain.TrustedHashesPath, nil)
+	requireNoError(t, err)
+	f.settings.Identity.Engine, f.settings.Identity.SegmentSize, f.settings.Identity.Passphrase = engine.NameMeta, 2048, f.chain.Manifest.Passphrase
+	for index, lake := range records {
+		files := http.FileServer(http.Dir(laketest.WriteLake(t, f.chain.Manifest.Passphrase, 64, lake[1:])))
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			time.Sleep(time.Duration(index) * 20 * time.Millisecond) // An ordinary fetch then prefers the first lake.
+			files.ServeHTTP(response, request)
+		}))
+		t.Cleanup(server.Close)
+		f.settings.MetaSources = append(f.settings.MetaSources, protocol.MirrorConfig{URL: server.URL})
+	}
+	assignment := protocol.Lease{Kind: kind, Range: ledgers, RetryCheckpoint: ledgers.Last}
+	if kind == protocol.LeaseFollow {
+		f.startNetwork(0)
+		assignment = protocol.Lease{Kind: kind, Range: chain.Range{First: ledgers.First}}
+	}
+	f.startWorker()
+	for index, digest := range digests {
+		assignment.StitchedDigests = map[chain.Sequence]chain.Hash{0: {}, ledgers.Last: digest}
+		for attemptCount := 1; !f.tryRepair(assignment, ledgers.Last); attemptCount++ {
+			if attemptCount == maxAttemptCount {
+				t.Fatalf("lake %d: none of %d attempts has its digest", index, attemptCount)
+			}
+		}
+	}
+}
+
+// tryRepair reports whether a lease of assignment uploads the ledger last, and then cancels it. Any failure must be OutcomeNoGoodCopy.
+func (f *fixture) tryRepair(assignment protocol.Lease, last chain.Sequence) (isRepaired bool) {
+	id := f.assignLease(assignment)
+	f.waitForReport("the repair ends", func(report *protocol.WorkerReport) bool {
+		for _, result := range report.Results {
+			if result.ID == id {
+				isRepaired = result.Uploaded == last
+				return true
+			}
+		}
+		isRepaired = slices.ContainsFunc(report.Leases, func(progress protocol.LeaseProgress) bool { return progress.ID == id && progress.Uploaded == last })
+		return isRepaired
+	})
+	if !isRepaired {
+		f.waitForResult(id, protocol.OutcomeNoGoodCopy)
+	}
+	f.commands <- &protocol.WorkerCommand{Cancel: []protocol.LeaseID{id}}
+	return isRepaired
 }

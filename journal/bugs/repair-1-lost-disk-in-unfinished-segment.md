@@ -18,9 +18,9 @@ segments of one checkpoint and delete only `segments/`, so the store keeps its d
 ## Fix
 
 The catalog saves the digests of the unfinished segment. Where it lacks them, as that of an earlier release does, the worker chains the digest over its own output.
-If it has no digest to start from, only the stitcher compares. Without the catalog's digests, the worker cannot select among differing meta sources in the earlier checkpoints.
+If it has no digest to start from, only the stitcher compares. Without the catalog's digests, the worker could not select among differing meta sources in the earlier checkpoints.
 
-That case is open. Commit 3652da2 synced one unfinished segment from one of two differing lakes, and this version then ran with both:
+That case stayed open at first. Commit 3652da2 synced one unfinished segment from one of two differing lakes, and this version then ran with both:
 
 | Loss | Checkpoints that differ | Result |
 |---|---|---|
@@ -30,12 +30,16 @@ That case is open. Commit 3652da2 synced one unfinished segment from one of two 
 | The same, after one run of this version | 10 | Repaired in 2 of 2 runs |
 | Only the segment | 10 | Repaired in 2 of 2 runs |
 
-A fix would replay the segment from each source in turn, and was not attempted. The case has no script in CI, which lacks the earlier build.
+A retry now takes all checkpoints without a digest or a stored copy from one source, where that source's copy is proven. The source is random for each lease:
+retries rotate through the workers, so a counter in each would repeat the same source. A first version covered only replay leases, and a following node stayed halted,
+since its follower does the repair. A follow lease does not state that it is a retry, so it always selects one source.
+
+A segment that came from several differing sources in turn is still found only by chance. So is any while a source is down.
 
 ## Test
 
-`TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment`, `TestRepairChainsOverCheckpointsWithoutAStitchedDigest` and `core/lost_store_disk_halts_repair.py`.
+`TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment`, `TestRepairChainsOverCheckpointsWithoutAStitchedDigest`, `TestRetryTakesCheckpointsWithoutAStitchedDigestFromOneSource` and `core/lost_store_disk_halts_repair.py`.
 
 ## Cost
 
-One hash in the catalog's metadata for each checkpoint of the unfinished segment, and one more.
+One hash in the catalog's metadata for each checkpoint of the unfinished segment, and one more. Without those digests, a retry reads every source, and waits one transient timeout for one that is down.

@@ -70,6 +70,19 @@ func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, 
 	return nil
 }
 
+// PreferCopy gives each of closed that was proven from outside meta the meta of the same index in preferred, if that is proven too.
+func (e *Engine) PreferCopy(closed, preferred []chain.Ledger) {
+	for index, selected := range closed {
+		if selected.Method != chain.MethodProvenMeta {
+			continue
+		}
+		selected.Meta = amendCopy(preferred[index].Meta, &closed[index])
+		if !bytes.Equal(selected.Meta, closed[index].Meta) && e.classifySelection(&selected, &closed[index]) == chain.MethodProvenMeta {
+			closed[index] = selected
+		}
+	}
+}
+
 // classifySelection returns the method of selected, whose meta replaces that of closed.
 func (e *Engine) classifySelection(selected, closed *chain.Ledger) chain.Method {
 	var parsed ledgermeta.Ledger
