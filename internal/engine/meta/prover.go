@@ -91,7 +91,9 @@ func (p *Prover) proveLedger(ledger *chain.Ledger, isTrusted bool) error {
 		return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}
 	}
 	closed.Meta, closed.Method = p.parsed.Encode(), chain.MethodProvenMeta
-	if err := cmp.Or(effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0), p.changes.checkFinalEntries(closed.Meta)); err != nil {
+	effectsErr, finalEntriesErr := effects.Check(&closed, p.networkID, p.state.version, len(p.parsed.Upgrades) > 0), p.changes.checkFinalEntries(closed.Meta)
+	if err := cmp.Or(effectsErr, finalEntriesErr); err != nil {
+		closed.HasProvenFinalEntries = finalEntriesErr == nil
 		if closed.Method = chain.MethodTrustedMeta; !isTrusted {
 			next.close()
 			return &engine.InvalidMetaError{Ledger: header.Sequence, Detail: err.Error()}

@@ -63,7 +63,7 @@ func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, 
 	}
 	for index, selected := range search.selected {
 		if !bytes.Equal(selected.Meta, closed[index].Meta) {
-			selected.Method = e.classifySelection(&selected, &closed[index])
+			selected.Method, selected.HasProvenFinalEntries = e.classifySelection(&selected, &closed[index]), false
 			closed[index] = selected
 		}
 	}
@@ -86,7 +86,8 @@ func (e *Engine) PreferCopy(closed, preferred []chain.Ledger) {
 // classifySelection returns the method of selected, whose meta replaces that of closed.
 func (e *Engine) classifySelection(selected, closed *chain.Ledger) chain.Method {
 	var parsed ledgermeta.Ledger
-	givesState := closed.Method.IsStateProven() && bytes.Equal(amendCopy(selected.Meta, closed), selected.Meta) && haveEqualFinalEntries(selected.Meta, closed.Meta)
+	givesState := (closed.Method.IsStateProven() || closed.HasProvenFinalEntries) &&
+		bytes.Equal(amendCopy(selected.Meta, closed), selected.Meta) && haveEqualFinalEntries(selected.Meta, closed.Meta)
 	if givesState && parsed.ParseValid(selected.Meta) == nil && checkEffects(selected, &parsed, archive.ComputeNetworkID(e.options.Passphrase)) == nil {
 		return chain.MethodProvenMeta
 	}

@@ -88,3 +88,50 @@ func TestStitchedMetaIsSelectedFromSourcesThatDifferInEveryLedger(t *testing.T) 
 		t.Errorf("a digest of no source: expected a mismatch of ledgers 64..69 with 3 sources, actual %v", err)
 	}
 }
+
+// A repair accepts a copy whose fee contradicts the results, and then selects the stitched one.
+func TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState(t *testing.T) {
+	t.Parallel()
+	const balanceByte = 51
+	prover, ledgers, passphrase := generateLedgers(t, 127, 5)
+	forge := func(ledger chain.Ledger, mask byte) chain.Ledger {
+		var parsed ledgermeta.Ledger
+		requireNoError(t, parsed.Parse(bytes.Clone(ledger.Meta)))
+		parsed.Transactions[0].Fee[1].Entry[balanceByte] ^= mask
+		parsed.Transactions[0].Before[0].Entry[balanceByte] ^= mask
+		ledger.Meta = parsed.Encode()
+		return ledger
+	}
+	index := slices.IndexFunc(ledgers, func(ledger chain.Ledger) bool {
+		var parsed ledgermeta.Ledger
+		return parsed.Parse(ledger.Meta) == nil && len(parsed.Transactions) > 0 && len(parsed.Transactions[0].Before) > 0 &&
+			bytes.Equal(parsed.Transactions[0].Fee[1].Entry, parsed.Transactions[0].Before[0].Entry)
+	})
+	for _, ledger := range ledgers[:index] {
+		requireNoError(t, prover.Prove(&ledger))
+	}
+	accepted := forge(ledgers[index], 1)
+	if requireNoError(t, prover.ProveTrusted(&accepted)); accepted.Method != chain.MethodTrustedMeta {
+		t.Fatalf("the forged copy: expected method %s, actual %s", chain.MethodTrustedMeta, accepted.Method)
+	}
+	unproven := accepted
+	unproven.HasProvenFinalEntries = false
+	source := datalake.NewSource(passphrase)
+	defer source.Close()
+	for name, test := range map[string]struct {
+		closed, stitched chain.Ledger
+		expected         chain.Method
+	}{
+		"the true copy":                {accepted, ledgers[index], chain.MethodProvenMeta},
+		"another contradictory copy":   {accepted, forge(ledgers[index], 2), chain.MethodTrustedMeta},
+		"the state was never computed": {unproven, ledgers[index], chain.MethodTrustedMeta},
+	} {
+		closed, digest := []chain.Ledger{test.closed}, computeRunningDigest([]chain.Ledger{test.stitched})
+		closed[0].StitchedMeta = test.stitched.Meta
+		selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
+		requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(actual chain.Hash) bool { return actual == digest }))
+		if closed[0].Method != test.expected {
+			t.Errorf("%s: expected method %s, actual %s", name, test.expected, closed[0].Method)
+		}
+	}
+}

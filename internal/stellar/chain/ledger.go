@@ -16,6 +16,8 @@ type Ledger struct {
 	Meta         []byte // LedgerCloseMeta; nil if the engine computes none
 
 	Method Method // set by the engine that closed the ledger
+	// HasProvenFinalEntries marks a ledger of MethodTrustedMeta whose meta gave the state, and only contradicts the results. It is not stored.
+	HasProvenFinalEntries bool
 	// IsStitched marks engine input that the node has stitched before. Its content is settled, so no later rule may refuse it.
 	IsStitched bool
 	// StitchedMeta is the meta that the stores serve for such input and for the ledger that is closed from it, or nil.
