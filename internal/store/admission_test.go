@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -151,4 +152,31 @@ func TestStoreAtTheAddressOfAnotherIsCheckedOnce(t *testing.T) {
 	if result := s.reader.CheckSegments(t.Context(), segmentSize.Range(0)); len(result.Segments) != 1 || len(result.Problems) != 1 {
 		t.Fatalf("expected 1 copy and 1 store that cannot be checked, actual %+v", result)
 	}
+}
+
+func TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk(t *testing.T) {
+	t.Parallel()
+	c, options, unblocked := newCluster(t), newMemoryOptions("store"), make(chan struct{})
+	defer close(unblocked)
+	options.AdmissionDirectory, options.DiskTimeout = "/admission", time.Second
+	fileSystem := options.FS.(*memfs.FS)
+	options.FS = &blockedDirectoryFS{fileSystem, options.AdmissionDirectory, unblocked}
+	c.startStore(options).waitForDiskProblem("record the admission in /admission/")
+	if _, err := vfs.ReadFile(fileSystem, "/store/admission"); err != nil {
+		t.Fatalf("expected the admission on the data disk, actual error %v", err)
+	}
+}
+
+// blockedDirectoryFS blocks the creation of files in directory until unblocked is closed.
+type blockedDirectoryFS struct {
+	vfs.FS
+	directory string
+	unblocked chan struct{}
+}
+
+func (f *blockedDirectoryFS) Create(path string) (vfs.File, error) {
+	if strings.HasPrefix(path, f.directory+"/") {
+		<-f.unblocked
+	}
+	return f.FS.Create(path)
 }

@@ -189,10 +189,11 @@ func run(ctx context.Context, options Options) error {
 	defer leader.Close()
 	leader.ClientName = options.Name
 
-	watchdog := vfs.NewWatchdog(options.FS)
+	watchdog, admissionWatchdog := vfs.NewWatchdog(options.FS), vfs.NewWatchdog(options.FS) // AdmissionDirectory is on another volume.
+	admissionWatchdog.SetTimeout(cmp.Or(options.DiskTimeout, diskTimeout), func() bool { return true })
 	options.FS = watchdog
 	group, ctx := errgroup.WithContext(ctx)
-	s, err := openServer(ctx, options, leader)
+	s, err := openServer(ctx, options, leader, admissionWatchdog)
 	if err != nil {
 		return err
 	}
@@ -218,7 +219,7 @@ func run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func openServer(ctx context.Context, options Options, leader *transport.LeaderClient) (*server, error) {
+func openServer(ctx context.Context, options Options, leader *transport.LeaderClient, admissionFS vfs.FS) (*server, error) {
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
 		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), receivedCommand: wait.NewSignal(), copies: newCopyQueue(),
@@ -263,7 +264,7 @@ func openServer(ctx context.Context, options Options, leader *transport.LeaderCl
 	s.identity.Store(identity)
 	s.admission = statefile.OpenAdmissionFile(options.FS, options.Directory, options.Credentials.KeyPEM, options.Coordinators)
 	if options.AdmissionDirectory != "" {
-		s.admission.AddCopyDirectory(options.AdmissionDirectory)
+		s.admission.AddCopyDirectory(admissionFS, options.AdmissionDirectory)
 	}
 	if s.metrics, err = registerMetrics(s); err == nil {
 		err = s.openAdmittedDirectory()

@@ -22,4 +22,4 @@ The probe compares it with the requested checkpoint.
 
 ## Cost
 
-None.
+A follower below the endpoint's retention waits 20 s if its only mirror has such a file, against 0.2 s before. A missing state file costs 17 s. A tester measured each.

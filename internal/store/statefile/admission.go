@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"ledgersync/internal/storage/vfs"
 )
@@ -32,6 +33,7 @@ type AdmissionFile struct {
 
 // externalCopy is a copy of the admission file that does not move with the directory.
 type externalCopy struct {
+	fileSystem vfs.FS
 	path       string
 	content    []byte
 	isRequired bool // if false, its directory may be read-only
@@ -51,19 +53,19 @@ func OpenAdmissionFile(fileSystem vfs.FS, directory string, clusterKey []byte, c
 	f.absolutePath, _ = filepath.Abs(f.path)        // It fails only if the path cannot be opened.
 	f.content, _ = vfs.ReadFile(fileSystem, f.path) // An unreadable file admits nothing.
 	parent, name := filepath.Split(filepath.Dir(f.absolutePath))
-	f.readExternalCopy(filepath.Join(parent, "."+name+"."+admissionFileName), false)
+	f.readExternalCopy(fileSystem, filepath.Join(parent, "."+name+"."+admissionFileName), false)
 	return f
 }
 
-// AddCopyDirectory keeps a copy in copyDirectory too, which several stores may share. It modifies nothing.
-func (f *AdmissionFile) AddCopyDirectory(copyDirectory string) {
+// AddCopyDirectory keeps a copy in copyDirectory of fileSystem too, which several stores may share. It modifies nothing.
+func (f *AdmissionFile) AddCopyDirectory(fileSystem vfs.FS, copyDirectory string) {
 	pathHash := sha256.Sum256([]byte(f.absolutePath))
-	f.readExternalCopy(filepath.Join(copyDirectory, fmt.Sprintf("%x.%s", pathHash[:8], admissionFileName)), true)
+	f.readExternalCopy(fileSystem, filepath.Join(copyDirectory, fmt.Sprintf("%x.%s", pathHash[:8], admissionFileName)), true)
 }
 
-func (f *AdmissionFile) readExternalCopy(path string, isRequired bool) {
-	content, _ := vfs.ReadFile(f.fileSystem, path) // An unreadable copy overrides nothing.
-	f.externalCopies = append(f.externalCopies, &externalCopy{path: path, content: content, isRequired: isRequired})
+func (f *AdmissionFile) readExternalCopy(fileSystem vfs.FS, path string, isRequired bool) {
+	content, _ := vfs.ReadFile(fileSystem, path) // An unreadable copy overrides nothing.
+	f.externalCopies = append(f.externalCopies, &externalCopy{fileSystem: fileSystem, path: path, content: content, isRequired: isRequired})
 }
 
 func (f *AdmissionFile) computeContent(nodeID string) []byte {
@@ -110,9 +112,17 @@ func (f *AdmissionFile) writeExternalCopy(external *externalCopy, nodeID string)
 		return nil
 	}
 	if external.isRequired {
-		_ = f.fileSystem.MkdirAll(filepath.Dir(external.path)) // After a failure, the write fails too.
+		_ = external.fileSystem.MkdirAll(filepath.Dir(external.path)) // After a failure, the write fails too.
 	}
-	if err := vfs.WriteFile(f.fileSystem, external.path, content); err == nil {
+	err := vfs.WriteFile(external.fileSystem, external.path, content)
+	if errors.Is(err, vfs.ErrBlocked) && external.isRequired {
+		err = errors.New(err.Error()) // Callers take ErrBlocked for a blocked data disk, which is reported otherwise.
+	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		if _, readErr := vfs.ReadFile(external.fileSystem, external.path); errors.Is(readErr, fs.ErrNotExist) {
+			external.content = nil // The operator has deleted it.
+		}
+	}
+	if err == nil {
 		external.content = content
 	} else if f.isOverridden(external, nodeID) {
 		return fmt.Errorf("delete %s, or each start of the store needs a leader: %w", external.path, err)

@@ -71,7 +71,7 @@ func TestCopyDirectoryOverridesAnEarlierNodeUnderAReadOnlyParent(t *testing.T) {
 	})
 	openFile := func(directory string) *AdmissionFile {
 		file := OpenAdmissionFile(fileSystem, directory, nil, nil)
-		file.AddCopyDirectory("/copies")
+		file.AddCopyDirectory(fileSystem, "/copies")
 		return file
 	}
 	requireNoError(t, OpenAdmissionFile(fileSystem, "/x/a", nil, nil).RecordAdmission("earlier"))
@@ -86,5 +86,25 @@ func TestCopyDirectoryOverridesAnEarlierNodeUnderAReadOnlyParent(t *testing.T) {
 	readOnlyPrefixes = append(readOnlyPrefixes, "/copies")
 	if err := openFile("/y/a").RecordAdmission("later"); !errors.Is(err, fs.ErrPermission) {
 		t.Fatalf("RecordAdmission with a read-only copy directory: expected %v, actual %v", fs.ErrPermission, err)
+	}
+}
+
+func TestDeletedCopyOfAnEarlierNodeIsNoLongerReported(t *testing.T) {
+	fileSystem := memfs.New()
+	requireNoError(t, fileSystem.MkdirAll("/x/a"))
+	requireNoError(t, OpenAdmissionFile(fileSystem, "/x/a", nil, nil).RecordAdmission("earlier"))
+	fileSystem.SetFault(func(_, path string) error {
+		if path == "/x/.a.admission"+vfs.TemporarySuffix {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	file := OpenAdmissionFile(fileSystem, "/x/a", nil, nil)
+	if err := file.RecordAdmission("later"); !errors.Is(err, fs.ErrPermission) {
+		t.Fatalf("RecordAdmission beside the earlier copy: expected %v, actual %v", fs.ErrPermission, err)
+	}
+	requireNoError(t, fileSystem.Remove("/x/.a.admission"))
+	if requireNoError(t, file.RecordAdmission("later")); !file.IsAdmitted("later") {
+		t.Fatal("IsAdmitted after the deletion of the copy: expected true, actual false")
 	}
 }
