@@ -34,8 +34,10 @@ const (
 	electionTimeout = 700 * time.Millisecond
 	// quorumInterval separates a leader's confirmations that a quorum answers.
 	quorumInterval = 2 * heartbeatInterval
-	// loneTickInterval is half the election timeout of a member without peers, which only delays its start.
-	loneTickInterval = 20 * time.Millisecond
+	// loneTickInterval and loneElectionTicks are the election timeout of a member without peers, which delays its start.
+	// raft panics if that many ticks queue up while etcd replays and compacts the log, so a short stall must not suffice.
+	loneTickInterval  = 20 * time.Millisecond
+	loneElectionTicks = 8
 	// noQuota leaves the disk as the only limit. An exceeded quota would raise a
 	// persistent alarm that refuses every write, the start of a term included.
 	noQuota = -1
@@ -81,7 +83,7 @@ func (m *member) newServerConfig(how bootstrap, hook *crashHook) config.ServerCo
 	}
 	tickInterval, electionTicks := heartbeatInterval, int(electionTimeout/heartbeatInterval)
 	if len(m.options.Peers) == 1 {
-		tickInterval, electionTicks = loneTickInterval, 2
+		tickInterval, electionTicks = loneTickInterval, loneElectionTicks
 	}
 	return config.ServerConfig{
 		Name:                m.options.Name,
