@@ -177,7 +177,9 @@ func TestStaleLeaderSurvivesAFollowerThatIsAhead(t *testing.T) {
 			testutil.WaitUntil(t, "the member that is ahead rejoins or applies an entry", func() bool {
 				return current.member.server.Load() != current.server || etcd.AppliedIndex() > appliedIndex
 			})
-			c.saveValue(leader, "third")
+			c.waitForAllVoters()
+			c.stopMember(c.saveValue(leader, "third").index)
+			c.requireValue("third")
 		})
 	}
 }
