@@ -16,10 +16,12 @@ With `--network` and a `--content-digest` within one segment of the tip, the las
 
 `needsClone` stays true until the digest's ledger is stitched, and the monitor asks the network for that ledger's hash. The first change alone still halted without `--trusted-hash`. In this phase the followers wait only for a range that is anchored, since no walk may reach the others.
 
+A second tester then halted it with one 503 in reply to the request for that hash. The monitor now repeats that request for up to 5 s before it publishes the source.
+
 ## Test
 
-`connectors/following_clone_halts_at_digest.py`, also with `no-hash`, `TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip` and `TestMonitorAnchorsTheLedgerOfTheContentDigest` fail without the fix.
+`connectors/following_clone_halts_at_digest.py`, also with `no-hash`, `connectors/failed_anchor_request_halts_clone.py`, `TestMonitorRepeatsOnlyAFailedRequestForTheAnchorOfTheContentDigest`, `TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip` and `TestMonitorAnchorsTheLedgerOfTheContentDigest` fail without the fix.
 
 ## Cost
 
-Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). A node that has halted in this way keeps its segments.
+Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). So does an endpoint that fails that request for longer: `connectors/missing_anchor_halts_clone.py` is an expected failure. A node that has halted in this way keeps its segments.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -159,7 +160,9 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 			m.advanceAnchor(callContext, &anchor, manifest.End.Ledger.LastCheckpoint()) // otherwise a header walk anchors it
 			// A walk anchors only checkpoints, so the clone would end below this ledger.
 			if ledger := m.options.ContentDigest.Ledger; ledger <= manifest.End.Ledger && !ledger.IsCheckpoint() {
-				m.advanceAnchor(callContext, &digestAnchor, ledger)
+				for !m.advanceAnchor(callContext, &digestAnchor, ledger) && wait.Sleep(callContext, minPollInterval) {
+					continue // Followers would replay the last ledgers once the view lacks this anchor.
+				}
 			}
 			cancel()
 		}
@@ -194,14 +197,17 @@ func (m *Monitor) pollSource(ctx context.Context, source *polledSource) {
 	}
 }
 
-// advanceAnchor replaces anchor by that of ledger, if ledger is higher and the trusted network has it.
-func (m *Monitor) advanceAnchor(ctx context.Context, anchor *chain.Anchor, ledger chain.Sequence) {
+// advanceAnchor replaces anchor by that of ledger, if ledger is higher and the trusted network has it. It reports whether the result is definite.
+func (m *Monitor) advanceAnchor(ctx context.Context, anchor *chain.Anchor, ledger chain.Sequence) bool {
 	if ledger <= anchor.Ledger {
-		return
+		return true
 	}
-	if trusted, err := m.options.GetAnchor(ctx, ledger); err == nil {
+	trusted, err := m.options.GetAnchor(ctx, ledger)
+	if err == nil {
 		*anchor = trusted
 	}
+	_, isOutOfWindow := errors.AsType[*tip.OutOfWindowError](err)
+	return err == nil || isOutOfWindow
 }
 
 // syncProgress tells from a node's status whether it is syncing and advances.

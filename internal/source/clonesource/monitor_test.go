@@ -3,6 +3,7 @@ package clonesource
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/source/tip"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -78,6 +80,16 @@ func TestMonitorReadsWrongDigestsAgain(t *testing.T) {
 }
 
 func TestMonitorAnchorsTheLedgerOfTheContentDigest(t *testing.T) {
+	requireFirstAnchors(t, nil, chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
+}
+
+func TestMonitorRepeatsOnlyAFailedRequestForTheAnchorOfTheContentDigest(t *testing.T) {
+	requireFirstAnchors(t, errors.New("HTTP status 503"), chain.Anchor{Ledger: 63}, chain.Anchor{Ledger: 80})
+	requireFirstAnchors(t, &tip.OutOfWindowError{}, chain.Anchor{Ledger: 63})
+}
+
+// requireFirstAnchors checks the first view with a source. firstError answers the first request for the ledger of the content digest.
+func requireFirstAnchors(t *testing.T, firstError error, expected ...chain.Anchor) {
 	identity := protocol.Identity{Engine: engine.NameReplay, Passphrase: "test", SegmentSize: 256}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(&Manifest{Identity: identity, End: Point{Ledger: 100}})
@@ -87,8 +99,11 @@ func TestMonitorAnchorsTheLedgerOfTheContentDigest(t *testing.T) {
 	defer background.Wait()
 	monitor, err := StartMonitor(t.Context(), &background, MonitorOptions{
 		URLs: []string{server.URL}, Identity: identity, ContentDigest: chain.Anchor{Ledger: 80}, Notify: func() {},
-		GetAnchor: func(_ context.Context, ledger chain.Sequence) (chain.Anchor, error) {
-			return chain.Anchor{Ledger: ledger}, nil
+		GetAnchor: func(_ context.Context, ledger chain.Sequence) (anchor chain.Anchor, err error) {
+			if ledger == 80 {
+				err, firstError = firstError, nil
+			}
+			return chain.Anchor{Ledger: ledger}, err
 		},
 	})
 	if err != nil {
@@ -96,7 +111,7 @@ func TestMonitorAnchorsTheLedgerOfTheContentDigest(t *testing.T) {
 	}
 	defer monitor.Stop()
 	testutil.WaitUntil(t, "the first manifest", func() bool { return len(monitor.GetView().Sources) > 0 })
-	if expected, actual := []chain.Anchor{{Ledger: 63}, {Ledger: 80}}, monitor.GetView().Anchors; !slices.Equal(actual, expected) {
+	if actual := monitor.GetView().Anchors; !slices.Equal(actual, expected) {
 		t.Fatalf("anchors: expected %v, actual %v", expected, actual)
 	}
 }
