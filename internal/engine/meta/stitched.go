@@ -49,7 +49,8 @@ func (e *Engine) SelectStitchedMeta(ctx context.Context, closed []chain.Ledger, 
 		}
 		search.candidates[index] = [][]byte{stored, closed[index].Meta}
 		for _, current := range copies {
-			search.candidates[index] = append(search.candidates[index], amendCopy(current.Ledgers[index].Meta, &closed[index]))
+			candidate, _ := amendCopy(current.Ledgers[index].Meta, &closed[index])
+			search.candidates[index] = append(search.candidates[index], candidate)
 		}
 	}
 	if !search.runWithFingerprints(fingerprints) && !search.run() {
@@ -76,7 +77,7 @@ func (e *Engine) PreferCopy(closed, preferred []chain.Ledger) {
 		if selected.Method != chain.MethodProvenMeta {
 			continue
 		}
-		selected.Meta = amendCopy(preferred[index].Meta, &closed[index])
+		selected.Meta, _ = amendCopy(preferred[index].Meta, &closed[index])
 		if !bytes.Equal(selected.Meta, closed[index].Meta) && e.classifySelection(&selected, &closed[index]) == chain.MethodProvenMeta {
 			closed[index] = selected
 		}
@@ -86,8 +87,9 @@ func (e *Engine) PreferCopy(closed, preferred []chain.Ledger) {
 // classifySelection returns the method of selected, whose meta replaces that of closed.
 func (e *Engine) classifySelection(selected, closed *chain.Ledger) chain.Method {
 	var parsed ledgermeta.Ledger
+	amended, fitsState := amendCopy(selected.Meta, closed)
 	givesState := (closed.Method.IsStateProven() || closed.HasProvenFinalEntries) &&
-		bytes.Equal(amendCopy(selected.Meta, closed), selected.Meta) && haveEqualFinalEntries(selected.Meta, closed.Meta)
+		fitsState && bytes.Equal(amended, selected.Meta) && haveEqualFinalEntries(selected.Meta, closed.Meta)
 	if givesState && parsed.ParseValid(selected.Meta) == nil && checkEffects(selected, &parsed, archive.ComputeNetworkID(e.options.Passphrase)) == nil {
 		return chain.MethodProvenMeta
 	}
@@ -96,17 +98,18 @@ func (e *Engine) classifySelection(selected, closed *chain.Ledger) chain.Method 
 
 // amendCopy returns the canonical form that the prover gives record, another copy of the meta
 // of closed. It takes the state before the ledger from closed. If record is nil or invalid, it returns the meta of closed.
-func amendCopy(record []byte, closed *chain.Ledger) []byte {
+// If record contradicts that state, it returns the form that a trusted copy is stored in.
+func amendCopy(record []byte, closed *chain.Ledger) (canonical []byte, fitsState bool) {
 	var proven, parsed ledgermeta.Ledger
 	if record == nil || proven.ParseValid(closed.Meta) != nil || parsed.ParseValid(record) != nil || len(parsed.Transactions) != len(proven.Transactions) {
-		return closed.Meta
+		return closed.Meta, false
 	}
 	for index := range parsed.Transactions { // A hash covers them, and their recovery may need the state.
 		parsed.Transactions[index].Events = proven.Transactions[index].Events
 	}
 	verified, err := parsed.Verify()
 	if err != nil || verified.Hash != closed.Hash {
-		return closed.Meta
+		return closed.Meta, false
 	}
 	previous, isSeen := partialState{}, map[string]bool{}
 	_ = proven.VisitChanges(func(changes *[]ledgermeta.Change) error { // It returns no error.
@@ -119,12 +122,12 @@ func amendCopy(record []byte, closed *chain.Ledger) []byte {
 		return nil
 	})
 	header, _ := archive.ParseHeader(closed.Header) // Verify has parsed it.
-	changes := changeSet{live: previous, isPartial: true}
+	changes, unamended := changeSet{live: previous, isPartial: true}, parsed.Encode()
 	if changes.begin(closed.Sequence, header.GetApplyVersion()); changes.applyMeta(&parsed) != nil {
-		return closed.Meta
+		return unamended, false
 	}
 	parsed.MeanStateSizeBytes = proven.MeanStateSizeBytes
-	return parsed.Encode()
+	return parsed.Encode(), true
 }
 
 // selection searches for one candidate of each ledger that together give a running digest.

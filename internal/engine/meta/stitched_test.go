@@ -135,3 +135,28 @@ func TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState(t *testing.T) {
 		}
 	}
 }
+
+func TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne(t *testing.T) {
+	t.Parallel()
+	const balanceByte = 51
+	_, ledgers, passphrase := generateLedgers(t, 127, 5)
+	records, index := make([][]byte, len(ledgers)), 0
+	for current, ledger := range ledgers {
+		var parsed ledgermeta.Ledger
+		if requireNoError(t, parsed.Parse(bytes.Clone(ledger.Meta))); len(parsed.Transactions) > 0 {
+			parsed.Transactions[0].Fee[0].Entry[balanceByte] ^= 1
+			index = current
+		}
+		records[current] = parsed.Encode()
+	}
+	source := datalake.NewSource(passphrase)
+	defer source.Close()
+	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{{URL: laketest.WriteLake(t, passphrase, 64, records)}}}))
+	closed, stitched := []chain.Ledger{ledgers[index]}, []chain.Ledger{ledgers[index]}
+	stitched[0].Meta = records[index]
+	selector := meta.New(meta.Options{Passphrase: passphrase, Meta: source})
+	requireNoError(t, selector.SelectStitchedMeta(t.Context(), closed, nil, func(digest chain.Hash) bool { return digest == computeRunningDigest(stitched) }))
+	if !bytes.Equal(closed[0].Meta, records[index]) || closed[0].Method != chain.MethodTrustedMeta {
+		t.Fatalf("expected the stitched meta with method %s, actual method %s", chain.MethodTrustedMeta, closed[0].Method)
+	}
+}
