@@ -208,6 +208,15 @@ func (s *Scheduler) isOutdated(block *Block) bool {
 	return isNew(next) || isNew(next.Checkpoint()) || current.End >= next && current.HasDigests && !previous.HasDigests
 }
 
+// recordCloneInput notes that l, with its input, has failed to pass the blocks in its way.
+func (s *Scheduler) recordCloneInput(l *lease) {
+	for _, block := range s.blocks {
+		if next := block.Boundary + 1; l.Range.First <= next && (l.Kind == protocol.LeaseFollow || next <= l.Range.Last) {
+			block.cloneInput = l.cloneInput
+		}
+	}
+}
+
 // advanceOutdatedRetries makes each outdated block due, whether its lease failed before or after the input became known.
 func (s *Scheduler) advanceOutdatedRetries(now time.Time) {
 	for _, block := range s.blocks {

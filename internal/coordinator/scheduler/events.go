@@ -141,6 +141,8 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		s.markBadStart(now, s.size.Index(result.Range.First))
 		if s.isOutageAtStart(result) {
 			s.addBlock(now, l, result)
+		} else if result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) {
+			s.recordCloneInput(l) // Earlier starts may meet the same outage without ever reaching a block.
 		}
 	case result.Outcome != protocol.OutcomeDone:
 		s.addBlock(now, l, result)

@@ -237,3 +237,29 @@ func TestWorkerThatKeepsFailingIsOneProblem(t *testing.T) {
 		t.Fatalf("expected a new problem at %v after the first has ended, actual %+v", now, later)
 	}
 }
+
+func TestOutageAtTheStartOfARetryEndsAProvisionalBlock(t *testing.T) {
+	for answer, isProvisional := range map[protocol.AnswerKind]bool{protocol.AnswerTransient: false, protocol.AnswerInvalid: true} {
+		now, s := time.Unix(1e9, 0), newHarness(1023, 0).Scheduler
+		s.SetCoverage(0, 255, true)
+		s.SetCoverage(1, 511, true)
+		s.SetCoverage(3, 1023, true)
+		failLease := func(outcome protocol.Outcome, file *protocol.FileFailure) {
+			err := s.ApplyReport(now, "worker", &protocol.WorkerReport{})
+			actions := s.Schedule(now)
+			if err != nil || len(actions) != 1 {
+				t.Fatalf("expected one lease, actual %+v, error %v", actions, err)
+			}
+			progress := protocol.LeaseProgress{ID: actions[0].Lease.ID, Kind: actions[0].Lease.Kind, Range: actions[0].Lease.Range, Replayed: 511, Uploaded: 511}
+			if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: []protocol.LeaseResult{{Outcome: outcome, LeaseProgress: progress, File: file}}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		failLease(protocol.OutcomeUnsupported, nil)
+		s.SetCloneInput(CloneInput{End: 900, HasDigests: true})
+		failLease(protocol.OutcomeBadSnapshot, &protocol.FileFailure{Path: "meta", Answers: []protocol.MirrorAnswer{{Kind: answer}}})
+		if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].IsProvisional != isProvisional {
+			t.Errorf("answer %s: expected one block with IsProvisional %t, actual %+v", answer, isProvisional, blocks)
+		}
+	}
+}
