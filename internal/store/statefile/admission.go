@@ -122,11 +122,12 @@ func (f *AdmissionFile) writeExternalCopy(external *externalCopy, nodeID string)
 			external.content = nil // The operator has deleted it.
 		}
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		external.content = content
-	} else if f.isOverridden(external, nodeID) {
+	case f.isOverridden(external, nodeID):
 		return fmt.Errorf("delete %s, or each start of the store needs a leader: %w", external.path, err)
-	} else if external.isRequired {
+	case external.isRequired:
 		return fmt.Errorf("record the admission in %s: %w", external.path, err)
 	}
 	return nil
