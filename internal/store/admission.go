@@ -59,7 +59,9 @@ func (s *server) applyAdmission(command *protocol.StoreCommand) error {
 		nodeID := s.record.GetState().Record.NodeID
 		s.reportDiskError(s.admissionWrite.run(func() error { return s.admission.RevokeAdmission(nodeID) }))
 	case command.Settings != nil:
-		s.wasAdmitted.Store(true)
+		if command.Publish == nil || !command.Publish.IsDuplicate { // A refused duplicate gets the settings too.
+			s.wasAdmitted.Store(true)
+		}
 		if err := s.acceptIdentity(command.Settings.Identity, command.NodeID); err != nil {
 			return err
 		}

@@ -158,7 +158,7 @@ func TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk(t *testing.T) {
 	t.Parallel()
 	c, options, unblocked := newCluster(t), newMemoryOptions("store"), make(chan struct{})
 	defer close(unblocked)
-	options.AdmissionDirectory, options.DiskTimeout = "/admission", time.Second
+	options.AdmissionDirectory, c.diskTimeout = "/admission", time.Second
 	fileSystem := options.FS.(*memfs.FS)
 	options.FS = &blockedDirectoryFS{fileSystem, options.AdmissionDirectory, unblocked}
 	c.startStore(options).waitForDiskProblem("record the admission in /admission/")
@@ -179,4 +179,14 @@ func (f *blockedDirectoryFS) Create(path string) (vfs.File, error) {
 		<-f.unblocked
 	}
 	return f.FS.Create(path)
+}
+
+func TestRefusalAsADuplicateIsNoAdmission(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.refusesAsDuplicate.Store(true)
+	view := c.launchStore(newMemoryOptions("store")).waitForView("the second session has started", func(view *sessionView) bool { return view.hello.Identity != nil })
+	if view.hello.WasAdmitted {
+		t.Fatal("WasAdmitted after a refusal: expected false, actual true")
+	}
 }

@@ -94,8 +94,10 @@ type testCluster struct {
 	beforeWatermarkReply atomic.Pointer[func()]
 	watermarkCallCount   atomic.Int64
 	withholdsMarks       atomic.Bool
-	hasNoQuorum          atomic.Bool
-	watermark            atomic.Uint32
+	// refusesAsDuplicate ends the next session as for a name that is in use.
+	refusesAsDuplicate atomic.Bool
+	hasNoQuorum        atomic.Bool
+	watermark          atomic.Uint32
 
 	mutex        sync.Mutex
 	nodeID       string
@@ -159,6 +161,9 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 	c.sessions[view.hello.Name] = view
 	command := &protocol.StoreCommand{NodeID: c.nodeID, Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
 	c.mutex.Unlock()
+	if c.refusesAsDuplicate.CompareAndSwap(true, false) {
+		return stream.Send(&protocol.StoreCommand{NodeID: command.NodeID, Settings: command.Settings, Publish: &protocol.Record{Epoch: 1, IsDuplicate: true}})
+	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
