@@ -16,6 +16,8 @@ Such a source answers 404 under `/archive/` and 503 for its manifest. `probeSour
 
 If the archive lacks its files and the manifest fails transiently, the probe reports an outage, so the sync warns and starts. If the manifest shows a checkpoint, the archive is probed again, since the source may have reached it between the two requests.
 
+The first version also took a 403 or an HTML page for an outage, so that a wrong URL was not refused at once. A tester found that, and only a transient status counts now.
+
 ## Test
 
 `restore/clone_refuses_source_without_passphrase.py` and `TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently` fail without the fix. No test covers the second probe.

@@ -88,7 +88,7 @@ func (o *Options) probeSource(ctx context.Context, mirror protocol.MirrorConfig)
 		}
 		switch manifest, err := source.GetManifest(manifestContext); {
 		case err != nil:
-			if result.lacksFiles && !errors.Is(err, clonesource.ErrWrongData) && !errors.Is(err, fs.ErrNotExist) {
+			if failure, isAnswer := errors.AsType[*nodeclient.StatusError](err); result.lacksFiles && isAnswer && failure.IsTransient() {
 				return probe{name: result.name, problem: fmt.Sprintf("get its manifest: %v", err)}
 			}
 		case manifest.End.Ledger.LastCheckpoint() > 0: // The source may have reached its first checkpoint after the probe.

@@ -40,7 +40,7 @@ func TestNodeAtWatermarkZeroIsUsable(t *testing.T) {
 }
 
 func TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently(t *testing.T) {
-	for statusCode, isRefused := range map[int]bool{http.StatusServiceUnavailable: false, http.StatusNotFound: true, http.StatusUnauthorized: true} {
+	for statusCode, isRefused := range map[int]bool{http.StatusServiceUnavailable: false, http.StatusNotFound: true, http.StatusUnauthorized: true, http.StatusForbidden: true, http.StatusOK: true} {
 		routes := http.NewServeMux()
 		routes.HandleFunc(clonesource.ManifestPath, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
 		server := httptest.NewServer(routes)
