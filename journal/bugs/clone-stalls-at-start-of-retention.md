@@ -10,7 +10,7 @@ The source ends at ledger 620, the endpoint retains the ledgers from about 590, 
 
 ## Cause
 
-By reading, there are several. The monitor asks the network for the source's last checkpoint, which it no longer retains. `waitForPublication` skips its 20 s of probes only if a source has the whole checkpoint. The planner drops a source that has no ledger above the stitched ones, although a follower starts at the first ledger of the segment.
+By reading, there are several. The monitor asks the network for the source's last checkpoint, which it no longer retains. `waitForPublication` skips its 20 s of probes only if a source has the whole checkpoint. A third cause, that the planner dropped the source too early, [is fixed](final4-5-restore-stalls-at-digest.md).
 
 ## Fix
 

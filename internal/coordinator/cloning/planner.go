@@ -85,9 +85,10 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 	}
 }
 
-// ReleaseSources drops the sources unless one has a ledger after stitched, which the network may no longer retain.
+// ReleaseSources drops the sources unless one has a ledger that a follower needs, and that the network may no longer retain.
+// A follower starts at the aligned range of the ledger after stitched.
 func (p *Planner) ReleaseSources(stitched chain.Sequence) {
-	if p.GetInputEnd() <= stitched {
+	if p.GetInputEnd() < p.size.Range(p.size.Index(stitched+1)).First {
 		p.SetSources(nil, nil)
 	}
 }

@@ -259,3 +259,14 @@ func TestOnlyTheLowestFailedRangePollsForARepair(t *testing.T) {
 	}
 	p.requirePlan(false, "128..255")
 }
+
+// A follower starts at the first ledger of the unfinished segment.
+func TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment(t *testing.T) {
+	for stitched, expected := range map[chain.Sequence]chain.Sequence{100: 200, 200: 200, 254: 200, 255: 0} {
+		p := newTestPlanner(t, chain.Anchor{})
+		p.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: 200}}, nil)
+		if p.ReleaseSources(stitched); p.GetInputEnd() != expected {
+			t.Errorf("stitched ledger %d: expected the input to end at %d, actual %d", stitched, expected, p.GetInputEnd())
+		}
+	}
+}

@@ -1,0 +1,25 @@
+# A restore stalled at the ledger of its digest
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+The backup ended at 705, the endpoint retained 70 ledgers, and there was no mirror. The node stayed `syncing` at 705 without an error in 5 of 5 runs.
+
+## Cause
+
+The planner dropped a source once its last ledger was stitched, although a follower starts at the segment's first ledger. [Anchoring the digest's ledger](clone-follows-below-content-digest.md) had made that the usual case.
+
+## Fix
+
+A source is kept while it has a ledger of the unfinished segment. [A related stall](clone-stalls-at-start-of-retention.md) remains.
+
+## Test
+
+`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` fails without the fix. `restore/restore_stalls_at_digest.py`.
+
+## Cost
+
+Leases name the source for up to one more segment.
