@@ -14,7 +14,7 @@ A copy that contradicts the proven state was replaced by the proven meta before 
 
 ## Fix
 
-Such a copy is a candidate in the form in which trusted meta is stored. The content digest selects it, and it stays `trusted_meta`.
+Such a copy is a candidate in the form in which trusted meta is stored. The content digest selects it, and it stays `trusted_meta`. The tester still saw the halt if commit 3652da2 stitched the unfinished segment, since its catalog lacks the digests.
 
 ## Test
 

@@ -12,7 +12,7 @@ def check() -> bool:
     wait_until(lambda: node.process.poll() is not None or node.get_status().get("state") in ("synced", "halted"), 35)
     status = node.get_status()
     log(f"exit code {node.process.poll()},", describe_status(status), get_last_lines(node.read_log()))
-    require(status or node.process.poll() in (1, 2) and "add a --trusted-hash" in node.read_log(), "sync has neither a status nor refused the trusted hash")
+    require(status or node.process.poll() == 2 and "add a --trusted-hash" in node.read_log(), "sync has neither a status nor refused the trusted hash")
     return status.get("state") == "syncing" and not status["errors"]
 
 
