@@ -129,7 +129,7 @@ func TestPageListsEveryMovementAndRefusesAReversedRange(t *testing.T) {
 
 	// The cursor is from a time when the watermark was 20, and so below To.
 	submitSearch(page, "from", "", "to", time.Unix(node.getCloseTime(t, 40), 0).UTC().Format(time.RFC3339))
-	page.Require(`(openLookup({...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), pages: "20-15-0"}), true)`)
+	page.Require(`(openLookup({...Object.fromEntries(new URLSearchParams(location.hash.slice(1))), pages: "20-15-0-v2"}), true)`)
 	page.WaitForText(".results", "These pages end at ledger 20")
 }
 

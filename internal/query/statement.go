@@ -22,8 +22,8 @@ import (
 
 const (
 	// statementCursorFormat is the last ledger of the statement, the ledger of the next row, and the rows before it in that ledger.
-	// Its version changes with the rows of a ledger or their order, which the last field counts.
-	statementCursorFormat = "v2-%d-%d-%d"
+	// Its version changes with the rows of a ledger or their order. The status page reads the first field.
+	statementCursorFormat = "%d-%d-%d-v2"
 	// maxStatementLedgers ends a page early when its filter matches few rows.
 	maxStatementLedgers = 10_000
 )

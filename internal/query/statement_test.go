@@ -354,7 +354,7 @@ func TestAuditQueriesRefuseBadInput(t *testing.T) {
 	statement := "/v1/accounts/" + root + "/statement?"
 	for path, expected := range map[string]string{
 		statement + "asset=USD": "CODE:ISSUER", statement + "memo=": "memo is", statement + "format=xls": "json or csv", statement + "format=csv&limit=5": "neither limit",
-		statement + "from=9&to=8": "after its end", statement + "cursor=v2-200-5": "cursor is", statement + "to=100&cursor=v2-200-5-0": "cursor is", statement + "to_time=31.12.2024": "2024-01-31",
+		statement + "from=9&to=8": "after its end", statement + "cursor=200-5-v2": "cursor is", statement + "to=100&cursor=200-5-0-v2": "cursor is", statement + "to_time=31.12.2024": "2024-01-31",
 		statement + "cursor=200-5": "cursor is", statement + "to=100&cursor=200-5-0": "cursor is",
 		statement + "cursor=200-5-1": "cursor is", // of a release with another order of rows
 		"/v1/assets/XLM/holders":     "no trust lines", "/v1/ledgers": "at is", "/v1/ledgers/5/transactions?cursor=1": "cursor is", "/v1/accounts/GABC/statement": "checksum",

@@ -14,7 +14,7 @@ The cursor counts the rows of a ledger, and the fixes of statements changed thos
 
 ## Fix
 
-The cursor starts with a version, so that of an earlier release is 400. The other cursors name a transaction, an event or a key.
+The cursor ends with a version, so that of an earlier release is 400. As a prefix, it broke the status page, which reads the first field; a browser test showed that. The other cursors name a transaction, an event or a key.
 
 ## Test
 
