@@ -88,7 +88,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 			c.monitor.Stop()
 			c.monitor = nil
 		}
-		planner.ReleaseSources(l.prefix.getStitchedLedger())
+		planner.ReleaseSources(l.prefix.getStitchedLedger(), l.hasOtherMirror())
 		return nil
 	}
 	isWaiting, err := l.updateCloneSources(now)
@@ -98,7 +98,7 @@ func (l *leader) updateClone(now time.Time, heldThrough chain.Sequence) error {
 	planner.SetStitched(l.prefix.getStitchedDigests())
 	planner.SetSourceTimeout(l.getSourceTimeout())
 	needed := l.getTarget()
-	if slices.ContainsFunc(l.settings.Mirrors, func(config protocol.MirrorConfig) bool { return !config.IsCloneSource }) {
+	if l.hasOtherMirror() {
 		needed = planner.GetCloneLimit(needed)
 	}
 	c.isFollowing = c.view != nil && now.Before(c.view.SyncingUntil) && c.view.End < needed
@@ -130,7 +130,7 @@ func (l *leader) limitWalks() {
 		walker.SetCeiling(trust.MaxLedger, true)
 	case c.isFollowing || c.isActive && len(c.view.Sources) == 0:
 		walker.SetCeiling(c.view.End, false)
-	case slices.ContainsFunc(mirrors, func(config protocol.MirrorConfig) bool { return !isSource(config) }):
+	case l.hasOtherMirror():
 		walker.SetCeiling(trust.MaxLedger, true)
 	default:
 		walker.SetCeiling(c.view.End, true)
@@ -178,6 +178,11 @@ func (l *leader) getSourceTimeout() time.Duration {
 		return max(cloning.SourceTimeout, l.settings.TransientTimeout)
 	}
 	return cloning.SourceTimeout
+}
+
+// hasOtherMirror reports whether some mirror is no clone source.
+func (h *hub) hasOtherMirror() bool {
+	return h.settings != nil && slices.ContainsFunc(h.settings.Mirrors, func(config protocol.MirrorConfig) bool { return !config.IsCloneSource })
 }
 
 // hasOnlyBackups reports whether every mirror is a backup, which has no archive files but the headers.

@@ -14,11 +14,11 @@ The planner dropped a source once its last ledger was stitched, although a follo
 
 ## Fix
 
-A source is kept while it has a ledger of the unfinished segment. [A related stall](clone-stalls-at-start-of-retention.md) remains.
+Without another mirror, a source is kept while it has a ledger of the unfinished segment. The first version kept it beside a mirror too, and a tester showed that a source which then hung stalled a restarted follower for 20 to 72 s. [A related stall](clone-stalls-at-start-of-retention.md) remains.
 
 ## Test
 
-`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` fails without the fix. `restore/restore_stalls_at_digest.py`.
+`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` fails without the fix. `restore/restore_stalls_at_digest.py` and `restore/hanging_source_stalls_follower.py`.
 
 ## Cost
 

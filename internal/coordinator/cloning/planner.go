@@ -86,9 +86,13 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 }
 
 // ReleaseSources drops the sources unless one has a ledger that a follower needs, and that the network may no longer retain.
-// A follower starts at the aligned range of the ledger after stitched.
-func (p *Planner) ReleaseSources(stitched chain.Sequence) {
-	if p.GetInputEnd() < p.size.Range(p.size.Index(stitched+1)).First {
+// A follower starts at the aligned range of the ledger after stitched. If hasOtherMirror is true, that mirror supplies the stitched ledgers.
+func (p *Planner) ReleaseSources(stitched chain.Sequence, hasOtherMirror bool) {
+	firstNeeded := stitched + 1
+	if !hasOtherMirror {
+		firstNeeded = p.size.Range(p.size.Index(firstNeeded)).First
+	}
+	if p.GetInputEnd() < firstNeeded {
 		p.SetSources(nil, nil)
 	}
 }
