@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""W5: while everything that the stores send to any coordinator is delayed by 1 s, each new leader hands over to the next.
+
+The leader is killed and restarted once the delay has begun. The bug shows with four handovers in 25 s. --no-trigger has no delay.
+"""
+import contextlib
+
+from common import *
+
+
+class DelayingProxy(TcpProxy):
+    """Delays each read from a client by delay_seconds."""
+
+    delay_seconds = 0.0
+
+    def copy_bytes(self, source, destination, generation):
+        is_from_client = source.getsockname() == self.listener.getsockname()
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                time.sleep(DelayingProxy.delay_seconds if is_from_client else 0)
+                destination.sendall(data)
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_RDWR)
+
+
+def main(is_triggered: bool) -> bool:
+    def count_handovers() -> int:
+        return sum((cluster.directory / f"{name}.log").read_text().count("that the missing stores reach") for name in cluster.coordinators)
+
+    cluster = Cluster(worker_count=1, close_interval="200ms")
+    for name in cluster.coordinators:
+        DelayingProxy(cluster.get_port(name + "-delayed"), cluster.get_port(name))
+    for name in cluster.stores:
+        cluster.extra_flags[name] = ["--coordinator-addresses", ",".join(cluster.get_address(other + "-delayed") for other in cluster.coordinators)]
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    leader, earlier_count = cluster.get_leader(), count_handovers()
+    DelayingProxy.delay_seconds = 1.0 if is_triggered else 0.0
+    cluster.kill_nodes(leader)
+    cluster.start_nodes(leader)
+    is_rotating = wait_until(lambda: count_handovers() >= earlier_count + 4, 25)
+    log_message(f"{count_handovers() - earlier_count} handovers")
+    return bool(is_rotating)
+
+
+run_script(main)
