@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,15 +15,11 @@ func TestMirrorSpansTheShardsOfAnArchive(t *testing.T) {
 	const shardCount = 3
 	scenarioPath := writeTestFile(t, "scenario.json", `{"chain": {"ledgers": 1000, "mix": "public", "upgrades": [[0, 9], [0.5, 19]]}}`)
 	var directories, peerURLs []string
-	var listeners []net.Listener
+	addresses := listFreeAddresses(t, shardCount)
 	for index := range shardCount {
 		directories = append(directories, t.TempDir())
 		startCommand(t, "sim", "generate", "--scenario", scenarioPath, "--output", directories[index], "--shard", fmt.Sprint(index, "/", shardCount)).requireExit(t, 0)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		listeners, peerURLs = append(listeners, listener), append(peerURLs, "http://"+listener.Addr().String())
+		peerURLs = append(peerURLs, "http://"+addresses[index])
 	}
 	headerCount := 0
 	for index, directory := range directories {
@@ -33,8 +28,7 @@ func TestMirrorSpansTheShardsOfAnArchive(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(directory, "state")); err == nil {
 			t.Errorf("shard %d keeps its temporary state", index)
 		}
-		listeners[index].Close()
-		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", listeners[index].Addr().String(), "--peer", strings.Join(peerURLs, ","))
+		startSimServer(t, "sim", "mirror", "--data", directory, "--listen", addresses[index], "--peer", strings.Join(peerURLs, ","))
 	}
 	if headerCount != 15 {
 		t.Errorf("header files of all shards: expected 15, actual %d", headerCount)
