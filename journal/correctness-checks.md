@@ -9,7 +9,7 @@ All ran on commit 210aac5, as processes on one machine with 32 cores.
 | `scenarios/many-workers.json`: 100 workers and 8 stores, with emulated replay time | Passed |
 | `public` with its faults | Synced and following. The content digest of ledger 399,999 is that of 3652da2 |
 | `testdata/upgrades/upgrade_matrix.py`, from b07d963, 3b8b471, 3652da2 and e56eedc | Passed |
-| `go test ./...` and `demo` on a fresh clone without reference data | `demo` passed. [Two tests failed](bugs/flaky-reused-ports.md), and have been changed since |
+| `go test ./...` and `demo` on a fresh clone without reference data | `demo` passed. [Two tests failed](bugs/flaky-port-and-hedge.md), and have been changed since |
 | `testdata/bugs/run` | 329 of 353 scripts were right, and the other 24 were those of `open.txt`. All 353 controls passed |
 
 The record does not cover scale, the times of failovers, caps of sources, execution against stellar-core, power loss, access, limits of requests, S3 or `--reform`.

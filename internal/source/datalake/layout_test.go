@@ -110,15 +110,13 @@ func TestFirstObjectHasTheLimitsOfAnyOther(t *testing.T) {
 func TestRetryAfterOfTheManifestIsHonored(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int32
-	const lakePath = "/throttled-lake" // A client of another test may still call the port of its closed server.
-	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, lakePath) {
-			requestCount.Add(1)
-		}
+	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
 		writer.Header().Set("Retry-After", "600")
 		writer.WriteHeader(http.StatusTooManyRequests)
 	}))
-	if err := fetchLedger(t.Context(), openConfiguredSource(t, protocol.MirrorConfig{URL: url + lakePath})); err == nil || requestCount.Load() != 1 {
+	// Without MaxConcurrency, a reply that takes over 200 ms is hedged before its Retry-After is known.
+	if err := fetchLedger(t.Context(), openConfiguredSource(t, protocol.MirrorConfig{URL: url, MaxConcurrency: 1})); err == nil || requestCount.Load() != 1 {
 		t.Fatalf("expected a failure after 1 request, actual %v after %d", err, requestCount.Load())
 	}
 }
