@@ -13,20 +13,21 @@ CHAIN = {"seed": 3, "ledgers": 1023, "accounts": 50, "load": [[0, 0.5], [1, 0.5]
 DELAY_SECONDS = int(os.environ.get("DELAY_SECONDS", 6))
 
 
-def check_bug() -> bool:
-    cluster = Cluster(generate_chain(CHAIN), store_count=int(os.environ.get("STORE_COUNT", 2)), close_interval="200ms").start()
+def fail_admission_writes(cluster: Cluster, delay_seconds: int) -> None:
     cluster.wait_until_synced()
     cluster.processes["store-1"].terminate()
     cluster.processes["store-1"].wait()
     admission_directory = create_directory()
     path_hash = hashlib.sha256(bytes(cluster.directory / "store-1/admission")).hexdigest()[:16]
-    delay = f":delay_enter={DELAY_SECONDS}s" if HAS_TRIGGER else ""
+    delay = f":delay_enter={delay_seconds}s" if HAS_TRIGGER else ""
     start_process(["strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", cluster.directory / "trace", "-P", admission_directory / f"{path_hash}.admission.tmp", "-e", "trace=openat",
                    "-e", f"inject=openat:error=EIO{delay}", BINARY, *cluster.commands["store-1"], "--admission-directory", admission_directory], cluster.directory / "store-1.log")
-    wait_until(lambda: "INJECTED" in ((cluster.directory / "trace").read_text() if (cluster.directory / "trace").exists() else ""), "failing the first write")
-    time.sleep(5)
+
+
+def measure_stall(cluster: Cluster, duration_seconds: int) -> tuple[float, list[str]]:
+    """Returns the longest time without a higher watermark, and the last errors of status."""
     advance_time, watermark, max_stall_seconds, messages = time.monotonic(), 0, 0, []
-    deadline = advance_time + int(os.environ.get("OBSERVE_SECONDS", 30))
+    deadline = advance_time + duration_seconds
     while time.monotonic() < deadline:
         status = cluster.get_status()
         if status.get("watermark", 0) > watermark:
@@ -35,8 +36,18 @@ def check_bug() -> bool:
         if (current := [error["message"] for error in status.get("errors", [])]) != messages:
             log_message(status.get("state"), watermark, messages := current)
         time.sleep(0.1)
+    return max_stall_seconds, messages
+
+
+def check_bug() -> bool:
+    cluster = Cluster(generate_chain(CHAIN), store_count=int(os.environ.get("STORE_COUNT", 2)), close_interval="200ms").start()
+    fail_admission_writes(cluster, DELAY_SECONDS)
+    wait_until(lambda: "INJECTED" in ((cluster.directory / "trace").read_text() if (cluster.directory / "trace").exists() else ""), "failing the first write")
+    time.sleep(5)
+    max_stall_seconds, messages = measure_stall(cluster, int(os.environ.get("OBSERVE_SECONDS", 30)))
     log_message(f"{(cluster.directory / 'trace').read_text().count('INJECTED')} attempts; the watermark stalled for up to {max_stall_seconds:.1f} s; errors at the end: {messages}")
     return max_stall_seconds > 2 or any("is slow" in message for message in messages)
 
 
-run_script(check_bug)
+if __name__ == "__main__":
+    run_script(check_bug)
