@@ -217,10 +217,15 @@ var getBombMember = sync.OnceValue(func() []byte {
 	return compressMembers(bytes.Repeat(record, 16<<20/recordBytes))
 })
 
+// getHugeRecordFile returns a gzip file with the first MiB of a record that declares 2 GiB.
+var getHugeRecordFile = sync.OnceValue(func() []byte {
+	return compressMembers(append(archive.AppendRecordMark(nil, 1<<31-4), make([]byte, 1<<20)...))
+})
+
 // mutateRecords returns a valid gzip file with the faulty content.
 func mutateRecords(compressed []byte, category archive.Category, fault scenario.FaultKind) ([]byte, error) {
 	if fault == scenario.FaultHugeRecord {
-		return compressMembers(append(archive.AppendRecordMark(nil, 1<<31-4), make([]byte, 1<<20)...)), nil
+		return getHugeRecordFile(), nil
 	}
 	var buffer bytes.Buffer
 	if err := inflate(&buffer, compressed); err != nil {

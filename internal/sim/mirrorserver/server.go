@@ -119,8 +119,12 @@ func New(options Options) (*Server, error) {
 		random:     rand.New(rand.NewPCG(uint64(options.Seed), uint64(options.Index))),
 		cached404s: map[string]time.Time{},
 	}
+	// Otherwise the first requests get silence while these are compressed.
 	if options.Mirror.Faults[scenario.FaultGzipBomb] > 0 {
-		getBombMember() // Otherwise the first requests get silence while it is compressed.
+		getBombMember()
+	}
+	if options.Mirror.Faults[scenario.FaultHugeRecord] > 0 {
+		getHugeRecordFile()
 	}
 	server.control = server.newControlHandler()
 	server.lifetime, server.cancel = context.WithCancel(context.Background())

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +87,14 @@ func TestMirrorFaults(t *testing.T) {
 			pool := newPool(t, newConfig(faultyURL, goodURL))
 			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
 			if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
-				testutil.WaitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
+				testutil.WaitUntil(t, "a file is rejected", func() bool {
+					// A reply that loses to a hedge is never read. Only a mirror that the pool reports as stalled gets more requests.
+					stats := pool.GetStats()[0]
+					if len(stats.RejectedFiles) == 0 && strings.Contains(stats.LastError, "stalled") {
+						requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+					}
+					return len(stats.RejectedFiles) > 0
+				})
 			} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
 				t.Errorf("expected only transient errors, actual %+v", stats)
 			}
