@@ -88,12 +88,26 @@ func (f *fetch) abandonIfOutpaced(t *transfer) {
 			continue // The consumer limits the rate.
 		}
 		if m := f.findFasterMirror(t, secondsPerByte); m != nil {
-			f.pool.mutex.Lock()
-			t.successor = m
-			f.pool.mutex.Unlock()
-			t.abort(errTooSlow)
+			f.preferMirror(t, m)
 		}
 	}
+}
+
+// preferMirror lets m take over from t: the remaining pieces if it can share them, or else the whole file.
+func (f *fetch) preferMirror(t *transfer, m *mirror) {
+	f.pool.mutex.Lock()
+	defer f.pool.mutex.Unlock()
+	if t.sharesPieces(m) {
+		delete(m.failureRates, f.File.Category) // This ends its demotion.
+		return
+	}
+	t.successor = m
+	t.abort(errTooSlow)
+}
+
+// sharesPieces reports whether m is not known to be unable to supply pieces of the copy that t reads. It requires Pool.mutex.
+func (t *transfer) sharesPieces(m *mirror) bool {
+	return t.stripe != nil && m.servesPieces() && t.stripe.excluded[m] != protocol.AnswerInvalid
 }
 
 // findFasterMirror returns a mirror that would send the whole file much sooner than t its rest at secondsPerByte, or nil.
@@ -142,8 +156,11 @@ func (f *fetch) findFasterMirror(t *transfer, secondsPerByte float64) *mirror {
 // canReplace reports whether m may take over the file from t. It requires Pool.mutex.
 func (f *fetch) canReplace(t *transfer, m *mirror, now time.Time) bool {
 	kind := f.answers[m].kind
-	sharesPieces := t.stripe != nil && m.servesPieces() && t.stripe.excluded[m] != protocol.AnswerInvalid
-	return m != t.mirror && !sharesPieces && f.includesMirror(m) && !now.Before(m.blockedUntil) &&
+	isUnused := m != t.mirror
+	if t.sharesPieces(m) { // It competes for each piece, unless it is demoted.
+		isUnused = t.stripe.excluded[m] == "" && m.isDemoted(f.File.Category)
+	}
+	return isUnused && f.includesMirror(m) && !now.Before(m.blockedUntil) &&
 		(kind == "" || kind == protocol.AnswerTransient) && !f.isAwaitingSmallerCopy(m, now)
 }
 

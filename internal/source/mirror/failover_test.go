@@ -57,6 +57,39 @@ func TestSlowMirrorLosesAFileToOneThatHasRecovered(t *testing.T) {
 	}
 }
 
+func TestMirrorThatWasDemotedByAnOutageRelievesASlowOne(t *testing.T) {
+	t.Parallel()
+	const demotingRefusalCount = 3
+	bucket := newTestBucket(t, 8<<20)
+	recompressed := append(compressBytes(t, bucket.content[:100]), compressBytes(t, bucket.content[100:])...)
+	for name, slowCopy := range map[string][]byte{"equal copy": bucket.file, "other copy": recompressed} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var sentBytes, refusalCount atomic.Int64
+			demoted := make(chan struct{})
+			pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				select {
+				case <-demoted:
+					serveFile(slowCopy)(slowWriter{writer, &sentBytes, 1 << 20}, request)
+				case <-request.Context().Done():
+				}
+			}), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				if sentBytes.Load() >= 1<<20 {
+					bucket.serve(writer, request)
+					return
+				}
+				if writer.WriteHeader(http.StatusServiceUnavailable); refusalCount.Add(1) == demotingRefusalCount {
+					close(demoted)
+				}
+			})))
+			requireNoError(t, bucket.fetch(t, pool))
+			if stats := pool.GetStats(); stats[1].PiecesFetched < 2 {
+				t.Errorf("expected several pieces from the fast mirror, actual %+v", stats)
+			}
+		})
+	}
+}
+
 func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
 	t.Parallel()
 	bucket := newTestBucket(t, 5<<18)
