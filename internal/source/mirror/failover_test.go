@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,9 +126,10 @@ func TestFailoversEndIfEveryMirrorIsFastOnlyForProbes(t *testing.T) {
 func TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix(t *testing.T) {
 	t.Parallel()
 	bucket := newTestBucket(t, 7<<19)
-	serve := func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Del("Range")
-		bucket.serve(slowWriter{writer, new(atomic.Int64), 3 << 19}, request)
+	// The mirrors do not offer ranges. Otherwise a late block causes a resumption, whose failure would be counted.
+	serve := func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(bucket.file)))
+		_, _ = slowWriter{writer, new(atomic.Int64), 3 << 19}.Write(bucket.file)
 	}
 	pool := newPool(t, newConfig(startServer(t, serve), startServer(t, serve)))
 	requireNoError(t, bucket.fetch(t, pool))
