@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/cloning"
+	"ledgersync/internal/coordinator/scheduler"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -163,4 +164,19 @@ func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testi
 	// One request of a monitor that has stopped may still arrive.
 	expected := requestCount.Load() + 2
 	testutil.WaitUntil(t, "further requests for the manifest", func() bool { return requestCount.Load() >= expected })
+}
+
+// A backup never publishes the missing file, so PublishGrace must not delay the polling of the clone sources.
+func TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups(t *testing.T) {
+	for _, hasOnlyBackups := range []bool{true, false} {
+		now, c := time.Unix(1e9, 0), condition{}
+		file := &protocol.FileFailure{Range: chain.Range{First: 512, Last: 575}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerMissing}}}
+		c.update(now, &conditionInput{
+			settings: &protocol.NodeSettings{PublishGrace: DefaultPublishGrace}, reported: 709, target: 720, hasOnlyBackups: hasOnlyBackups,
+			blocks: []scheduler.Block{{Cause: protocol.OutcomeNoGoodCopy, Boundary: 709, File: file, Since: now}},
+		})
+		if halt := c.getHalt(709); c.isBlocked != hasOnlyBackups || halt != nil {
+			t.Errorf("hasOnlyBackups=%t: expected isBlocked %[1]t and no halt, actual %t and %+v", hasOnlyBackups, c.isBlocked, halt)
+		}
+	}
 }

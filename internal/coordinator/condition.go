@@ -34,6 +34,8 @@ type conditionInput struct {
 	isTipKnown, isRepairing, isScheduling bool
 	// isUnproven is true while the reported ledgers are not known to have the configured content digest.
 	isUnproven bool
+	// hasOnlyBackups is true if no mirror will ever publish a missing file.
+	hasOnlyBackups bool
 }
 
 // condition is the state of the node, as derived at the last step.
@@ -42,7 +44,7 @@ type condition struct {
 	// dueBlocks holds the blocked points that halt the sync. listedBlocks adds
 	// those that are not due although a mirror serves wrong content for them.
 	dueBlocks, listedBlocks []scheduler.Block
-	// isBlocked is true if a block is due, even a provisional one, which dueBlocks omits.
+	// isBlocked is true if a block is due, even a provisional one, which dueBlocks omits. With hasOnlyBackups, every block counts.
 	isBlocked bool
 	// caughtUpLedger is the last watermark that was at the tip, since caughtUpTime.
 	caughtUpLedger chain.Sequence
@@ -66,7 +68,7 @@ func (l *leader) updateCondition(now time.Time) {
 		settings: &l.nodeSettings, reported: l.reported.Ledger, target: l.getTarget(), maxLag: maxFollowerLag,
 		verifiedCheckpoint: workers.verifiedCheckpoint, blocks: workers.scheduler.ListBlocks(),
 		isTipKnown: l.network == nil || l.tip.describeDoubt(now) == "", isScheduling: workers.isScheduling,
-		isRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0,
+		isRepairing: len(l.prefix.listUnavailableRanges(l.reported.Ledger, 1)) > 0, hasOnlyBackups: l.hasOnlyBackups(),
 	}
 	if !engine.ComputesState(l.identity.Engine) {
 		input.maxLag = maxArchiveLag
@@ -104,7 +106,7 @@ func (c *condition) update(now time.Time, input *conditionInput) {
 	if isAtTarget && input.reported > c.caughtUpLedger {
 		c.caughtUpLedger, c.caughtUpTime = input.reported, now
 	}
-	c.isBlocked = slices.ContainsFunc(input.blocks, func(block scheduler.Block) bool { return input.isDue(now, &block) })
+	c.isBlocked = slices.ContainsFunc(input.blocks, func(block scheduler.Block) bool { return input.hasOnlyBackups || input.isDue(now, &block) })
 	isDeferred := func(block scheduler.Block) bool { return block.IsProvisional || !input.isDue(now, &block) }
 	c.listedBlocks = slices.DeleteFunc(input.blocks, func(block scheduler.Block) bool {
 		return isDeferred(block) && (block.File == nil || !block.File.HasAnswer(protocol.AnswerInvalid))

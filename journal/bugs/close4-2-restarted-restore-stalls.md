@@ -1,4 +1,4 @@
-# Open: a restore without a mirror stalls after a restart in its last segment
+# A restore without a mirror stalled after a restart in its last segment
 
 ## Found by
 
@@ -10,16 +10,16 @@ In [the case of a short retention](final4-5-restore-stalls-at-digest.md), a rest
 
 ## Cause
 
-A new leader asks the clone sources only once the follower's block is due, after `publish_grace`.
+A new leader asked the clone sources only once the follower's block was due, after `publish_grace`. The missing transactions file is one that a backup never publishes.
 
 ## Fix
 
-None was tried.
+If every mirror is a backup, any block starts the polling, so the next follower has the sources. When a block becomes a halt is unchanged. So is a node with another mirror or a source node, which may yet publish the file.
 
 ## Test
 
-`restore/restarted_restore_stalls.py` is an expected failure.
+`TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups` and `restore/restarted_restore_stalls.py` fail without the fix.
 
 ## Cost
 
-None.
+The first followers still fail. In 8 restarts beside a directory or S3, the watermark advanced after 5.4 to 6.8 s, most of which is the retry interval.
