@@ -1,4 +1,4 @@
-# Open: a halt beside a throttled clone source does not settle
+# A halt beside a throttled clone source did not settle
 
 ## Found by
 
@@ -10,16 +10,16 @@ With 429 and `Retry-After: 600`, status was `halted` at watermark 550 with bound
 
 ## Cause
 
-By reading: the listed failure is that of the header walk above the watermark, and a halt settles only once the watermark has reached its boundary.
+A block's boundary was the ledger before the failed file, and a halt settles once the watermark is there. But a follower below the endpoint's oldest ledger walks the headers before it replays anything, and no chunk replays the followers' ranges. Nothing could commit 551 to 575.
 
 ## Fix
 
-None was tried.
+While the followers own the range, their block is listed at the last ledger that the stores hold or the failed follower has uploaded. Leases and retries still use the ledger before the file.
 
 ## Test
 
-`restore/throttled_source_halt_never_settles.py` is an expected failure.
+`TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted` and `restore/throttled_source_halt_never_settles.py` fail without the fix. The script's `sync` now exits 3 after 59 s. In single runs without `--exit-when-synced`, the node resumed when the throttling ended, and reported no halt if that was within `transient_timeout`.
 
 ## Cost
 
-None.
+Such a block sets the state to `halted` as soon as it is due, like any other at the watermark, and not up to 20 s later.

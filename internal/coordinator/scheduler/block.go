@@ -43,6 +43,8 @@ type Block struct {
 	checkpoint chain.Sequence
 	// isPassed is true if short segments hold the whole aligned range, so that only their replacement by a full one fails.
 	isPassed bool
+	// followerNext is the first ledger that the failed lease did not upload if that was a follower, and otherwise 0.
+	followerNext chain.Sequence
 }
 
 // CloneInput is what a lease is told about the clone sources.
@@ -93,6 +95,9 @@ func (s *Scheduler) addBlock(now time.Time, l *lease, result *protocol.LeaseResu
 		retryTime: now.Add(engineRetryInterval), highestAnchor: s.config.Anchors.GetHighest(), checkpoint: failed.Checkpoint(), cloneInput: l.cloneInput,
 	}
 	block.isPassed = block.Boundary == s.size.Range(index).Last
+	if l.Kind == protocol.LeaseFollow {
+		block.followerNext = result.Uploaded + 1
+	}
 	if previous := s.blocks[index]; previous != nil && previous.Boundary == block.Boundary {
 		block.Since, block.highestAnchor = previous.Since, previous.highestAnchor
 	} else {
@@ -255,6 +260,16 @@ func (s *Scheduler) repeatsFailure(l *lease) bool {
 	return !l.isRetry && (l.Loading && s.starts[index] != nil || block != nil && block.Cause == protocol.OutcomeNoGoodCopy && l.Replayed <= block.Boundary)
 }
 
+// getReachableBoundary returns the ledger at which the watermark stops before block. A follower walks the headers
+// before it replays, so it may fail far above its last upload, and no chunk replays the ranges from followStart on.
+func (s *Scheduler) getReachableBoundary(block *Block) chain.Sequence {
+	index := max(s.size.Index(block.followerNext), s.firstNeeded)
+	if block.followerNext == 0 || index < s.followStart {
+		return block.Boundary
+	}
+	return min(block.Boundary, max(block.followerNext-1, s.segments[index].covered))
+}
+
 // ListBlocks returns the blocked points in ascending order, those of the header walk included.
 // While the lowest failure of a kind is unconfirmed, it omits every unconfirmed one.
 func (s *Scheduler) ListBlocks() []Block {
@@ -263,7 +278,7 @@ func (s *Scheduler) ListBlocks() []Block {
 	for index, block := range s.blocks {
 		if !block.isPassed && !s.isObsolete(index) && (!isConfirming || !s.isUnconfirmed(newReplayTask(index))) {
 			listed := *block
-			listed.IsProvisional = s.isOutdated(block)
+			listed.Boundary, listed.IsProvisional = s.getReachableBoundary(block), s.isOutdated(block)
 			blocks = append(blocks, listed)
 		}
 	}

@@ -263,3 +263,39 @@ func TestOutageAtTheStartOfARetryEndsAProvisionalBlock(t *testing.T) {
 		}
 	}
 }
+
+// A follower walks the headers before it replays, so it can fail at a file far above its last upload.
+func TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted(t *testing.T) {
+	for name, test := range map[string]struct {
+		tip, uploaded, checkpoint, expected chain.Sequence
+		isNetworkDown                       bool
+	}{
+		"no upload":                  {tip: 710, uploaded: 511, checkpoint: 639, expected: 550},
+		"unreported upload":          {tip: 710, uploaded: 575, checkpoint: 639, expected: 575},
+		"start in a full range":      {tip: 710, uploaded: 255, checkpoint: 639, expected: 550},
+		"file in the next range":     {tip: 900, uploaded: 511, checkpoint: 895, expected: 550},
+		"chunks below the followers": {tip: 1030, uploaded: 511, checkpoint: 895, expected: 831},
+		"chunks without the network": {tip: 710, uploaded: 511, checkpoint: 639, expected: 575, isNetworkDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now, s := time.Unix(1e9, 0), newHarness(703, 0).Scheduler
+			s.SetCoverage(0, 255, true)
+			s.SetCoverage(1, 511, true)
+			s.SetCoverage(2, 550, false)
+			s.SetTip(test.tip)
+			s.SetNetworkDown(test.isNetworkDown)
+			result := protocol.LeaseResult{
+				LeaseProgress: protocol.LeaseProgress{ID: 1000, Kind: protocol.LeaseFollow, Range: chain.Range{First: s.size.Range(s.size.Index(test.uploaded + 1)).First}, Replayed: test.uploaded, Uploaded: test.uploaded},
+				Outcome:       protocol.OutcomeNoGoodCopy,
+				File:          &protocol.FileFailure{Path: archive.GetCheckpointPath(archive.CategoryLedger, test.checkpoint), Range: test.checkpoint.CheckpointRange()},
+			}
+			if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: []protocol.LeaseResult{result}}); err != nil {
+				t.Fatal(err)
+			}
+			s.Schedule(now)
+			if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].Boundary != test.expected {
+				t.Errorf("expected one block with Boundary %d, actual %+v", test.expected, blocks)
+			}
+		})
+	}
+}
