@@ -77,7 +77,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.fence = newFence(l.hub)
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
-	l.prefix.digestCheck.expected = s.options.ContentDigest
+	l.prefix.digestCheck.expected, l.prefix.trustedHashes = s.options.ContentDigest, newTrustedHashCheck(s.options.TrustedHashes)
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}
@@ -235,6 +235,7 @@ func (l *leader) updateWatermark(now time.Time) error {
 	if err := l.prefix.checkTrustedHashes(l.options.TrustedHashes); err != nil {
 		return err
 	}
+	l.workers.anchorConflict = cmp.Or(l.workers.anchorConflict, l.prefix.trustedHashes.conflict)
 	l.stores.requestLedgerReads(now)
 	l.stores.requestRowChecks(now)
 	if err := cmp.Or(l.checkTargetIsSyncable(), l.checkContentDigest(now)); err != nil {

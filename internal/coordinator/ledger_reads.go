@@ -36,6 +36,17 @@ func (r *ledgerReads) getHashes(query protocol.LedgerQuery) *protocol.LedgerHash
 	return r.byQuery[query].answer
 }
 
+// getHeaderHash returns the hash of a ledger of segment, once its receipt or a store has given it.
+func (r *ledgerReads) getHeaderHash(segment *inventory.Segment, ledger chain.Sequence) (hash chain.Hash, isKnown bool) {
+	if segment.Range.Last == ledger {
+		return segment.Receipt.End.HeaderHash, true
+	}
+	if answer := r.getHashes(protocol.LedgerQuery{Segment: segment.Receipt.GetSegmentID(), Ledger: ledger}); answer != nil {
+		return answer.HeaderHash, true
+	}
+	return hash, false
+}
+
 func (r *ledgerReads) applyAnswers(answers []protocol.LedgerHashes) {
 	for _, answer := range answers {
 		if read := r.byQuery[answer.Query]; read != nil {
@@ -60,7 +71,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 	for query, read := range p.ledgerReads.byQuery {
 		_, isAnchor := p.ledgerReads.anchors[query.Ledger]
 		switch {
-		case p.table.GetSegment(query.Segment.Range) == nil || !isAnchor && query.Ledger != p.getStitchedLedger():
+		case p.table.GetSegment(query.Segment.Range) == nil || !isAnchor && query.Ledger < p.getStitchedLedger():
 			delete(p.ledgerReads.byQuery, query)
 		case read.answer == nil && now.Sub(read.requestTime) > ledgerReadTimeout:
 			read.requestTime, read.hasTimedOut = now, !read.requestTime.IsZero()
@@ -104,13 +115,8 @@ func (p *prefix) readHeaderHash(ledger chain.Sequence) (hash chain.Hash, isKnown
 		return segment.IsStitched && p.table.IsStitchable(segment, p.getStitchedLedger())
 	})
 	for _, segment := range path {
-		if segment.Range.Last == ledger {
-			return segment.Receipt.End.HeaderHash, true
-		}
 		if segment.Range.Contains(ledger) {
-			if answer := p.ledgerReads.getHashes(protocol.LedgerQuery{Segment: segment.Receipt.GetSegmentID(), Ledger: ledger}); answer != nil {
-				return answer.HeaderHash, true
-			}
+			return p.ledgerReads.getHeaderHash(segment, ledger)
 		}
 	}
 	return hash, false

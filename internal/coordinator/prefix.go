@@ -35,6 +35,7 @@ type prefix struct {
 	digestCheck      digestCheck
 	rowChecks        rowChecks
 	ledgerReads      ledgerReads
+	trustedHashes    trustedHashCheck
 	// comparedCount is the number of completed aligned ranges that compareRange has seen.
 	comparedCount int
 	// rejected holds the aligned ranges whose segments were deleted as wrong since the last stitchSegments.

@@ -28,6 +28,9 @@ func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 	if p.rowChecks.isWaiting = p.findOpenRowCheck(index, path) != nil; p.rowChecks.isWaiting || len(path) == 0 {
 		return false, nil
 	}
+	if p.rejectUntrustedSegment(now, path) {
+		return true, nil
+	}
 	if failure, failed := errors.AsType[*stitcher.BoundaryError](p.stitcher.ExtendWithEvidence(evidence, collectReceipts(path)...)); failed {
 		if failure.MayBeEarlier {
 			return true, p.rejectUnproven(now, path, failure)
@@ -45,7 +48,8 @@ func (p *prefix) extendPrefix(now time.Time) (hasChanged bool, _ error) {
 }
 
 // choosePath returns the segments to stitch in the aligned range with index. It omits a segment
-// that passes the stitched ledgers within a checkpoint until a store has read its running digest there.
+// that passes the stitched ledgers within a checkpoint until a store has read its running digest there,
+// and one with a trusted ledger until a store has read that.
 func (p *prefix) choosePath(index int) (path []*inventory.Segment, evidence stitcher.Evidence) {
 	fixed := p.getStitchedLedger()
 	readDigest := func(segment *inventory.Segment) *protocol.LedgerHashes {
@@ -60,7 +64,11 @@ func (p *prefix) choosePath(index int) (path []*inventory.Segment, evidence stit
 		}
 	}
 	path = p.table.FindMatchingChain(index, func(segment *inventory.Segment) bool {
-		return p.table.IsStitchable(segment, p.floor.Ledger) && (!p.stitcher.NeedsRunningDigest(segment.Range) || readDigest(segment) != nil)
+		if !p.table.IsStitchable(segment, p.floor.Ledger) {
+			return false
+		}
+		_, isCompared := p.compareTrustedHashes(segment)
+		return (!p.stitcher.NeedsRunningDigest(segment.Range) || readDigest(segment) != nil) && isCompared
 	})
 	for _, segment := range path {
 		if p.stitcher.NeedsRunningDigest(segment.Range) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -132,6 +133,23 @@ func TestDigestsOfAnotherNodeAreReplaced(t *testing.T) {
 		testutil.WaitUntil(t, "the store has the stitched digests", func() (isEqual bool) {
 			stores[0].update(func() { isEqual = len(expected) == 3 && slices.Equal(stores[0].digests, expected) })
 			return isEqual
+		})
+	}
+}
+
+func TestNewSegmentIsComparedWithATrustedHashWithinIt(t *testing.T) {
+	for _, ledger := range []chain.Sequence{100, 110} {
+		t.Run(fmt.Sprint("ledger ", ledger), func(t *testing.T) {
+			n, stores := newTestNode(t, 1)
+			n.options.TrustedHashes = []chain.Anchor{newTrueAnchor(30), newFalseAnchor(ledger), newTrueAnchor(511)}
+			n.restart("")
+			first, contradicting := newReceipt(1, 63), newReceipt(64, 110)
+			upload([]*chain.Receipt{first, contradicting}, stores...)
+			n.waitForProblem(protocol.PartyReplay, "different chains")
+			stores[0].waitForStitched(first)
+			n.waitForWatermark(63)
+			upload([]*chain.Receipt{contradicting}, stores...)
+			requireRefusal(t, n.done, n.stop, fmt.Sprint("different chains: ledger ", ledger))
 		})
 	}
 }
