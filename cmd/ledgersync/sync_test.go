@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/sim/generator/generatortest"
+	"ledgersync/internal/sim/lake/laketest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
@@ -85,6 +86,29 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	startSync(t, directory, source).requireExit(t, exitFailure, "format version is 99")
+}
+
+func TestSyncTreatsAnAbsentDirectoryOfAStoredSourceAsAnOutage(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 1023, 2), t.TempDir()
+	mirror, lake := filepath.Join(t.TempDir(), "archive"), laketest.WriteLake(t, source.Manifest.Passphrase, 64, nil)
+	if err := os.Symlink(source.ArchiveDirectory, mirror); err != nil {
+		t.Fatal(err)
+	}
+	arguments := []string{"--mirror", mirror, "--meta-source", lake, "--exit-when-synced"}
+	startSync(t, directory, source, arguments...).requireExit(t, exitSuccess)
+
+	if err := os.Remove(mirror); err != nil {
+		t.Fatal(err)
+	}
+	startSync(t, directory, source, arguments...).requireExit(t, exitSuccess, "Synced to ledger 1023")
+	startSync(t, directory, source, "--mirror", mirror+"-mistyped").requireExit(t, exitUsage, "--mirror "+mirror+"-mistyped")
+
+	if err := os.RemoveAll(lake); err != nil {
+		t.Fatal(err)
+	}
+	startSync(t, directory, source, arguments...).requireExit(t, exitFailure, "--meta-source "+lake)
+	startSync(t, directory, source, "--meta-source", lake+"-mistyped").requireExit(t, exitUsage, "--meta-source "+lake+"-mistyped")
 }
 
 func TestSyncExitsWithTheUsageCodeForFlagsThatItsCoordinatorRefuses(t *testing.T) {

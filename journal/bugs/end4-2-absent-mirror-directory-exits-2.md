@@ -1,4 +1,4 @@
-# Open: `sync` exits 2 for a mirror directory that is absent for a while
+# `sync` exited 2 for a mirror directory that was absent for a while
 
 ## Found by
 
@@ -10,16 +10,18 @@ A synced node restarted while one of two mirror directories was absent, or its `
 
 ## Cause
 
-The check of the flags cannot tell a volume that is not mounted yet from a mistyped path, and reports both as wrong input.
+The check of the flags could not tell a volume that is not mounted yet from a mistyped path, and reported both as wrong input. So did that of `--meta-source`.
 
 ## Fix
 
-None was tried.
+The check now follows the read of the stores' record, whose settings list the node's sources. A listed mirror gets the probe's warning, as an unreachable URL does.
+For a listed meta source `sync` exits 1, so its service unit restarts it. Any other path still exits 2, as in 3652da2.
 
 ## Test
 
-`restore/absent_mirror_directory_exits_2.py` is an expected failure.
+`TestSyncTreatsAnAbsentDirectoryOfAStoredSourceAsAnOutage` fails without the fix. `restore/absent_mirror_directory_exits_2.py` passes, also with `FAULT=eio`.
 
 ## Cost
 
-None.
+An unfinished node whose only mirror is absent waits for it, also with `--exit-when-synced`, as it already did for an empty mount point. In one run it was synced 2 s after the directory returned.
+A directory that contradicts the flags is now reported before a mistyped path.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"ledgersync/internal/command/cluster"
@@ -61,6 +62,9 @@ func Run(ctx context.Context, options Options) error {
 	stored, err := checkStoredNode(directory, spec)
 	if err != nil {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
+	}
+	if err := checkSourceDirectories(sources, &stored.Record.Settings); err != nil {
+		return err
 	}
 	if stored.Identity == nil {
 		if err := preflight.AdoptCloneSources(ctx, &spec.Node, sources); err != nil {
@@ -130,18 +134,33 @@ func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, e
 	if err != nil {
 		return sources, err
 	}
+	spec.Anchors = sources.Anchors
+	return sources, nil
+}
+
+// checkSourceDirectories returns an *InputError for an unusable local source, unless stored has its URL. Such a path was valid
+// in an earlier run, so its volume may be unmounted: a mirror is left to the probe of preflight.Run, and a meta source is a plain error.
+func checkSourceDirectories(sources config.Sources, stored *protocol.NodeSettings) error {
+	containsURL := func(configs []protocol.MirrorConfig, url string) bool {
+		return slices.ContainsFunc(configs, func(other protocol.MirrorConfig) bool { return other.URL == url })
+	}
 	for _, mirror := range sources.Mirrors {
+		if containsURL(stored.Mirrors, mirror.URL) || containsURL(stored.SetMirrors, mirror.URL) {
+			continue
+		}
 		if err := config.CheckMirrorDirectory(mirror); err != nil {
-			return sources, fmt.Errorf("--mirror %w", err)
+			return &InputError{fmt.Errorf("--mirror %w", err)}
 		}
 	}
 	for _, source := range sources.MetaSources {
 		if err := config.CheckLakeDirectory(source); err != nil {
-			return sources, fmt.Errorf("--meta-source %w", err)
+			if err = fmt.Errorf("--meta-source %w", err); containsURL(stored.MetaSources, source.URL) {
+				return err
+			}
+			return &InputError{err}
 		}
 	}
-	spec.Anchors = sources.Anchors
-	return sources, nil
+	return nil
 }
 
 // checkStoredNode returns an error if the stores in directory contradict spec.
