@@ -96,9 +96,16 @@ func ParseAccounts(content []byte, column string, warn func(message string)) (ac
 	if err := header.checkHeader(index, column, isBelowTitle, warn); err != nil {
 		return nil, err
 	}
+	// A comment or a title describes the columns only if column names one of its fields.
+	hasColumnTitles := index < len(header.fields) && (!header.isComment() || strings.EqualFold(header.fields[index], strings.TrimSpace(column)))
+	accountColumns := findAccountColumns(rows, len(header.fields))
 	for _, current := range rows {
 		if current.isComment() {
 			continue
+		}
+		if hasColumnTitles && current.mayBeShifted(index, header, accountColumns) {
+			return nil, fmt.Errorf("line %d has %d fields, but the header has %d, so column %d is ambiguous; quote each field that contains the delimiter, or give every column a title",
+				current.line, len(current.fields), len(header.fields), index+1)
 		}
 		account, err := current.getAccount(index)
 		if err != nil {
@@ -140,13 +147,18 @@ func readRows(content []byte) (rows []row, err error) {
 // newRowReader takes the delimiter that the most lines have.
 func newRowReader(text string) *csv.Reader {
 	lines, lineCounts := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n"), map[rune]int{}
+	var commentIndexes []int // of the lines that may be a comment or a header
+	isInQuotes := false
 	for index, line := range lines {
 		lines[index] = strings.Trim(line, " ")
 		switch {
 		case index == 0 && strings.HasPrefix(line, "sep="):
 			lines[index] = ""
 		case strings.HasPrefix(lines[index], "#") && !addressPattern.MatchString(line):
-			lines[index] = strings.ReplaceAll(lines[index], `"`, "") // a comment need not pair its quotes
+			if !isInQuotes {
+				commentIndexes = append(commentIndexes, index)
+				continue
+			}
 		default:
 			unquoted := quotedText.ReplaceAllString(line, "")
 			for _, candidate := range delimiters {
@@ -155,8 +167,14 @@ func newRowReader(text string) *csv.Reader {
 				}
 			}
 		}
+		isInQuotes = isInQuotes != (strings.Count(lines[index], `"`)%2 == 1)
 	}
 	delimiter := slices.MaxFunc([]rune(delimiters), func(a, b rune) int { return lineCounts[a] - lineCounts[b] })
+	// A comment need not pair its quotes, so each of its fields is quoted again. Only quotes at the start of a field enclose a delimiter.
+	fieldPattern := regexp.MustCompile(fmt.Sprintf(`(?:#? *(?:"[^"]*")+|[^%[1]c])[^%[1]c]*`, delimiter))
+	for _, index := range commentIndexes {
+		lines[index] = fieldPattern.ReplaceAllStringFunc(lines[index], func(field string) string { return `"` + strings.ReplaceAll(field, `"`, "") + `"` })
+	}
 	reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
 	reader.Comma, reader.FieldsPerRecord = delimiter, -1
 	reader.TrimLeadingSpace = delimiter != '\t'
@@ -190,6 +208,51 @@ func (r row) checkHeader(index int, column string, isBelowTitle bool, warn func(
 
 // isTitle reports whether only the first field has text.
 func (r row) isTitle() bool { return strings.Join(r.fields[1:], "") == "" }
+
+// countDataFields returns the number of fields before a trailing comment and trailing empty fields.
+func (r row) countDataFields() (count int) {
+	for index, field := range r.fields {
+		if index > 0 && strings.HasPrefix(field, "# ") {
+			break
+		} else if field != "" {
+			count = index + 1
+		}
+	}
+	return count
+}
+
+// findAccountColumns maps each index at which a row with at most maxDataFields has an address to the lowest field count of those rows.
+func findAccountColumns(rows []row, maxDataFields int) map[int]int {
+	fieldCounts := map[int]int{}
+	for _, current := range rows {
+		if current.countDataFields() > maxDataFields {
+			continue
+		}
+		for _, index := range current.addressIndexes {
+			if count, exists := fieldCounts[index]; !exists || len(current.fields) < count {
+				fieldCounts[index] = len(current.fields)
+			}
+		}
+	}
+	return fieldCounts
+}
+
+// mayBeShifted reports whether r has more fields than header, and an unquoted delimiter may have moved another
+// column's value to index. accountColumns is the result of findAccountColumns.
+func (r row) mayBeShifted(index int, header row, accountColumns map[int]int) bool {
+	// Both parts of the split field precede a shifted one.
+	if len(r.fields) <= len(header.fields) || index < 2 {
+		return false
+	}
+	hasAccountInShorterRow := func(column int) bool { return accountColumns[column] > 0 && accountColumns[column] < len(r.fields) }
+	for earlier, field := range r.fields[:index] {
+		if hasAccountInShorterRow(earlier) && field != "" && !slices.Contains(r.addressIndexes, earlier) {
+			return true
+		}
+	}
+	maxShift := r.countDataFields() - header.countDataFields()
+	return slices.ContainsFunc(r.addressIndexes, func(later int) bool { return later > index && later <= index+maxShift && !hasAccountInShorterRow(later) })
+}
 
 // getAccount returns the account in a column. A field of a row with another delimiter is cut at it.
 func (r row) getAccount(index int) (string, error) {

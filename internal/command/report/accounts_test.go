@@ -67,3 +67,57 @@ func TestParseAccountsReportsAnUnknownHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign(t *testing.T) {
+	for _, content := range []string{
+		"#,\"Name (last, first)\",Deposit,Payout\n1,\"Doe, J.\",$1,$3\n2,B,$2,$3",
+		"# of shares;\"Name; city\";Deposit;Payout\n1;A;$1;$3\n2;B;$2;$3",
+		"Deposit,Note\n$1,\"first\n# second\"\n# a 5\" disk\n$2,\"first\n#2\"",
+		"#,Size 5\",Deposit\n1,A,$1\n# see,\"below\n2,B,$2\n# and above\"",
+		"#\"Name, city\",Size 5\",\"a \"\"b, c\"\"\" ,Deposit\nA,1,x,$1\nB,2,y,$2",
+		"#\t\t\"a\tb\"\tDeposit\n1\t\tA\t$1\n2\t\tB\t$2",
+		"#\"id\",\"Deposit\"\n1,$1\n# a \"quoted\" word\n2,$2",
+	} {
+		if actual, err := ParseAccounts([]byte(fillTemplate(content)), "Deposit", func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+			t.Errorf("%q: actual %q, error %v", content, actual, err)
+		}
+	}
+}
+
+func TestParseAccountsRefusesAmbiguousExtraFields(t *testing.T) {
+	for _, content := range []string{
+		"Name,Deposit,Payout\nA,$3,$1\nAcme, Inc.,$3,$2",
+		"Name,Deposit,Payout\nDoe, J.,$3,$1\nRoe, R.,$3,$2",
+		"Name,Deposit,Payout,\nDoe, J.,$3,$1,",
+		"Name,Deposit,Payout\nA,$3,$1\nAcme, Inc.,$3,",
+		"Name,Deposit,Payout\nA,$3,$1\nAcme, Inc.,,$2",
+		"Name,Deposit,Payout,Note\nA,$3,$1,\nAcme, Inc.,$3,$2,",
+		"Name,Deposit,Payout,Note\nA,$3,$1,,\nAcme, Inc.,$3,$2,,",
+		"#,Deposit,Payout\n1,$3,$1\n1,000,$3,$2,# note",
+	} {
+		for _, column := range []string{"Payout", "3"} {
+			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column, func(string) {}); err == nil || !strings.Contains(err.Error(), "fields, but the header has") {
+				t.Errorf("%q, column %q: expected an error with the field counts, actual %q, error %v", content, column, actual, err)
+			}
+		}
+	}
+}
+
+func TestParseAccountsAcceptsUnambiguousExtraFields(t *testing.T) {
+	for _, content := range []string{
+		"No,Name,Deposit,Payout\n1,A,$1,$3,\n2,B,$2,$3,,",
+		"No,Name,Deposit,Payout\n1,A,$1,$3,# new, unpaid\n2,B,$2,$3, # was $1",
+		"No,Name,Deposit,Payout,Note\n1,A,$1,$3,paid\n2,B,$2,$3,late, unpaid",
+		"No,Name,Deposit\n1,A,$1,paid\n2,B,$2,late,unpaid",
+		"Name,Payout,Deposit\nA,$3,$1\nB,,$2,",
+		"Name,Payout,Deposit\nA,$3,$1,\nB,none,$2,",
+		"Name,Payout,Deposit\nA,$3,$1\nB,$3,$2,unpaid",
+		"# number, name, accounts\n1,A,$1,$3\n2,B,$2,$3",
+		"Customers\n1,A,$1,$3\n2,B,$2,$3",
+		"1,A,$1,$3\n2,B,$2,$3,unpaid",
+	} {
+		if actual, err := ParseAccounts([]byte(fillTemplate(content)), "3", func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+			t.Errorf("%q: actual %q, error %v", content, actual, err)
+		}
+	}
+}
