@@ -40,6 +40,7 @@ func (f *nodeFlags) readConfiguration() (settings nodeConfiguration, err error) 
 	flags.String(config.FileFlag, f.configPath, "")
 	settings.Query.AddFlags(flags)
 	settings.Membership.AddFlags(flags)
+	config.UseDecimalIntegers(flags)
 	err = applyConfiguration(f.command, flags, config.SyncSection)
 	return settings, err
 }

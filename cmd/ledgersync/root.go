@@ -50,8 +50,10 @@ var flagValues = map[string][]string{
 }
 
 // prepareFlags makes the shell complete flagValues for command and its
-// descendants, and keeps a second trusted hash file from replacing the first.
+// descendants, keeps a second trusted hash file from replacing the first, and
+// makes zero-padded integers decimal.
 func prepareFlags(command *cobra.Command) {
+	config.UseDecimalIntegers(command.Flags())
 	if flag := command.Flags().Lookup("trusted-hashes"); flag != nil {
 		config.RefuseRepetition(flag)
 	}

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -57,4 +58,22 @@ func (v *singleValue) Set(text string) error {
 	}
 	v.isSet = true
 	return v.Value.Set(text)
+}
+
+// zeroPaddedPattern matches an integer with leading zeros, and captures its sign and its other digits.
+var zeroPaddedPattern = regexp.MustCompile(`^([+-]?)0[0_]*([0-9][0-9_]*)$`)
+
+// UseDecimalIntegers makes each integer flag ignore leading zeros. By default they select base 8.
+func UseDecimalIntegers(flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if name := strings.TrimRight(flag.Value.Type(), "0123456789"); name == "int" || name == "uint" {
+			flag.Value = decimalValue{flag.Value}
+		}
+	})
+}
+
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	return v.Value.Set(zeroPaddedPattern.ReplaceAllString(text, "$1$2"))
 }
