@@ -42,7 +42,8 @@ func resolveSymbolicLinks(path string) string {
 
 // writeOutput replaces the file at path only if write succeeds. It writes directly to standard output, a pipe or a device.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "" || path == "-" {
+	// Opening standard output again would lose its offset and its append mode.
+	if target := resolveSymbolicLinks(path); path == "" || path == "-" || target == "/dev/fd/1" || target == "/proc/self/fd/1" {
 		return write(command.OutOrStdout())
 	}
 	return writeOutputFile(path, write)
@@ -64,15 +65,17 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 	return errors.Join(write(file), file.Close())
 }
 
-// replaceFile keeps the mode of an existing file. Each call has its own temporary file, since commands may overlap.
+// replaceFile keeps the mode of an existing file, and its owner and group if permitted. Each call has its own temporary file, since commands may overlap.
 func replaceFile(path string, write func(io.Writer) error) error {
 	directory, err := resolveDirectory(path)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	permissions := renameio.WithPermissions(0o644)
+	var previous *syscall.Stat_t
 	if info, err := os.Stat(path); err == nil {
 		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
+		previous, _ = info.Sys().(*syscall.Stat_t)
 	}
 	// renameio appends digits to this name, for which that of path may be too long.
 	file, err := renameio.NewPendingFile("ledgersync-output-", renameio.WithTempDir(directory), permissions)
@@ -93,6 +96,11 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		return overwriteFile(path, file.Name())
 	} else if err != nil {
 		return err
+	}
+	// This follows the rename, which a sticky directory allows only to the owner. A process may be permitted to set only the group.
+	if previous != nil {
+		_ = file.Chown(-1, int(previous.Gid))
+		_ = file.Chown(int(previous.Uid), -1)
 	}
 	return vfs.OS{}.SyncDirectory(directory)
 }

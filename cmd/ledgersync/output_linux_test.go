@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 )
 
@@ -36,5 +38,33 @@ func TestOutputIsWrittenIntoABindMountedFile(t *testing.T) {
 				t.Errorf("mount flags %d, %+v: actual content %q, error %v", directoryFlags, step, actual, err)
 			}
 		}
+	}
+}
+
+func TestOutputToDevStdoutUsesTheInheritedDescriptor(t *testing.T) {
+	linkPath := filepath.Join(t.TempDir(), "report.csv")
+	requireNoError(t, os.Symlink("/dev/stdout", linkPath))
+	for _, path := range []string{"/dev/stdout", "/dev/fd/1", "/proc/self/fd/1", linkPath} {
+		command, actual := new(cobra.Command), new(strings.Builder)
+		command.SetOut(actual)
+		err := writeOutput(command, path, func(output io.Writer) error {
+			_, err := io.WriteString(output, "rows")
+			return err
+		})
+		if err != nil || actual.String() != "rows" {
+			t.Errorf("%s: expected the rows on the command's standard output, actual %q, error %v", path, actual, err)
+		}
+	}
+}
+
+func TestOutputKeepsItsOwnerAndGroup(t *testing.T) {
+	path := writeTestFile(t, "report.csv", "previous")
+	if err := os.Chown(path, 1234, 5678); err != nil {
+		t.Skipf("no permission to change an owner: %v", err)
+	}
+	var actual unix.Stat_t
+	requireNoError(t, errors.Join(writeOutputText(path, "rows", nil), unix.Stat(path, &actual)))
+	if actual.Uid != 1234 || actual.Gid != 5678 {
+		t.Errorf("expected the owner 1234:5678, actual %d:%d", actual.Uid, actual.Gid)
 	}
 }
