@@ -251,7 +251,9 @@ func (r row) mayBeShifted(index int, header row, accountColumns map[int]int) boo
 		}
 	}
 	maxShift := r.countDataFields() - header.countDataFields()
-	return slices.ContainsFunc(r.addressIndexes, func(later int) bool { return later > index && later <= index+maxShift && !hasAccountInShorterRow(later) })
+	return slices.ContainsFunc(r.addressIndexes, func(later int) bool {
+		return later > index && later <= index+maxShift && !hasAccountInShorterRow(later)
+	})
 }
 
 // getAccount returns the account in a column. A field of a row with another delimiter is cut at it.
