@@ -27,3 +27,4 @@ Refusing every longer row would also refuse trailing delimiters, trailing commen
 
 A correct row that has the form of a shifted one is refused, such as `Bob,none,G2,` among rows without the trailing delimiter.
 A shift stays undetected without a header, in a row that is no longer than the header, and in a row that ends with an empty field if no shorter row has an account in the earlier column.
+Such a row has the form of a valid one. `clients/undetected_shift_of_column.py` is an expected failure.
