@@ -123,6 +123,13 @@ func (s *Scheduler) isOutageAtStart(result *protocol.LeaseResult) bool {
 		index < len(s.segments) && s.segments[index].covered >= before
 }
 
+// isBlockedAtStart reports whether the block with the given index is that of a chunk at the header file before its aligned range.
+// Its retry keeps that start, since an earlier one needs the same file. A follower may get those ledgers from the network instead.
+func (s *Scheduler) isBlockedAtStart(index int) bool {
+	block := s.blocks[index]
+	return block != nil && block.followerNext == 0 && block.File != nil && block.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, s.size.Range(index).First-1)
+}
+
 // findBlockedRange returns the index of the aligned range that cannot be completed while replay fails at
 // the ledger failed. If that ledger is committed, it is the next range to be replayed, unless there is another way into it.
 func (s *Scheduler) findBlockedRange(now time.Time, failed chain.Sequence) (index int, isBlocked bool) {
@@ -348,8 +355,10 @@ func (s *Scheduler) expireBadStarts(now time.Time) {
 			s.starts[index+1] = &badStart{until: now, span: 1}
 		}
 	}
-	for _, block := range s.blocks {
-		keepBadStart(block.File)
+	for index, block := range s.blocks {
+		if !s.isBlockedAtStart(index) {
+			keepBadStart(block.File)
+		}
 	}
 	for _, failure := range s.walker.ListFailures() {
 		keepBadStart(failure.File)

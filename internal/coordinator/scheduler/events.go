@@ -137,11 +137,16 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 		return s.walker.ApplyResult(now, result)
 	case l.Kind == protocol.LeaseFollow && s.hasOtherFollower(now, l): // which reports any failure that concerns the chain
 		w.replacementTime, s.followRetryTime = now, now.Add(trust.RetryInterval)
+	case result.Outcome == protocol.OutcomeBadSnapshot && s.isOutageAtStart(result):
+		outage := *result
+		outage.Outcome = protocol.OutcomeNoGoodCopy // The block is confirmed and retried like that of any other file.
+		s.addBlock(now, l, &outage)
+		if index := s.size.Index(result.Range.First); !s.isBlockedAtStart(index) {
+			s.markBadStart(now, index)
+		}
 	case result.Outcome == protocol.OutcomeBadSnapshot:
 		s.markBadStart(now, s.size.Index(result.Range.First))
-		if s.isOutageAtStart(result) {
-			s.addBlock(now, l, result)
-		} else if result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) {
+		if result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) {
 			s.recordCloneInput(l) // Earlier starts may meet the same outage without ever reaching a block.
 		}
 	case result.Outcome != protocol.OutcomeDone:

@@ -50,6 +50,8 @@ type fakeWorker struct {
 	fetchedBytes uint64
 	// badInput and badHeaders hold the checkpoints whose files only this worker cannot fetch.
 	badInput, badHeaders map[chain.Sequence]bool
+	// hasOutage makes its leases fail as after a transient timeout, at the first header file that they request.
+	hasOutage bool
 }
 
 // harness runs a Scheduler against workers that replay at a fixed rate.
@@ -188,6 +190,9 @@ func (h *harness) advanceLease(w *fakeWorker, l *fakeLease) *protocol.LeaseResul
 	if w.ledgersPerStep == 0 || w.lacksNetwork && l.Kind.IsOpenEnded() {
 		return nil
 	}
+	if w.hasOutage {
+		return waitForFirstHeaderFile(h.now, l)
+	}
 	if h.outageCategory != "" && l.Loading && l.Range.First > 1 {
 		if h.now.Sub(l.readyTime) < testTransientTimeout {
 			return nil
@@ -311,5 +316,22 @@ func (h *harness) waitForTransientFile(l *fakeLease) *protocol.LeaseResult {
 		h.SetCoverage(testSize.Index(l.Replayed), l.Replayed, false)
 	}
 	result.File.Path, result.File.Answers = h.transientFile.Path(), []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
+	return result
+}
+
+// waitForFirstHeaderFile fails l after testTransientTimeout. A retry requests its checkpoint before the header of its start.
+func waitForFirstHeaderFile(now time.Time, l *fakeLease) *protocol.LeaseResult {
+	if now.Sub(l.readyTime) < testTransientTimeout {
+		return nil
+	}
+	result := newFileFailure((l.Replayed + 1).Checkpoint())
+	if l.retryCheckpoint >= l.Range.First {
+		result = newFileFailure(l.retryCheckpoint)
+	} else if l.Loading && l.Range.First > 1 {
+		result = newFileFailure(l.Range.First - 1)
+		result.Outcome = protocol.OutcomeBadSnapshot
+	}
+	result.File.Path = archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last)
+	result.File.Answers = []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}}
 	return result
 }

@@ -116,6 +116,63 @@ func TestOutageAtTheStartOfTheLowestChunkIsASettledBlock(t *testing.T) {
 	requireSynced(t, h, time.Minute)
 }
 
+func TestOutageOfOneWorkerAtTheStartOfAChunkIsNoBlock(t *testing.T) {
+	h := newHarness(4_000_063, 2)
+	h.runFor(10*time.Second, 0)
+	watermark := h.getWatermark()
+	h.killWorker("worker-01")
+	h.killWorker("worker-00")
+	h.runFor(2*reportGrace, 0)
+	h.addWorker("worker-02")
+	h.workers["worker-02"].hasOutage = true
+	h.runFor(time.Second, 0)
+	h.addWorker("worker-03")
+	h.runFor(time.Second, 0)
+	h.runUntil(2*testTransientTimeout, func() bool { return h.hasBlock() || h.getWatermark() > watermark+chain.Sequence(testSize) })
+	if h.hasBlock() || h.getWatermark() <= watermark+chain.Sequence(testSize) {
+		t.Fatalf("expected no block and a watermark above %d, actual %+v and %d", watermark, h.ListBlocks(), h.getWatermark())
+	}
+}
+
+func TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair(t *testing.T) {
+	for _, workerCount := range []int{1, 4} {
+		for _, duration := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprintf("%d workers, %v", workerCount, duration), func(t *testing.T) {
+				h := newHarness(409_599, workerCount)
+				requireSynced(t, h, time.Hour)
+				setOutage := func(hasOutage bool) {
+					for _, w := range h.workers {
+						w.hasOutage = hasOutage
+					}
+				}
+				setOutage(true)
+				h.loseSegments(1500, 1599)
+				requireBlock(t, h, testTransientTimeout+4*stallTimeout)
+				if block := h.ListBlocks()[0]; block.Cause != protocol.OutcomeNoGoodCopy {
+					t.Errorf("cause: expected %s, actual %s", protocol.OutcomeNoGoodCopy, block.Cause)
+				}
+				h.runFor(duration, 0)
+				setOutage(false)
+				watermark := h.getWatermark()
+				if h.runUntil(2*trust.RetryInterval, func() bool { return h.getWatermark() > watermark }) < 0 {
+					t.Fatalf("expected a watermark above %d, actual %+v and %+v", watermark, h.ListBlocks(), h.ListWorkers())
+				}
+				requireSynced(t, h, time.Minute)
+			})
+		}
+	}
+}
+
+func TestBadSnapshotAfterAnOutageAtItsStartIsReplayedThrough(t *testing.T) {
+	h := newHarness(4095, 2)
+	requireSynced(t, h, time.Minute)
+	h.outageCategory = archive.CategoryLedger
+	h.loseSegments(8, 8)
+	requireBlock(t, h, testTransientTimeout+4*stallTimeout)
+	h.outageCategory, h.isBadStart = "", func(first chain.Sequence) bool { return first > 1024 }
+	requireSynced(t, h, 2*trust.RetryInterval)
+}
+
 func TestSearchForASnapshotOutlastsTransientTimeouts(t *testing.T) {
 	h := newHarness(4095, 1)
 	requireSynced(t, h, time.Minute)

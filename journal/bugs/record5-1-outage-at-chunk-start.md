@@ -1,0 +1,28 @@
+# An outage at the start of a chunk was handled as an engine failure
+
+## Found by
+
+A model acting as an independent tester.
+
+## Symptom
+
+A worker whose proxy answered 502 took over a chunk. After `transient_timeout` the sync halted for a minute with the undocumented cause `bad_snapshot`, although the mirror and the other workers were healthy.
+After an outage of all mirrors in which a worker restarted, the sync resumed 62 s after their return, and otherwise after 4 s.
+
+## Cause
+
+The block for a transient failure of a chunk's start header kept the outcome `bad_snapshot`. The scheduler treats every cause but `no_good_copy` as an engine failure: it asks no other worker, cancels the leases above, and retries once a minute.
+
+## Fix
+
+That block has the cause `no_good_copy`. With that change alone, each failed retry moved the next to an earlier snapshot, down to genesis. So the start of a chunk that is blocked at its own start header is not marked as bad,
+since an earlier start needs the same file. A follower still moves to an earlier start, because the network may have those ledgers.
+
+## Test
+
+`TestOutageOfOneWorkerAtTheStartOfAChunkIsNoBlock` and `TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair` fail without the fix. `TestBadSnapshotAfterAnOutageAtItsStartIsReplayedThrough` covers a snapshot that is also bad.
+`mirrors/one_worker_halts_at_chunk_start.py` and `mirrors/outage_halt_outlasts_repair.py`.
+
+## Cost
+
+The halt follows the rules of any other file. It appears about 6 s later for each of the two workers that confirm it, and in the newest checkpoint not before `publish_grace`.
