@@ -27,6 +27,8 @@ type loggedProblem struct {
 	protocol.Problem
 	isResolved func() bool // nil if the cause stays
 	endTime    time.Time   // zero while the cause remains
+	// isLeaseFailure is true for an entry of addLeaseFailure.
+	isLeaseFailure bool
 }
 
 // add records and logs an error, or renews an equal one. isResolved, if not nil, tells when its cause is gone.
@@ -38,6 +40,16 @@ func (p *problemLog) add(now time.Time, problem protocol.Problem, isResolved fun
 		p.entries = slices.Delete(p.entries, index, index+1)
 	}
 	p.appendEntry(loggedProblem{Problem: problem, isResolved: isResolved})
+}
+
+// addLeaseFailure is add for a local error of the worker problem.Source. It replaces the previous one of
+// that worker unless it has ended, since the message of a cause that persists changes with the lease.
+func (p *problemLog) addLeaseFailure(now time.Time, problem protocol.Problem) {
+	p.entries = slices.DeleteFunc(p.entries, func(other loggedProblem) bool {
+		return other.isLeaseFailure && other.Source == problem.Source && other.endTime.IsZero() && other.Message != problem.Message
+	})
+	p.add(now, problem, isAlwaysResolved)
+	p.entries[len(p.entries)-1].isLeaseFailure = true
 }
 
 // appendEntry keeps at most maxProblems entries. It evicts the oldest ended one, or else the oldest.

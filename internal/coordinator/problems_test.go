@@ -90,3 +90,27 @@ func TestFailingCopyWithAChangingMessageIsNotResolved(t *testing.T) {
 	upload(listReceipts(0, 0), stores[0])
 	node.requireUnresolvedError(protocol.PartyCluster, setReason)
 }
+
+func TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker(t *testing.T) {
+	workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
+	workers.logger = slog.Default()
+	failLease := func(name string) {
+		(&workerSession{workers: workers, name: name}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: name + now.String()})
+	}
+	requireCounts := func(expectedPresent, expectedResolved int) {
+		t.Helper()
+		if present, resolved := workers.problems.list(now); len(present) != expectedPresent || len(resolved) != expectedResolved {
+			t.Fatalf("expected %d present and %d resolved errors, actual %+v and %+v", expectedPresent, expectedResolved, present, resolved)
+		}
+	}
+	for range 5 {
+		now = now.Add(minProblemDuration / 2)
+		failLease("first")
+		failLease("second")
+		requireCounts(2, 0)
+	}
+	now = now.Add(minProblemDuration)
+	requireCounts(0, 2)
+	failLease("first")
+	requireCounts(1, 2)
+}

@@ -130,7 +130,7 @@ func (w *workerSession) logResult(now time.Time, result *protocol.LeaseResult) {
 	switch {
 	case result.Outcome == protocol.OutcomeLocalError:
 		// Each failed attempt renews it, and the worker lists an error that persists.
-		s.problems.add(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message}, isAlwaysResolved)
+		s.problems.addLeaseFailure(now, protocol.Problem{Party: protocol.PartyLocalDisk, Source: w.name, Message: result.Message})
 	case result.Outcome == protocol.OutcomeBadSnapshot && result.File != nil && result.Range.First <= s.verifiedCheckpoint && !s.hasOnlyBackups():
 		if result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.File.Range.Last) {
 			return // replay cannot pass a header file, so it is listed as a block for as long as it matters
