@@ -87,6 +87,26 @@ func TestHungRetryIsCopied(t *testing.T) {
 	}
 }
 
+// A retry on a busy worker may wait for a connection to the mirror for longer than stallTimeout.
+func TestRetryThatResumesIsNotCancelledByACopyWithoutProgress(t *testing.T) {
+	h := newHarness(4095, 1)
+	requireSynced(t, h, time.Minute)
+	h.workers["worker-00"].hasOutage = true
+	h.loseSegments(8, 8)
+	requireBlock(t, h, testTransientTimeout+4*stallTimeout)
+	h.killWorker("worker-00")
+	h.addWorker("worker-01")
+	h.workers["worker-01"].isHung = true
+	h.runFor(time.Second, 0)
+	h.addWorker("worker-02")
+	h.workers["worker-02"].hasOutage = true
+	if h.runUntil(time.Minute, func() bool { return len(h.workers["worker-02"].leases) > 0 }) < 0 {
+		t.Fatalf("expected a copy of the retry, actual %+v", h.ListWorkers())
+	}
+	h.workers["worker-01"].isHung, h.workers["worker-01"].leases[0].readyTime = false, h.now.Add(time.Second)
+	requireSynced(t, h, 2*time.Second)
+}
+
 func TestRepairEndsABlockWhileEveryWorkerIsBusy(t *testing.T) {
 	for _, isWalk := range []bool{false, true} {
 		t.Run(fmt.Sprint("walk=", isWalk), func(t *testing.T) {
