@@ -18,11 +18,14 @@ The block for a transient failure of a chunk's start header kept the outcome `ba
 That block has the cause `no_good_copy`. With that change alone, each failed retry moved the next to an earlier snapshot, down to genesis. So the start of a chunk that is blocked at its own start header is not marked as bad,
 since an earlier start needs the same file. A follower still moves to an earlier start, because the network may have those ledgers.
 
+A retry that stalled on a busy worker was copied to the worker that had failed, and was cancelled in favour of that copy when it resumed, again and again. A retry without any progress now displaces no other lease.
+
 ## Test
 
-`TestOutageOfOneWorkerAtTheStartOfAChunkIsNoBlock` and `TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair` fail without the fix. `TestBadSnapshotAfterAnOutageAtItsStartIsReplayedThrough` covers a snapshot that is also bad.
-`mirrors/one_worker_halts_at_chunk_start.py` and `mirrors/outage_halt_outlasts_repair.py`.
+`TestOutageOfOneWorkerAtTheStartOfAChunkIsNoBlock`, `TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair` and `TestRetryThatResumesIsNotCancelledByACopyWithoutProgress` fail without the fix. `TestBadSnapshotAfterAnOutageAtItsStartIsReplayedThrough` covers a snapshot that is also bad.
+`mirrors/start_header_outage_of_one_worker.py` and `mirrors/outage_halt_outlasts_repair.py`.
 
 ## Cost
 
 The halt follows the rules of any other file. It appears about 6 s later for each of the two workers that confirm it, and in the newest checkpoint not before `publish_grace`.
+The halt still appears if the [confirming retry waits for a connection](record5-2-queued-retry-confirms-halt.md).
