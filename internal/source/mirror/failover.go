@@ -136,7 +136,10 @@ func (f *fetch) findFasterMirror(t *transfer, secondsPerByte float64) *mirror {
 		burstBytes := min(abandonedBytes[m], maxBurstBytes)
 		requestedBytes := burstBytes + max(burstBytes, prefixBytes)
 		start, before := time.Now(), t.getProgress().countFileBytes()
-		result, err := f.probeMirror(t.ctx, m, requestedBytes)
+		// A later result could not satisfy isFaster, and would delay the other candidates.
+		ctx, cancel := context.WithTimeout(t.ctx, toDuration(secondsPerByte*float64(requestedBytes)/failoverFactor))
+		result, err := f.probeMirror(ctx, m, requestedBytes)
+		cancel()
 		seconds := time.Since(start).Seconds()
 		if receivedBytes := t.getProgress().countFileBytes() - before; receivedBytes > 2*blockBytes { // t may have recovered.
 			secondsPerByte = min(secondsPerByte, seconds/float64(receivedBytes))

@@ -91,6 +91,33 @@ func TestMirrorThatWasDemotedByAnOutageRelievesASlowOne(t *testing.T) {
 	}
 }
 
+func TestTricklingProbeDoesNotPreventAFailover(t *testing.T) {
+	t.Parallel()
+	bucket := newTestBucket(t, 8<<20)
+	var sentBytes atomic.Int64
+	afterPrefix := func(serve http.HandlerFunc) string {
+		return startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if sentBytes.Load() < 1<<20 {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				serve(writer, request)
+			}
+		})
+	}
+	tricklingURL := afterPrefix(func(writer http.ResponseWriter, request *http.Request) {
+		for offset := 0; wait.Sleep(request.Context(), 100*time.Millisecond); offset += 1 << 10 {
+			_, _ = writer.Write(bucket.file[offset:][:1<<10])
+			writer.(http.Flusher).Flush()
+		}
+	})
+	pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = slowWriter{writer, &sentBytes, 1 << 20}.Write(bucket.file)
+	}), tricklingURL, afterPrefix(bucket.serve)))
+	if requireNoError(t, bucket.fetch(t, pool)); sentBytes.Load() >= int64(len(bucket.file)) {
+		t.Errorf("expected a failover before the end of the slow transfer, actual %+v", pool.GetStats())
+	}
+}
+
 func TestFailoversEndIfEveryMirrorIsFastOnlyForThePrefix(t *testing.T) {
 	t.Parallel()
 	bucket := newTestBucket(t, 5<<18)
