@@ -77,7 +77,7 @@ func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, err
 	l.fence = newFence(l.hub)
 	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
 	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
-	l.prefix.digestCheck.expected, l.prefix.trustedHashes = s.options.ContentDigest, newTrustedHashCheck(s.options.TrustedHashes)
+	l.prefix.digestCheck.expected, l.prefix.trustedHashes.anchors = s.options.ContentDigest, s.options.TrustedHashes
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}

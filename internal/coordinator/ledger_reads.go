@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -84,7 +83,7 @@ func (s *storeSet) requestLedgerReads(now time.Time) {
 	}
 }
 
-// maxAnchorReads bounds the trusted hashes that a leader compares with stored ledgers.
+// maxAnchorReads bounds the trusted hashes that a new leader compares with stitched ledgers, and the unanswered reads of a new segment.
 const maxAnchorReads = 64
 
 // checkTrustedHashes refuses a configuration whose highest trusted hashes of reported ledgers differ from the
@@ -94,9 +93,12 @@ func (p *prefix) checkTrustedHashes(trusted []chain.Anchor) error {
 	if reads.anchors == nil {
 		reads.anchors = map[chain.Sequence]chain.Hash{}
 		reported := slices.DeleteFunc(slices.Clone(trusted), func(anchor chain.Anchor) bool { return anchor.Ledger > p.getStitchedLedger() })
-		slices.SortFunc(reported, func(a, b chain.Anchor) int { return cmp.Compare(b.Ledger, a.Ledger) })
-		for _, anchor := range reported[:min(len(reported), maxAnchorReads)] {
-			reads.anchors[anchor.Ledger] = anchor.Hash
+		for _, includesSubsumed := range []bool{false, true} {
+			for index := len(reported) - 1; index >= 0 && len(reads.anchors) < maxAnchorReads; index-- {
+				if includesSubsumed || !isSubsumed(reported, index) {
+					reads.anchors[reported[index].Ledger] = reported[index].Hash
+				}
+			}
 		}
 	}
 	for ledger, expected := range reads.anchors {

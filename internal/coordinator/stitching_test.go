@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -152,6 +154,56 @@ func TestNewSegmentIsComparedWithATrustedHashWithinIt(t *testing.T) {
 			requireRefusal(t, n.done, n.stop, fmt.Sprint("different chains: ledger ", ledger))
 		})
 	}
+}
+
+func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
+	var everyLedger []chain.Anchor
+	for ledger := range chain.Sequence(200) {
+		everyLedger = append(everyLedger, newFalseAnchor(ledger+1))
+	}
+	for name, test := range map[string]struct {
+		trusted           []chain.Anchor
+		expectedReadCount int
+		expectedLedger    chain.Sequence
+	}{
+		"one checkpoint":   {[]chain.Anchor{newFalseAnchor(127)}, 1, 127},
+		"every checkpoint": {[]chain.Anchor{newTrueAnchor(63), newTrueAnchor(127), newFalseAnchor(191), newFalseAnchor(255)}, 1, 191},
+		"every ledger":     {everyLedger, maxAnchorReads, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, segment := newPrefix(256, &problemLog{}), &inventory.Segment{Range: chain.Range{First: 1, Last: 220}, Receipt: newReceipt(1, 220)}
+			p.trustedHashes.anchors = test.trusted
+			p.compareTrustedHashes(segment)
+			queries := slices.SortedFunc(maps.Keys(p.ledgerReads.byQuery), func(a, b protocol.LedgerQuery) int { return cmp.Compare(b.Ledger, a.Ledger) })
+			if len(queries) != test.expectedReadCount {
+				t.Fatalf("reads: expected %d, actual %d", test.expectedReadCount, len(queries))
+			}
+			for _, query := range queries { // highest first
+				if conflict, isKnown := p.compareTrustedHashes(segment); isKnown {
+					t.Fatalf("expected no result before the answer for ledger %d, actual %v", query.Ledger, conflict)
+				}
+				p.ledgerReads.applyAnswers([]protocol.LedgerHashes{{Query: query, HeaderHash: newBoundary(query.Ledger).HeaderHash}})
+			}
+			if conflict, _ := p.compareTrustedHashes(segment); conflict == nil || conflict.Ledger != test.expectedLedger {
+				t.Errorf("expected a conflict at ledger %d, actual %v", test.expectedLedger, conflict)
+			}
+		})
+	}
+}
+
+func TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints(t *testing.T) {
+	n, stores := newTestNode(t, 1)
+	receipts := listReceipts(0, maxAnchorReads+1)
+	n.options.TrustedHashes = nil
+	for _, receipt := range receipts {
+		n.options.TrustedHashes = append(n.options.TrustedHashes, newTrueAnchor(receipt.Range.Last))
+	}
+	n.restart("")
+	upload(receipts, stores...)
+	n.waitForWatermark(receipts[len(receipts)-1].Range.Last)
+	n.options.TrustedHashes = append([]chain.Anchor{newFalseAnchor(30)}, n.options.TrustedHashes...)
+	n.restart("")
+	requireRefusal(t, n.done, n.stop, "their ledger 30 has the hash")
 }
 
 func TestTrustedHashOfAnotherChainWithinASegmentIsRefused(t *testing.T) {

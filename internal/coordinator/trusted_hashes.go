@@ -11,8 +11,8 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// trustedHashCheck compares new segments with the trusted hashes of ledgers that are no checkpoints.
-// Workers and receipts may lack those: a later anchor of the checkpoint, or the network, replaces them.
+// trustedHashCheck compares new segments with the trusted hashes. A chunk has only
+// the highest anchor of each checkpoint, a follower has none, and a receipt has only the hash of its last ledger.
 type trustedHashCheck struct {
 	anchors []chain.Anchor // ascending
 	// rejected is the conflict of the last segment that was rejected.
@@ -21,28 +21,33 @@ type trustedHashCheck struct {
 	conflict error
 }
 
-func newTrustedHashCheck(trusted []chain.Anchor) (check trustedHashCheck) {
-	for _, anchor := range trusted {
-		if !anchor.Ledger.IsCheckpoint() {
-			check.anchors = append(check.anchors, anchor)
-		}
-	}
-	return check
+// isSubsumed reports whether anchors[index] is a checkpoint that the next one follows, as in a file of every checkpoint.
+// A comparison of that one proves both, if they are of one chain.
+func isSubsumed(anchors []chain.Anchor, index int) bool {
+	ledger := anchors[index].Ledger
+	return ledger.IsCheckpoint() && index+1 < len(anchors) && anchors[index+1].Ledger == ledger+chain.CheckpointLedgers
 }
 
-// compareTrustedHashes returns the first conflict among the unstitched ledgers of segment. isKnown is false while a store has yet to read one.
+// compareTrustedHashes returns the lowest conflict among the unstitched ledgers of segment. isKnown is false while that depends on a store's answer.
 func (p *prefix) compareTrustedHashes(segment *inventory.Segment) (conflict *trust.ConflictError, isKnown bool) {
-	anchors, first := p.trustedHashes.anchors, max(segment.Range.First, p.getStitchedLedger()+1)
-	index, _ := slices.BinarySearchFunc(anchors, first, func(anchor chain.Anchor, ledger chain.Sequence) int { return cmp.Compare(anchor.Ledger, ledger) })
-	for isKnown = true; index < len(anchors) && anchors[index].Ledger <= segment.Range.Last; index++ {
+	findIndex := func(ledger chain.Sequence) int {
+		index, _ := slices.BinarySearchFunc(p.trustedHashes.anchors, ledger, func(anchor chain.Anchor, target chain.Sequence) int { return cmp.Compare(anchor.Ledger, target) })
+		return index
+	}
+	end := findIndex(segment.Range.Last + 1)
+	anchors, pendingCount := p.trustedHashes.anchors[:end], 0
+	for index := findIndex(max(segment.Range.First, p.getStitchedLedger()+1)); index < end && pendingCount < maxAnchorReads; index++ {
+		if isSubsumed(anchors, index) {
+			continue
+		}
 		expected := anchors[index]
-		actual, isRead := p.ledgerReads.getHeaderHash(segment, expected.Ledger)
-		if isRead && actual != expected.Hash {
+		if actual, isRead := p.ledgerReads.getHeaderHash(segment, expected.Ledger); !isRead {
+			pendingCount++
+		} else if pendingCount == 0 && actual != expected.Hash {
 			return &trust.ConflictError{Ledger: expected.Ledger, Known: expected.Hash, New: actual}, true
 		}
-		isKnown = isKnown && isRead
 	}
-	return nil, isKnown
+	return nil, pendingCount == 0
 }
 
 // rejectUntrustedSegment rejects the first segment of path that contradicts a trusted hash, and reports whether there is one.

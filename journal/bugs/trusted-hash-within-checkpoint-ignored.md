@@ -14,14 +14,18 @@ A lease has one anchor for each checkpoint, a follower has none, and a receipt h
 
 ## Fix
 
-Before a segment is stitched, a store reads each of its ledgers that has a trusted hash and is no checkpoint. A segment that differs is replayed again, since it may be a stray file.
+Before a segment is stitched, a store reads each of its ledgers that has a trusted hash, 64 at a time. Of consecutive checkpoints it reads only the last. A segment that differs is replayed again, since it may be a stray file.
 If the replacement has the same hash, the sources of trust contradict each other, which has the same effect as at a checkpoint.
+
+A second tester showed what the first version missed. It skipped all checkpoints, which a follower may pass unchecked. It took the first conflict to arrive, so with many wrong hashes
+the same one rarely recurred. And its reads had no bound: a hash for every ledger raised a store's memory from about 110 to 460 MiB.
 
 A comparison after stitching was simpler, but would have reported the wrong ledger first. One in the workers would have needed separate code for chunks, followers and clones, and missed found files.
 
 ## Test
 
-`TestNewSegmentIsComparedWithATrustedHashWithinIt`, and `clients/trusted_hash_within_checkpoint_ignored.py`.
+`TestNewSegmentIsComparedWithATrustedHashWithinIt` and `TestTrustedHashesOfASegmentAreReadInBoundedBatches`.
+The scripts are `clients/trusted_hash_within_checkpoint_ignored.py`, `restore/follower_ignores_checkpoint_hash.py` and `restore/wrong_hashes_repeat_replay.py`.
 
 ## Cost
 

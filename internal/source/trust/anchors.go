@@ -103,6 +103,15 @@ func (a *Anchors) GetHighestInCheckpoint(ledger chain.Sequence) (chain.Anchor, b
 	return chain.Anchor{}, false
 }
 
+// getLowestInCheckpoint returns the lowest anchor in the checkpoint that contains ledger.
+func (a *Anchors) getLowestInCheckpoint(ledger chain.Sequence) (chain.Anchor, bool) {
+	checkpoint := ledger.CheckpointRange()
+	if otherIndex, _ := a.findOther(checkpoint.First); otherIndex < len(a.others) && checkpoint.Contains(a.others[otherIndex].Ledger) {
+		return a.others[otherIndex], true
+	}
+	return a.GetHighestInCheckpoint(ledger)
+}
+
 // GetAnchoredThrough returns the last ledger of the longest prefix of ledgers
 // that can be verified file by file, or ledgers.First-1. ledgers is whole checkpoints.
 func (a *Anchors) GetAnchoredThrough(ledgers chain.Range) chain.Sequence {

@@ -113,7 +113,8 @@ func (w *Walker) PlanWalks(now time.Time, lowest chain.Sequence, running []chain
 			}
 		}
 		walk := Walk{Range: getFileRange(file), AvoidMirrors: avoidedMirrors}
-		if anchor, found := w.anchors.GetHighestInCheckpoint(walk.Range.Last); found {
+		// A higher anchor may be of another chain, whose hashes must not pass below the lowest.
+		if anchor, found := w.anchors.getLowestInCheckpoint(walk.Range.Last); found {
 			walk.Range.Last, walk.Anchors = anchor.Ledger, []chain.Anchor{anchor}
 		} else if now.Before(w.unanchoredTime) {
 			continue

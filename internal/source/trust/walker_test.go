@@ -66,6 +66,16 @@ func TestForkIsRefutedAndWalkedAgainInParallel(t *testing.T) {
 	}
 }
 
+func TestWalkStartsAtTheLowestAnchorOfACheckpoint(t *testing.T) {
+	anchors, trusted := new(Anchors), newAnchor(4080, false)
+	if err := anchors.Add(trusted, newAnchor(4090, true), newAnchor(4095, true)); err != nil {
+		t.Fatal(err)
+	}
+	if walk := NewWalker(anchors).PlanWalks(time.Time{}, 0, nil, 1, 1)[0]; walk.Range.Last != trusted.Ledger || !slices.Equal(walk.Anchors, []chain.Anchor{trusted}) {
+		t.Errorf("expected a walk from %v, actual %+v", trusted, walk)
+	}
+}
+
 func TestContradictingAnchorsAreNotAdded(t *testing.T) {
 	anchors := new(Anchors)
 	err := errors.Join(anchors.Add(newAnchor(6399, false)), anchors.Add(newAnchor(20_000, true), newAnchor(6399, true)))
