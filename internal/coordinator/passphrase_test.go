@@ -76,6 +76,8 @@ func TestPassphraseSearchHonorsRetryAfter(t *testing.T) {
 		writer.Header().Set("Retry-After", "600")
 		writer.WriteHeader(http.StatusTooManyRequests)
 	})
+	// Without MaxConcurrency, a reply that takes over 200 ms is hedged before its Retry-After is known.
+	finder.settings.Mirrors[0].MaxConcurrency = 1
 	for range 3 {
 		finder.runAttempt(t.Context())
 	}
