@@ -219,6 +219,19 @@ func (p *peerMonitor) getView() peerView {
 	return slices.Clone(p.view)
 }
 
+// hasResumedVoter reports whether a peer may vote with a directory that it has resumed.
+// A peer can start its server and vote between two polls, so one that had no server is probed again.
+// Its IsWarm then proves nothing, since it may have been taken from this member.
+func (p *peerMonitor) hasResumedVoter(ctx context.Context) bool {
+	return slices.ContainsFunc(p.getView(), func(peer observation) bool {
+		if peer.reachability == silent || len(peer.MemberIDs) > 0 {
+			return peer.IsVoter && !peer.IsWarm
+		}
+		peer = p.probePeer(ctx, peer)
+		return peer.IsVoter || peer.reachability == silent
+	})
+}
+
 // pollPeers updates the view until ctx ends.
 func (p *peerMonitor) pollPeers(ctx context.Context) {
 	defer p.client.CloseIdleConnections()

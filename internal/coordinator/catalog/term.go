@@ -83,7 +83,7 @@ func (m *member) runTerms(ctx context.Context, s *server) error {
 
 func (m *member) runTerm(ctx context.Context, s *server) error {
 	// A voter that has resumed its directory may have been rolled back, and have elected a member that lacks entries.
-	if m.peers.getView().countPeers(func(peer observation) bool { return peer.IsVoter && !peer.IsWarm }) > 0 {
+	if m.sawLeadership.Load() && m.peers.hasResumedVoter(ctx) {
 		m.sawLeadership.Store(false)
 	}
 	term := &Term{member: m, server: s, isColdStart: !m.sawLeadership.Load()}

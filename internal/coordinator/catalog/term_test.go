@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"reflect"
 	"slices"
 	"testing"
+
+	"ledgersync/internal/wire/transport"
 )
 
 func TestSaveAndLoad(t *testing.T) {
@@ -59,6 +63,38 @@ func TestErrorOfLeadStartsANewTerm(t *testing.T) {
 	}))
 	if len(terms) != 2 || !terms[0].IsColdStart() || terms[1].IsColdStart() {
 		t.Fatalf("expected a cold and then a warm term, actual %+v", terms)
+	}
+}
+
+// A peer has started its server and voted since it was last polled, and has already taken IsWarm from the new leader.
+func TestTermIsColdIfAVoterHasResumedSinceTheLastPoll(t *testing.T) {
+	t.Parallel()
+	for name, previous := range map[string]reachability{"stopped": refused, "without a server": answered} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newStoppedMember(t)
+			m.peers.view[0].reachability, m.peers.view[1].reachability = silent, previous
+			peer, mux := m.options.Peers[2], http.NewServeMux()
+			transport.HandleCall(mux, getStatusProcedure, func(context.Context, *status) (*status, error) {
+				return &status{Name: peer.Name, AppliedIndex: 9, IsVoter: true, IsWarm: true, MemberIDs: []uint64{1, 2, 3}}, nil
+			})
+			listener, err := net.Listen("tcp", peer.Address)
+			requireNoError(t, err)
+			go func() { _ = transport.Serve(t.Context(), listener, m.options.Credentials, mux) }()
+			s, err := m.createCatalog(modeReformByOperator)
+			requireNoError(t, err)
+			defer func() { requireNoError(t, s.stop()) }()
+			m.sawLeadership.Store(true)
+			m.lead = func(_ context.Context, term *Term) error {
+				if !term.IsColdStart() {
+					t.Error("IsColdStart: expected true, actual false")
+				}
+				return nil
+			}
+			if err := m.runTerms(t.Context(), s); !errors.Is(err, errLeadReturned) {
+				t.Errorf("expected %v, actual %v", errLeadReturned, err)
+			}
+		})
 	}
 }
 
