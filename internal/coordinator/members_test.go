@@ -115,7 +115,7 @@ func TestFailedCopyIsShownAndTriedAgain(t *testing.T) {
 	upload(listReceipts(0, 0), stores[0])
 	n.waitForProblem(protocol.PartyCluster, "store store-b cannot copy segment 1..63, and tries again: fetch from store-a: connection refused")
 	stores[1].update(func() { stores[1].copyFailure = "" })
-	if status := n.waitForWatermark(63); len(status.Errors) > 0 {
+	if status := n.waitForWatermark(63); hasErrorBesidesWorkerAbsence(status) {
 		t.Fatalf("expected no error after the copy, actual %+v", status.Errors)
 	}
 }

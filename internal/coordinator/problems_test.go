@@ -44,12 +44,17 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	}
 }
 
+// hasErrorBesidesWorkerAbsence ignores the error that a node without workers reports after absenceDelay.
+func hasErrorBesidesWorkerAbsence(status *protocol.Status) bool {
+	return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool { return !strings.HasPrefix(problem.Message, "no worker is connected") })
+}
+
 func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
 	node, stores := newTestNode(t, 3)
 	stopStores(stores[2])
 	node.waitForProblem(protocol.PartyCluster, "is not connected")
 	startStores(stores[2])
-	status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+	status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return !hasErrorBesidesWorkerAbsence(status) })
 	if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
 		t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
 	}
