@@ -46,7 +46,9 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 
 // hasErrorBesidesWorkerAbsence ignores the error that a node without workers reports after absenceDelay.
 func hasErrorBesidesWorkerAbsence(status *protocol.Status) bool {
-	return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool { return !strings.HasPrefix(problem.Message, "no worker is connected") })
+	return slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
+		return !strings.HasPrefix(problem.Message, "no worker is connected")
+	})
 }
 
 func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
