@@ -173,7 +173,7 @@ func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, segment := newPrefix(256, &problemLog{}), &inventory.Segment{Range: chain.Range{First: 1, Last: 220}, Receipt: newReceipt(1, 220)}
 			p.trustedHashes.anchors = test.trusted
-			p.compareTrustedHashes(segment)
+			_, _ = p.compareTrustedHashes(segment)
 			queries := slices.SortedFunc(maps.Keys(p.ledgerReads.byQuery), func(a, b protocol.LedgerQuery) int { return cmp.Compare(b.Ledger, a.Ledger) })
 			if len(queries) != test.expectedReadCount {
 				t.Fatalf("reads: expected %d, actual %d", test.expectedReadCount, len(queries))
