@@ -28,11 +28,14 @@ type lookupFixture struct {
 	firstName   string
 }
 
-func newLookupFixture(t *testing.T) *lookupFixture {
+// silentStoreTimeout is the stall timeout of the tests with a silent store. A pause of the process can exceed it.
+const silentStoreTimeout = 2 * transport.KeepAliveInterval
+
+func newLookupFixture(t *testing.T, stallTimeout time.Duration) *lookupFixture {
 	base := newFixture(t, chain.CheckpointLedgers-1)
 	w, err := newWorker(base.options, base.memory, base.fs)
 	requireNoError(t, err)
-	w.storeClient.StallTimeout = 2 * transport.KeepAliveInterval
+	w.storeClient.StallTimeout = stallTimeout
 	t.Cleanup(w.leaseGroup.Wait)
 	f := &lookupFixture{t: t, bucket: &remoteBucket{}, isLoaded: make(chan struct{})}
 	f.lease = &lease{worker: w, node: &node{identity: base.settings.Identity}, ctx: t.Context()}
@@ -93,7 +96,7 @@ func (f *lookupFixture) requireAnswer(expected string) {
 }
 
 func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
-	f := newLookupFixture(t)
+	f := newLookupFixture(t, testTimeout)
 	f.queueTime.Store(int64(400 * time.Millisecond))
 	f.requireAnswer("first")
 	f.requireAnswer("first")
@@ -106,14 +109,14 @@ func TestLookupsLeaveAnOverloadedStoreOnceTheSecondHasTheBucket(t *testing.T) {
 }
 
 func TestLookupDoesNotWaitForALoadAfterOneStall(t *testing.T) {
-	f := newLookupFixture(t)
+	f := newLookupFixture(t, silentStoreTimeout)
 	f.silentCount.Store(1)
 	f.requireAnswer("first")
 	testutil.WaitUntil(t, "the second store loads", f.isLoading.Load)
 }
 
 func TestLookupLeavesASilentStore(t *testing.T) {
-	f := newLookupFixture(t)
+	f := newLookupFixture(t, silentStoreTimeout)
 	f.silentCount.Store(1 << 30)
 	close(f.isLoaded)
 	f.requireAnswer("second")
@@ -132,14 +135,14 @@ func (f *lookupFixture) setFirstListed(isListed bool) {
 }
 
 func TestLookupsStayWithAStoreThatANewLeaderHasNotListedYet(t *testing.T) {
-	f := newLookupFixture(t)
+	f := newLookupFixture(t, testTimeout)
 	close(f.isLoaded)
 	f.setFirstListed(false)
 	f.requireAnswer("first")
 }
 
 func TestFirstLookupStopsWaitingForALoadOnceTheFirstStoreIsListed(t *testing.T) {
-	f := newLookupFixture(t)
+	f := newLookupFixture(t, testTimeout)
 	f.bucket = &remoteBucket{}
 	f.setFirstListed(false)
 	answers := make(chan string, 1)
