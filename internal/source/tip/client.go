@@ -32,6 +32,8 @@ const (
 type Client struct {
 	endpoints  []*endpoint
 	hedgeDelay time.Duration
+	// answerTimeout is slowAnswerTimeout, except in tests.
+	answerTimeout time.Duration
 	// background bounds the calls that outlast their caller. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
@@ -51,7 +53,7 @@ func NewClient(rawURLs ...string) (*Client, error) {
 	if len(rawURLs) == 0 {
 		return nil, errors.New("no network URL is given")
 	}
-	c := &Client{hedgeDelay: staleTimeout, progressTime: time.Now()}
+	c := &Client{hedgeDelay: staleTimeout, answerTimeout: slowAnswerTimeout, progressTime: time.Now()}
 	for _, rawURL := range rawURLs {
 		e, err := newEndpoint(rawURL)
 		if err != nil {
@@ -296,7 +298,7 @@ func callAll[Result any](ctx context.Context, c *Client, call func(context.Conte
 		select {
 		case index := <-endedIndexes:
 			if hasAnswered[index] = failures[index] == nil; hasAnswered[index] && timeout == nil {
-				timeout = time.After(slowAnswerTimeout)
+				timeout = time.After(c.answerTimeout)
 			}
 		case <-timeout:
 			pendingCount = 0

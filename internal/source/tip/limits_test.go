@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil"
 )
 
 func openNetwork(t *testing.T, ledgerCount chain.Sequence, retentionLedgers int) *network.Network {
@@ -96,6 +97,8 @@ func TestSeveralEndpointsCoverForEachOther(t *testing.T) {
 	client, err := NewClient(urls...)
 	requireNoError(t, err)
 	defer client.Close()
+	requireEqual(t, "default answerTimeout", 500*time.Millisecond, client.answerTimeout)
+	client.answerTimeout = testutil.WaitTimeout // Every endpoint replies, and the assertions need each reply.
 	if _, err := client.GetPassphrase(t.Context()); !errors.As(err, new(*MixedNetworksError)) {
 		t.Fatalf("passphrase: expected a MixedNetworksError, actual %v", err)
 	}
