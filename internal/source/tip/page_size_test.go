@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
@@ -34,7 +37,6 @@ func TestPageShrinksOnAnyFailureAndGrowsAgain(t *testing.T) {
 		}
 	}
 	for name, fail := range map[string]http.HandlerFunc{
-		"timeout":         func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
 		"gateway timeout": func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGatewayTimeout) },
 		"lost connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"internal error":  writeError(-32603),
@@ -42,32 +44,68 @@ func TestPageShrinksOnAnyFailureAndGrowsAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var maxLimit, failureCount atomic.Int64
-			client, _ := newTestClient(t, interceptPages(live, func(writer http.ResponseWriter, request *http.Request, call rpc.GetLedgersRequest) bool {
-				if int64(call.Pagination.Limit) <= maxLimit.Load() {
-					return false
-				}
-				failureCount.Add(1)
-				fail(writer, request)
-				return true
-			}))
-			client.endpoints[0].stallTimeout = time.Second
-			getLargestPage := func(callCount int) (largest int) {
-				for range callCount {
-					ledgers, _ := client.GetLedgers(t.Context(), 10, 32)
-					largest = max(largest, len(ledgers))
-				}
-				return largest
-			}
-			maxLimit.Store(5)
-			requireEqual(t, "page size while large pages fail", 4, getLargestPage(40))
-			if count := failureCount.Load(); count > 3+3 {
-				t.Errorf("expected 3 failures to shrink the page and at most 3 failed probes, actual %d", count)
-			}
-			maxLimit.Store(200)
-			requireEqual(t, "page size afterwards", 32, getLargestPage(40))
+			requirePageShrinksAndGrows(t, live, fail, func(handler http.Handler) *Client {
+				client, _ := newTestClient(t, handler)
+				return client
+			})
 		})
 	}
+	t.Run("timeout", func(t *testing.T) {
+		// The goroutines of live are outside the bubble, so it is called over a socket. The virtual
+		// clock advances only while no connection is open, so only an unanswered request times out.
+		server := httptest.NewServer(live)
+		defer server.Close()
+		proxy := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: &http.Transport{DisableKeepAlives: true}}
+		synctest.Test(t, func(t *testing.T) {
+			waitForCancellation := func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+			requirePageShrinksAndGrows(t, proxy, waitForCancellation, func(handler http.Handler) *Client {
+				client, err := NewClient(server.URL)
+				requireNoError(t, err)
+				t.Cleanup(client.Close)
+				client.endpoints[0].httpClient.Transport, client.endpoints[0].stallTimeout = handlerTransport{handler}, time.Second
+				return client
+			})
+		})
+	})
+}
+
+// handlerTransport calls its handler on the goroutine of the request.
+type handlerTransport struct{ handler http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.handler.ServeHTTP(recorder, request.Clone(request.Context()))
+	if err := request.Context().Err(); err != nil {
+		return nil, err
+	}
+	return recorder.Result(), nil
+}
+
+// requirePageShrinksAndGrows checks the page sizes of a client of live, while fail answers the requests for large pages and afterwards.
+func requirePageShrinksAndGrows(t *testing.T, live http.Handler, fail http.HandlerFunc, newClient func(http.Handler) *Client) {
+	var maxLimit, failureCount atomic.Int64
+	client := newClient(interceptPages(live, func(writer http.ResponseWriter, request *http.Request, call rpc.GetLedgersRequest) bool {
+		if int64(call.Pagination.Limit) <= maxLimit.Load() {
+			return false
+		}
+		failureCount.Add(1)
+		fail(writer, request)
+		return true
+	}))
+	getLargestPage := func(callCount int) (largest int) {
+		for range callCount {
+			ledgers, _ := client.GetLedgers(t.Context(), 10, 32)
+			largest = max(largest, len(ledgers))
+		}
+		return largest
+	}
+	maxLimit.Store(5)
+	requireEqual(t, "page size while large pages fail", 4, getLargestPage(40))
+	if count := failureCount.Load(); count > 3+3 {
+		t.Errorf("expected 3 failures to shrink the page and at most 3 failed probes, actual %d", count)
+	}
+	maxLimit.Store(200)
+	requireEqual(t, "page size afterwards", 32, getLargestPage(40))
 }
 
 func TestFailureBelowTheStatedWindowIsNotDefinite(t *testing.T) {
