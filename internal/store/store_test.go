@@ -232,8 +232,15 @@ func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
 		}
 		return refused.err
 	}
-	requireError(t, runRefused(), vfs.ErrLocked)
+	second := c.launchStore(options)
+	<-second.done
+	requireError(t, second.err, vfs.ErrLocked)
+	// A running store writes in the background, so the files are compared while the test holds the lock.
 	s.stop()
+	lock, err := options.FS.Lock(options.Directory)
+	requireNoError(t, err)
+	requireError(t, runRefused(), vfs.ErrLocked)
+	requireNoError(t, lock.Close())
 
 	c.mutex.Lock()
 	c.settings.Identity.Passphrase = "Another Network"
