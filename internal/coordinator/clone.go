@@ -253,7 +253,9 @@ func (l *leader) addCloneProblem(now time.Time, message string, ledgers *chain.R
 // selectMirrors leaves out the clone sources' header files once they are not needed or while they are incomplete, unless there is no other mirror.
 func (l *leader) selectMirrors(mirrors []protocol.MirrorConfig) []protocol.MirrorConfig {
 	others := slices.DeleteFunc(slices.Clone(mirrors), func(config protocol.MirrorConfig) bool { return config.IsCloneSource })
-	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone() || l.clone.isFollowing) {
+	// A follower needs the header files of the ledgers that it reads from a source.
+	hasFollowerInput := l.network != nil && hasMeta(l.identity) && l.prefix.clones.GetInputEnd() > 0
+	if len(others) > 0 && (len(l.options.CloneSources) == 0 || !l.needsClone() && !hasFollowerInput || l.clone.isFollowing) {
 		return others
 	}
 	return mirrors

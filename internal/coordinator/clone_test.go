@@ -180,3 +180,19 @@ func TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups(t *test
 		}
 	}
 }
+
+// The first follower reads the header files of its segment, for which the other mirror may be unavailable.
+func TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt(t *testing.T) {
+	mirrors := []protocol.MirrorConfig{{URL: "file:///mirror"}, {URL: "file:///backup", IsCloneSource: true}}
+	l := &leader{server: new(server), hub: new(hub), prefix: newTestPrefix(), network: new(networkMonitor)}
+	l.identity, l.options.CloneSources = testIdentity, []string{"file:///backup"}
+	l.prefix.floor.Ledger = 100
+	l.prefix.clones.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: l.prefix.getStitchedLedger()}}, nil)
+	if actual := l.selectMirrors(mirrors); l.needsClone() || len(actual) != 2 {
+		t.Errorf("before the release: expected both mirrors and needsClone false, actual %+v and %t", actual, l.needsClone())
+	}
+	l.prefix.clones.SetSources(nil, nil)
+	if actual := l.selectMirrors(mirrors); !slices.Equal(actual, mirrors[:1]) {
+		t.Errorf("after the release: expected %+v, actual %+v", mirrors[:1], actual)
+	}
+}

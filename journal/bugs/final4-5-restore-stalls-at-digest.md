@@ -14,7 +14,7 @@ The planner dropped a source once its last ledger was stitched, although a follo
 
 ## Fix
 
-Without another mirror, a source is kept while it has a ledger of the unfinished segment. The first version kept it beside a mirror too, and a tester showed that a source which then hung stalled a restarted follower for 20 to 72 s. [A related stall](clone-stalls-at-start-of-retention.md) remains.
+Without another mirror, a source is kept while it has a ledger of the unfinished segment. The first version kept it beside a mirror too, and a tester showed that a source which then hung stalled a restarted follower for 20 to 72 s. Beside a mirror, it is now [kept for the first follower](operator5-1-unavailable-mirror-stalls-restore.md). [A related stall](clone-stalls-at-start-of-retention.md) remains.
 
 ## Test
 

@@ -86,11 +86,12 @@ func (p *Planner) SetSources(sources, inputOnly []protocol.CloneSource) {
 }
 
 // ReleaseSources drops the sources unless one has a ledger that a follower needs, and that the network may no longer retain.
-// A follower starts at the aligned range of the ledger after stitched. If hasOtherMirror is true, that mirror supplies the stitched ledgers.
+// A follower starts at the aligned range of the ledger after stitched. If hasOtherMirror is true, that mirror supplies the stitched ledgers
+// once a ledger after the sources' last is stitched. Until then it may be unavailable, whereas the sources have just answered.
 func (p *Planner) ReleaseSources(stitched chain.Sequence, hasOtherMirror bool) {
-	firstNeeded := stitched + 1
-	if !hasOtherMirror {
-		firstNeeded = p.size.Range(p.size.Index(firstNeeded)).First
+	firstNeeded := p.size.Range(p.size.Index(stitched + 1)).First
+	if hasOtherMirror {
+		firstNeeded = max(firstNeeded, stitched)
 	}
 	if p.GetInputEnd() < firstNeeded {
 		p.SetSources(nil, nil)

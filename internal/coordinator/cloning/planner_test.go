@@ -262,14 +262,14 @@ func TestOnlyTheLowestFailedRangePollsForARepair(t *testing.T) {
 
 // A follower starts at the first ledger of the unfinished segment.
 func TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment(t *testing.T) {
-	for stitched, expected := range map[chain.Sequence]chain.Sequence{100: 200, 200: 200, 254: 200, 255: 0} {
+	for stitched, expected := range map[chain.Sequence]chain.Sequence{100: 200, 200: 200, 201: 200, 254: 200, 255: 0} {
 		p := newTestPlanner(t, chain.Anchor{})
 		p.SetSources([]protocol.CloneSource{{URL: "file:///backup", End: 200}}, nil)
 		if p.ReleaseSources(stitched, false); p.GetInputEnd() != expected {
 			t.Errorf("stitched ledger %d: expected the input to end at %d, actual %d", stitched, expected, p.GetInputEnd())
 		}
-		if p.ReleaseSources(stitched, true); (p.GetInputEnd() > 0) != (stitched < 200) {
-			t.Errorf("stitched ledger %d, with another mirror: expected a source only for later ledgers, actual end %d", stitched, p.GetInputEnd())
+		if p.ReleaseSources(stitched, true); (p.GetInputEnd() > 0) != (stitched <= 200) {
+			t.Errorf("stitched ledger %d, with another mirror: expected a source only until a later ledger is stitched, actual end %d", stitched, p.GetInputEnd())
 		}
 	}
 }
