@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,5 +21,21 @@ func TestAuditReportReplacesThePreviousFileAtomically(t *testing.T) {
 	})...).requireExit(t, exitSuccess)
 	if previous, report := readTextFile(t, path+".link"), readTextFile(t, path); previous != "previous" || !strings.HasPrefix(report, "{") {
 		t.Errorf("expected the previous file unchanged and a new report, actual %.20q and %.20q", previous, report)
+	}
+}
+
+func TestAuditReportToDevStdoutKeepsARedirectedFile(t *testing.T) {
+	t.Parallel()
+	source, path := generatortest.Generate(t, 63, 1), writeTestFile(t, "audit.log", "previous\n")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	command, diagnostics := exec.CommandContext(t.Context(), os.Args[0], listSyncArguments(t.TempDir(), []string{
+		"--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath, "--exit-when-synced", "--audit-report", "/dev/stdout",
+	})...), new(strings.Builder)
+	command.Stdout, command.Stderr = file, diagnostics
+	err = command.Run()
+	if actual := readTextFile(t, path); err != nil || !strings.HasPrefix(actual, "previous\n") || !strings.Contains(actual, "content_digest") {
+		t.Errorf("expected the previous content and a report, actual %.80q, error %v, standard error %q", actual, err, diagnostics)
 	}
 }

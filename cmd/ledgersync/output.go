@@ -46,11 +46,6 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if target := resolveSymbolicLinks(path); path == "" || path == "-" || target == "/dev/fd/1" || target == "/proc/self/fd/1" {
 		return write(command.OutOrStdout())
 	}
-	return writeOutputFile(path, write)
-}
-
-// writeOutputFile is writeOutput for a path that names a file.
-func writeOutputFile(path string, write func(io.Writer) error) error {
 	path = resolveSymbolicLinks(path)
 	if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
 		return replaceFile(path, write)

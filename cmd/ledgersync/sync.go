@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -57,7 +58,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 			return newUsageError("--audit-report %s: %w", path, err)
 		}
 	}
-	options.WriteFile = writeOutputFile
+	options.WriteFile = func(path string, write func(io.Writer) error) error { return writeOutput(command, path, write) }
 	access, err := options.Spec.Query.LoadAccess()
 	if err != nil {
 		return newUsageError("%w", err)
