@@ -7,6 +7,7 @@ A model acting as an independent tester.
 ## Symptom
 
 With the header `#,"Name (last, first)",Deposit account,Payout account`, `--column "Deposit account"` gave the payout accounts, with exit code 0.
+A header or a row that starts with `#` and has a line break in a quoted field, such as a wrapped title, was refused.
 
 ## Cause
 
@@ -14,12 +15,12 @@ A comment need not pair its quotes, so every line that starts with `#` and has n
 
 ## Fix
 
-Such a line is split into fields first, and quotes at the start of a field enclose a delimiter. A line within a quoted field is left unchanged.
+Such a line is split into fields first, and quotes at the start of a field enclose a delimiter. A line within a quoted field is left unchanged. So is a line that ends within one, unless it starts with `#` and a space.
 
 ## Test
 
-`TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign` fails without the fix. `clients/quoted_title_shifts_column.py` and its control pass.
+`TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign` fails without the fix. `clients/quoted_title_shifts_column.py` and `clients/header_misaligns_column.py` pass, with their controls.
 
 ## Cost
 
-None.
+A header that starts with `#` and a space, and has a line break in a title, is still refused unless its first title is quoted.

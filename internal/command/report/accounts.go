@@ -46,6 +46,8 @@ const delimiters = "\t;,"
 var (
 	quotedText    = regexp.MustCompile(`"[^"]*"`)
 	secretPattern = regexp.MustCompile(`\bS[A-D][A-Z2-7]{50}`)
+	// openFieldPattern matches a quoted field that continues on the next line.
+	openFieldPattern = regexp.MustCompile(`[` + delimiters + `] *"(?:[^"]|"")*$`)
 	// accountTitlePattern matches the usual titles of a column of accounts.
 	accountTitlePattern = regexp.MustCompile(`(?i)^(#? ?)([ _-]?(stellar|xlm|customer|user|account|address|wallet|public|key|id)(e?s)?)+$`)
 	// addressPattern matches an address or a key, also a mistyped or truncated one, but no column title or hash.
@@ -96,16 +98,15 @@ func ParseAccounts(content []byte, column string, warn func(message string)) (ac
 	if err := header.checkHeader(index, column, isBelowTitle, warn); err != nil {
 		return nil, err
 	}
-	// A comment or a title describes the columns only if column names one of its fields.
-	hasColumnTitles := index < len(header.fields) && (!header.isComment() || strings.EqualFold(header.fields[index], strings.TrimSpace(column)))
+	isShiftPossible := header.allowsShift(index, column, rows)
 	accountColumns := findAccountColumns(rows, len(header.fields))
 	for _, current := range rows {
 		if current.isComment() {
 			continue
 		}
-		if hasColumnTitles && current.mayBeShifted(index, header, accountColumns) {
-			return nil, fmt.Errorf("line %d has %d fields, but the header has %d, so column %d is ambiguous; quote each field that contains the delimiter, or give every column a title",
-				current.line, len(current.fields), len(header.fields), index+1)
+		if isShiftPossible && current.mayBeShifted(index, header, accountColumns) {
+			return nil, fmt.Errorf("line %d has %d fields, but the header has %d on line %d, so column %d is ambiguous; quote each field that contains the delimiter, or give every column a title, also one of row names",
+				current.line, len(current.fields), len(header.fields), header.line, index+1)
 		}
 		account, err := current.getAccount(index)
 		if err != nil {
@@ -151,10 +152,12 @@ func newRowReader(text string) *csv.Reader {
 	isInQuotes := false
 	for index, line := range lines {
 		lines[index] = strings.Trim(line, " ")
+		hasUnpairedQuote := strings.Count(line, `"`)%2 == 1
+		isMultilineRow := hasUnpairedQuote && !strings.HasPrefix(lines[index], "# ") && openFieldPattern.MatchString(line)
 		switch {
 		case index == 0 && strings.HasPrefix(line, "sep="):
 			lines[index] = ""
-		case strings.HasPrefix(lines[index], "#") && !addressPattern.MatchString(line):
+		case strings.HasPrefix(lines[index], "#") && !isMultilineRow && !addressPattern.MatchString(line):
 			if !isInQuotes {
 				commentIndexes = append(commentIndexes, index)
 				continue
@@ -221,6 +224,16 @@ func (r row) countDataFields() (count int) {
 	return count
 }
 
+// countTitles returns the number of fields before trailing empty fields. A title may start like a comment, as "# of orders" does.
+func (r row) countTitles() (count int) {
+	for index, field := range r.fields {
+		if field != "" {
+			count = index + 1
+		}
+	}
+	return count
+}
+
 // findAccountColumns maps each index at which a row with at most maxDataFields has an address to the lowest field count of those rows.
 func findAccountColumns(rows []row, maxDataFields int) map[int]int {
 	fieldCounts := map[int]int{}
@@ -237,11 +250,20 @@ func findAccountColumns(rows []row, maxDataFields int) map[int]int {
 	return fieldCounts
 }
 
-// mayBeShifted reports whether r has more fields than header, and an unquoted delimiter may have moved another
+// allowsShift reports whether r, the result of findHeader, has a title at index that extra fields in rows can misalign.
+func (r row) allowsShift(index int, column string, rows []row) bool {
+	if index >= len(r.fields) {
+		return false
+	}
+	// Both parts of a split field precede a shifted one. Row names without a title misalign every title, and lengthen every row.
+	return index >= 2 || strings.EqualFold(r.fields[index], strings.TrimSpace(column)) &&
+		!slices.ContainsFunc(rows, func(current row) bool { return !current.isComment() && len(current.fields) <= len(r.fields) })
+}
+
+// mayBeShifted reports whether r has more fields than header, and an extra field may have moved another
 // column's value to index. accountColumns is the result of findAccountColumns.
 func (r row) mayBeShifted(index int, header row, accountColumns map[int]int) bool {
-	// Both parts of the split field precede a shifted one.
-	if len(r.fields) <= len(header.fields) || index < 2 {
+	if len(r.fields) <= len(header.fields) {
 		return false
 	}
 	hasAccountInShorterRow := func(column int) bool { return accountColumns[column] > 0 && accountColumns[column] < len(r.fields) }
@@ -250,7 +272,7 @@ func (r row) mayBeShifted(index int, header row, accountColumns map[int]int) boo
 			return true
 		}
 	}
-	maxShift := r.countDataFields() - header.countDataFields()
+	maxShift := r.countDataFields() - header.countTitles()
 	return slices.ContainsFunc(r.addressIndexes, func(later int) bool {
 		return later > index && later <= index+maxShift && !hasAccountInShorterRow(later)
 	})

@@ -76,6 +76,8 @@ func TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign(t *testing.
 		"#,Size 5\",Deposit\n1,A,$1\n# see,\"below\n2,B,$2\n# and above\"",
 		"#\"Name, city\",Size 5\",\"a \"\"b, c\"\"\" ,Deposit\nA,1,x,$1\nB,2,y,$2",
 		"#\t\t\"a\tb\"\tDeposit\n1\t\tA\t$1\n2\t\tB\t$2",
+		"#,\"Name\n(last, first)\",Deposit\n1,A,$1\n2,B,$2",
+		"No;Name;Deposit\n#1;\"a \"\"b\"\"\n# c\";$1\n#2;\"a\nb\";$2",
 		"#\"id\",\"Deposit\"\n1,$1\n# a \"quoted\" word\n2,$2",
 	} {
 		if actual, err := ParseAccounts([]byte(fillTemplate(content)), "Deposit", func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
@@ -94,6 +96,9 @@ func TestParseAccountsRefusesAmbiguousExtraFields(t *testing.T) {
 		"Name,Deposit,Payout,Note\nA,$3,$1,\nAcme, Inc.,$3,$2,",
 		"Name,Deposit,Payout,Note\nA,$3,$1,,\nAcme, Inc.,$3,$2,,",
 		"#,Deposit,Payout\n1,$3,$1\n1,000,$3,$2,# note",
+		"# of orders,Deposit,Payout\n1,$3,$1\n1,000,$3,$2",
+		"# of orders,Deposit,Payout\n1,000,$3,$2",
+		"Name,Deposit,Payout\nA,$3,$1\nAcme, Inc.,$3,# no payout account",
 	} {
 		for _, column := range []string{"Payout", "3"} {
 			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column, func(string) {}); err == nil || !strings.Contains(err.Error(), "fields, but the header has") {
@@ -112,12 +117,44 @@ func TestParseAccountsAcceptsUnambiguousExtraFields(t *testing.T) {
 		"Name,Payout,Deposit\nA,$3,$1\nB,,$2,",
 		"Name,Payout,Deposit\nA,$3,$1,\nB,none,$2,",
 		"Name,Payout,Deposit\nA,$3,$1\nB,$3,$2,unpaid",
-		"# number, name, accounts\n1,A,$1,$3\n2,B,$2,$3",
+		"# number, name, accounts\n1,A,$1\n2,B,$2,paid",
+		"# exported on May 1, 2024\n1,A,$1,$3\n2,B,$2,$3",
+		"Name,# of orders,Deposit,Payout\nA,3,$1,$3,\nB,5,$2,$3,# new",
+		"No,Name,Deposit,Payout,# of orders\n1,A,$1,$3,3,\n2,B,$2,$3,5,",
 		"Customers\n1,A,$1,$3\n2,B,$2,$3",
 		"1,A,$1,$3\n2,B,$2,$3,unpaid",
 	} {
 		if actual, err := ParseAccounts([]byte(fillTemplate(content)), "3", func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
 			t.Errorf("%q: actual %q, error %v", content, actual, err)
+		}
+	}
+}
+
+func TestParseAccountsRefusesRowNamesWithoutATitle(t *testing.T) {
+	for _, content := range []string{
+		"\"Deposit\",\"Payout\"\n\"1\",\"$3\",\"$1\"\n# comment\n\"2\",\"$3\",\"$2\"",
+		"Deposit,Payout,Note\n1,$3,$1,\n2,$3,$2,paid",
+		"Payout,Note\n$3,$1,paid\n$3,$2,paid",
+	} {
+		if actual, err := ParseAccounts([]byte(fillTemplate(content)), "Payout", func(string) {}); err == nil || !strings.Contains(err.Error(), "row names") {
+			t.Errorf("%q: expected an error that mentions row names, actual %q, error %v", content, actual, err)
+		}
+	}
+}
+
+func TestParseAccountsAcceptsExtraFieldsAfterTheFirstTwoColumns(t *testing.T) {
+	for column, contents := range map[string][]string{
+		"Payout": {
+			"Deposit,Payout\n$3,$1\nnone,$2,", "Name,Payout,Deposit,Note\nA,$1,,paid\nB,$2,$3,late, unpaid",
+			"Payout,Deposit\n$1,$3,\n$2,$3,# new", "Name,Payout\nA,$1,paid\nB,$2,late",
+		},
+		"1": {"Customers\n$1,$3\n$2,$3", "# exported on May 1, 2024\n$1,$3,A\n$2,$3,B"},
+		"2": {"Deposit,Payout\n1,$1,$3\n2,$2,$3"},
+	} {
+		for _, content := range contents {
+			if actual, err := ParseAccounts([]byte(fillTemplate(content)), column, func(string) {}); err != nil || !slices.Equal(actual, []string{firstKey.Address(), secondKey.Address()}) {
+				t.Errorf("%q, column %q: actual %q, error %v", content, column, actual, err)
+			}
 		}
 	}
 }
