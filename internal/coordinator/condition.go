@@ -173,6 +173,9 @@ func (input *conditionInput) isDue(now time.Time, block *scheduler.Block) bool {
 	verified := block.File.VerifiedCheckpoint
 	if block.File.HasAnswer(protocol.AnswerTransient) {
 		verified = input.verifiedCheckpoint
+		if !block.File.HasAnswer(protocol.AnswerMissing) { // A leader that starts during an outage verifies no checkpoint.
+			verified = max(verified, input.target.LastCheckpoint())
+		}
 	}
 	if verified > max(block.File.Range.Last, (block.Boundary+1).Checkpoint()) {
 		return true

@@ -21,6 +21,22 @@ func TestMissingFileIsDueOnlyIfALaterCheckpointPrecededTheAttempt(t *testing.T) 
 	}
 }
 
+func TestOutageOfEveryMirrorIsDueBelowTheNewestCheckpoint(t *testing.T) {
+	settings, now := &protocol.NodeSettings{PublishGrace: time.Minute, TransientTimeout: time.Second}, time.Now()
+	for _, test := range []struct {
+		target      chain.Sequence
+		otherAnswer protocol.AnswerKind
+		expected    bool
+	}{{1023, protocol.AnswerTransient, true}, {1022, protocol.AnswerTransient, false}, {1023, protocol.AnswerMissing, false}} {
+		block := &scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Boundary: 895, Since: now, File: &protocol.FileFailure{
+			Range: chain.Range{First: 832, Last: 895}, Answers: []protocol.MirrorAnswer{{Kind: protocol.AnswerTransient}, {Kind: test.otherAnswer}},
+		}}
+		if actual := (&conditionInput{settings: settings, target: test.target}).isDue(now, block); actual != test.expected {
+			t.Errorf("target %d, other answer %s: expected due %t, actual %t", test.target, test.otherAnswer, test.expected, actual)
+		}
+	}
+}
+
 func TestUnpublishedCheckpointIsNoErrorUntilThePublishGraceEnds(t *testing.T) {
 	since := time.Now()
 	block := scheduler.Block{Cause: protocol.OutcomeNoGoodCopy, Boundary: 895, Since: since, File: &protocol.FileFailure{

@@ -119,8 +119,12 @@ func (s *Scheduler) addBlock(now time.Time, l *lease, result *protocol.LeaseResu
 func (s *Scheduler) isOutageAtStart(result *protocol.LeaseResult) bool {
 	before := result.Range.First - 1
 	index := s.size.Index(before)
-	return result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) && result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, before) &&
-		index < len(s.segments) && s.segments[index].covered >= before
+	return isHeaderOutage(result) && index < len(s.segments) && s.segments[index].covered >= before
+}
+
+// isHeaderOutage is isOutageAtStart for a header file that need not be committed.
+func isHeaderOutage(result *protocol.LeaseResult) bool {
+	return result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) && result.File.Path == archive.GetCheckpointPath(archive.CategoryLedger, result.Range.First-1)
 }
 
 // isBlockedAtStart reports whether the block with the given index is that of a chunk at the header file before its aligned range.

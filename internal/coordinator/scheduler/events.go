@@ -145,7 +145,12 @@ func (s *Scheduler) applyResult(now time.Time, w *worker, result *protocol.Lease
 			s.markBadStart(now, index)
 		}
 	case result.Outcome == protocol.OutcomeBadSnapshot:
-		s.markBadStart(now, s.size.Index(result.Range.First))
+		if index := s.size.Index(result.Range.First); isHeaderOutage(result) {
+			// Unlike a bucket, the file belongs to no other snapshot.
+			s.retries.failedStarts[index], s.starts[index] = true, &badStart{until: now.Add(badStartTimeout), span: 1}
+		} else {
+			s.markBadStart(now, index)
+		}
 		if result.File != nil && result.File.HasAnswer(protocol.AnswerTransient) {
 			s.recordCloneInput(l) // Earlier starts may meet the same outage without ever reaching a block.
 		}

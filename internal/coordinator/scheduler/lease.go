@@ -239,7 +239,7 @@ func (s *Scheduler) reviseLeases(now time.Time) {
 		case max(newLast, current) < last:
 			s.shortenLease(l, s.size.Range(max(newLast, current)).Last)
 		}
-		if !stalled && newLast >= current && (!l.isRetry || !l.Loading || l.Activity > 0) { // A retry without progress displaces no other lease.
+		if !stalled && newLast >= current && (!l.isRetry || !l.Loading) { // A retry that is still loading displaces no other lease.
 			nextIndex = current
 		}
 	}

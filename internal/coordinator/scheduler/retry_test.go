@@ -89,6 +89,14 @@ func TestHungRetryIsCopied(t *testing.T) {
 
 // A retry on a busy worker may wait for a connection to the mirror for longer than stallTimeout.
 func TestRetryThatResumesIsNotCancelledByACopyWithoutProgress(t *testing.T) {
+	requireRetryResumesBesideCopy(t, false)
+}
+
+func TestRetryThatResumesIsNotCancelledByACopyThatHasFetchedAFile(t *testing.T) {
+	requireRetryResumesBesideCopy(t, true)
+}
+
+func requireRetryResumesBesideCopy(t *testing.T, hasFetchedFile bool) {
 	h := newHarness(4095, 1)
 	requireSynced(t, h, time.Minute)
 	h.workers["worker-00"].hasOutage = true
@@ -102,6 +110,9 @@ func TestRetryThatResumesIsNotCancelledByACopyWithoutProgress(t *testing.T) {
 	h.workers["worker-02"].hasOutage = true
 	if h.runUntil(time.Minute, func() bool { return len(h.workers["worker-02"].leases) > 0 }) < 0 {
 		t.Fatalf("expected a copy of the retry, actual %+v", h.ListWorkers())
+	}
+	if hasFetchedFile {
+		h.workers["worker-02"].leases[0].Activity++
 	}
 	h.workers["worker-01"].isHung, h.workers["worker-01"].leases[0].readyTime = false, h.now.Add(time.Second)
 	requireSynced(t, h, 2*time.Second)
@@ -181,6 +192,24 @@ func TestOutageAtTheStartOfAChunkEndsSoonAfterTheRepair(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOutageAboveTheLowestChunkDoesNotMoveItsRetry(t *testing.T) {
+	h := newHarness(409_599, 8)
+	requireSynced(t, h, time.Hour)
+	for _, w := range h.workers {
+		w.hasOutage = true
+	}
+	h.loseSegments(1500, 1599)
+	watermark := h.getWatermark()
+	h.runUntil(time.Hour, func() bool {
+		for l := range h.iterateLeases(protocol.LeaseReplay) {
+			if l.Range.First <= watermark {
+				t.Fatalf("expected no lease at or below the watermark %d, actual %s", watermark, l.Range)
+			}
+		}
+		return false
+	})
 }
 
 func TestBadSnapshotAfterAnOutageAtItsStartIsReplayedThrough(t *testing.T) {
