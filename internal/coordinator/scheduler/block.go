@@ -216,12 +216,13 @@ func (s *Scheduler) advanceRetries(now time.Time) {
 	}
 }
 
-// isOutdated reports whether a new lease would have input for the ledger after block that the failed one lacked.
+// isOutdated reports whether a new lease would have input that the failed one lacked, for the failed checkpoint or the ledger after block.
 // A lease may need the whole checkpoint of that ledger. Other growth of the sources is ignored, so that a halt beside a following source settles.
 func (s *Scheduler) isOutdated(block *Block) bool {
 	current, previous, next := s.cloneInput, block.cloneInput, block.Boundary+1
 	isNew := func(ledger chain.Sequence) bool { return previous.End < ledger && ledger <= current.End }
-	return isNew(next) || isNew(next.Checkpoint()) || current.End >= next && current.HasDigests && !previous.HasDigests
+	first := min(next, block.checkpoint)
+	return isNew(first) || isNew(next) || isNew(next.Checkpoint()) || current.End >= first && current.HasDigests && !previous.HasDigests
 }
 
 // recordCloneInput notes that l, with its input, has failed to pass the blocks in its way.

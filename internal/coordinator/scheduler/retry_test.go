@@ -405,3 +405,58 @@ func TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted(t *testing.T)
 		})
 	}
 }
+
+// A follower replays its aligned range from the start, so a source that ends below the boundary can have the input that it lacked.
+func TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		leased, current CloneInput
+		isProvisional   bool
+	}{
+		"no source":               {CloneInput{}, CloneInput{End: 705, HasDigests: true}, true},
+		"no digests":              {CloneInput{End: 705}, CloneInput{End: 705, HasDigests: true}, true},
+		"stale source":            {CloneInput{End: 511}, CloneInput{End: 575}, true},
+		"source lacks checkpoint": {CloneInput{}, CloneInput{End: 574, HasDigests: true}, false},
+		"source has grown":        {CloneInput{End: 575}, CloneInput{End: 705}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now, s := time.Unix(1e9, 0), newHarness(703, 0).Scheduler
+			s.SetCoverage(0, 255, true)
+			s.SetCoverage(1, 511, true)
+			s.SetCoverage(2, 705, false)
+			s.SetTip(710)
+			failFollower := func() {
+				err := s.ApplyReport(now, "worker", &protocol.WorkerReport{})
+				actions := s.Schedule(now)
+				if err != nil || len(actions) != 1 || actions[0].Lease.Kind != protocol.LeaseFollow {
+					t.Fatalf("expected one follower, actual %+v, error %v", actions, err)
+				}
+				leased := actions[0].Lease
+				result := protocol.LeaseResult{
+					LeaseProgress: protocol.LeaseProgress{ID: leased.ID, Kind: leased.Kind, Range: leased.Range, Replayed: 511, Uploaded: 511},
+					Outcome:       protocol.OutcomeNoGoodCopy,
+					File:          &protocol.FileFailure{Path: archive.GetCheckpointPath(archive.CategoryTransactions, 575), Range: chain.Range{First: 512, Last: 575}},
+				}
+				if err := s.ApplyReport(now, "worker", &protocol.WorkerReport{Results: []protocol.LeaseResult{result}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			requireProvisional := func(expected bool) {
+				if blocks := s.ListBlocks(); len(blocks) != 1 || blocks[0].Boundary != 705 || blocks[0].IsProvisional != expected {
+					t.Fatalf("expected one block with Boundary 705 and IsProvisional %t, actual %+v", expected, blocks)
+				}
+			}
+			s.SetCloneInput(test.leased)
+			failFollower()
+			now = now.Add(time.Second)
+			failFollower() // The first failure is retried at once.
+			s.SetCloneInput(test.current)
+			if requireProvisional(test.isProvisional); test.isProvisional {
+				failFollower()
+				requireProvisional(false)
+			}
+			if actions := s.Schedule(now); len(actions) > 0 {
+				t.Errorf("expected no further retry, actual %+v", actions)
+			}
+		})
+	}
+}
