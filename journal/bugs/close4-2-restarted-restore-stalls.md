@@ -14,7 +14,7 @@ A new leader asked the clone sources only once the follower's block was due, aft
 
 ## Fix
 
-If every mirror is a backup, any block starts the polling, so the next follower has the sources. When a block becomes a halt is unchanged. So is a node with another mirror or a source node, which may yet publish the file.
+If every mirror is a backup, any block starts the polling, so the next follower has the sources. When a block becomes a halt is unchanged. So is a node with another mirror or a source node, which may yet publish the file: there [the stall remains](fixes5-4-restore-stalls-beside-incomplete-source.md).
 
 ## Test
 
