@@ -22,4 +22,4 @@ It starts at the lowest. Everything below then derives from the trusted hash, an
 
 ## Cost
 
-None.
+If the lowest hash is mistyped, the sync halts at the header file and lists it as rejected, with a wrong hash as a possible cause. It would otherwise have exited for the conflict.

@@ -227,8 +227,7 @@ func (p *peerMonitor) hasResumedVoter(ctx context.Context) bool {
 		if peer.reachability == silent || len(peer.MemberIDs) > 0 {
 			return peer.IsVoter && !peer.IsWarm
 		}
-		peer = p.probePeer(ctx, peer)
-		return peer.IsVoter || peer.reachability == silent
+		return p.probePeer(ctx, peer).IsVoter
 	})
 }
 

@@ -98,6 +98,19 @@ func TestTermIsColdIfAVoterHasResumedSinceTheLastPoll(t *testing.T) {
 	}
 }
 
+// The host of a stopped peer first refuses connections, and then drops packets.
+func TestStoppedPeerThatFallsSilentIsNoResumedVoter(t *testing.T) {
+	t.Parallel()
+	m := newStoppedMember(t)
+	m.peers.view[0].reachability, m.peers.view[1].reachability = silent, refused
+	listener, err := net.Listen("tcp", m.options.Peers[2].Address) // It accepts no connection.
+	requireNoError(t, err)
+	defer listener.Close()
+	if m.peers.hasResumedVoter(t.Context()) {
+		t.Error("hasResumedVoter: expected false, actual true")
+	}
+}
+
 func TestInvalidPeersAreRefused(t *testing.T) {
 	for _, peers := range [][]Peer{
 		{{"other", "127.0.0.1:1"}},

@@ -460,3 +460,25 @@ func TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint(t *testing
 		})
 	}
 }
+
+// See journal/bugs/outages-blame-healthy-worker.md.
+func TestRetryThatOutlastsAnOutageBlamesNoWorker(t *testing.T) {
+	h := newHarness(40_000_063, 2)
+	h.runFor(10*time.Second, 0)
+	for range 20 {
+		for _, w := range h.workers {
+			w.hasOutage = true
+			for _, l := range w.leases {
+				l.readyTime = h.now.Add(-testTransientTimeout) // The outage has just exceeded the timeout of the running leases.
+			}
+		}
+		h.runFor(2*time.Second, 0)
+		for _, w := range h.workers {
+			w.hasOutage = false
+		}
+		if h.runUntil(5*time.Second, func() bool { return len(h.ListProblems(h.now)) > 0 }) >= 0 {
+			t.Skipf("expected failure: %s", h.ListProblems(h.now)[0].Message)
+		}
+	}
+	t.Fatal("no worker was blamed; remove this expected failure and the known issue")
+}
