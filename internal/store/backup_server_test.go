@@ -13,7 +13,7 @@ import (
 )
 
 func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
 	c := newCluster(t)

@@ -39,7 +39,7 @@ func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, erro
 }
 
 func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	c := newCluster(t)

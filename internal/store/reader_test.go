@@ -315,7 +315,7 @@ func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 }
 
 func TestArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
-	t.Parallel()
+	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}) // a smaller one is read whole when it is opened
 	for faultyIndex := range 2 {
 		_, stores := startReplicatedCluster(t, source)

@@ -83,3 +83,16 @@ func TestImplementationsPublishAndLock(t *testing.T) {
 		})
 	}
 }
+
+func TestMemoryFileKeepsItsSyncedContentWhenItIsOverwritten(t *testing.T) {
+	fs := memfs.New()
+	file, err := fs.Create("/file")
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("synced"), 0)
+	requireNoError(t, errors.Join(err, file.Sync(), fs.SyncDirectory("/")))
+	_, err = file.WriteAt([]byte("lost"), 1)
+	requireNoError(t, err)
+	if actual, err := vfs.ReadFile(fs.Reboot(nil), "/file"); err != nil || string(actual) != "synced" {
+		t.Errorf("expected %q, actual %q, %v", "synced", actual, err)
+	}
+}

@@ -24,6 +24,8 @@ const defaultCapacityBytes = 1 << 40
 
 type inode struct {
 	content, durableContent []byte
+	// isShared is true if durableContent may use the array of content, so that an overwrite must copy it first.
+	isShared bool
 }
 
 // FS implements vfs.FS. Directories are durable once created; directory entries
@@ -323,11 +325,18 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 		if !f.writable {
 			return syscall.EBADF
 		}
+		if f.node.isShared && offset < int64(len(f.node.durableContent)) {
+			f.node.durableContent, f.node.isShared = slices.Clone(f.node.durableContent), false
+		}
 		if growthBytes := offset + int64(len(data)) - int64(len(f.node.content)); growthBytes > 0 {
 			if growthBytes > f.owner.computeFreeBytes() {
 				return syscall.ENOSPC
 			}
-			f.node.content = append(f.node.content, make([]byte, growthBytes)...)
+			sizeBytes := len(f.node.content) + int(growthBytes)
+			if sizeBytes > cap(f.node.content) { // append grows a large slice by only a quarter, and each copy is slow under the race detector.
+				f.node.content = append(make([]byte, 0, max(sizeBytes, 2*cap(f.node.content))), f.node.content...)
+			}
+			f.node.content = f.node.content[:sizeBytes]
 		}
 		byteCount = copy(f.node.content[offset:], data)
 		return nil
@@ -348,7 +357,7 @@ func (f *file) ReadAt(data []byte, offset int64) (byteCount int, err error) {
 
 func (f *file) Sync() error {
 	return f.run("sync", true, func() error {
-		f.node.durableContent = slices.Clone(f.node.content)
+		f.node.durableContent, f.node.isShared = f.node.content, true
 		return nil
 	})
 }
