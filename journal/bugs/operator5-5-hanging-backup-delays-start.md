@@ -1,4 +1,4 @@
-# A hanging S3 backup delayed each start of a coordinator by 20 s
+# Open: a hanging S3 backup delays each start of a coordinator by 20 s
 
 ## Found by
 
@@ -14,12 +14,13 @@ A coordinator asks its clone sources for their segment size before it listens, w
 
 ## Fix
 
-The setup runs in its own goroutine, and all callers share its result. Each waits only until its own context ends. That applies to every use of S3.
+One was tried and undone. Each caller waited for the shared setup only until its own context ended, and status returned after 3.2 to 3.7 s.
+But a tester showed that with a setup of 5 s or more, as without credentials beside a silent metadata service, a new node never started and `mirror add` refused an intact mirror. That is worse.
 
 ## Test
 
-`TestCancellationEndsTheWaitForTheSetupButNotTheSetup` and `restore/hanging_backup_delays_restart.py` fail without the fix.
+`restore/hanging_backup_delays_restart.py` is an expected failure. `restore/slow_s3_setup_blocks_first_start.py` and `restore/slow_s3_setup_fails_mirror_add.py` show the failures of the undone fix.
 
 ## Cost
 
-Such a source still delays the start by the 3 s: status returned after 3.2 to 3.7 s. A caller whose timeout ends during the setup reports that timeout, not the setup's later error.
+None.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -18,7 +18,6 @@ import (
 	"github.com/aws/smithy-go/logging"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
-	"golang.org/x/sync/singleflight"
 
 	"ledgersync/internal/platform/httpclient"
 )
@@ -40,50 +39,32 @@ type s3Clients struct {
 	expiry      time.Time // zero unless no credentials were found
 }
 
-// isUsable reports whether c is neither nil nor expired.
-func (c *s3Clients) isUsable() bool {
-	return c != nil && (c.expiry.IsZero() || !time.Now().After(c.expiry))
-}
-
 // s3Connection holds the clients of one or more prefixes of a bucket.
 type s3Connection struct {
-	setup   singleflight.Group
-	clients atomic.Pointer[s3Clients] // nil before the first request
+	mutex   sync.Mutex
+	clients *s3Clients // nil before the first request
 }
 
 // ShareClients makes s use the connections and credentials of other, which has the same bucket and parameters. Call it before the first request.
 func (s *S3) ShareClients(other *S3) { s.s3Connection = other.s3Connection }
 
-// getClients returns when ctx ends, even during the setup of the clients.
 func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if clients := s.clients.Load(); clients.isUsable() {
-		return clients, nil
-	}
-	results := s.setup.DoChan("", func() (any, error) {
-		if clients := s.clients.Load(); clients.isUsable() { // Another setup has just ended.
-			return clients, nil
-		}
+	if s.clients == nil || !s.clients.expiry.IsZero() && time.Now().After(s.clients.expiry) {
 		// Other callers wait for the result, so the end of this one does not cancel it.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), setupTimeout)
 		defer cancel()
 		clients, err := s.createClients(ctx)
-		if err == nil {
-			s.clients.Store(clients)
+		if err != nil {
+			return nil, fmt.Errorf("connect to %s: %w", s, describeReply(err))
 		}
-		return clients, err
-	})
-	select {
-	case <-ctx.Done():
-		return nil, fmt.Errorf("connect to %s: %w", s, ctx.Err())
-	case result := <-results:
-		if result.Err != nil {
-			return nil, fmt.Errorf("connect to %s: %w", s, describeReply(result.Err))
-		}
-		return result.Val.(*s3Clients), nil
+		s.clients = clients
 	}
+	return s.clients, nil
 }
 
 // loadSettings reads the SDK's environment variables and files.

@@ -2,7 +2,6 @@ package objectstore
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -185,30 +184,4 @@ func (f s3Fixture) testConditionalWrites(t *testing.T) {
 		return s3test.RefuseIf(request.Header.Get("If-Match") != "", writer, http.StatusNotImplemented, "NotImplemented")
 	})
 	requireNoError(t, withoutConditions.Replace(t.Context(), "key", []byte("second"), []byte("third")))
-}
-
-func TestCancellationEndsTheWaitForTheSetupButNotTheSetup(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var requestCount atomic.Int64
-	hasReturned := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		requestCount.Add(1)
-		cancel()
-		select {
-		case <-hasReturned:
-		case <-request.Context().Done():
-		}
-	}))
-	defer server.Close()
-	(&s3test.Server{Endpoint: server.URL}).SetEnvironment(t)
-	store := openStore(t, "s3://bucket/prefix").(*S3)
-	_, err := store.getClients(ctx)
-	close(hasReturned)
-	if !errors.Is(err, context.Canceled) {
-		t.Fatalf("expected %v, actual %v", context.Canceled, err)
-	}
-	if _, err := store.getClients(t.Context()); err != nil || requestCount.Load() != 1 {
-		t.Fatalf("expected the clients after 1 request, actual %d requests and error %v", requestCount.Load(), err)
-	}
 }
