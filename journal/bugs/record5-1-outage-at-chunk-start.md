@@ -35,4 +35,5 @@ with `retry_cancelled_by_copy_with_headers.py`, `outage_moves_retry_to_genesis.p
 ## Cost
 
 The halt follows the rules of any other file. It appears about 6 s later for each of the two workers that confirm it, and in the newest checkpoint not before `publish_grace`.
+With a `transient_timeout` below `publish_grace`, a restart during an outage still meets the known false halt beside an endpoint that has every ledger.
 The halt still appears if the [confirming retry waits for a connection](record5-2-queued-retry-confirms-halt.md).

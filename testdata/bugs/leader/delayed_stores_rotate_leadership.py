@@ -7,6 +7,8 @@ import contextlib
 
 from common import *
 
+FAILOVER_COUNT = 3  # About one in six starts no rotation.
+
 
 class DelayingProxy(TcpProxy):
     """Delays each read from a client by delay_seconds."""
@@ -33,14 +35,18 @@ def main(is_triggered: bool) -> bool:
     for name in cluster.stores:
         cluster.extra_flags[name] = ["--coordinator-addresses", ",".join(cluster.get_address(other + "-delayed") for other in cluster.coordinators)]
     cluster.start_nodes()
-    cluster.wait_until_synced()
-    leader, earlier_count = cluster.get_leader(), count_handovers()
-    DelayingProxy.delay_seconds = 1.0 if is_triggered else 0.0
-    cluster.kill_nodes(leader)
-    cluster.start_nodes(leader)
-    is_rotating = wait_until(lambda: count_handovers() >= earlier_count + 4, 25)
-    log_message(f"{count_handovers() - earlier_count} handovers")
-    return bool(is_rotating)
+    for _ in range(FAILOVER_COUNT):
+        DelayingProxy.delay_seconds = 0.0
+        cluster.wait_until_synced()
+        leader, earlier_count = cluster.get_leader(), count_handovers()
+        DelayingProxy.delay_seconds = 1.0 if is_triggered else 0.0
+        cluster.kill_nodes(leader)
+        cluster.start_nodes(leader)
+        is_rotating = wait_until(lambda: count_handovers() >= earlier_count + 4, 25)
+        log_message(f"{count_handovers() - earlier_count} handovers")
+        if is_rotating:
+            return True
+    return False
 
 
 run_script(main)

@@ -1,13 +1,13 @@
-"""B5, B14, S8: one worker that gets 404 for every file rules out the snapshots for all workers, and status never names it.
+"""B5, B14, S8: one worker that gets 404 for every transactions file keeps failing leases, and status never names it.
 
 Four healthy workers sync from a healthy mirror, and the proxy of a fifth answers 404. Expected: status names that worker, or it
-fails fewer than 10 leases. With --no-trigger the fifth worker is not started.
-With "transactions", only those files get 404.
+fails fewer than 100 leases. With --no-trigger the fifth worker is not started.
+With "all", every file gets 404. That rules out the snapshots for all workers, and in some runs the worker is named.
 """
 from common import *
 
-TIMEOUT_SECONDS = 240
-FAILING_PREFIX = "transactions/" if "transactions" in sys.argv else ""
+TIMEOUT_SECONDS, MAX_FAILURE_COUNT = 240, 10 if "all" in sys.argv else 100
+FAILING_PREFIX = "" if "all" in sys.argv else "transactions/"
 
 
 def check_sync() -> bool:
@@ -23,16 +23,19 @@ def check_sync() -> bool:
     cluster.start_processes()
     start_time, messages = time.monotonic(), set()
 
+    def count_failures() -> int:
+        return len(re.findall(r"lease ended.*worker=w4.*(?:bad_snapshot|no_good_copy)", cluster.read_log("c0")))
+
     def observe_status(status: dict) -> bool:
         messages.update(error["message"][:150] for error in status["errors"] + status["resolved_errors"])
-        return status["state"] == "synced"
+        return status["state"] == "synced" or count_failures() >= MAX_FAILURE_COUNT
 
     status = cluster.wait_until(observe_status, TIMEOUT_SECONDS) or cluster.get_status()
-    failure_count = len(re.findall(r"lease ended.*worker=w4.*(?:bad_snapshot|no_good_copy)", cluster.read_log("c0")))
+    failure_count = count_failures()
     is_named = any("worker w4" in message for message in messages)
     log_message(f"{status['state']} after {time.monotonic() - start_time:.0f} s; w4 failed {failure_count} leases "
                 f"and is named: {is_named}; errors: {sorted(messages)[:2]}")
-    return failure_count >= 10 and not is_named
+    return failure_count >= MAX_FAILURE_COUNT and not is_named
 
 
 run_script(check_sync)
