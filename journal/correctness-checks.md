@@ -18,6 +18,17 @@ It compares account history, events, CSV and contract meta only with a fault-fre
 In seed 117 the worker's fault missed its `commit` stage, which is [the known race of the harness](fault-campaign.md). The hold of that stage then delayed
 the stores' messages through a failover, which showed [a bug of the handover](bugs/campaign-delayed-stores-rotate-leadership.md).
 
+## After the later fixes
+
+| Check, on the product code of bf496cc1 | Result |
+|---|---|
+| The 69 named scenarios, 16 at a time | All passed, with 157 process faults |
+| The upgrade matrix, from b07d963, 3b8b471 and 3652da2 | Passed |
+| `testdata/bugs/run`, 14 at a time | 354 of the 356 scripts outside `open.txt` were right. One timed out under that load, and passed three runs afterwards. The other shows [a slow sync beside a slow lake](bugs/slow-lake-delays-sync.md) |
+
+A second record of clients' requests ran on fc031888, before those fixes: 22 runs, 150,943 requests and 1,440 faults, without lost data, a wrong answer or a falling watermark.
+The 300 seeds, the 100 workers, the controls of all scripts and the timings were not repeated.
+
 ## Timings
 
 The [manual](../docs/performance.md#cost-of-the-correctness-fixes) has those of 210aac5. An earlier series by the same method had one run with slow queries, which did not recur and is unexplained:
