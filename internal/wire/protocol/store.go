@@ -6,33 +6,6 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-// Record is the state that each store persists as the backstop of the catalog.
-type Record struct {
-	// NodeID is random, and chosen by the node's first leader. Records of earlier releases have none.
-	NodeID string `json:",omitempty"`
-	// PredatesNodeID is true if the node has had records without an ID.
-	PredatesNodeID bool `json:",omitempty"`
-	// LeaderID is random, and distinguishes leaders of separate catalogs that choose the same Epoch.
-	LeaderID string `json:",omitempty"`
-	// Coordinators holds the peer addresses of the catalog of this Epoch. It is empty under sync and in earlier releases.
-	Coordinators []string `json:",omitempty"`
-	// Epoch grows with each leadership. A store obeys no lower epoch than it has persisted.
-	Epoch uint64
-	// Watermark never decreases on a store, whatever the epoch.
-	Watermark chain.Watermark
-	// Members is the set whose majority persists a watermark before it is reported.
-	Members []Member
-	// PreviousMembers is set while a change of Members does not count yet. A watermark then needs a majority of both.
-	PreviousMembers []Member `json:",omitempty"`
-	// Draining names the members whose segments are being moved, and Drained the stores that have left.
-	Draining, Drained []string `json:",omitempty"`
-	// MembershipVersion grows with each change of the four fields above, apart from that of an address.
-	MembershipVersion uint64       `json:",omitempty"`
-	Settings          NodeSettings `json:",omitzero"`
-	// IsDuplicate marks the copy on a store that was refused because a member has its name.
-	IsDuplicate bool `json:",omitempty"`
-}
-
 // StoreHello opens a store's session.
 type StoreHello struct {
 	Hello

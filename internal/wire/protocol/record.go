@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"slices"
+
+	"ledgersync/internal/stellar/chain"
+)
+
+// Record is the state that the members agree on, through package consensus. Each log entry holds all of it, so it stays small.
+// A Record that package consensus returns is shared, and must not be modified.
+type Record struct {
+	// InstanceID is random, and chosen when the node is created. It distinguishes two nodes that were given the same node_id.
+	InstanceID string `json:",omitempty"`
+	// Identity is zero until the first leader has found it, and then never changes.
+	Identity Identity `json:",omitzero"`
+	// Epoch grows with each leadership. A store obeys no lower epoch than it has seen committed.
+	Epoch uint64
+	// Leader is the coordinator that schedules in Epoch. It is zero while none does.
+	Leader Leader `json:",omitzero"`
+	// Watermark never decreases.
+	Watermark chain.Watermark
+	// Stores lists every store that is or was a member. Package consensus maintains the addresses.
+	Stores   []StoreMember
+	Settings NodeSettings `json:",omitzero"`
+}
+
+// Leader is one process of a coordinator.
+type Leader struct {
+	Name      string
+	ProcessID uint64
+}
+
+// MemberState is the position of a store in its life cycle.
+type MemberState string
+
+// States of a store.
+const (
+	MemberActive   MemberState = "active"
+	MemberDraining MemberState = "draining" // its segments are being moved
+	MemberRemoved  MemberState = "removed"  // it has no vote, and no cold start waits for it
+)
+
+// StoreMember is a store of the Record. Its address is empty until it has connected.
+type StoreMember struct {
+	Member
+	State MemberState
+}
+
+// FindStore returns the element of r.Stores with the given name, or nil.
+func (r *Record) FindStore(name string) *StoreMember {
+	index := slices.IndexFunc(r.Stores, func(store StoreMember) bool { return store.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &r.Stores[index]
+}
+
+// IsMember reports whether the store with the given name is active or draining.
+func (r *Record) IsMember(name string) bool {
+	store := r.FindStore(name)
+	return store != nil && store.State != MemberRemoved
+}
