@@ -36,9 +36,20 @@ const (
 // Options configures one coordinator. The values that protocol.NodeSettings holds create a new
 // node. For an existing one they only add mirrors and network endpoints, unless ReplacesSettings is set.
 type Options struct {
-	Name        string
+	// NodeID is node_id.
+	NodeID string
+	Name   string
+	// Address is the host:port at which other processes reach Listener. It should be an element of Coordinators.
+	Address string
+	// Coordinators holds the address of every coordinator.
+	Coordinators []string
+	// StoreNames holds the stores of a new node.
+	StoreNames []string
+	// Directory holds the coordinator's files on FS, which defaults to the operating system's. Run creates and migrates it.
+	Directory string
+	FS        vfs.FS
+
 	Listener    net.Listener
-	Catalog     catalog.Options
 	Credentials *transport.Credentials
 	// Registerer receives the metrics. It may be nil.
 	Registerer prometheus.Registerer
@@ -49,14 +60,6 @@ type Options struct {
 	// SegmentSize, if 0, is that of the stored node, or else SourceSegmentSize, that of the clone sources, or else the default.
 	SegmentSize, SourceSegmentSize chain.SegmentSize
 	Replicas                       int
-	// Stores is the number of stores that a leader waits for after a cold start, and admits.
-	Stores int
-	// StoreNames, unless it is empty, names those stores, so that no other can count in place of one.
-	StoreNames []string
-	// MembersPath, unless it is empty, is a file outside the catalog in which each coordinator keeps the members' names.
-	MembersPath string
-	// IsSupervised is true under sync, whose stores cannot be given another coordinator while this one runs.
-	IsSupervised bool
 	// Workers is the number of workers expected at the start, or 0 if unknown.
 	Workers int
 

@@ -35,6 +35,25 @@ const (
 	AdministerProcedure    = "/ledgersync.Coordinator/Administer"       // AdminRequest to AdminReply
 )
 
+// RemoveLostProcedure takes a RemoveLostRequest and returns a RemoveLostReply. Every coordinator serves it, with or without a quorum.
+const RemoveLostProcedure = "/ledgersync.Coordinator/RemoveLost"
+
+// RemoveLostRequest lets a cold start proceed without an absent member. Any coordinator may lead that start, so each is sent the request.
+type RemoveLostRequest struct {
+	// Name is that of a store, or the name or address of a coordinator.
+	Name string
+	// IsUnsafe permits the removal of a majority of the voters.
+	IsUnsafe bool
+}
+
+// RemoveLostReply is the outcome of a RemoveLostRequest.
+type RemoveLostReply struct {
+	// HasQuorum is true if nothing was done, since no cold start waits. AdminRequest.DrainStore then removes an absent store.
+	HasQuorum bool
+	// IsStore is true if the record lists the name as a store.
+	IsStore bool
+}
+
 // Empty is a request or reply without fields.
 type Empty struct{}
 
@@ -126,10 +145,11 @@ type WatermarkReply struct {
 // ProgressSeparator divides the refusal of a leader that cannot report its watermark into the cause and the progress.
 const ProgressSeparator = ". Progress: "
 
-// AdminRequest changes a running cluster. Exactly one of its first five fields is set.
+// AdminRequest changes a running cluster. Exactly one of its first six fields is set.
 type AdminRequest struct {
 	SetMirror      *MirrorConfig // adds a mirror, or changes the caps of the one with this URL
 	RemoveMirror   string        // URL
+	AddStore       string        // name; makes it a member, or a member again
 	DrainStore     string        // name; the store leaves the membership once its segments are copied
 	CancelDrain    string        // name of a draining or drained store
 	ChangeSettings *SettingsChange
@@ -143,8 +163,6 @@ type AdminRequest struct {
 type AdminReply struct {
 	// IsRemoved is true if the store of DrainStore has left, and false while its segments are copied.
 	IsRemoved bool
-	// Pending, unless it is empty, is why the stores have not persisted the change.
-	Pending string
 }
 
 // Party is who is responsible for an error.

@@ -19,9 +19,24 @@ type Record struct {
 	Leader Leader `json:",omitzero"`
 	// Watermark never decreases.
 	Watermark chain.Watermark
+	// Stitched is the end of the ledgers whose content is settled. It becomes the watermark once the stores have marked their segments.
+	// After a cold start it may be below Watermark.
+	Stitched chain.Watermark `json:",omitzero"`
+	// Anchors tells which of the coordinators' saved anchors are valid.
+	Anchors AnchorScope `json:",omitzero"`
 	// Stores lists every store that is or was a member. Package consensus maintains the addresses.
 	Stores   []StoreMember
 	Settings NodeSettings `json:",omitzero"`
+}
+
+// AnchorScope identifies the sources of trust from which saved anchors may derive.
+type AnchorScope struct {
+	// Revision grows each time anchors are revoked.
+	Revision uint64
+	// ValidThrough is the last ledger whose anchor of the previous revision remains valid.
+	ValidThrough chain.Sequence
+	// NetworkURLs holds the endpoints that may have supplied anchors of this revision.
+	NetworkURLs []string `json:",omitempty"`
 }
 
 // Leader is one process of a coordinator.

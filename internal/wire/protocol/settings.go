@@ -3,7 +3,7 @@ package protocol
 import "time"
 
 // NodeSettings is the part of the configuration that belongs to the node, not to a coordinator. It
-// is in the catalog and in each store's Record. Its slices are replaced, never modified.
+// is in the Record. Its slices are replaced, never modified.
 type NodeSettings struct {
 	// Revision grows with each change. It is 0 if the node has no settings yet.
 	Revision uint64

@@ -20,17 +20,19 @@ const (
 
 // Status is the reply of GET /v1/status. The hashes refer to the watermark.
 type Status struct {
-	State             NodeState      `json:"state"`
-	Watermark         chain.Sequence `json:"watermark"`
-	Target            chain.Sequence `json:"target"`
-	TipAgeSeconds     float64        `json:"tip_age_seconds"` // since the close time of the watermark ledger
-	UnavailableRanges []chain.Range  `json:"unavailable_ranges"`
-	HeaderHash        chain.Hash     `json:"header_hash"`
-	StateHash         chain.Hash     `json:"state_hash"`
-	ContentDigest     chain.Hash     `json:"content_digest"`
-	Errors            []Problem      `json:"errors"`
-	Mirrors           []MirrorStatus `json:"mirrors"`
-	Workers           []WorkerStatus `json:"workers"`
+	State     NodeState      `json:"state"`
+	Watermark chain.Sequence `json:"watermark"`
+	// SyncedLedger equals Watermark, and is nil while any ledger up to it has no copy.
+	SyncedLedger      *chain.Sequence `json:"synced_ledger"`
+	Target            chain.Sequence  `json:"target"`
+	TipAgeSeconds     float64         `json:"tip_age_seconds"` // since the close time of the watermark ledger
+	UnavailableRanges []chain.Range   `json:"unavailable_ranges"`
+	HeaderHash        chain.Hash      `json:"header_hash"`
+	StateHash         chain.Hash      `json:"state_hash"`
+	ContentDigest     chain.Hash      `json:"content_digest"`
+	Errors            []Problem       `json:"errors"`
+	Mirrors           []MirrorStatus  `json:"mirrors"`
+	Workers           []WorkerStatus  `json:"workers"`
 
 	Stores    []StoreStatus `json:"stores"`
 	Identity  Identity      `json:"identity"`
@@ -58,7 +60,9 @@ type Status struct {
 	// LostLeases holds the latest of Progress.LeasesLost, oldest first.
 	LostLeases   []LostLease         `json:"lost_leases"`
 	Coordinators []CoordinatorStatus `json:"coordinators"`
-	Settings     SettingsStatus      `json:"settings"`
+	// Voters names the members that vote on the record, as in "store s1" and "coordinator c2".
+	Voters   []string       `json:"voters"`
+	Settings SettingsStatus `json:"settings"`
 }
 
 // LostLease is a lease that its worker did not finish.
@@ -78,7 +82,7 @@ type CoordinatorStatus struct {
 
 // SettingsStatus is the settings in effect that Status has no other field for.
 type SettingsStatus struct {
-	Stores                  int     `json:"stores"` // in the leader's configuration
+	Stores                  int     `json:"stores"` // the number of members
 	TransientTimeoutSeconds float64 `json:"transient_timeout_seconds"`
 	PublishGraceSeconds     float64 `json:"publish_grace_seconds"`
 	StoreTimeoutSeconds     float64 `json:"store_timeout_seconds"` // 0 if it depends on the store's size
@@ -148,7 +152,7 @@ type StoreStatus struct {
 	Address     string `json:"address"`
 	Version     string `json:"version"` // empty if unknown
 	Connected   bool   `json:"connected"`
-	Waiting     bool   `json:"waiting,omitempty"` // not a member: it joins once a store is drained
+	Waiting     bool   `json:"waiting,omitempty"` // not a member: it joins after 'store add'
 	Draining    bool   `json:"draining"`
 	DiskFull    bool   `json:"disk_full"`
 	DiskBlocked bool   `json:"disk_blocked,omitempty"` // a write or sync does not return

@@ -10,23 +10,17 @@ import (
 type StoreHello struct {
 	Hello
 	Address string // host:port at which other processes reach its internal endpoint
-	// Ledgers holds the runs of ledgers that its segment files cover, unverified.
-	Ledgers []chain.Range
-	// HasAcceptedRecord is true if this process has persisted a record from a leader.
-	HasAcceptedRecord bool
-	// WasAdmitted is true if a leader has admitted this process, even if it could not write that to its directory.
-	WasAdmitted bool
-	// Digests samples the checkpoint digests up to the watermark of its record.
-	Digests DigestSample
+	NodeID  string // node_id
+	// InstanceID is that of the store's record, or empty if it has none.
+	InstanceID string
 }
 
 // StoreReport is a message from a store to the coordinator. It is sent at
-// least every HeartbeatInterval, and at once when a segment or Record changes.
+// least every HeartbeatInterval, and at once when a segment or Prepared changes.
 type StoreReport struct {
 	Hello *StoreHello // in the first message of a session
-	// Record is the durable record: in the first message (zero on an empty
-	// disk), and after each StoreCommand.Publish is durable.
-	Record *Record
+	// Prepared is the last StoreCommand.Prepare of this session that the store has applied, or 0 if that has not changed.
+	Prepared chain.Sequence
 	// DigestCount is the number of checkpoint digests that the store holds.
 	DigestCount int
 	// DigestChecksum is their chain.ComputeDigestChecksum, in the first message.
@@ -49,7 +43,7 @@ type StoreReport struct {
 	HasSlowDisk bool
 	// HasBlockedRead is true while a read of the disk does not return.
 	HasBlockedRead bool
-	// HasRecordFailure is true while the last StoreCommand.Publish cannot be written.
+	// HasRecordFailure is true while the store cannot write its record.
 	HasRecordFailure bool
 	// HasInitializationFailure is true if a new store cannot initialize its directory. The session then has no inventory.
 	HasInitializationFailure bool
@@ -105,13 +99,10 @@ type SegmentChange struct {
 // StoreCommand is a message from the coordinator to a store. The store applies
 // the fields in the order in which they are declared.
 type StoreCommand struct {
-	// Epoch is zero until the leader has chosen it. The store ends the session
-	// if Epoch is not zero and is below its own.
+	// Epoch is that of the leader. The store ends the session if it has seen a higher one committed.
 	Epoch uint64
-	// NodeID accompanies Settings.
-	NodeID string `json:",omitempty"`
-	// Settings and Stores are sent before Inventory and when they change. Settings admits the
-	// store's directory to the node, and a store without an identity persists that of Settings.
+	// Settings and Stores are sent before Inventory and when they change.
+	// The identity of Settings is that of the committed record.
 	Settings *Settings
 	Stores   []StoreInfo
 	// Inventory is sent once in a session.
@@ -121,15 +112,13 @@ type StoreCommand struct {
 	// Digests need no fsync but must be checksummed; the coordinator resends what is lost.
 	DigestStart int
 	Digests     []chain.Hash
-	// Stitched names held segments that clients may read. None ends above the watermark that the catalog has.
+	// Stitched names held segments that clients may read. None ends above the committed Record.Stitched.
 	Stitched []chain.SegmentID `json:",omitempty"`
-	// Publish is persisted and then acknowledged by StoreReport.Record.
-	Publish *Record
-	// Reported is a ledger that the leader has reported as stitched. A store
-	// serves no ledger above the highest that it knows from here or from
-	// GetWatermark, and persists that lazily so that it can serve after a
-	// restart without a quorum.
-	Reported chain.Sequence
+	// Prepare, unless it is 0, is a ledger up to which all Digests and Stitched were sent. The store answers with
+	// StoreReport.Prepared once it has written them. The leader then commits that ledger as the watermark.
+	Prepare chain.Sequence
+	// Condition is what GetWatermarkProcedure would reply. It is sent when it changes.
+	Condition *WatermarkReply
 	// CancelCopy abandons the copies of exactly these ranges.
 	CancelCopy []chain.Range
 	// Copy fetches segments from other stores. Those that have not begun end with the session.
@@ -152,12 +141,8 @@ type StoreCommand struct {
 	CheckRows []chain.Range `json:",omitempty"`
 	// Drained tells the store that it has left the membership and may be stopped.
 	Drained bool
-	// Waiting, if not empty, is why the store cannot join. It then receives only Settings, Digests and Publish.
+	// Waiting, if not empty, is why the store is not a member. It then receives nothing else.
 	Waiting string
-	// IsOtherNode is true if the store's directory is of another node. It then receives only Waiting, and serves no data.
-	IsOtherNode bool
-	// IsDisputed has the same effect, but only for as long as stores of several nodes are connected and no catalog selects one.
-	IsDisputed bool
 }
 
 // InventoryRequest asks a store for all its segments.
