@@ -185,7 +185,7 @@ func (n *testNode) newLeader(identity protocol.Identity) *http.ServeMux {
 		digests = append(digests, n.ComputeContentDigest(checkpoint))
 	}
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(context.Context, string) error { return nil })
+	transport.HandleAwaitLeadership(mux, func(context.Context) error { return nil })
 	transport.HandleCall(mux, protocol.GetWatermarkProcedure, getWatermark)
 	transport.HandleCall(mux, protocol.GetStatusProcedure, func(ctx context.Context, request *protocol.Empty) (*protocol.Status, error) {
 		reply, err := getWatermark(ctx, request)

@@ -173,7 +173,7 @@ func newFixture(t *testing.T, ledgers chain.Sequence) *fixture {
 	}
 	f.addStore()
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(context.Context, string) error { return nil })
+	transport.HandleAwaitLeadership(mux, func(context.Context) error { return nil })
 	transport.HandleSession(mux, protocol.WorkerSessionProcedure, f.serveSession)
 	f.options.Coordinators = []string{f.serve(mux)}
 	return f

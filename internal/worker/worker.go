@@ -124,7 +124,6 @@ func (w *worker) run(ctx context.Context) error {
 		}
 	})
 	client := transport.NewLeaderClient(w.options.Credentials, w.options.Coordinators)
-	client.ClientName = transport.WorkerClientName
 	defer client.Close()
 	err := transport.RunSessions(sessionContext, client, protocol.WorkerSessionProcedure, func() transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand] {
 		return transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand]{

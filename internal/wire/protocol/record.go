@@ -22,6 +22,7 @@ type Record struct {
 	// Stitched is the end of the ledgers whose content is settled. It becomes the watermark once the stores have marked their segments.
 	// After a cold start it may be below Watermark.
 	Stitched chain.Watermark `json:",omitzero"`
+	Tail     Tail            `json:",omitzero"`
 	// Anchors tells which of the coordinators' saved anchors are valid.
 	Anchors AnchorScope `json:",omitzero"`
 	// Stores lists every store that is or was a member. Package consensus maintains the addresses.
@@ -29,12 +30,21 @@ type Record struct {
 	Settings NodeSettings `json:",omitzero"`
 }
 
+// Tail describes the stitched ledgers after the last completed aligned range, which have no receipt yet.
+type Tail struct {
+	// Fingerprints holds the chain.Receipt.Fingerprints of the ledgers from First on.
+	First        chain.Sequence `json:",omitempty"`
+	Fingerprints []byte         `json:",omitempty"`
+	// Digests holds the content digests of the checkpoints from the index DigestStart on.
+	DigestStart int                `json:",omitempty"`
+	Digests     []chain.Hash       `json:",omitempty"`
+	Provenance  []chain.Provenance `json:",omitempty"`
+}
+
 // AnchorScope identifies the sources of trust from which saved anchors may derive.
 type AnchorScope struct {
 	// Revision grows each time anchors are revoked.
 	Revision uint64
-	// ValidThrough is the last ledger whose anchor of the previous revision remains valid.
-	ValidThrough chain.Sequence
 	// NetworkURLs holds the endpoints that may have supplied anchors of this revision.
 	NetworkURLs []string `json:",omitempty"`
 }

@@ -27,11 +27,16 @@ type RefusedError struct{ Reason string }
 
 func (e *RefusedError) Error() string { return e.Reason }
 
+func isRefused(err error) bool {
+	_, isRefusal := errors.AsType[*RefusedError](err)
+	return isRefusal
+}
+
 func encodeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if _, refused := errors.AsType[*RefusedError](err); refused {
+	if isRefused(err) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return connect.NewError(connect.CodeUnavailable, err)

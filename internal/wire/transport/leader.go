@@ -13,38 +13,52 @@ import (
 
 const (
 	awaitLeadershipProcedure = "/ledgersync.Coordinator/AwaitLeadership"
-	// awaitTimeout bounds one long poll, so that a request lost in a partition is repeated.
-	awaitTimeout  = 2 * time.Second
+	// pollDuration is how long a coordinator that does not lead holds a poll.
+	pollDuration  = 1500 * time.Millisecond
 	retryInterval = 25 * time.Millisecond
-	// leaderSilenceTimeout is how long a client waits for a leader that sends nothing.
+	// leaderSilenceTimeout is how long a client waits for a leader that sends nothing, on a link without latency.
 	leaderSilenceTimeout = 2 * time.Second
-	// successorDelay is the silence after which a session also looks for a new leader, and ends if there is one.
+	// maxSilenceTimeout is that time on the slowest link. It also bounds a poll, whose dead connection the pings detect sooner.
+	maxSilenceTimeout = 30 * time.Second
+	// silentRoundTrips is the number of round trips that may precede a reply: for TCP, TLS, the request and the leader's read of the record.
+	silentRoundTrips = 4
+	// successorDelay is the silence after which a client also looks for a new leader, and changes to it if there is one.
 	successorDelay = 600 * time.Millisecond
 )
 
-// WorkerClientName is the LeaderClient.ClientName of every worker. No flag can give a store this name.
-const WorkerClientName = "\x00worker"
+type awaitReply struct {
+	IsLeader bool
+	// Cause is the reason of a RefusedError.
+	Cause string
+	// Held is how long the coordinator has held the poll. The rest of its duration is the link's.
+	Held time.Duration
+}
 
-type awaitRequest struct{ ClientName string }
-
-// HandleAwaitLeadership registers the procedure by which clients find the
-// leader. await returns nil as soon as this coordinator leads. clientName is empty unless a store or a worker asks.
-func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context, clientName string) error) {
-	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, request *awaitRequest) (*struct{}, error) {
-		return &struct{}{}, await(ctx, request.ClientName)
+// HandleAwaitLeadership registers the procedure by which clients find the leader. await returns nil as soon as this
+// coordinator leads. Otherwise it returns an error when ctx ends: a RefusedError if it knows why no coordinator can lead.
+func HandleAwaitLeadership(mux *http.ServeMux, await func(ctx context.Context) error) {
+	HandleCall(mux, awaitLeadershipProcedure, func(ctx context.Context, _ *struct{}) (*awaitReply, error) {
+		ctx, cancel := context.WithTimeout(ctx, pollDuration)
+		defer cancel()
+		startTime := time.Now()
+		err := await(ctx)
+		reply := &awaitReply{IsLeader: err == nil, Held: time.Since(startTime)}
+		if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused {
+			reply.Cause = refusal.Reason
+		}
+		return reply, nil
 	})
 }
 
 // LeaderClient reaches whichever coordinator leads. It is safe for concurrent use.
 type LeaderClient struct {
-	// ClientName is the name of a store, or WorkerClientName. It is set before the first use.
-	ClientName string
-
 	client     *http.Client // for sessions and long polls
 	callClient *http.Client // HTTP/1.1, where a timeout closes a dead connection
 	addresses  []string
 	// leader points into addresses, so that a failure of any caller clears it whichever caller found it.
 	leader atomic.Pointer[string]
+	// roundTrip is the time.Duration of the last poll of the leader, without the time for which that was held.
+	roundTrip atomic.Int64
 }
 
 // NewLeaderClient returns a client for the coordinators at addresses (host:port).
@@ -58,66 +72,123 @@ func (c *LeaderClient) Close() {
 	c.callClient.CloseIdleConnections()
 }
 
-// findLeader returns the last known leader, or polls all coordinators at once
-// until one leads or ctx ends.
-func (c *LeaderClient) findLeader(ctx context.Context) (*string, error) {
+func (c *LeaderClient) getSilenceTimeout() time.Duration {
+	return min(leaderSilenceTimeout+silentRoundTrips*time.Duration(c.roundTrip.Load()), maxSilenceTimeout)
+}
+
+// findLeader returns the last known leader, or polls all coordinators at once until one leads or
+// ctx ends. With acceptsRefusal it also returns the RefusedError of a coordinator without a quorum.
+func (c *LeaderClient) findLeader(ctx context.Context, acceptsRefusal bool) (*string, error) {
 	if leader := c.leader.Load(); leader != nil {
 		return leader, nil
 	}
-	return c.pollCoordinators(ctx, nil)
+	return c.pollCoordinators(ctx, nil, acceptsRefusal)
+}
+
+// pollResult is a poll that has found the leader, or has failed with err.
+type pollResult struct {
+	address   *string
+	roundTrip time.Duration
+	err       error
 }
 
 // pollCoordinators waits until a coordinator other than excluded leads, and remembers it.
-func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string) (*string, error) {
+func (c *LeaderClient) pollCoordinators(ctx context.Context, excluded *string, acceptsRefusal bool) (*string, error) {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	found := make(chan *string, len(c.addresses))
-	var lastError atomic.Pointer[error]
-	for index, address := range c.addresses {
-		if &c.addresses[index] == excluded {
-			continue
+	results := make(chan pollResult)
+	for index := range c.addresses {
+		if address := &c.addresses[index]; address != excluded {
+			go c.pollCoordinator(pollContext, address, results)
 		}
-		go func() {
-			for delay := retryInterval / 4; pollContext.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
-				attemptContext, cancelAttempt := context.WithTimeout(pollContext, awaitTimeout)
-				_, err := Call[awaitRequest, struct{}](attemptContext, c.client, address, awaitLeadershipProcedure, &awaitRequest{c.ClientName})
-				if err == nil {
-					found <- &c.addresses[index]
-					cancelAttempt()
-					return
-				}
-				if attemptContext.Err() == nil {
-					lastError.Store(&err)
-				}
-				cancelAttempt()
-				wait.Sleep(pollContext, delay)
-			}
-		}()
 	}
-	select {
-	case leader := <-found:
-		c.leader.Store(leader)
-		return leader, nil
-	case <-ctx.Done():
-		if err := lastError.Load(); err != nil {
-			return nil, fmt.Errorf("no leader among coordinators %v: %w; last error: %w", c.addresses, ctx.Err(), *err)
+	var lastError error
+	for {
+		select {
+		case result := <-results:
+			if result.err == nil {
+				c.roundTrip.Store(int64(result.roundTrip))
+				c.leader.Store(result.address)
+				return result.address, nil
+			}
+			if acceptsRefusal && isRefused(result.err) {
+				return nil, result.err
+			}
+			// A refusal names the cause, so it outranks the failure to reach another coordinator.
+			if isRefused(result.err) || !isRefused(lastError) {
+				lastError = result.err
+			}
+		case <-ctx.Done():
+			if lastError != nil {
+				return nil, fmt.Errorf("no leader among coordinators %v: %w; last error: %w", c.addresses, ctx.Err(), lastError)
+			}
+			return nil, fmt.Errorf("no leader among coordinators %v: %w", c.addresses, ctx.Err())
 		}
-		return nil, fmt.Errorf("no leader among coordinators %v: %w", c.addresses, ctx.Err())
 	}
 }
 
-// CallLeader calls an idempotent procedure of the leader. It retries until it
-// has a reply or a RefusedError, or until ctx ends.
+// pollCoordinator polls one coordinator until ctx ends.
+func (c *LeaderClient) pollCoordinator(ctx context.Context, address *string, results chan<- pollResult) {
+	for delay := retryInterval / 4; ctx.Err() == nil; delay = min(delay+delay/4, 8*retryInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, maxSilenceTimeout)
+		startTime := time.Now()
+		reply, err := Call[struct{}, awaitReply](attemptContext, c.client, *address, awaitLeadershipProcedure, &struct{}{})
+		cancel()
+		result := pollResult{address: address, err: err}
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+		case reply.IsLeader:
+			result.roundTrip = max(0, time.Since(startTime)-reply.Held)
+		case reply.Cause != "":
+			result.err = &RefusedError{Reason: reply.Cause}
+		default:
+			wait.Sleep(ctx, retryInterval-reply.Held)
+			continue
+		}
+		select {
+		case results <- result:
+		case <-ctx.Done():
+		}
+		wait.Sleep(ctx, delay)
+	}
+}
+
+// watchForSuccessor calls cancel if a coordinator other than leader is found to lead, from successorDelay on and until stop is called.
+func (c *LeaderClient) watchForSuccessor(ctx context.Context, leader *string, cancel context.CancelCauseFunc) (stop func()) {
+	pollContext, stopPoll := context.WithCancel(ctx)
+	timer := time.AfterFunc(successorDelay, func() {
+		if _, err := c.pollCoordinators(pollContext, leader, false); err == nil {
+			cancel(errLeaderReplaced)
+		}
+	})
+	return func() {
+		timer.Stop()
+		stopPoll()
+	}
+}
+
+// CallLeader calls an idempotent procedure of the leader. It retries until it has a reply or a
+// RefusedError, which a coordinator without a quorum also gives, or until ctx ends.
 func CallLeader[Request, Reply any](ctx context.Context, c *LeaderClient, procedure string, request *Request) (*Reply, error) {
+	var timeout time.Duration
 	for failureCount := 1; ; failureCount++ {
-		leader, err := c.findLeader(ctx)
+		leader, err := c.findLeader(ctx, true)
 		if err != nil {
 			return nil, err
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, leaderSilenceTimeout)
+		timeout = max(timeout, c.getSilenceTimeout())
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		silence := time.AfterFunc(timeout, func() { cancel(errLeaderSilent) })
+		stopWatching := c.watchForSuccessor(attemptContext, leader, cancel)
 		reply, err := Call[Request, Reply](attemptContext, c.callClient, *leader, procedure, request)
-		cancel()
-		if _, refused := errors.AsType[*RefusedError](err); err == nil || refused || ctx.Err() != nil {
+		stopWatching()
+		if !silence.Stop() { // The slow link may be the one between the leader and the voters.
+			timeout = min(2*timeout, maxSilenceTimeout)
+		}
+		cancel(nil)
+		if err == nil || isRefused(err) || ctx.Err() != nil {
 			return reply, err
 		}
 		c.leader.CompareAndSwap(leader, nil)

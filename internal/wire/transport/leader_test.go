@@ -26,7 +26,7 @@ func startLeaders(t *testing.T, count int, serveSession func(context.Context, St
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	HandleAwaitLeadership(mux, func(context.Context, string) error { return nil })
+	HandleAwaitLeadership(mux, func(context.Context) error { return nil })
 	HandleSession(mux, silentProcedure, serveSession)
 	var addresses []string
 	for range count {

@@ -45,7 +45,7 @@ type SessionHandler[Report, Command any] struct {
 }
 
 // RunSessions keeps a session with the leader open, and calls newHandler for
-// each one. A session ends when the leader is silent for two seconds,
+// each one. A session ends when the leader is silent for two seconds and some round trips,
 // or sooner if it is silent and another coordinator leads.
 // RunSessions returns nil when ctx ends, and a RefusedError when the leader or
 // the handler returns one.
@@ -53,7 +53,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 	shortSessionCount := 0
 	for timeout := leaderWarningDelay; ctx.Err() == nil; timeout = leaderWarningInterval {
 		findContext, cancel := context.WithTimeout(ctx, timeout)
-		leader, err := c.findLeader(findContext)
+		leader, err := c.findLeader(findContext, false)
 		cancel()
 		if err != nil {
 			if ctx.Err() == nil {
@@ -66,7 +66,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 		if shortSessionCount++; time.Since(startTime) > maxSessionBackoff {
 			shortSessionCount = 0
 		}
-		if _, refused := errors.AsType[*RefusedError](err); refused {
+		if isRefused(err) {
 			return err
 		}
 		if ctx.Err() == nil {
@@ -79,7 +79,7 @@ func RunSessions[Report, Command any](ctx context.Context, c *LeaderClient, proc
 }
 
 var (
-	errLeaderSilent   = errors.New("no message from the coordinator within " + leaderSilenceTimeout.String())
+	errLeaderSilent   = errors.New("no message from the coordinator within the timeout")
 	errLeaderReplaced = errors.New("the coordinator is silent and another one leads")
 )
 
@@ -100,19 +100,14 @@ func runSession[Report, Command any](ctx context.Context, c *LeaderClient, leade
 			cancel(err)
 		}
 	}()
-	silence := time.AfterFunc(leaderSilenceTimeout, func() { cancel(errLeaderSilent) })
+	timeout := c.getSilenceTimeout()
+	silence := time.AfterFunc(timeout, func() { cancel(errLeaderSilent) })
 	for ctx.Err() == nil {
-		silence.Reset(leaderSilenceTimeout)
-		pollContext, stopPoll := context.WithCancel(ctx)
-		successor := time.AfterFunc(successorDelay, func() {
-			if _, err := c.pollCoordinators(pollContext, leader); err == nil {
-				cancel(errLeaderReplaced)
-			}
-		})
+		silence.Reset(timeout)
+		stopWatching := c.watchForSuccessor(ctx, leader, cancel)
 		command, err := stream.Receive()
 		silence.Stop()
-		successor.Stop()
-		stopPoll()
+		stopWatching()
 		select {
 		case <-senderDone: // The leader hears no result, and on a slow disk the queued commands would delay the next session.
 		default:
