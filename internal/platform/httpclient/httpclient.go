@@ -3,11 +3,14 @@
 package httpclient
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"ledgersync/internal/platform/dial"
 )
 
 const (
@@ -25,7 +28,7 @@ func NewTransport() *http.Transport {
 	protocols.SetHTTP1(true)
 	return &http.Transport{
 		Proxy:                  http.ProxyFromEnvironment,
-		DialContext:            (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:            connect,
 		TLSHandshakeTimeout:    connectTimeout,
 		Protocols:              &protocols,
 		DisableCompression:     true,
@@ -34,6 +37,10 @@ func NewTransport() *http.Transport {
 		MaxResponseHeaderBytes: 64 << 10,
 		ReadBufferSize:         16 << 10,
 	}
+}
+
+func connect(ctx context.Context, network, address string) (net.Conn, error) {
+	return dial.Connect(ctx, network, address, connectTimeout)
 }
 
 // ConfineCredentials is a CheckRedirect function that keeps credentials within

@@ -109,8 +109,8 @@ func (c bulkConn) ReadFrom(source io.Reader) (int64, error) {
 	return CopyBulk(batchWriter{c.NetConn().(*batchingConn), c.Conn}, source)
 }
 
-func dialBulk(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, network, address)
+func dialBulk(ctx context.Context, credentials *Credentials, network, address string, config *tls.Config) (net.Conn, error) {
+	conn, err := credentials.connect(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -17,9 +18,11 @@ import (
 	"fmt"
 	"io/fs"
 	"math/big"
+	"net"
 	"os"
 	"time"
 
+	"ledgersync/internal/platform/dial"
 	"ledgersync/internal/platform/textfile"
 	"ledgersync/internal/storage/vfs"
 )
@@ -38,6 +41,21 @@ type Credentials struct {
 
 	certificate tls.Certificate
 	authority   *x509.CertPool
+	dial        dial.Func // nil outside a simulation
+}
+
+// WithDialer returns a copy of c whose clients connect with connect instead of the operating system.
+func (c *Credentials) WithDialer(connect dial.Func) *Credentials {
+	result := *c
+	result.dial = connect
+	return &result
+}
+
+func (c *Credentials) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.dial != nil {
+		ctx = dial.WithFunc(ctx, c.dial)
+	}
+	return dial.Connect(ctx, network, address, dialTimeout)
 }
 
 // GenerateSecret returns the content of a new secret file.

@@ -16,8 +16,6 @@ const (
 	bulkBufferBytes  = 64 << 10
 )
 
-var dialer = net.Dialer{Timeout: dialTimeout}
-
 // pingConfig closes an HTTP/2 connection whose peer is paused or cut off.
 var pingConfig = http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second}
 
@@ -47,7 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 func NewBulkClient(credentials *Credentials) *http.Client {
 	transport := newTransport(credentials)
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		return dialBulk(ctx, network, address, transport.TLSClientConfig)
+		return dialBulk(ctx, credentials, network, address, transport.TLSClientConfig)
 	}
 	transport.MaxIdleConnsPerHost = 64
 	transport.ExpectContinueTimeout = math.MaxInt64 // a body waits until the server asks for it
@@ -69,7 +67,7 @@ func NewCallClient(credentials *Credentials) *http.Client {
 
 func newTransport(credentials *Credentials) *http.Transport {
 	return &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext:         credentials.connect,
 		TLSClientConfig:     credentials.NewTLSConfig(),
 		TLSHandshakeTimeout: handshakeTimeout,
 		IdleConnTimeout:     idleTimeout,
