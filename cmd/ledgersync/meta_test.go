@@ -154,10 +154,27 @@ func (n *recordedNetwork) requireExportedLake(t *testing.T, url string, last cha
 	defer backend.Close()
 	requireNoError(t, backend.PrepareRange(t.Context(), ledgerbackend.BoundedRange(2, uint32(last))))
 	for _, expected := range n.Ledgers[:last-1] {
+		coreMeta, err := ledgermeta.ConvertToCoreForm(expected.Meta)
+		requireNoError(t, err)
 		actual, err := backend.GetLedger(t.Context(), uint32(expected.Sequence))
-		if requireNoError(t, err); !bytes.Equal(laketest.Encode(t, actual), expected.Meta) {
-			t.Fatalf("the exported meta of ledger %d differs from the canonical form of the recorded one", expected.Sequence)
+		if requireNoError(t, err); !bytes.Equal(laketest.Encode(t, actual), coreMeta) {
+			t.Fatalf("the exported meta of ledger %d differs from the core form of the recorded one", expected.Sequence)
 		}
+	}
+}
+
+func TestLakeOfAnEarlierReleaseGivesTheSameDigestAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	n := buildRecordedNetwork(t, "unit-protocol-21-soroban")
+	var canonicalRecords [][]byte
+	for _, ledger := range n.Ledgers {
+		canonicalRecords = append(canonicalRecords, ledger.Meta)
+	}
+	url, directory := n.startSync(t, "--meta-source", n.lakeDirectory).waitForEndpoint(t, recordedLastLedger), laketest.WriteLake(t, n.Passphrase, 64, canonicalRecords)
+	expectedDigest := downloadStatus(t, url).ContentDigest.String()
+	for _, expectedSummary := range []string{" 3 objects written", " 0 objects written"} {
+		n.startSync(t, "--exit-when-synced", "--engine", "meta", "--meta-source", directory).requireExit(t, exitSuccess, expectedDigest)
+		startCommand(t, "export", "--node", url, "--format", "data-lake", "--output", directory).requireExit(t, exitSuccess, expectedSummary)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"ledgersync/internal/query/statement"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/ledgerview"
 	"ledgersync/internal/store/reader"
 )
@@ -25,6 +26,8 @@ type ledgerReply struct {
 	ContentDigest    chain.Hash     `json:"content_digest"`
 	TransactionCount int            `json:"transaction_count"`
 	ledger           *reader.Ledger
+	coreMeta         []byte
+	convertedBytes   int64 // the memory of coreMeta, unless that is the ledger's own
 }
 
 // write encodes the XDR while it sends it, so that a slow client holds only the ledger, which the cache may share.
@@ -32,9 +35,9 @@ type ledgerReply struct {
 func (r *ledgerReply) write(writer *replyWriter) {
 	fields := []itemField{
 		{name: "header_xdr", value: r.ledger.Header}, {name: "transactions_xdr", value: r.ledger.Transactions},
-		{name: "results_xdr", value: r.ledger.Results}, {name: "meta_xdr", value: r.ledger.Meta},
+		{name: "results_xdr", value: r.ledger.Results}, {name: "meta_xdr", value: r.coreMeta},
 	}
-	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes())
+	writer.Resize(requestBytes + writeBlockBytes + r.ledger.GetMemoryBytes() + r.convertedBytes)
 	startJSON(writer, http.StatusOK)
 	buffered := pageBuffers.Get().(*bufio.Writer)
 	buffered.Reset(writer)
@@ -84,10 +87,15 @@ func (h *Handler) describeLedger(ctx context.Context, sequence chain.Sequence) (
 	if err != nil {
 		return nil, err
 	}
+	var converter ledgermeta.Converter
+	coreMeta, err := converter.ConvertToCoreForm(ledger.Meta)
+	if err != nil {
+		return nil, err
+	}
 	digest, err := h.backend.GetContentDigest(ctx, ledger)
 	return &ledgerReply{
 		Sequence: sequence, Hash: ledger.Hash, ClosedAt: formatTime(ledger.CloseTime), ContentDigest: digest, TransactionCount: archive.CountResults(ledger.Results),
-		ledger: ledger,
+		ledger: ledger, coreMeta: coreMeta, convertedBytes: int64(converter.GetBufferBytes()),
 	}, err
 }
 
@@ -113,12 +121,16 @@ func (h *Handler) newTransactionReply(transaction *reader.Transaction, movements
 	if err != nil {
 		return transactionReply{}, err
 	}
+	meta, err := transaction.GetCoreMeta()
+	if err != nil {
+		return transactionReply{}, err
+	}
 	described, err := decoded.DecodeTransaction(&transaction.Transaction, networkID)
 	return transactionReply{
 		Hash: transaction.Hash, InnerHash: transaction.InnerHash, Ledger: transaction.Ledger, ClosedAt: formatTime(transaction.CloseTime),
 		ApplicationOrder: transaction.Index + 1, Successful: transaction.IsSuccessful(), Transaction: described, Movements: movements,
 		Envelope: bytes.Clone(transaction.Envelope), Result: bytes.Clone(transaction.Result),
-		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(transaction.Meta),
+		FeeChanges: bytes.Clone(transaction.FeeChanges), Meta: bytes.Clone(meta),
 	}, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 )
 
 // maxStreamedLedgers bounds one request for meta.
@@ -33,12 +34,17 @@ func (h *Handler) serveMeta(_ context.Context, writer *replyWriter, request *htt
 	}
 	// The stream may outlast the request timeout. Each read and each write is bounded.
 	return writeDelimitedStream(writer, request, http.Header{"Content-Type": {"application/octet-stream"}}, func(output io.Writer) error {
+		var converter ledgermeta.Converter
 		for ledger, err := range h.backend.ReadAllLedgers(request.Context(), ledgers) {
+			var meta []byte
 			if err == nil {
-				_, err = output.Write(archive.AppendRecordMark(nil, len(ledger.Meta)))
+				meta, err = converter.ConvertToCoreForm(ledger.Meta)
 			}
 			if err == nil {
-				_, err = output.Write(ledger.Meta)
+				_, err = output.Write(archive.AppendRecordMark(nil, len(meta)))
+			}
+			if err == nil {
+				_, err = output.Write(meta)
 			}
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ import (
 
 // linkRealLedgers returns the public network's recorded ledgers from protocol 20, renumbered
 // and linked into one chain, and the last of them. Their transactions, results and changes are unmodified.
-func linkRealLedgers(t *testing.T) (*testChain, chain.Sequence) {
+func linkRealLedgers(t testing.TB) (*testChain, chain.Sequence) {
 	linked := &testChain{passphrase: network.PublicNetworkPassphrase}
 	linked.Engine, linked.NetworkID = engine.NameReplay, archive.ComputeNetworkID(linked.passphrase)
 	var meta xdr.LedgerCloseMeta
@@ -45,7 +45,7 @@ func linkRealLedgers(t *testing.T) (*testChain, chain.Sequence) {
 }
 
 // appendLinkedLedger appends meta after setting its sequence and hashes to follow the last ledger.
-func (c *testChain) appendLinkedLedger(t *testing.T, meta *xdr.LedgerCloseMetaV2) {
+func (c *testChain) appendLinkedLedger(t testing.TB, meta *xdr.LedgerCloseMetaV2) {
 	var previousHash xdr.Hash
 	if len(c.Ledgers) > 0 {
 		previousHash = xdr.Hash(c.Ledgers[len(c.Ledgers)-1].Hash)
@@ -62,7 +62,7 @@ func (c *testChain) appendLinkedLedger(t *testing.T, meta *xdr.LedgerCloseMetaV2
 }
 
 // appendEmptyLedgers completes the first segment with copies of template that have no transactions and an empty state.
-func (c *testChain) appendEmptyLedgers(t *testing.T, template *xdr.LedgerCloseMetaV2) {
+func (c *testChain) appendEmptyLedgers(t testing.TB, template *xdr.LedgerCloseMetaV2) {
 	state := archive.State{}
 	empty := &xdr.LedgerCloseMetaV2{LedgerHeader: template.LedgerHeader, TxSet: template.TxSet}
 	empty.TxSet.V1TxSet.Phases = nil
@@ -75,7 +75,7 @@ func (c *testChain) appendEmptyLedgers(t *testing.T, template *xdr.LedgerCloseMe
 	}
 }
 
-// expectedTransaction is what the SDK's ingest package reads from the meta that was stored.
+// expectedTransaction is what the SDK's ingest package reads from the core form of the meta that was stored.
 type expectedTransaction struct {
 	Hash, Meta string
 	Ledger     uint32
@@ -84,9 +84,9 @@ type expectedTransaction struct {
 	Events []string
 }
 
-func listExpectedTransactions(t *testing.T, passphrase string, ledger *chain.Ledger) (transactions []expectedTransaction) {
+func listExpectedTransactions(t *testing.T, passphrase string, coreMeta []byte) (transactions []expectedTransaction) {
 	var meta xdr.LedgerCloseMeta
-	requireNoError(t, meta.UnmarshalBinary(ledger.Meta))
+	requireNoError(t, meta.UnmarshalBinary(coreMeta))
 	reader, err := ingest.NewLedgerTransactionReaderFromLedgerCloseMeta(passphrase, meta)
 	requireNoError(t, err)
 	for range meta.CountTransactions() {
@@ -98,8 +98,10 @@ func listExpectedTransactions(t *testing.T, passphrase string, ledger *chain.Led
 			Hash: transaction.Hash.HexString(), Meta: base64.StdEncoding.EncodeToString(laketest.Encode(t, transaction.UnsafeMeta)),
 			Ledger: meta.LedgerSequence(), Protocol: meta.ProtocolVersion(),
 		}
-		for _, operation := range transaction.UnsafeMeta.V4.Operations {
-			for _, event := range operation.Events {
+		events, err := transaction.GetTransactionEvents()
+		requireNoError(t, err)
+		for _, operationEvents := range events.OperationEvents {
+			for _, event := range operationEvents {
 				// An asset contract's mint from before protocol 23 is served without its administrator.
 				if body := event.Body.V0; len(body.Topics) == 4 && body.Topics[0].String() == "mint" && body.Topics[3].Str != nil {
 					body.Topics = slices.Delete(body.Topics, 1, 2)
@@ -121,12 +123,14 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 	var stream []byte
 	for index := range linked.Ledgers[:last] {
 		ledger := &linked.Ledgers[index]
+		coreMeta, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
+		requireNoError(t, err)
 		page, err := client.GetLedgers(t.Context(), rpc.GetLedgersRequest{StartLedger: uint32(ledger.Sequence), Pagination: &rpc.LedgerPaginationOptions{Limit: 1}})
-		if requireNoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(ledger.Meta) {
+		if requireNoError(t, err); page.Ledgers[0].LedgerMetadata != base64.StdEncoding.EncodeToString(coreMeta) {
 			t.Fatalf("getLedgers: the meta of ledger %d differs", ledger.Sequence)
 		}
 		eventfulCount := 0
-		for order, expected := range listExpectedTransactions(t, linked.passphrase, ledger) {
+		for order, expected := range listExpectedTransactions(t, linked.passphrase, coreMeta) {
 			if len(expected.Events) > 0 {
 				eventfulCount++
 			}
@@ -134,7 +138,7 @@ func TestRealMetaOfProtocols20To30ComesBack(t *testing.T) {
 				sample = append(sample, expected)
 			}
 		}
-		stream = archive.AppendRecord(stream, ledger.Meta)
+		stream = archive.AppendRecord(stream, coreMeta)
 	}
 	if response := node.sendRequest(http.MethodGet, fmt.Sprintf("/v1/meta?from=1&to=%d", last), ""); !bytes.Equal(response.body, stream) {
 		t.Errorf("/v1/meta: expected %d bytes, actual status %d with %d", len(stream), response.statusCode, len(response.body))

@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/xdrjson"
 	"ledgersync/internal/store/reader"
 )
@@ -85,13 +86,14 @@ func (h *Handler) getRPCLatestLedger(ctx context.Context, _ *rpc.GetLatestLedger
 	if err != nil {
 		return nil, err
 	}
+	meta, err := ledgermeta.ConvertToCoreForm(ledger.Meta)
 	return &rpcLatestLedger{
 		GetLatestLedgerResponse: rpc.GetLatestLedgerResponse{
 			Hash: ledger.Hash.String(), ProtocolVersion: header.Version, Sequence: uint32(ledger.Sequence), LedgerCloseTime: ledger.CloseTime,
 		},
 		Header: header.XDR, // a bare LedgerHeader, unlike that of getLedgers
-		Meta:   ledger.Meta,
-	}, nil
+		Meta:   meta,
+	}, err
 }
 
 func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRequest, page *rpcPage) error {
@@ -114,7 +116,12 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 	last := chain.Sequence(min(uint64(first)+uint64(page.limit.itemCount)-1, uint64(watermark.Ledger))) // below first at the tip
 	formatter := &xdrFormatter{isJSON: request.Format == rpc.FormatJSON}
 	var ledger *reader.Ledger
+	var converter ledgermeta.Converter
 	for ledger, err = range h.backend.ReadAllLedgers(ctx, chain.Range{First: first, Last: last}) {
+		var meta []byte
+		if err == nil {
+			meta, err = converter.ConvertToCoreForm(ledger.Meta)
+		}
 		if err != nil {
 			break
 		}
@@ -122,10 +129,10 @@ func (h *Handler) writeRPCLedgers(ctx context.Context, request *rpc.GetLedgersRe
 		var fields []itemField
 		if formatter.isJSON {
 			_, item.LedgerHeaderJSON = formatter.formatValue(xdrjson.LedgerHeaderHistoryEntry, ledger.Header)
-			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, ledger.Meta)
+			_, item.LedgerMetadataJSON = formatter.formatValue(xdrjson.LedgerCloseMeta, meta)
 		} else {
-			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: ledger.Meta}}
-			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)))
+			fields = []itemField{{name: "headerXdr", value: ledger.Header}, {name: "metadataXdr", value: meta}}
+			page.writer.Resize(writeBlockBytes + scanBatchBytes + int64(len(ledger.Meta)+len(ledger.Results)+converter.GetBufferBytes()))
 		}
 		if err = formatter.err; err != nil || !page.addItem(ctx, &rpcLedger{LedgerInfo: item}, fields...) {
 			break

@@ -49,10 +49,14 @@ func formatRPCEvents(transaction *reader.Transaction, networkID chain.Hash, form
 }
 
 func describeRPCTransaction(transaction *reader.Transaction, networkID chain.Hash, formatter *xdrFormatter) (details rpc.TransactionDetails, err error) {
+	meta, err := transaction.GetCoreMeta()
+	if err != nil {
+		return details, err
+	}
 	details = summarizeRPCTransaction(transaction)
 	details.EnvelopeXDR, details.EnvelopeJSON = formatter.formatValue(xdrjson.TransactionEnvelope, transaction.Envelope)
 	details.ResultXDR, details.ResultJSON = formatter.formatValue(xdrjson.TransactionResult, transaction.Result)
-	details.ResultMetaXDR, details.ResultMetaJSON = formatter.formatValue(xdrjson.TransactionMeta, transaction.Meta)
+	details.ResultMetaXDR, details.ResultMetaJSON = formatter.formatValue(xdrjson.TransactionMeta, meta)
 	details.Events, err = formatRPCEvents(transaction, networkID, formatter)
 	return details, err
 }
@@ -70,6 +74,10 @@ func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction,
 		details, err := describeRPCTransaction(transaction, networkID, formatter)
 		return &rpc.TransactionInfo{TransactionDetails: details, LedgerCloseTime: ledger.CloseTime}, nil, err
 	}
+	meta, err := transaction.GetCoreMeta()
+	if err != nil {
+		return nil, nil, err
+	}
 	events, err := ledger.GetEncodedEvents(transaction.Index, func() ([]byte, error) {
 		events, err := formatRPCEvents(transaction, networkID, formatter)
 		if err != nil {
@@ -80,7 +88,7 @@ func makeTransactionItem(ledger *reader.Ledger, transaction *reader.Transaction,
 	return &rpcTransactionItem{TransactionInfo: rpc.TransactionInfo{TransactionDetails: summarizeRPCTransaction(transaction), LedgerCloseTime: ledger.CloseTime}},
 		[]itemField{
 			{name: "envelopeXdr", value: transaction.Envelope}, {name: "resultXdr", value: transaction.Result},
-			{name: "resultMetaXdr", value: transaction.Meta}, {name: "events", value: events, isJSON: true},
+			{name: "resultMetaXdr", value: meta}, {name: "events", value: events, isJSON: true},
 		}, err
 }
 

@@ -47,7 +47,8 @@ type lakeExporter struct {
 
 // RunDataLake exports the meta of ledgers 2 to the watermark, in whole batches,
 // as a SEP-54 data lake, and checks it against the node's content digests.
-// Running it again keeps the valid objects and adds the rest. Summary.Checkpoint is the last ledger.
+// Running it again keeps the valid objects and adds the rest. It replaces an object in which an
+// earlier release wrote the canonical form instead of the core form. Summary.Checkpoint is the last ledger.
 func RunDataLake(ctx context.Context, client *nodeclient.Client, options Options, layout LakeLayout) (Summary, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
@@ -132,22 +133,31 @@ func (e *lakeExporter) resolveConfig(ctx context.Context, passphrase string, lay
 type digestChain struct {
 	next                                 chain.Sequence
 	previousCheckpoint, running, content chain.Hash
+	converter                            ledgermeta.Converter
 }
 
-func (d *digestChain) addLedger(meta []byte) error {
-	hash, err := ledgermeta.GetLedgerHash(meta)
-	if err != nil {
-		return fmt.Errorf("meta of ledger %d: %w", d.next, err)
+// addLedger takes meta in the core form, or in the canonical form as an earlier release serves and exports it. It returns the core form.
+func (d *digestChain) addLedger(meta []byte) (coreMeta []byte, _ error) {
+	canonical, err := d.converter.RevertToCanonicalForm(meta)
+	if err == nil {
+		coreMeta, err = ledgermeta.ConvertToCoreForm(canonical)
 	}
-	d.running = chain.ComputeRunningDigest(d.running, &chain.Ledger{Sequence: d.next, Hash: hash, Meta: meta})
+	var hash chain.Hash
+	if err == nil {
+		hash, err = ledgermeta.GetLedgerHash(meta)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("meta of ledger %d: %w", d.next, err)
+	}
+	d.running = chain.ComputeRunningDigest(d.running, &chain.Ledger{Sequence: d.next, Hash: hash, Meta: canonical})
 	if d.content = chain.ComputeContentDigest(d.previousCheckpoint, d.running); d.next.IsCheckpoint() {
 		d.previousCheckpoint = d.content
 	}
 	d.next++
-	return nil
+	return coreMeta, nil
 }
 
-// readMeta adds the node's meta up to last to digests, and passes each record to visit.
+// readMeta adds the node's meta up to last to digests, and passes its core form to visit.
 func (e *lakeExporter) readMeta(ctx context.Context, digests *digestChain, last chain.Sequence, visit func(meta []byte)) error {
 	first := digests.next
 	if first > last {
@@ -158,7 +168,7 @@ func (e *lakeExporter) readMeta(ctx context.Context, digests *digestChain, last 
 		for ledger := first; ledger <= last; ledger++ {
 			meta, err := records.AppendNext(nil)
 			if err == nil && ledger == digests.next { // A repeated request starts from first again.
-				if err = digests.addLedger(meta); err == nil {
+				if meta, err = digests.addLedger(meta); err == nil {
 					visit(meta)
 				}
 			}
@@ -193,16 +203,18 @@ func (e *lakeExporter) exportLakeGroup(ctx context.Context, ledgers chain.Range)
 	return err
 }
 
-// keepIfComplete reports whether the lake already has the objects of ledgers, with the expected content digest.
+// keepIfComplete reports whether the lake already has the objects of ledgers, in the core form and with the expected content digest.
 func (e *lakeExporter) keepIfComplete(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) bool {
 	objectCount := 0
 	for ; digests.next <= ledgers.Last; objectCount++ {
 		records, err := e.readObject(ctx, digests.next)
-		for index := 0; err == nil && index < len(records); index++ {
-			err = digests.addLedger(records[index])
-		}
 		if err != nil {
 			return false
+		}
+		for _, record := range records {
+			if coreMeta, err := digests.addLedger(record); err != nil || !bytes.Equal(record, coreMeta) {
+				return false
+			}
 		}
 	}
 	for ; digests.content == expected && objectCount > 0; objectCount-- {
@@ -231,31 +243,45 @@ func (e *lakeExporter) readObject(ctx context.Context, first chain.Sequence) ([]
 	return records, err
 }
 
-// matchMeta reports whether existing is the node's meta expected, in the form of any writer.
+// matchMeta reports whether existing is the node's meta expected, which has the core form, in the form of any writer.
 func matchMeta(existing, expected []byte) bool {
 	if bytes.Equal(existing, expected) {
 		return true
 	}
 	ledger, err := ledgermeta.Canonicalize(existing)
-	return err == nil && bytes.Equal(ledger.Meta, expected)
+	return err == nil && isCanonicalFormOf(ledger.Meta, expected)
 }
 
-// compareObject counts the existing records of the batch at first as kept or as wrong. content is the node's object.
-func (e *lakeExporter) compareObject(first chain.Sequence, existing [][]byte, content []byte) error {
+func isCanonicalFormOf(meta, coreMeta []byte) bool {
+	converted, err := ledgermeta.ConvertToCoreForm(meta)
+	return err == nil && bytes.Equal(converted, coreMeta)
+}
+
+// compareObject reports whether existing, the records of the batch at first, is an earlier release's form of content, the node's
+// object. Otherwise it counts them as kept or as wrong.
+func (e *lakeExporter) compareObject(first chain.Sequence, existing [][]byte, content []byte) (isOutdated bool, _ error) {
 	expected, err := sep54.DecodeBatch(bytes.NewReader(content), e.config.GetBatchRange(first))
-	if err != nil {
-		return err
-	}
-	if slices.EqualFunc(existing, expected, matchMeta) {
+	switch {
+	case err != nil:
+		return false, err
+	case slices.EqualFunc(existing, expected, bytes.Equal):
 		e.countKept()
-		return nil
+	case slices.EqualFunc(existing, expected, isCanonicalFormOf):
+		return true, nil
+	case slices.EqualFunc(existing, expected, matchMeta):
+		e.countKept()
+	default:
+		e.countWrong(first)
 	}
+	return false, nil
+}
+
+func (e *lakeExporter) countWrong(first chain.Sequence) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.wrongCount++; e.wrongCount <= maxWrongPaths {
 		e.wrongPaths = append(e.wrongPaths, e.config.GetPath(first))
 	}
-	return nil
 }
 
 func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, ledgers chain.Range, expected chain.Hash) error {
@@ -285,10 +311,13 @@ func (e *lakeExporter) writeObjects(ctx context.Context, digests digestChain, le
 		path := e.config.GetPath(current.first)
 		// An intact object may be another writer's, with events that the node does not store, or right where the node's meta is not proven.
 		if existing, err := e.readObject(ctx, current.first); err == nil {
-			if err := e.compareObject(current.first, existing, current.content); err != nil {
+			isOutdated, err := e.compareObject(current.first, existing, current.content)
+			if err != nil {
 				return err
 			}
-			continue
+			if !isOutdated {
+				continue
+			}
 		} else if errors.Is(err, errUnreadable) {
 			return err
 		}

@@ -79,10 +79,12 @@ const (
 	present        = 1
 )
 
+// maxGrowthBytesPerTransaction is typical of a conversion between TransactionMeta V3 and V4.
+const maxGrowthBytesPerTransaction = 32
+
 // Encode returns the canonical LedgerCloseMeta. Call Verify first, which
 // puts the set and the events in canonical form.
 func (l *Ledger) Encode() []byte {
-	const maxGrowthBytesPerTransaction = 32 // typical, from TransactionMeta V3 to V4
 	e := make(encoder, 0, l.sizeBytes+maxGrowthBytesPerTransaction*len(l.Transactions))
 	if l.IsGeneralized {
 		e.writeWords(2, emptyExtension)
@@ -143,15 +145,20 @@ func (e *encoder) writeTransactionV4(transaction *Transaction) {
 		}
 	}
 	e.writeChanges(transaction.After)
+	e.writeSorobanMetaV4(transaction.ReturnValue, transaction.outcome.isSoroban)
+	e.writeChanges(transaction.Refund)
+}
+
+// writeSorobanMetaV4 writes the end of a TransactionMeta V4, from its sorobanMeta. returnValue may be nil.
+func (e *encoder) writeSorobanMetaV4(returnValue []byte, isSuccessfulSoroban bool) {
 	switch {
-	case transaction.ReturnValue != nil:
+	case returnValue != nil:
 		e.writeWords(present, emptyExtension, present)
-		e.writeBytes(transaction.ReturnValue)
-	case transaction.outcome.isSoroban:
+		e.writeBytes(returnValue)
+	case isSuccessfulSoroban:
 		e.writeWords(present, emptyExtension, absent)
 	default:
 		e.writeWords(absent)
 	}
 	e.writeWords(emptyList, emptyList) // events and diagnosticEvents
-	e.writeChanges(transaction.Refund)
 }

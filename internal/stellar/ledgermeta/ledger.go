@@ -12,6 +12,8 @@
 //     extension has version 0. No hash covers them.
 //   - Only a successful Soroban transaction has sorobanMeta. Only a successful
 //     InvokeHostFunction has a return value and events: those that its result hashes.
+//
+// The canonical form is for storage and content digests. Clients get the core form; see [ConvertToCoreForm].
 package ledgermeta
 
 import (

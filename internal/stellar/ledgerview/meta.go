@@ -63,11 +63,14 @@ type metaWalker struct {
 	change Change
 	// sequentialCount is the number of transactions that precede the parallel phase.
 	sequentialCount int
+	// header and set are those of the ledger, once walkLedger has started.
+	header []byte
+	set    xdrcursor.TransactionSet
 }
 
 func (w *metaWalker) walkLedger() {
-	version, _, set := w.ReadMetaStart()
-	w.sequentialCount = set.SequentialCount
+	version, header, set := w.ReadMetaStart()
+	w.header, w.set, w.sequentialCount = header, set, set.SequentialCount
 	for index := range int(w.ReadUint32()) {
 		if version == 2 {
 			w.ReadAtMost(0, "ExtensionPoint version")

@@ -13,6 +13,7 @@ import (
 
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/stellar/ledgermeta"
 	"ledgersync/internal/stellar/xdrcursor"
 )
 
@@ -25,9 +26,20 @@ type Transaction struct {
 	Envelope   []byte // TransactionEnvelope
 	Result     []byte // TransactionResult
 	FeeChanges []byte // LedgerEntryChanges; nil if the ledger has no meta
-	Meta       []byte // TransactionMeta; nil if the ledger has no meta
+	Meta       []byte // canonical TransactionMeta; nil if the ledger has no meta. Clients get GetCoreMeta instead.
 	// RefundChanges is the LedgerEntryChanges of the refund after all transactions, or nil.
 	RefundChanges []byte
+	// CoreForm is the form in which stellar-core emits Meta.
+	CoreForm ledgermeta.TransactionForm
+}
+
+// GetCoreMeta returns Meta in the form that stellar-core emits for the transaction's protocol. It may alias Meta.
+func (t *Transaction) GetCoreMeta() ([]byte, error) {
+	meta, err := t.CoreForm.Convert(t.Meta)
+	if err != nil {
+		return nil, fmt.Errorf("read meta of transaction %s: %w", t.Hash, err)
+	}
+	return meta, nil
 }
 
 // HasHash reports whether hash is the transaction's own or its inner hash.
@@ -143,7 +155,11 @@ func completeTransactions(ledger *chain.Ledger, networkID chain.Hash, transactio
 	if next < len(transactions) {
 		return fmt.Errorf("LedgerCloseMeta has no transaction with index %d", transactions[0].Index+next)
 	}
-	return nil
+	form, err := ledgermeta.SelectForm(walker.header, walker.set)
+	for i := range transactions {
+		transactions[i].CoreForm = form.GetTransactionForm(transactions[i].Index)
+	}
+	return err
 }
 
 // setEnvelopes matches envelopes to results by hash, because a transaction set

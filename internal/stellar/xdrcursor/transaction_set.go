@@ -8,6 +8,10 @@ type TransactionSet struct {
 	IsGeneralized bool
 	// SequentialCount and ParallelCount are the numbers of envelopes outside and inside parallel phases.
 	SequentialCount, ParallelCount int
+	// ClassicCount is the number of envelopes in the first phase of a generalized set. The others are Soroban transactions.
+	ClassicCount int
+	// HasParallelPhase is true for every set from protocol 23, also if that phase is empty.
+	HasParallelPhase bool
 }
 
 // ReadTransactionSet reads a set of either kind. visit, which may be nil, receives the envelopes in stored order.
@@ -18,8 +22,11 @@ func (c *Cursor) ReadTransactionSet(isGeneralized bool, visit func(envelope []by
 	}
 	ReadValue[xdr.HashView](c) // previousLedgerHash
 	if isGeneralized {
-		for range c.ReadUint32() {
+		for phaseIndex := range c.ReadUint32() {
 			c.readPhase(&set, visit)
+			if phaseIndex == 0 {
+				set.ClassicCount = set.SequentialCount
+			}
 		}
 	} else {
 		set.SequentialCount = c.readEnvelopes(visit)
@@ -37,6 +44,7 @@ func (c *Cursor) readPhase(set *TransactionSet, visit func(envelope []byte)) {
 		}
 		return
 	}
+	set.HasParallelPhase = true
 	c.skipBaseFee()
 	for range c.ReadUint32() { // stages
 		for range c.ReadUint32() { // clusters
