@@ -1,6 +1,12 @@
 package main
 
 import (
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -17,6 +23,9 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		section := command.Name()
+		if slices.Contains(configurationSections, section) {
+			ignoreHangups()
+		}
 		if section == "check" { // it checks what sync and the coordinators would use
 			section = config.SyncSection
 		}
@@ -29,6 +38,17 @@ func makeConfigurable(command *cobra.Command) *cobra.Command {
 		return run(command, arguments)
 	}
 	return command
+}
+
+// ignoreHangups keeps this process running at SIGHUP, which operators and log rotation send to a server as a request to reload.
+func ignoreHangups() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		for range signals {
+			slog.Warn("ignoring SIGHUP; restart this process to apply a changed configuration, token or certificate")
+		}
+	}()
 }
 
 // applyConfiguration fills flags from the environment and from section of the configuration file.

@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No coordinator leads with a majority of the stores.
+      - alert: LedgersyncProcessDown
+        expr: up{job=~"ledgersync.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The process {{ $labels.instance }} of {{ $labels.job }} does not answer.
       - alert: LedgersyncHalted
         expr: max(ledgersync_node_state{state="halted"}) == 1
         for: 1m
@@ -77,7 +83,7 @@ groups:
         annotations:
           summary: Most requests to mirror {{ $labels.mirror }} fail or return a bad file.
       - alert: LedgersyncErrors
-        expr: max by (party) (ledgersync_node_errors{party=~"local_disk|replay|trust_source"}) > 0
+        expr: max by (party) (ledgersync_node_errors{party=~"cluster|local_disk|replay|trust_source"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -5,6 +5,8 @@ tests:
   - name: a healthy node
     interval: 1m
     input_series:
+      - {series: 'up{job="ledgersync-store", instance="a"}', values: '1x76 0x2 1x10'}
+      - {series: 'up{job="other", instance="a"}', values: '0x90'}
       - {series: 'ledgersync_node_watermark_ledger', values: '1000+12x90'}
       - {series: 'ledgersync_node_target_ledger', values: '1001+12x90'}
       - {series: 'ledgersync_node_committed_ledgers', values: '1000+12x90'}
@@ -91,3 +93,25 @@ tests:
         eval_time: 80m
         exp_samples:
           - {labels: '{alertname="LedgersyncNoLeader"}', value: 1}
+  - name: a dead process of each role
+    interval: 1m
+    input_series:
+      - {series: 'ledgersync_node_watermark_ledger', values: '1000+12x90'}
+      - {series: 'up{job="ledgersync-coordinator", instance="a"}', values: '1x10 0x80'}
+      - {series: 'up{job="ledgersync-store", instance="b"}', values: '1x10 0x80'}
+      - {series: 'up{job="ledgersync-worker", instance="c"}', values: '1x10 0x80'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LedgersyncProcessDown"}', value: 3}
+  - name: a dead coordinator that service discovery no longer lists
+    interval: 1m
+    input_series:
+      - {series: 'ledgersync_node_watermark_ledger', values: '1000+12x90'}
+      - {series: 'ledgersync_node_errors{party="cluster"}', values: '0x10 1x80'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LedgersyncErrors"}', value: 1}
