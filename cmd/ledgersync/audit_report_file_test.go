@@ -39,3 +39,13 @@ func TestAuditReportToDevStdoutKeepsARedirectedFile(t *testing.T) {
 		t.Errorf("expected the previous content and a report, actual %.80q, error %v, standard error %q", actual, err, diagnostics)
 	}
 }
+
+func TestUnusableAuditReportIsRefusedBeforeTheSync(t *testing.T) {
+	t.Parallel()
+	source, directory := generatortest.Generate(t, 63, 1), filepath.Join(t.TempDir(), "node")
+	startSync(t, directory, source, "--exit-when-synced", "--audit-report", t.TempDir()).requireExit(t, exitUsage, "--audit-report", "is a directory")
+	if _, err := os.Stat(directory); err == nil {
+		t.Errorf("expected no directory %s", directory)
+	}
+	startSync(t, directory, source, "--exit-when-synced", "--audit-report", filepath.Join(directory, "audit.json")).requireExit(t, exitSuccess)
+}

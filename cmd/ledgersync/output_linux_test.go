@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestOutputIsWrittenIntoABindMountedFile(t *testing.T) {
+func TestBindMountedOutputIsRefusedBeforeTheWork(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test, and its mount namespace with it.
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		t.Skipf("no mount namespace: %v", err)
@@ -29,15 +29,7 @@ func TestOutputIsWrittenIntoABindMountedFile(t *testing.T) {
 			unix.Mount("", directory, "", unix.MS_REMOUNT|directoryFlags, ""), unix.Mount(hostPath, path, "", unix.MS_BIND, ""),
 		))
 		t.Cleanup(func() { _ = unix.Unmount(directory, unix.MNT_DETACH) })
-		for _, step := range []struct {
-			result   error
-			expected string
-		}{{io.ErrClosedPipe, "previous"}, {nil, "rows"}} {
-			err := writeOutputText(path, "rows", step.result)
-			if actual, _ := os.ReadFile(hostPath); !errors.Is(err, step.result) || string(actual) != step.expected {
-				t.Errorf("mount flags %d, %+v: actual content %q, error %v", directoryFlags, step, actual, err)
-			}
-		}
+		requireRefusedOutput(t, path, hostPath)
 	}
 }
 
@@ -55,6 +47,21 @@ func TestOutputToDevStdoutUsesTheInheritedDescriptor(t *testing.T) {
 			t.Errorf("%s: expected the rows on the command's standard output, actual %q, error %v", path, actual, err)
 		}
 	}
+}
+
+func TestOutputOfAnotherUserInAStickyDirectoryIsRefused(t *testing.T) {
+	directory, err := os.MkdirTemp("/tmp", "sticky") // Another user must reach it.
+	requireNoError(t, err)
+	defer os.RemoveAll(directory)
+	path := filepath.Join(directory, "report.csv")
+	requireNoError(t, errors.Join(os.Chmod(directory, 0o777|os.ModeSticky), os.WriteFile(path, []byte("previous"), 0o644), os.Chmod(path, 0o666)))
+	runtime.LockOSThread() // The user ID applies to this thread only.
+	previousID, _ := unix.SetfsuidRetUid(1234)
+	defer func() { _ = unix.Setfsuid(previousID) }()
+	if actualID, _ := unix.SetfsuidRetUid(1234); actualID != 1234 {
+		t.Skip("no permission to change the user")
+	}
+	requireRefusedOutput(t, path, path)
 }
 
 func TestOutputKeepsItsOwnerAndGroup(t *testing.T) {

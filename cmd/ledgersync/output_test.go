@@ -77,3 +77,39 @@ func TestOutputMayHaveTheLongestFileName(t *testing.T) {
 		}
 	}
 }
+
+// requireRefusedOutput requires a usage error for the output at path before any work, and the unchanged content "previous" at contentPath.
+func requireRefusedOutput(t *testing.T, path, contentPath string) {
+	t.Helper()
+	err := writeOutput(nil, path, func(io.Writer) error { return errors.New("the work has started") })
+	if exit, isExit := errors.AsType[*exitError](err); !isExit || exit.code != exitUsage {
+		t.Errorf("%s: expected a usage error, actual %v", path, err)
+	}
+	if actual, err := os.ReadFile(contentPath); string(actual) != "previous" {
+		t.Errorf("%s: expected the previous content, actual %q, error %v", path, actual, err)
+	}
+}
+
+func TestUnusableOutputIsRefusedBeforeTheWork(t *testing.T) {
+	path := writeTestFile(t, "report.csv", "previous")
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	segmenttest.RequireNoError(t, err)
+	defer file.Close()
+	directory := filepath.Dir(path)
+	for _, output := range []string{
+		fmt.Sprint("/dev/fd/", file.Fd()), "/dev/fd/99999", directory, directory + "/absent/report.csv", directory + "/" + strings.Repeat("a", 300),
+	} {
+		requireRefusedOutput(t, output, path)
+	}
+}
+
+func TestOutputIsAppendedToADescriptorInAppendMode(t *testing.T) {
+	path := writeTestFile(t, "report.csv", "previous\n")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	segmenttest.RequireNoError(t, err)
+	defer file.Close()
+	segmenttest.RequireNoError(t, writeOutputText(fmt.Sprint("/dev/fd/", file.Fd()), "rows", nil))
+	if actual := readTextFile(t, path); actual != "previous\nrows" {
+		t.Errorf("expected the rows after the previous content, actual %q", actual)
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -20,6 +18,7 @@ func init() { rootCommands = append(rootCommands, newSyncCommand) }
 func newSyncCommand() *cobra.Command {
 	var options localsync.Options
 	var workerMemoryMB uint32
+	var auditReportPath string
 	command := &cobra.Command{
 		Use:   "sync --data DIR (--mirror URL... | --clone-from URL...) (--trusted-hashes FILE | --trusted-hash LEDGER:HASH | --network URL)",
 		Short: "Sync a node on this machine, then serve queries and follow the tip",
@@ -32,13 +31,15 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists 
     --trusted-hashes hashes.json --network https://rpc.example
   ledgersync sync --data node --mirror chain/archive --trusted-hashes chain/trusted-hashes.json --exit-when-synced`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runSync(command, options, workerMemoryMB) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runSync(command, options, workerMemoryMB, auditReportPath)
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data", "", "`directory` of the node")
 	flags.IntVar(&options.Spec.Coordinators, "coordinators", 0, "number of coordinators, 1 or 3 (default 1)")
 	flags.BoolVar(&options.ExitWhenSynced, "exit-when-synced", false, "exit at the target, or at a halt once no other work remains")
-	flags.StringVar(&options.AuditReportPath, "audit-report", "", "`file` that receives the JSON audit report when the command ends")
+	flags.StringVar(&auditReportPath, "audit-report", "", "`file` that receives the JSON audit report when the command ends")
 	options.Spec.Node.AddFlags(flags)
 	options.Spec.Query.AddFlags(flags)
 	addWorkerMemoryFlag(flags, &workerMemoryMB)
@@ -46,19 +47,18 @@ Exit codes: 0 success, 1 failure, 2 usage, 3 halted because no good copy exists 
 	return makeConfigurable(command)
 }
 
-func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB uint32) error {
+func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB uint32, auditReportPath string) error {
 	if options.Directory == "" {
 		return newUsageError("--data is required; give the directory of the node")
 	}
 	if err := errors.Join(rejectZeroCounts(command, "coordinators", "stores", "workers", "replicas"), checkWorkerMemory(workerMemoryMB)); err != nil {
 		return err
 	}
-	if path := options.AuditReportPath; path != "" && filepath.Dir(path) != filepath.Clean(options.Directory) {
-		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return newUsageError("--audit-report %s: %w", path, err)
+	if auditReportPath != "" {
+		options.PrepareAuditReport = func() (func(func(io.Writer) error) error, error) {
+			return prepareOutput(command, "--audit-report", auditReportPath)
 		}
 	}
-	options.WriteFile = func(path string, write func(io.Writer) error) error { return writeOutput(command, path, write) }
 	access, err := options.Spec.Query.LoadAccess()
 	if err != nil {
 		return newUsageError("%w", err)

@@ -30,10 +30,8 @@ type Options struct {
 	// Listen opens the query endpoint and returns it with its URL.
 	Listen         func() (*net.TCPListener, string, error)
 	ExitWhenSynced bool
-	// AuditReportPath, if not empty, is the file that receives the audit report when the sync ends.
-	AuditReportPath string
-	// WriteFile replaces AuditReportPath, but only if write succeeds.
-	WriteFile func(path string, write func(io.Writer) error) error
+	// PrepareAuditReport, if set, is called before any work. It returns the function that writes the report when the sync ends.
+	PrepareAuditReport func() (func(write func(io.Writer) error) error, error)
 	// Output receives the summary, and Diagnostics the progress, warnings and errors.
 	Output, Diagnostics io.Writer
 }
@@ -53,6 +51,12 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("--data: %w", err)
 	}
 	defer directory.Close()
+	var writeAuditReport func(func(io.Writer) error) error
+	if options.PrepareAuditReport != nil { // The report may be in the directory, which now exists.
+		if writeAuditReport, err = options.PrepareAuditReport(); err != nil {
+			return err
+		}
+	}
 	directory.WaitForPreviousChildren(ctx)
 	spec := &options.Spec
 	sources, err := resolveSpec(spec, directory.Layout)
@@ -102,14 +106,14 @@ func Run(ctx context.Context, options Options) error {
 		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())
 	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
 	err = m.run(ctx)
-	if options.AuditReportPath != "" && m.latest != nil {
-		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, &options))
+	if writeAuditReport != nil && m.latest != nil {
+		err = errors.Join(err, saveAuditReport(context.WithoutCancel(ctx), processes, writeAuditReport))
 	}
 	return err
 }
 
-func saveAuditReport(ctx context.Context, processes *cluster.Cluster, options *Options) error {
-	if err := options.WriteFile(options.AuditReportPath, func(file io.Writer) error { return processes.WriteAuditReport(ctx, file) }); err != nil {
+func saveAuditReport(ctx context.Context, processes *cluster.Cluster, writeOutput func(func(io.Writer) error) error) error {
+	if err := writeOutput(func(file io.Writer) error { return processes.WriteAuditReport(ctx, file) }); err != nil {
 		return fmt.Errorf("--audit-report: %w", err)
 	}
 	return nil
