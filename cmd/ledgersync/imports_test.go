@@ -11,6 +11,9 @@ import (
 
 const internalPrefix = "ledgersync/internal/"
 
+// memberGroups is what stores and coordinators share.
+const memberGroups = `consensus|nodestate|replication|migration`
+
 // groupImports lists each directory of internal/ with the packages of other
 // groups that its non-test files may import. Every group may import platform
 // and storage/vfs.
@@ -21,12 +24,16 @@ var groupImports = map[string]string{
 	"storage":     `stellar`,
 	"wire":        `stellar|source/trust`,
 	"source":      `stellar|engine$|storage/segment|wire`,
-	"coordinator": `stellar|engine|source|wire`,
+	"consensus":   `stellar|wire`,
+	"nodestate":   `stellar|wire|consensus`,
+	"replication": `stellar|wire|nodestate`,
+	"migration":   `stellar|storage|wire|consensus|nodestate|replication|store/(segmentstore|statefile)`,
+	"coordinator": `stellar|engine|source|wire|` + memberGroups,
 	"worker":      `stellar|engine|source|storage|wire`,
-	"store":       `stellar|source|storage|wire`,
+	"store":       `stellar|source|storage|wire|` + memberGroups,
 	"query":       `stellar|engine|storage|wire|store/reader`,
-	"command":     `stellar|engine|source|storage|wire|store|query`,
-	"sim":         `stellar|engine|source|storage|wire|coordinator/scheduler|store|query|command`,
+	"command":     `stellar|engine|source|storage|wire|store|query|` + memberGroups,
+	"sim":         `stellar|engine|source|storage|wire|coordinator/scheduler|store|query|command|` + memberGroups,
 	"testutil":    `stellar`,
 }
 
@@ -35,9 +42,10 @@ var groupImports = map[string]string{
 // path and the paths below it, without the prefix ledgersync/internal/.
 var importRules = []struct{ reason, importer, exempt, imported string }{
 	{"decisions are separate from I/O", `coordinator/(scheduler|stitcher|inventory)|source/trust`, ``,
-		`os|net|syscall|storage/vfs|wire/transport|source/mirror|coordinator/catalog`},
+		`os|net|syscall|storage/vfs|wire/transport|source/mirror|consensus`},
 	{"only the engine knows transaction semantics", `.*`, `engine|ledgersync/bench`, `engine/replay/.+`},
-	{"only the catalog uses etcd", `.*`, `coordinator/catalog`, `go\.etcd\.io`},
+	{"only package consensus uses raft", `.*`, `consensus`, `go\.etcd\.io/raft`},
+	{"only a migration reads the database of an earlier release", `.*`, `migration`, `go\.etcd\.io/(bbolt|etcd)`},
 	{"these packages of the SDK link cloud clients", `.*`, ``, `github\.com/stellar/go-stellar-sdk/(historyarchive|ingest)`},
 	{"test support stays out of the binary", `.*`, `testutil|.*test$|storage/vfs/memfs`, `testing|testutil|storage/vfs/memfs|[^.]*test$`},
 }

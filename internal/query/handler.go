@@ -56,6 +56,7 @@ type Backend interface {
 	GetTimeline(ctx context.Context) (*protocol.Timeline, error)
 	WriteAuditReport(ctx context.Context, output io.Writer) error
 	GetWatermark(ctx context.Context) (protocol.WatermarkReply, error)
+	GetCondition(ctx context.Context) (protocol.WatermarkReply, error)
 	GetReportedLedger() chain.Sequence
 	GetLargestLedgerBytes() int64
 	CheckSynced(ctx context.Context, sequence chain.Sequence) error

@@ -41,7 +41,7 @@ func replaceNilSlice[Element any](list *[]Element) {
 }
 
 func (h *Handler) getReadiness(ctx context.Context, _ *http.Request) (any, error) {
-	reply, err := h.backend.GetWatermark(ctx)
+	reply, err := h.backend.GetCondition(ctx)
 	switch watermark := reply.Watermark.Ledger; {
 	case err != nil:
 		// The probe needs no token, and the cause may name internal addresses.

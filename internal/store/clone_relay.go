@@ -30,7 +30,7 @@ func (c *cloneServer) relayRequest(writer http.ResponseWriter, request *http.Req
 		return err
 	}
 	var stores []protocol.StoreInfo
-	for _, member := range c.record.GetState().Record.Members {
+	for _, member := range c.reader.ListMembers() {
 		stores = append(stores, protocol.StoreInfo{Member: member, Writable: member.Name != c.options.Name})
 	}
 	for _, peer := range protocol.RankStores(stores, uint64(segments.GetIdentity().SegmentSize.Index(ledger))) {

@@ -83,7 +83,6 @@ func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 
 // addCloneRoutes adds the routes that other stores call to the internal port.
 func (s *server) addCloneRoutes(mux *http.ServeMux) {
-	s.reader.RegisterMarkHandler(mux, s.record)
 	mux.Handle(clonesource.PathPrefix, s.cloneHandler)
 	mux.HandleFunc("POST "+clonesource.RelayPath, s.serveCloneRelay)
 	mux.HandleFunc("GET "+queryAddressPath, func(writer http.ResponseWriter, _ *http.Request) {
@@ -147,7 +146,7 @@ func (c *cloneServer) serveManifest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	members := c.record.GetState().Record.Members
+	members := c.reader.ListMembers()
 	manifest := clonesource.Manifest{
 		Identity: segments.GetIdentity(), NodeID: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, members))), Stores: make([]string, len(members)), StoreName: c.options.Name,
 		End: clonesource.Point{Ledger: reply.Watermark.Ledger, HeaderHash: reply.Watermark.Boundary.HeaderHash, ContentDigest: reply.Watermark.ContentDigest},

@@ -26,6 +26,7 @@ var errResponseStarted = errors.New("the response has started")
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	s.addCloneRoutes(mux)
+	s.member.RegisterHandler(mux)
 	queries := http.NewServeMux()
 	s.reader.RegisterHandlers(queries)
 	mux.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
@@ -58,10 +59,6 @@ func (s *server) newHandler() http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		s.requestGate.RLock()
 		defer s.requestGate.RUnlock()
-		if err := s.reader.CheckNode(); err != nil {
-			storeclient.WriteError(response, err)
-			return
-		}
 		if s.ctx.Err() != nil {
 			storeclient.WriteError(response, fmt.Errorf("store %s is stopping", s.options.Name))
 			return

@@ -26,10 +26,9 @@ func (s *server) startMaintenance() {
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.flushState() })
 	s.startPeriodic(flushInterval, (*segmentstore.Store).FlushChecksums)
 	s.startPeriodic(min(recheckInterval, s.options.ScrubInterval), func(segments *segmentstore.Store) { segments.RecheckSuspects(s.ctx, s.isReplaced) })
-	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx, s.record) })
+	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchMarks(s.ctx) })
 	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reader.FetchDigests(s.ctx) })
 	s.startPeriodic(recheckInterval, (*segmentstore.Store).ProbeWrites)
-	s.startPeriodic(recheckInterval, func(*segmentstore.Store) { s.reportDiskError(s.admissionWrite.run(nil)) })
 	s.startPeriodic(flushInterval, func(*segmentstore.Store) { s.reader.ProbePeers(s.ctx) })
 	s.startPeriodic(recheckInterval, func(segments *segmentstore.Store) {
 		if count := segments.ConvertSegments(s.ctx); count > 0 {
@@ -75,7 +74,7 @@ func (s *server) flushState() {
 	if segments := s.segments.Load(); segments != nil {
 		s.reportDiskError(segments.FlushMarks())
 		s.reportDiskError(s.digests.Flush())
-		s.reportDiskError(s.record.Update(nil, s.reader.GetReportedLedger()))
+		s.reportDiskError(s.directory.SaveCommitted(s.reader.GetReportedLedger()))
 	}
 }
 

@@ -1,18 +1,17 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
-	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -24,16 +23,18 @@ const reportInterval = protocol.HeartbeatInterval * 4 / 5
 type session struct {
 	*server
 	inventoryRequests chan protocol.InventoryRequest
-	hasRecordFailure  atomic.Bool
-	isRecordDue       atomic.Bool
+	prepared          atomic.Uint32                          // not yet reported
 	runningDigest     atomic.Pointer[protocol.RunningDigest] // not yet reported
 	rowChecks         rowCheckResults
 	checks            segmentChecks
 
-	initializationFailure atomic.Pointer[initializationFailure] // nil unless the session's admission has failed
+	hasInitializationFailure atomic.Bool
+
+	endMutex sync.Mutex
+	hasEnded bool
 
 	// Used only by applyCommand.
-	unpublished *protocol.Record // failed to write, and is tried again with each command
+	hasSettings bool
 	isDrained   bool
 	waiting     string
 
@@ -52,33 +53,65 @@ func (s *server) newSession() transport.SessionHandler[protocol.StoreReport, pro
 	return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: current.sendReports, ApplyCommand: current.applyCommand}
 }
 
+// end withdraws what the leader has told the reader. applyCommand may still be waiting for the disk.
+func (s *session) end() {
+	s.endMutex.Lock()
+	defer s.endMutex.Unlock()
+	s.hasEnded = true
+	s.reader.EndSession()
+}
+
+// applyView passes the leader's view of the node to the reader, unless the session has ended.
+func (s *session) applyView(command *protocol.StoreCommand) {
+	s.endMutex.Lock()
+	defer s.endMutex.Unlock()
+	if s.hasEnded {
+		return
+	}
+	if command.Stores != nil {
+		s.reader.SetLeaderStores(command.Stores)
+	}
+	if command.Condition != nil {
+		s.reader.SetCondition(*command.Condition)
+	}
+}
+
 func (s *session) applyCommand(ctx context.Context, command *protocol.StoreCommand) error {
-	if command.Epoch != 0 {
-		if err := s.record.CheckEpoch(command.Epoch); err != nil {
-			return err
-		}
+	if err := s.checkLeader(ctx, command); err != nil {
+		return err
 	}
-	if failure := s.initializationFailure.Load(); failure != nil {
-		return s.retryInitialization(failure, command)
-	}
-	if err := s.applyAdmission(command); err != nil {
-		return s.deferInitialization(command, err)
+	if s.hasInitializationFailure.Load() {
+		return s.checkInitialization()
 	}
 	if command.Settings != nil {
+		if err := s.acceptIdentity(command.Settings.Identity); err != nil {
+			return s.deferInitialization(err)
+		}
 		s.replicaCount.Store(int32(command.Settings.Replicas))
 		if err := s.mirrors.configure(command.Settings, &s.options); err != nil {
 			s.logger.Warn("mirror settings are unusable here; workers fetch buckets themselves", "error", err)
 		}
+		s.hasSettings = true
 	}
-	if command.Stores != nil {
-		s.reader.SetStores(command.Stores)
+	s.applyView(command)
+	if command.Inventory != nil && !s.hasSettings {
+		return errors.New("the coordinator requested the inventory before it sent its settings")
 	}
-	segments := s.segments.Load()
-	if segments == nil && (command.Inventory != nil || len(command.Copy) > 0 || len(command.Delete)+len(command.SetAside)+len(command.Foreign)+len(command.Stitched)+len(command.ReadLedgers)+len(command.Verify) > 0) {
-		return errors.New("the coordinator sent a segment command before its settings")
+	if s.hasSettings {
+		segments := s.segments.Load()
+		if err := s.applyPrefix(segments, command); err != nil {
+			return err
+		}
+		s.applyPlacement(ctx, segments, command)
+		s.startReads(ctx, segments, command)
 	}
+	s.applyMembership(command)
+	return nil
+}
+
+// applyPrefix applies what command says about the stitched ledgers, and starts the inventory.
+func (s *session) applyPrefix(segments *segmentstore.Store, command *protocol.StoreCommand) error {
 	if command.Inventory != nil {
-		segments.RevokeMarksAbove(s.record.GetState().Record.Watermark.Ledger)
 		select {
 		case s.inventoryRequests <- *command.Inventory:
 			s.reader.SetMember(true)
@@ -86,21 +119,25 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 			return errors.New("the coordinator requested the inventory twice")
 		}
 	}
-	if len(command.Stitched) > 0 {
-		segments.MarkStitched(command.Stitched)
-		s.reportDiskError(segments.FlushMarks())
-	}
 	if len(command.Digests) > 0 {
 		if err := s.digests.Append(command.DigestStart, command.Digests); err != nil {
 			return err
 		}
-		// Written before the record, so that a killed process has the digests of what it may serve.
 		s.reportDiskError(s.digests.Flush())
 	}
-	if err := s.publish(command.Publish); err != nil {
-		return err
+	if len(command.Stitched) > 0 {
+		segments.MarkStitched(command.Stitched)
+		s.reportDiskError(segments.FlushMarks())
 	}
-	s.reader.RaiseReportedLedger(command.Reported)
+	if command.Prepare != 0 {
+		s.prepared.Store(uint32(command.Prepare))
+		s.requestReport()
+	}
+	return nil
+}
+
+// applyPlacement copies and removes segments.
+func (s *session) applyPlacement(ctx context.Context, segments *segmentstore.Store, command *protocol.StoreCommand) {
 	for _, ledgers := range command.CancelCopy {
 		s.copies.cancelTask(ledgers)
 	}
@@ -122,13 +159,20 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 		segments.ReportForeign()
 		s.reader.ClearCache()
 	}
+}
+
+// startReads starts the reads of segments that later reports answer.
+func (s *session) startReads(ctx context.Context, segments *segmentstore.Store, command *protocol.StoreCommand) {
 	s.startSegmentChecks(ctx, segments, command)
-	if command.ReadDigest != 0 && segments != nil {
+	if command.ReadDigest != 0 {
 		s.background.Go(func() { s.readRunningDigest(segments, command.ReadDigest) })
 	}
-	if len(command.CheckRows) > 0 && segments != nil {
+	if len(command.CheckRows) > 0 {
 		s.background.Go(func() { s.checkRows(segments, command.CheckRows) })
 	}
+}
+
+func (s *session) applyMembership(command *protocol.StoreCommand) {
 	if command.Drained && !s.isDrained {
 		s.reader.SetMember(false)
 		s.logger.Info("store is drained and may be stopped")
@@ -136,31 +180,8 @@ func (s *session) applyCommand(ctx context.Context, command *protocol.StoreComma
 	if command.Waiting != s.waiting && command.Waiting != "" {
 		s.logger.Warn(command.Waiting)
 	}
-	s.isDrained, s.waiting = command.Drained, command.Waiting
-	return nil
-}
-
-// publish persists record, or with nil the latest one that could not be written.
-func (s *session) publish(record *protocol.Record) error {
-	if record != nil {
-		s.unpublished = record
-	}
-	if s.unpublished == nil {
-		return nil
-	}
-	err := s.record.Update(s.unpublished, s.reader.GetReportedLedger())
-	switch s.hasRecordFailure.Store(err != nil); {
-	case errors.Is(err, statefile.ErrStaleEpoch):
-		return err
-	case err != nil:
-		s.reportDiskError(err)
-	default:
-		s.reader.SetNodeID(s.unpublished.NodeID)
-		s.unpublished = nil
-		s.isRecordDue.Store(true)
-		s.requestReport()
-	}
-	return nil
+	s.isDrained = command.Drained
+	s.waiting = command.Waiting
 }
 
 // inventoryStep is a batch, an error, or with neither the end of the inventory.
@@ -170,9 +191,14 @@ type inventoryStep struct {
 }
 
 func (s *session) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) error {
-	hello, segmentBytes := s.describeDirectory()
-	s.initialSegmentBytes = segmentBytes
-	s.isRecordDue.Store(true)
+	defer s.end()
+	if s.segments.Load() == nil {
+		s.initialSegmentBytes = s.countSegmentBytes()
+	}
+	hello := &protocol.StoreHello{
+		Hello: protocol.NewHello(s.options.Name), Address: s.options.Address, NodeID: s.options.NodeID, InstanceID: s.reader.GetInstanceID(),
+	}
+	hello.Identity = s.directory.GetSnapshot().Chain
 	report := &protocol.StoreReport{Hello: hello, DigestChecksum: chain.ComputeDigestChecksum(s.digests.ListDigests())}
 
 	var subscription *segmentstore.Subscription
@@ -239,19 +265,6 @@ func (s *session) sendDigests(first int, send func(*protocol.StoreReport) error)
 	return nil
 }
 
-// listLedgerRuns returns the maximal runs of ledgers that files cover.
-func listLedgerRuns(files []segmentstore.SegmentFile) (runs []chain.Range) {
-	slices.SortFunc(files, func(a, b segmentstore.SegmentFile) int { return cmp.Compare(a.Range.First, b.Range.First) })
-	for _, file := range files {
-		if last := len(runs) - 1; last >= 0 && file.Range.First <= runs[last].Last+1 {
-			runs[last].Last = max(runs[last].Last, file.Range.Last)
-		} else {
-			runs = append(runs, file.Range)
-		}
-	}
-	return runs
-}
-
 // readInventory runs beside the heartbeats, since the receipts of a large store take long to read.
 func readInventory(ctx context.Context, subscription *segmentstore.Subscription, request protocol.InventoryRequest, steps chan<- inventoryStep) {
 	deliver := func(step inventoryStep) bool {
@@ -272,9 +285,7 @@ func readInventory(ctx context.Context, subscription *segmentstore.Subscription,
 
 // addCondition sets the fields of report that do not describe segments.
 func (s *session) addCondition(report *protocol.StoreReport) {
-	if s.isRecordDue.Swap(false) {
-		report.Record = new(s.record.GetState().Record)
-	}
+	report.Prepared = chain.Sequence(s.prepared.Swap(0))
 	report.DigestCount, report.Waits = s.digests.GetCount(), s.metrics.waits.getWaits()
 	report.Problems, report.HasBlockedRead = s.listProblems()
 	report.Conflicts, report.HasRecordFailure = s.problems.takeConflicts(), s.hasRecordFailure.Load()
@@ -292,7 +303,7 @@ func (s *session) addCondition(report *protocol.StoreReport) {
 	if segments == nil {
 		report.FreeBytes, _ = s.options.FS.GetFreeBytes(s.options.Directory) // zero if unknown
 		report.StoredBytes = s.initialSegmentBytes
-		if s.initializationFailure.Load() != nil {
+		if s.hasInitializationFailure.Load() {
 			report.HasInitializationFailure, report.HasWriteFailure, report.HasRecordFailure = true, true, true
 		}
 		return

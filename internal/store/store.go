@@ -1,13 +1,12 @@
 // Package store runs the store role. A store holds segments, reports them to
-// the leading coordinator, persists the watermark as the backstop of the
-// catalog, supplies snapshots to workers, and answers queries for the whole
+// the leading coordinator, is a member of the consensus,
+// supplies snapshots to workers, and answers queries for the whole
 // cluster through package reader. docs/format.md describes its directory.
 package store
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,10 +20,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/migration"
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/platform/coreslot"
 	"ledgersync/internal/platform/machine"
 	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/replication"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/storage/bucketcache"
 	"ledgersync/internal/storage/vfs"
@@ -45,8 +48,9 @@ const (
 
 const bucketCacheDirectoryName = "bucket-cache"
 
-// admissionTimeout is how long a starting store delays its clients, so that a running leader can refuse its directory first.
-const admissionTimeout = time.Second
+// joinTimeout is how long a starting store delays its clients, so that a running node can first
+// refuse the directory of another node that was given the same node_id.
+const joinTimeout = time.Second
 
 // preloadDivisor limits the index data that a start reads into the page cache to an eighth of the memory.
 const preloadDivisor = 8
@@ -55,10 +59,9 @@ const defaultRequestMemoryBytes = 128 << 20
 
 // Options configures a store. A zero limit means its default.
 type Options struct {
+	NodeID    string // node_id
 	Name      string // unique among the stores
 	Directory string // created if absent
-	// AdmissionDirectory, if not empty, is a directory outside Directory for a copy of the admission file. It is created if absent.
-	AdmissionDirectory string
 	// Listener is the internal endpoint. Run closes it.
 	Listener net.Listener
 	// Address is the host:port at which other processes reach Listener. It defaults to Listener's own.
@@ -86,26 +89,6 @@ type Options struct {
 	LocateTimeout       time.Duration // that of reader.Options
 }
 
-// DirectoryInfo is what a store's directory states about itself.
-type DirectoryInfo struct {
-	Identity *protocol.Identity // nil if the directory is new or absent
-	Record   protocol.Record
-}
-
-// ReadDirectory reads the identity and the record of a store's directory, which
-// may be in use. It modifies nothing. An unknown format version is an error.
-func ReadDirectory(directory string) (DirectoryInfo, error) {
-	identity, err := statefile.ReadIdentity(vfs.OS{}, directory)
-	if err != nil {
-		return DirectoryInfo{}, err
-	}
-	state, err := statefile.ReadState(vfs.OS{}, directory)
-	if err != nil && !errors.Is(err, statefile.ErrRecordDamaged) { // the store treats it as empty too
-		return DirectoryInfo{}, err
-	}
-	return DirectoryInfo{Identity: identity, Record: state.Record}, nil
-}
-
 // server is a running store.
 type server struct {
 	options Options
@@ -113,7 +96,9 @@ type server struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	record       *statefile.RecordFile
+	directory    *nodestate.Directory
+	initial      nodestate.Snapshot // of directory at the start
+	member       *consensus.Member
 	digests      *statefile.DigestLog
 	reader       *reader.Reader
 	client       *storeclient.Client
@@ -138,28 +123,26 @@ type server struct {
 	// replicatedLedger is the latest protocol.StoreCommand.Replicated of the session.
 	replicatedLedger atomic.Uint32
 
-	admissionWrite retriedWrite
-	admission      *statefile.AdmissionFile          // used only through admissionWrite once segments is set
-	isRefused      bool                              // used only by applyCommand; true from a refusal until an admission
-	identity       atomic.Pointer[protocol.Identity] // nil while the directory has none
-	// wasAdmitted is protocol.StoreHello.WasAdmitted.
-	wasAdmitted atomic.Bool
-	// segments is nil until this or an earlier run has been admitted to the node; hasIdentity is then closed.
+	// epoch is the highest that the store has seen committed since its start.
+	epoch atomic.Uint64
+	// hasRecord is closed once the store has seen a committed record.
+	hasRecord        chan struct{}
+	hasRecordFailure atomic.Bool
+
+	openMutex wait.Mutex // held by acceptIdentity
+	// segments is nil until the store knows the identity of the node's data; hasIdentity is then closed.
 	segments    atomic.Pointer[segmentstore.Store]
 	hasIdentity chan struct{}
 	// wakeSession makes the session send a report at once.
 	wakeSession wait.Signal
-	// receivedCommand is notified once a leader has said whether the directory is of its node.
-	receivedCommand wait.Signal
 	// background is the goroutines that commands start.
 	background sync.WaitGroup
 	// requestGate is read-locked by each request, so that none outlives Run.
 	requestGate sync.RWMutex
 }
 
-// Run runs a store until ctx ends, and then returns nil. It fails with
-// vfs.ErrLocked if the directory is in use, statefile.ErrUnknownVersion if it has
-// another format, and a transport.RefusedError if its identity is not the cluster's.
+// Run runs a store until ctx ends, and then returns nil. It fails with vfs.ErrLocked if the directory is in use,
+// nodestate.ErrUnknownVersion if it has a later format, and an error for which migration.IsRefusal is true if it is another node's.
 func Run(ctx context.Context, options Options) error {
 	defer options.Listener.Close()
 	options.Address = cmp.Or(options.Address, options.Listener.Addr().String())
@@ -177,103 +160,103 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func run(ctx context.Context, options Options) error {
-	if err := options.FS.MkdirAll(options.Directory); err != nil {
-		return err
-	}
-	lock, err := options.FS.Lock(options.Directory)
+	watchdog := vfs.NewWatchdog(options.FS)
+	options.FS = watchdog
+	directory, lock, err := migration.OpenDirectory(options.FS, options.Directory, nodestate.Owner{NodeID: options.NodeID, Role: consensus.RoleStore})
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	leader := transport.NewLeaderClient(options.Credentials, options.Coordinators)
 	defer leader.Close()
-	leader.ClientName = options.Name
 
-	watchdog, admissionWatchdog := vfs.NewWatchdog(options.FS), vfs.NewWatchdog(options.FS) // AdmissionDirectory is on another volume.
-	admissionWatchdog.SetTimeout(cmp.Or(options.DiskTimeout, diskTimeout), func() bool { return true })
-	options.FS = watchdog
 	group, ctx := errgroup.WithContext(ctx)
-	s, err := openServer(ctx, options, leader, admissionWatchdog)
+	s, err := openServer(ctx, options, directory, leader)
 	if err != nil {
 		return err
 	}
 	watchdog.SetTimeout(cmp.Or(options.DiskTimeout, diskTimeout), s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
+	group.Go(func() error { return s.member.Run(ctx) })
+	group.Go(func() error { return s.openOnCommit(ctx) })
 	group.Go(func() error { return transport.RunSessions(ctx, leader, protocol.StoreSessionProcedure, s.newSession) })
-	group.Go(func() error {
-		return transport.RunSessions(ctx, leader, protocol.ConfirmSessionProcedure, s.newConfirmSession)
-	})
 	if options.ServeQueries != nil {
-		group.Go(func() error {
-			select {
-			case <-s.receivedCommand:
-			case <-ctx.Done():
-			case <-time.After(admissionTimeout):
-			}
-			return options.ServeQueries(ctx, s.reader, s.cloneHandler)
-		})
+		group.Go(func() error { return s.serveQueries(ctx) })
 	}
+	s.background.Go(func() { s.followRecord(ctx) })
+	s.background.Go(func() {
+		replica := replication.Open(replication.Options{FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name})
+		replica.Follow(ctx, leader, s.getCommittedRecord)
+	})
 	s.startMaintenance()
 	<-ctx.Done()
 	return group.Wait()
 }
 
-func openServer(ctx context.Context, options Options, leader *transport.LeaderClient, admissionFS vfs.FS) (*server, error) {
+func (s *server) serveQueries(ctx context.Context) error {
+	joinContext, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	for _, condition := range []chan struct{}{s.hasRecord, s.hasIdentity} {
+		select {
+		case <-condition:
+		case <-joinContext.Done():
+		}
+	}
+	return s.options.ServeQueries(ctx, s.reader, s.cloneHandler)
+}
+
+func openServer(ctx context.Context, options Options, directory *nodestate.Directory, leader *transport.LeaderClient) (*server, error) {
+	stored, coreCount := directory.GetSnapshot(), machine.GetCoreCount()
 	s := &server{
 		options: options, ctx: ctx, logger: slog.With("store", options.Name), client: storeclient.New(options.Credentials),
-		hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), receivedCommand: wait.NewSignal(), copies: newCopyQueue(),
+		directory: directory, initial: stored,
+		hasRecord: make(chan struct{}), hasIdentity: make(chan struct{}), wakeSession: wait.NewSignal(), copies: newCopyQueue(),
 		metaMemory: admission.NewBudget(options.RequestMemoryBytes),
-		cores:      coreslot.NewPool(machine.GetCoreCount()), credits: creditPool{capacityBytes: creditBytesPerCore * int64(machine.GetCoreCount())},
+		cores:      coreslot.NewPool(coreCount), credits: creditPool{capacityBytes: creditBytesPerCore * int64(coreCount)},
 	}
-	identity, err := statefile.ReadIdentity(options.FS, options.Directory)
-	if err != nil {
-		return nil, err
-	}
-	if s.record, err = statefile.OpenRecordFile(options.FS, options.Directory); errors.Is(err, statefile.ErrRecordDamaged) {
+	for _, err := range directory.ListDamage() {
 		s.reportDiskError(err)
-	} else if err != nil {
-		return nil, err
 	}
 	s.cloneHandler = s.newCloneHandler(leader)
-	if err := s.openFound(identity == nil && err == nil && s.record.GetState().Record.Epoch == 0); err != nil {
+	if err := s.openFound(directory.IsNew()); err != nil {
 		return nil, err
 	}
-	s.digests, err = statefile.OpenDigestLog(options.FS, options.Directory)
-	if _, isUnreadable := vfs.FindUnreadablePath(err); isUnreadable {
-		s.reportDiskError(err)
-	} else if err != nil {
+	if err := s.openDigests(); err != nil {
 		return nil, err
 	}
+	s.member = s.newMember()
 	s.bucketCache = bucketcache.New(bucketcache.Options{
-		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options), Cores: s.cores, ReportDamage: s.reportDiskError,
+		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options),
+		Cores: s.cores, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
-		Name: options.Name, Credentials: options.Credentials, Leader: leader, Digests: s.digests, Record: s.record, PeerMemoryBytes: options.RequestMemoryBytes,
-		CacheBytes: options.CacheBytes, CheckCache: s.bucketCache.Scrub, FS: options.FS, Directory: options.Directory, LocateTimeout: options.LocateTimeout,
+		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member,
+		FS: options.FS, Directory: options.Directory, State: directory, Digests: s.digests, CheckCache: s.bucketCache.Scrub,
+		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes, LocateTimeout: options.LocateTimeout,
 	})
-	// These let the store serve stitched data before it reaches a leader.
-	state := s.record.GetState()
-	s.reader.RaiseReportedLedger(state.Reported)
-	var members []protocol.StoreInfo
-	for _, member := range state.Record.Members {
-		members = append(members, protocol.StoreInfo{Member: member, Connected: true})
-	}
-	s.reader.SetStores(members)
-
-	s.identity.Store(identity)
-	s.admission = statefile.OpenAdmissionFile(options.FS, options.Directory, options.Credentials.KeyPEM, options.Coordinators)
-	if options.AdmissionDirectory != "" {
-		s.admission.AddCopyDirectory(admissionFS, options.AdmissionDirectory)
-	}
-	if s.metrics, err = registerMetrics(s); err == nil {
-		err = s.openAdmittedDirectory()
+	var err error
+	s.metrics, err = registerMetrics(s)
+	if err == nil && stored.Chain != nil {
+		err = s.openSegments(*stored.Chain)
 	}
 	if err != nil {
 		s.close()
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *server) openDigests() (err error) {
+	s.digests, err = statefile.OpenDigestLog(s.options.FS, s.options.Directory)
+	if _, isUnreadable := vfs.FindUnreadablePath(err); isUnreadable {
+		s.reportDiskError(err)
+		return nil
+	}
+	if s.directory.GetSnapshot().WriteCount == 0 {
+		s.digests.Clear() // Without a record, nothing shows that they are this node's.
+	}
+	return err
 }
 
 // close requires that no session runs.

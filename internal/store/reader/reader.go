@@ -7,7 +7,7 @@
 //
 // Stitched data is immutable, so it is served up to the highest watermark that
 // the store knows to be reported, without a quorum. ErrNotSynced and ErrNotFound
-// depend on the present watermark and are returned only after the leader has
+// depend on the present watermark and are returned only after a quorum has
 // confirmed it.
 package reader
 
@@ -17,9 +17,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
@@ -44,11 +46,13 @@ const maxPeerConnections = 4
 
 // Options configures a Reader.
 type Options struct {
+	NodeID      string
 	Name        string // of this store
 	Credentials *transport.Credentials
 	Leader      *transport.LeaderClient
 	Digests     *statefile.DigestLog
-	Record      *statefile.RecordFile
+	Group       Group
+	State       *nodestate.Directory
 	// FS and Directory hold large derived buckets while they are read.
 	FS        vfs.FS
 	Directory string
@@ -80,12 +84,15 @@ type Reader struct {
 	peers     atomic.Pointer[[]*peer]
 	reported  atomic.Uint32
 	isMember  atomic.Bool
-	isForeign atomic.Bool
-	nodeID    atomic.Value // string
 	watermark *batchedCall[protocol.WatermarkReply]
 	status    *batchedCall[protocol.Status]
 	timeline  *batchedCall[protocol.Timeline]
 
+	// record is the latest committed record, or until then the stored one, whose watermark may be unreported.
+	record         atomic.Pointer[protocol.Record]
+	condition      atomic.Pointer[leaderCondition]
+	leaderStores   atomic.Pointer[[]protocol.StoreInfo]
+	peerMutex      sync.Mutex // held by updatePeers
 	reportedWriter reportedWriter
 }
 
@@ -102,6 +109,7 @@ func New(options Options) *Reader {
 	}
 	r.httpClient.Transport.(*http.Transport).MaxConnsPerHost = maxPeerConnections
 	r.peers.Store(new([]*peer))
+	r.restoreState()
 	r.deriver = newDeriver(r)
 	return r
 }
@@ -129,20 +137,18 @@ func (r *Reader) RegisterHandlers(mux *http.ServeMux) {
 	checkDerivedOperation.register(mux, r)
 	readDigestsOperation.register(mux, r)
 	probeOperation.register(mux, r)
+	proveOperation.register(mux, r)
 }
 
 func (r *Reader) getLocal() (*localStore, error) {
-	if err := r.CheckNode(); err != nil {
-		return nil, err
-	}
 	if local := r.local.Load(); local != nil {
 		return local, nil
 	}
-	return nil, fmt.Errorf("%w: store %s has not joined the cluster yet: no leader has admitted its directory", ErrUnavailable, r.options.Name)
+	return nil, fmt.Errorf("%w: store %s has not joined the cluster yet", ErrUnavailable, r.options.Name)
 }
 
 // GetIdentity returns the identity of the node. It is unavailable until a new
-// store has reached the leader once.
+// store has joined the node.
 func (r *Reader) GetIdentity() (protocol.Identity, error) {
 	local, err := r.getLocal()
 	if err != nil {
@@ -155,31 +161,14 @@ func (r *Reader) GetIdentity() (protocol.Identity, error) {
 // reported. It needs no quorum and may be stale, so it is not for replies.
 func (r *Reader) GetReportedLedger() chain.Sequence { return chain.Sequence(r.reported.Load()) }
 
-// RaiseReportedLedger records that a leader has reported ledger as stitched.
+// RaiseReportedLedger records that ledger is at or below a committed watermark.
 func (r *Reader) RaiseReportedLedger(ledger chain.Sequence) {
-	if r.isForeign.Load() {
-		return
-	}
 	for {
 		known := r.reported.Load()
 		if known >= uint32(ledger) || r.reported.CompareAndSwap(known, uint32(ledger)) {
 			return
 		}
 	}
-}
-
-// GetWatermark returns the watermark. It is linearizable.
-func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
-	reply, err := r.watermark.call(ctx)
-	if err != nil {
-		return protocol.WatermarkReply{}, err
-	}
-	r.acceptWatermark(reply.Watermark.Ledger)
-	own := *reply
-	if own.NotCurrent == "" && !r.isMember.Load() {
-		own.NotCurrent = "this store is not an admitted member of the node; see its log"
-	}
-	return own, nil
 }
 
 // SetMember records whether the leader has admitted this store.
@@ -195,12 +184,9 @@ func (r *Reader) GetStatus(ctx context.Context) (*protocol.Status, error) {
 	return status, err
 }
 
-// CheckSynced returns nil if sequence is at or below the watermark. It asks the
-// leader only if sequence is above GetReportedLedger.
+// CheckSynced returns nil if sequence is at or below the watermark. It asks a
+// quorum only if sequence is above GetReportedLedger.
 func (r *Reader) CheckSynced(ctx context.Context, sequence chain.Sequence) error {
-	if err := r.CheckNode(); err != nil {
-		return err
-	}
 	if sequence <= r.GetReportedLedger() {
 		return nil
 	}

@@ -19,19 +19,19 @@ type reportedWriter struct {
 	deadline time.Time
 }
 
-// acceptWatermark records a watermark before a client receives it, so that its ledgers are served after a restart without a leader.
+// acceptWatermark records a watermark before a client receives it, so that its ledgers are served after a restart without a quorum.
 func (r *Reader) acceptWatermark(ledger chain.Sequence) {
 	r.RaiseReportedLedger(ledger)
 	if r.local.Load() == nil {
-		return // The directory may be another node's.
+		return // It has nothing to serve.
 	}
-	ledger = min(ledger, r.GetReportedLedger())
-	for record, w := r.options.Record, &r.reportedWriter; record != nil && record.GetState().Reported < ledger; {
+	state, w := r.options.State, &r.reportedWriter
+	for state.GetSnapshot().Committed < ledger {
 		w.mutex.Lock()
 		if w.done == nil {
 			w.done, w.ledger, w.deadline = make(chan struct{}), r.GetReportedLedger(), time.Now().Add(reportedWriteTimeout)
 			go func(written chain.Sequence) {
-				_ = record.Update(nil, written) // The periodic flush repeats it, and reports the error.
+				_ = state.SaveCommitted(written) // The periodic flush repeats it, and reports the error.
 				w.mutex.Lock()
 				defer w.mutex.Unlock()
 				close(w.done)

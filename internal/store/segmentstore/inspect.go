@@ -2,9 +2,13 @@ package segmentstore
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
+	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/vfs"
@@ -60,4 +64,34 @@ func readStoredLedger(fileSystem vfs.FS, path string, sizeBytes int64, sequence 
 		return chain.Ledger{}, err
 	}
 	return reader.ReadLedger(sequence)
+}
+
+// ErrUnchecked reports that CheckAnySegment could not read the directory. A retry may succeed.
+var ErrUnchecked = errors.New("the segments cannot be checked")
+
+// CheckAnySegment returns an error if options.Directory holds intact segments, and none has options.Identity. That identity
+// is then wrong, or the directory is another node's. It reads only options.FS, Directory and Identity, and modifies nothing.
+func CheckAnySegment(options Options) (mismatch error) {
+	s := &Store{options: options, networkID: archive.ComputeNetworkID(options.Identity.Passphrase)}
+	s.segmentDirectory = filepath.Join(options.Directory, segmentDirectoryName)
+	names, err := options.FS.List(s.segmentDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrUnchecked, err)
+	}
+	for _, name := range names {
+		parsed, isSegment := parseName(name)
+		if !isSegment {
+			continue
+		}
+		err := s.readUncached(parsed, func(*handle) error { return nil })
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, errForeignFile) {
+			mismatch = fmt.Errorf("%s: %w", s.getPath(parsed), err)
+		} else if !isDamage(err) && !s.isUnreadable(parsed, err) {
+			return fmt.Errorf("%w: %w", ErrUnchecked, err)
+		}
+	}
+	return mismatch
 }

@@ -130,11 +130,6 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 
 // renameDurably moves a synced file into the segment directory.
 func (s *Store) renameDurably(oldPath, newPath string) error {
-	if s.options.RaiseFormatVersion != nil {
-		if err := s.options.RaiseFormatVersion(); err != nil {
-			return err
-		}
-	}
 	s.directoryMutex.Lock()
 	err := s.options.FS.Rename(oldPath, newPath)
 	s.directoryMutex.Unlock()

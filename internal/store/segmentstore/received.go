@@ -11,8 +11,6 @@ import (
 	"ledgersync/internal/store/statefile"
 )
 
-const receivedFileName = "received"
-
 // receivedSet holds the IDs of the unstitched segments that came from the node's own workers or stores. Stitching
 // compares only boundaries, so a file that has appeared in the directory in another way must not extend the prefix.
 type receivedSet struct {
@@ -21,17 +19,13 @@ type receivedSet struct {
 	ids   map[chain.SegmentID]bool
 }
 
-// loadReceived reads the log. An earlier release keeps none, so all its files count as received.
-func (s *Store) loadReceived(files []*entry) {
+// loadReceived reads the log.
+func (s *Store) loadReceived() {
 	r := &s.received
 	var err error
-	r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, receivedFileName, s.options.NodeID, s.options.PreviousNodeID)
+	r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, statefile.ReceivedFileName, s.options.NodeID)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.reportProblem(nil, err)
-	} else if err != nil && !s.options.HasRecordedNodeID {
-		for _, file := range files {
-			r.ids[file.id] = true
-		}
 	}
 	if err != nil {
 		r.log.Invalidate()

@@ -18,8 +18,6 @@ import (
 // Clients read only the segments that are marked as stitched. A range or a file name proves nothing: a
 // segment below the watermark may be a follower's rejected upload, or a file of another node.
 
-const stitchedFileName = "stitched"
-
 // MarkStitched lets clients read those of ids that the store holds. FlushMarks persists that.
 func (s *Store) MarkStitched(ids []chain.SegmentID) {
 	var marked []chain.SegmentID
@@ -30,17 +28,6 @@ func (s *Store) MarkStitched(ids []chain.SegmentID) {
 		}
 	}
 	s.marks.Add(marked...)
-}
-
-// RevokeMarksAbove hides the segments that end above watermark from clients. The leader that marked
-// them has not recorded its watermark here, so a later one may have stitched other content.
-func (s *Store) RevokeMarksAbove(watermark chain.Sequence) {
-	for _, id := range s.listStitched() {
-		if id.Range.Last > watermark {
-			s.received.add(id)
-			s.revokeMark(id)
-		}
-	}
 }
 
 func (s *Store) revokeMark(id chain.SegmentID) {
@@ -87,12 +74,12 @@ func (s *Store) describeAddition(held *entry, receipt *chain.Receipt) protocol.S
 // loadMarks marks the stitched ones of files, the segments in the directory. Those that the log lacks, as after
 // an upgrade or a power loss, are compared with the store's digests, so that they are served without a leader.
 func (s *Store) loadMarks(files []*entry) {
-	log, ids, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, stitchedFileName, s.options.NodeID, s.options.PreviousNodeID)
+	log, ids, err := statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, statefile.StitchedFileName, s.options.NodeID)
 	if s.marks = log; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.reportProblem(nil, err)
 		log.Invalidate()
 	}
-	watermark := s.options.Watermark.Ledger
+	watermark := max(s.options.Watermark.Ledger, s.options.Committed)
 	if revoked := slices.DeleteFunc(slices.Collect(maps.Keys(ids)), func(id chain.SegmentID) bool { return id.Range.Last <= watermark }); len(revoked) > 0 {
 		s.received.add(revoked...)
 		log.Invalidate()

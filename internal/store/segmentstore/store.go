@@ -51,14 +51,13 @@ type Options struct {
 	FS        vfs.FS
 	Directory string // the store's directory
 	Identity  protocol.Identity
-	// NodeID selects the valid entries of the logs of stitched and of received IDs. So does PreviousNodeID,
-	// which differs if the node has received a new ID, as after the loss of the catalog and of every record.
-	NodeID, PreviousNodeID string
-	// HasRecordedNodeID is false if the directory may be of a release that has no such logs.
-	HasRecordedNodeID bool
+	// NodeID selects the valid entries of the logs of stitched and of received IDs.
+	NodeID string
 	// Watermark is that of the store's record. With Digests, which may be nil, it tells Open which segments are stitched.
 	Watermark chain.Watermark
 	Digests   *statefile.DigestLog
+	// Committed is a watermark that the store has seen committed. Stored marks are valid up to it or Watermark, whichever is higher.
+	Committed chain.Sequence
 	// MaxOpenFiles bounds the segment files that stay open between reads. Zero means 512,
 	// or a quarter of the descriptor limit if that is lower.
 	MaxOpenFiles int
@@ -68,8 +67,6 @@ type Options struct {
 	History segment.History
 	// ProveMerges, if not nil, proves the pending merges of a state file of source. Its error matches segment.ErrCorrupt if one is false.
 	ProveMerges func(ctx context.Context, source *segment.Reader, checkpoint chain.Sequence) error
-	// RaiseFormatVersion, if not nil, must succeed before each addition of a segment file.
-	RaiseFormatVersion func() error
 	// ReportProblem receives each fault of the local disk. It must not block.
 	ReportProblem func(protocol.Problem)
 }
@@ -236,7 +233,7 @@ func (s *Store) loadEntries() ([]index.SegmentID, error) {
 	if files, err = s.removeForeignDuplicates(files); vfs.IgnoreReadOnly(err) != nil {
 		return nil, err
 	}
-	s.loadReceived(files)
+	s.loadReceived()
 	s.loadMarks(files)
 	ids := make([]index.SegmentID, 0, len(files))
 	for _, isStitched := range []bool{true, false} {
@@ -265,25 +262,6 @@ func (s *Store) getDuplicatePath(held, file *entry) string {
 		return s.getForeignPath(file.getName())
 	}
 	return s.getFoundPath(file.getName())
-}
-
-// CheckAdoption returns an error if options.Directory, which has lost its
-// identity file, holds segments of another identity. It modifies nothing.
-func CheckAdoption(options Options) error {
-	s := &Store{options: options, networkID: archive.ComputeNetworkID(options.Identity.Passphrase)}
-	s.segmentDirectory = filepath.Join(options.Directory, segmentDirectoryName)
-	names, err := options.FS.List(s.segmentDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, name := range names {
-		if parsed, isSegment := parseName(name); isSegment {
-			if err := s.readUncached(parsed, func(*handle) error { return nil }); errors.Is(err, errForeignFile) || err != nil && !isDamage(err) && !s.isUnreadable(parsed, err) {
-				return fmt.Errorf("%s: %w", s.getPath(parsed), err)
-			}
-		}
-	}
-	return nil
 }
 
 func (s *Store) checkIdentity(info *segment.Info) error {

@@ -1,3 +1,5 @@
+// Package statefile persists the small files that only a store has: the checkpoint
+// digests and sets of segment IDs. docs/format.md specifies them.
 package statefile
 
 import (
@@ -10,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -20,13 +23,15 @@ const (
 	digestEntryBytes = len(chain.Hash{}) + 4
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // DigestLog holds the content digest of each checkpoint, by checkpoint index.
 // After a crash it keeps its longest intact prefix. It is safe for concurrent use.
 type DigestLog struct {
 	fileSystem vfs.FS
 	path       string
 
-	flushMutex sync.Mutex
+	flushMutex wait.Mutex
 	mutex      sync.RWMutex
 	digests    []chain.Hash
 	// flushedCount is the length of the prefix that the file has.

@@ -7,10 +7,16 @@ import (
 	"hash/crc32"
 	"path/filepath"
 	"slices"
-	"sync"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
+)
+
+// Names of a store's logs of segment IDs.
+const (
+	StitchedFileName = "stitched"
+	ReceivedFileName = "received"
 )
 
 const (
@@ -27,16 +33,15 @@ type SegmentIDLog struct {
 	path         string
 	checksumSeed uint32
 
-	mutex      sync.Mutex
+	mutex      wait.Mutex
 	entryCount int
 	unsaved    []chain.SegmentID
 	isInvalid  bool
 }
 
-// OpenSegmentIDLog returns the log with name and its intact entries, if they were written with nodeID or previousNodeID.
-// It modifies nothing.
+// OpenSegmentIDLog returns the log with name and its intact entries, if they were written with nodeID. It modifies nothing.
 // After an error, which may be fs.ErrNotExist, the log is usable and empty.
-func OpenSegmentIDLog(fileSystem vfs.FS, directory, name, nodeID, previousNodeID string) (*SegmentIDLog, map[chain.SegmentID]bool, error) {
+func OpenSegmentIDLog(fileSystem vfs.FS, directory, name, nodeID string) (*SegmentIDLog, map[chain.SegmentID]bool, error) {
 	l, ids := &SegmentIDLog{fileSystem: fileSystem, path: filepath.Join(directory, name)}, map[chain.SegmentID]bool{}
 	l.checksumSeed = crc32.Checksum([]byte(nodeID), castagnoli)
 	content, err := vfs.ReadFile(fileSystem, l.path)
@@ -44,18 +49,21 @@ func OpenSegmentIDLog(fileSystem vfs.FS, directory, name, nodeID, previousNodeID
 		return l, ids, fmt.Errorf("read segment IDs: %w", err)
 	}
 	l.entryCount = len(content) / idEntryBytes
-	order, previousSeed := binary.LittleEndian, crc32.Checksum([]byte(previousNodeID), castagnoli)
+	order := binary.LittleEndian
 	for entry := range slices.Chunk(content[:l.entryCount*idEntryBytes], idEntryBytes) {
-		hasSeed := func(seed uint32) bool {
-			return crc32.Update(seed, castagnoli, entry[:segmentIDBytes]) == order.Uint32(entry[segmentIDBytes:])
-		}
-		if isCurrent := hasSeed(l.checksumSeed); isCurrent || hasSeed(previousSeed) {
-			l.isInvalid = l.isInvalid || !isCurrent
+		if crc32.Update(l.checksumSeed, castagnoli, entry[:segmentIDBytes]) == order.Uint32(entry[segmentIDBytes:]) {
 			ledgers := chain.Range{First: chain.Sequence(order.Uint32(entry)), Last: chain.Sequence(order.Uint32(entry[4:]))}
 			ids[chain.SegmentID{Range: ledgers, Digest: order.Uint64(entry[8:])}] = true
 		}
 	}
 	return l, ids, nil
+}
+
+// WriteSegmentIDs durably replaces the log with the given name by ids.
+func WriteSegmentIDs(fileSystem vfs.FS, directory, name, nodeID string, ids []chain.SegmentID) error {
+	l, _, _ := OpenSegmentIDLog(fileSystem, directory, name, nodeID) // The present content does not matter.
+	l.Invalidate()
+	return l.Flush(len(ids), func() []chain.SegmentID { return ids })
 }
 
 func (l *SegmentIDLog) encodeSegmentIDs(ids []chain.SegmentID) []byte {

@@ -15,8 +15,8 @@ import (
 
 const (
 	// Version is the version of these messages. Processes must agree on it.
-	Version = 4
-	// FormatVersion is the version of the on-disk format.
+	Version = 5
+	// FormatVersion is the version of the segments and backups of an Identity. A member's directory has nodestate.FormatVersion.
 	FormatVersion = 2
 
 	// HeartbeatInterval is the longest time between two messages on a stream,

@@ -1,0 +1,132 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// Group is the part of consensus.Member that a Reader uses.
+type Group interface {
+	// Read returns the committed record, linearizably.
+	Read(ctx context.Context) (*protocol.Record, error)
+}
+
+// leaderCondition is what the leading coordinator has last said about the node.
+type leaderCondition struct {
+	protocol.WatermarkReply
+	// endTime is when its session ended, or zero while that lasts.
+	endTime time.Time
+}
+
+// restoreState lets the store serve stitched data before it has a quorum.
+func (r *Reader) restoreState() {
+	stored := r.options.State.GetSnapshot()
+	r.record.Store(&stored.Consensus.Record)
+	r.RaiseReportedLedger(stored.Committed)
+	r.updatePeers()
+}
+
+// ApplyRecord supplies each committed record, in order. It does no I/O.
+func (r *Reader) ApplyRecord(record *protocol.Record) {
+	r.record.Store(record)
+	r.RaiseReportedLedger(record.Watermark.Ledger)
+	r.updatePeers()
+}
+
+// ListMembers returns the stores of the latest record that have an address, including this one. They may be outdated.
+func (r *Reader) ListMembers() (members []protocol.Member) {
+	for _, store := range r.record.Load().Stores {
+		if store.State != protocol.MemberRemoved && store.Address != "" {
+			members = append(members, store.Member)
+		}
+	}
+	return members
+}
+
+// GetInstanceID returns that of the latest record, or "".
+func (r *Reader) GetInstanceID() string { return r.record.Load().InstanceID }
+
+// getNodeID distinguishes nodes, whose stores refuse each other's requests.
+func (r *Reader) getNodeID() string { return r.options.NodeID + "/" + r.GetInstanceID() }
+
+// SetLeaderStores supplies the leader's view of the stores, which holds until EndSession.
+func (r *Reader) SetLeaderStores(stores []protocol.StoreInfo) {
+	r.leaderStores.Store(&stores)
+	r.updatePeers()
+}
+
+// SetCondition supplies protocol.StoreCommand.Condition.
+func (r *Reader) SetCondition(condition protocol.WatermarkReply) {
+	r.condition.Store(&leaderCondition{WatermarkReply: condition})
+}
+
+// EndSession records that the store has no session with a leader. It must not be concurrent with SetCondition.
+func (r *Reader) EndSession() {
+	if condition := r.condition.Load(); condition != nil && condition.endTime.IsZero() {
+		r.condition.Store(&leaderCondition{WatermarkReply: condition.WatermarkReply, endTime: time.Now()})
+	}
+	r.leaderStores.Store(nil)
+	r.updatePeers()
+}
+
+// updatePeers uses the leader's view, which knows the connected stores, or else the record.
+func (r *Reader) updatePeers() {
+	r.peerMutex.Lock()
+	defer r.peerMutex.Unlock()
+	if stores := r.leaderStores.Load(); stores != nil {
+		r.SetStores(*stores)
+		return
+	}
+	var stores []protocol.StoreInfo
+	for _, member := range r.ListMembers() {
+		stores = append(stores, protocol.StoreInfo{Member: member, Connected: true})
+	}
+	r.SetStores(stores)
+}
+
+// GetWatermark returns the watermark. It is linearizable, and needs no coordinator.
+// The other fields of the reply are the latest that a leader has sent to this store.
+func (r *Reader) GetWatermark(ctx context.Context) (protocol.WatermarkReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	record, err := r.options.Group.Read(ctx)
+	if err != nil {
+		return protocol.WatermarkReply{}, fmt.Errorf("%w: no quorum confirmed the watermark: %w", ErrUnavailable, err)
+	}
+	r.acceptWatermark(record.Watermark.Ledger)
+	reply := r.getCondition(record)
+	reply.Watermark = record.Watermark
+	return reply, nil
+}
+
+// getCondition lets the leader's statement outlast its session by the time of a failover.
+func (r *Reader) getCondition(record *protocol.Record) (reply protocol.WatermarkReply) {
+	if condition := r.condition.Load(); condition != nil {
+		reply = condition.WatermarkReply
+		if condition.endTime.IsZero() || time.Since(condition.endTime) < leaderTimeout {
+			return reply
+		}
+	}
+	reply.Following = len(record.Settings.NetworkURLs) > 0
+	if reply.Following {
+		reply.NotCurrent = "this store reaches no leading coordinator, so the node may be behind the network"
+	}
+	return reply
+}
+
+// GetCondition asks the leader for the watermark and the condition of the node. It is linearizable.
+func (r *Reader) GetCondition(ctx context.Context) (protocol.WatermarkReply, error) {
+	reply, err := r.watermark.call(ctx)
+	if err != nil {
+		return protocol.WatermarkReply{}, err
+	}
+	r.acceptWatermark(reply.Watermark.Ledger)
+	own := *reply
+	if own.NotCurrent == "" && !r.isMember.Load() {
+		own.NotCurrent = "this store is not an admitted member of the node; see its log"
+	}
+	return own, nil
+}
