@@ -1,0 +1,221 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// group is a machine's membership in one raft group. It ends with the incarnation.
+type group struct {
+	*replica
+	// senders holds the process of each raft ID that was heard, for replies to nodes outside the known configuration.
+	senders map[uint64]Process
+	// heldAcknowledgements wait for the disk, in order.
+	heldAcknowledgements []heldAcknowledgement
+	// confirmedReads wait for their entries, in order.
+	confirmedReads []confirmedRead
+
+	// leaderID is the established leader that this node last heard, at leaderTime.
+	leaderID   uint64
+	leaderTime time.Time
+	tickTime   time.Time
+	// campaignTime, unless it is zero, is when this voter stands for election without waiting for its timeout.
+	campaignTime time.Time
+	leadership   leadership
+}
+
+type heldAcknowledgement struct {
+	position Position
+	message  *pb.Message
+}
+
+func (m *machine) openGroup(generation uint64, first *State) {
+	m.incarnation.Seal = ballot{}
+	m.group = &group{replica: newReplica(m.incarnation.RaftID, generation, first), senders: map[uint64]Process{}, tickTime: m.now}
+	if first != nil {
+		m.disk.advance(first)
+	}
+}
+
+func (m *machine) isEstablishedLeader() bool { return m.group != nil && m.group.isEstablishedLeader() }
+
+// hasQuorum reports whether this process recently heard a leader that had a quorum. No reply relies on that.
+func (m *machine) hasQuorum() bool {
+	g := m.group
+	if g == nil || !g.hasCommitted() {
+		return false
+	}
+	if g.isEstablishedLeader() {
+		return true
+	}
+	return g.leaderID == g.BasicStatus().Lead && g.findNode(g.leaderID) != nil && m.now.Sub(g.leaderTime) < m.timeout
+}
+
+// getLeader requires hasQuorum.
+func (m *machine) getLeader() Process {
+	if m.group.isEstablishedLeader() {
+		return m.self.Process
+	}
+	return m.group.findNode(m.group.leaderID).Process
+}
+
+func (m *machine) tickGroup() {
+	g := m.group
+	// An election must outlast its round trips, so raft's clock slows down on slow links.
+	// An established leader's does not, because its heartbeats need not wait for their replies.
+	isDue := m.now.Sub(g.tickTime) > m.timeout/electionTicks-tickInterval/2
+	if isDue || g.isEstablishedLeader() {
+		g.tickTime = m.now
+		g.Tick()
+		m.drainReady(true)
+	}
+	if !g.campaignTime.IsZero() && !m.now.Before(g.campaignTime) {
+		g.campaignTime = time.Time{}
+		if g.BasicStatus().Lead == raft.None {
+			_ = g.Campaign() // The election timeout is the fallback.
+		}
+	}
+	m.reconcile()
+}
+
+// forgetLeader starts an election early if the disconnected peer was the leader. The voters stand one after another.
+func (m *machine) forgetLeader(p *peer) {
+	g := m.group
+	leaderID := g.BasicStatus().Lead
+	if g.applied == nil || leaderID != p.header.Incarnation.RaftID {
+		return
+	}
+	_ = g.ForgetLeader()
+	others := slices.DeleteFunc(slices.Clone(g.applied.Voters), func(voter Node) bool { return voter.RaftID == leaderID })
+	if rank := indexNode(others, g.raftID); rank >= 0 {
+		g.campaignTime = m.now.Add(tickInterval/2 + time.Duration(rank)*protocol.HeartbeatInterval)
+	}
+}
+
+func (m *machine) receiveRaft(p *peer, received *message) {
+	decoded := &pb.Message{}
+	mustNotFail(proto.Unmarshal(received.Raft, decoded))
+	// A message to an earlier incarnation may rely on votes and entries that this one does not have.
+	if decoded.GetTo() != m.incarnation.RaftID {
+		return
+	}
+	if m.group == nil && m.incarnation.acceptsGeneration(received.Generation, m.disk.stored) {
+		m.openGroup(received.Generation, nil)
+	}
+	g := m.group
+	if g == nil || g.generation != received.Generation {
+		return
+	}
+	hadQuorum := m.hasQuorum()
+	g.senders[decoded.GetFrom()] = p.Process
+	g.leadership.recordActivity(decoded.GetFrom(), m.now)
+	_ = g.Step(decoded) // fails for a reply from a removed node
+	if g.BasicStatus().Lead == decoded.GetFrom() && received.Header.LeaderAddress == p.Address {
+		g.leaderID = decoded.GetFrom()
+		g.leaderTime = m.now
+	}
+	m.drainGroup()
+	if !hadQuorum && m.hasQuorum() {
+		m.repeatRead()
+	}
+	if decoded.GetType() == pb.MsgAppResp {
+		m.continueReconciliation()
+	}
+}
+
+func (m *machine) drainGroup() {
+	if m.group != nil {
+		m.drainReady(false)
+	}
+}
+
+// drainReady processes all output of the raft node. isTick is true if that output comes from its clock.
+func (m *machine) drainReady(isTick bool) {
+	g := m.group
+	for m.releaseAcknowledgements(); g.HasReady(); m.releaseAcknowledgements() {
+		messages, readStates := g.processReady()
+		if g.applied != nil {
+			m.disk.advance(g.last)
+		}
+		if g.hasCommitted() {
+			m.committed = g.applied
+		}
+		for _, produced := range messages {
+			m.routeRaft(produced, isTick)
+		}
+		m.confirmReads(readStates)
+	}
+}
+
+func (m *machine) routeRaft(produced *pb.Message, isTick bool) {
+	g := m.group
+	switch produced.GetType() {
+	case pb.MsgAppResp:
+		// An entry commits only when it is on the disks of a quorum.
+		if !produced.GetReject() {
+			g.holdAcknowledgement(heldAcknowledgement{m.disk.stored.Position, produced})
+			return
+		}
+	case pb.MsgHeartbeat:
+		// Raft confirms a read with a heartbeat to every node. Only the voters' replies count, so the cost need not grow with the learners.
+		if !isTick && !g.applied.isVoter(produced.GetTo()) {
+			return
+		}
+	}
+	m.deliverRaft(produced)
+}
+
+// holdAcknowledgement replaces a repeated acknowledgement, so that a blocked disk accumulates none.
+func (g *group) holdAcknowledgement(held heldAcknowledgement) {
+	g.heldAcknowledgements = append(slices.DeleteFunc(g.heldAcknowledgements, func(earlier heldAcknowledgement) bool {
+		return earlier.position == held.position && proto.Equal(earlier.message, held.message)
+	}), held)
+}
+
+// releaseAcknowledgements sends those whose entries are durable. A learner sends all, so a failing disk does not stop its reads.
+func (m *machine) releaseAcknowledgements() {
+	g := m.group
+	for len(g.heldAcknowledgements) > 0 {
+		held := g.heldAcknowledgements[0]
+		if g.mayVote() && held.position.compare(m.disk.savedPosition) > 0 {
+			return
+		}
+		g.heldAcknowledgements = g.heldAcknowledgements[1:]
+		m.deliverRaft(held.message)
+	}
+}
+
+func (m *machine) deliverRaft(produced *pb.Message) {
+	g := m.group
+	if produced.GetTo() == g.raftID {
+		_ = g.Step(produced) // fails once this node is removed
+		return
+	}
+	recipient, isKnown := g.senders[produced.GetTo()]
+	if node := g.findNode(produced.GetTo()); node != nil {
+		recipient = node.Process
+		isKnown = true
+	}
+	if isKnown {
+		m.sendToProcess(recipient, &message{Kind: kindRaft, Generation: g.generation, Raft: mustSucceed(proto.Marshal(produced))})
+	}
+	// If the snapshot is lost, the node rejects the next entry and gets another one.
+	if produced.GetType() == pb.MsgSnap {
+		g.ReportSnapshot(produced.GetTo(), raft.SnapshotFinish)
+	}
+}
+
+// endWrite handles the result of Options.Save.
+func (m *machine) endWrite(now time.Time, written *State, err error) {
+	m.now = now
+	m.disk.endWrite(now, written, err)
+	m.drainGroup()
+	m.continueReconciliation()
+	m.flush()
+}

@@ -1,0 +1,279 @@
+package consensus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ledgersync/internal/wire/protocol"
+)
+
+// machine is the state of one member's process. Each event is a method that takes the time, and ends with flush.
+// The caller then sends the outbox, and saves disk.stored if it has changed. It is not safe for concurrent use.
+type machine struct {
+	options   Options
+	self      peer
+	startTime time.Time
+	// now is the time of the current event, and heartbeatTime that of the last heartbeat.
+	now, heartbeatTime time.Time
+	peers              peerTable
+	// timeout is the failure timeout for the links of this process.
+	timeout time.Duration
+
+	incarnation incarnation
+	// sealTime is when the coordinator of incarnation.Seal was last heard.
+	sealTime time.Time
+	disk     disk
+	group    *group // nil while incarnation has no raft node
+	// committed is the last State that this process has seen committed, in any group.
+	committed *State
+	reads     reads
+	trigger   trigger // coordinators only
+
+	// helloCount selects the next store to greet.
+	helloCount int
+	// toldCause is the last message.Cause, of the time toldTime.
+	toldCause string
+	toldTime  time.Time
+
+	outbox   []outgoing
+	loopback []*message
+	// fatalError ends the process.
+	fatalError error
+}
+
+// OtherNodeError reports that the running members are of another node than this process's directory, although their node_id is equal.
+type OtherNodeError struct {
+	peer  memberKey
+	cause error
+}
+
+func (e *OtherNodeError) Error() string {
+	return fmt.Sprintf("the directory is of another node than the running %s: %v; use this node's own directory or an empty one",
+		e.peer, e.cause)
+}
+
+func newMachine(options Options, now time.Time) *machine {
+	m := &machine{options: options, startTime: now, now: now, peers: peerTable{}, timeout: FailureTimeout}
+	m.self.Process = Process{memberKey{options.Role, options.Name}, options.Address, newID()}
+	m.disk = disk{stored: &options.State, savedPosition: options.State.Position}
+	m.trigger.roster = roster{storeNames: options.StoreNames, coordinatorAddresses: options.Coordinators}
+	m.replaceIncarnation(ballot{})
+	return m
+}
+
+// newID returns a random ID that is neither 0 nor one of the highest values, which raft reserves.
+func newID() uint64 { return rand.Uint64()>>1 + 1 }
+
+// replaceIncarnation ends the raft node for good.
+func (m *machine) replaceIncarnation(seal ballot) {
+	m.incarnation = incarnation{RaftID: newID(), Seal: seal}
+	m.group = nil
+}
+
+// tick must be called every tickInterval.
+func (m *machine) tick(now time.Time) {
+	m.now = now
+	m.timeout = m.peers.getTimeout(now)
+	// The cold start has failed, and its seal would keep this process out of a working group.
+	if m.incarnation.Seal != (ballot{}) && now.Sub(m.sealTime) > 2*m.timeout {
+		m.replaceIncarnation(ballot{})
+	}
+	if m.group != nil {
+		m.tickGroup()
+	}
+	if now.Sub(m.heartbeatTime) > protocol.HeartbeatInterval-tickInterval/2 {
+		m.heartbeatTime = now
+		m.peers.deleteAbsent(now)
+		m.sendHellos()
+		m.repeatRead()
+		m.repeatColdStart()
+	}
+	m.flush()
+}
+
+// receive handles a message of sender.
+func (m *machine) receive(now time.Time, sender Process, received *message) {
+	m.now = now
+	wasLive := m.peers[sender.ProcessID] != nil && m.peers[sender.ProcessID].isLive(now)
+	p := m.peers.recordHeader(now, sender, received.Header)
+	if received.Recipient == m.self.ProcessID {
+		p.roundTrip = now.Sub(m.startTime) - received.Header.EchoTime
+	}
+	if received.Cause != "" {
+		m.toldCause = received.Cause
+		m.toldTime = now
+	}
+	if received.Header.hasQuorum() {
+		m.noteQuorum(p, &received.Header, wasLive)
+	}
+	if m.fatalError != nil {
+		return
+	}
+	m.dispatch(p, received)
+	if !wasLive {
+		m.probePeer(p)
+	}
+	m.flush()
+}
+
+// noteQuorum reacts to a peer that is in a working group.
+func (m *machine) noteQuorum(p *peer, received *header, wasLive bool) {
+	if err := received.Lineage.checkMatch(m.disk.stored.getLineage()); err != nil {
+		if !m.hasQuorum() {
+			m.fatalError = &OtherNodeError{p.memberKey, err}
+		}
+		return
+	}
+	// A raft ID belongs to one generation.
+	if m.group != nil && received.Position.Generation > m.group.generation {
+		m.replaceIncarnation(ballot{})
+	}
+	if !wasLive && !m.hasQuorum() {
+		m.sendToAddress(received.LeaderAddress, &message{Kind: kindHello})
+	}
+}
+
+func (m *machine) dispatch(p *peer, received *message) {
+	switch received.Kind {
+	case kindHello:
+		m.sendToPeer(p, &message{Kind: kindAnswer, Cause: m.describeRefusal(p)})
+		m.reconcile()
+		return
+	case kindProbe:
+		m.sendToPeer(p, &message{Kind: kindReport, State: encodeValue(m.disk.stored)})
+		return
+	case kindReport:
+		p.report = decodeValue[State](received.State)
+		m.startColdStartIfDue()
+		return
+	}
+	// Only a process of this node may change its state.
+	if m.disk.stored.getLineage().checkMatch(received.Header.Lineage) != nil {
+		return
+	}
+	switch received.Kind {
+	case kindRaft:
+		m.receiveRaft(p, received)
+	case kindProposal:
+		m.receiveProposal(received)
+	case kindSeal:
+		m.receiveSeal(p, received)
+	case kindSealed:
+		m.receiveSealed(p, received)
+	case kindCheck:
+		m.receiveCheck(p, received)
+	case kindChecked:
+		m.receiveChecked(p, received)
+	case kindInstall:
+		m.receiveInstall(received)
+	}
+}
+
+// disconnect handles the end of the last link to a process.
+func (m *machine) disconnect(now time.Time, processID uint64) {
+	m.now = now
+	p := m.peers[processID]
+	if p == nil {
+		return
+	}
+	p.isDisconnected = true
+	if m.group != nil {
+		m.forgetLeader(p)
+		m.reconcile()
+	}
+	m.flush()
+}
+
+// flush processes what the event has caused within this process.
+func (m *machine) flush() {
+	for {
+		m.drainGroup()
+		if len(m.loopback) == 0 {
+			return
+		}
+		next := m.loopback[0]
+		m.loopback = m.loopback[1:]
+		m.self.header = next.Header
+		m.dispatch(&m.self, next)
+	}
+}
+
+// sendHellos lets the raft leader and the members outside its group find each other. The number of messages does not
+// grow with the square of the members: a store greets the coordinators, the last voters, and one other store.
+func (m *machine) sendHellos() {
+	stored := m.disk.stored
+	addresses := slices.Clone(m.options.Coordinators)
+	var storeAddresses []string
+	for _, store := range stored.Record.Stores {
+		if store.State != protocol.MemberRemoved {
+			storeAddresses = append(storeAddresses, store.Address)
+		}
+	}
+	switch {
+	case m.isEstablishedLeader():
+		nodes := slices.Concat(stored.Voters, stored.Learners)
+		addresses = slices.DeleteFunc(append(addresses, storeAddresses...), func(address string) bool {
+			return slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == address })
+		})
+	case m.hasQuorum():
+		return
+	case m.options.Role == RoleCoordinator:
+		addresses = append(addresses, storeAddresses...)
+	case len(storeAddresses) > 0:
+		m.helloCount++
+		addresses = append(addresses, storeAddresses[m.helloCount%len(storeAddresses)])
+	}
+	if !m.hasQuorum() {
+		addresses = append(addresses, m.listLeaderCandidates()...)
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		m.sendToAddress(address, &message{Kind: kindHello})
+	}
+}
+
+// listLeaderCandidates returns the addresses of the last voters, and of the raft leaders that peers follow.
+func (m *machine) listLeaderCandidates() (addresses []string) {
+	for _, voter := range m.disk.stored.Voters {
+		addresses = append(addresses, voter.Address)
+	}
+	for _, p := range m.peers.listLive(m.now) {
+		addresses = append(addresses, p.header.LeaderAddress)
+	}
+	return addresses
+}
+
+func (m *machine) sendToAddress(address string, sent *message) {
+	if address == "" || address == m.self.Address {
+		return
+	}
+	if p := m.peers.findByAddress(m.now, address); p != nil {
+		m.sendToPeer(p, sent)
+		return
+	}
+	m.sendToProcess(Process{Address: address}, sent)
+}
+
+func (m *machine) sendToPeer(p *peer, sent *message) { m.sendToProcess(p.Process, sent) }
+
+// sendToProcess adds the header to sent, and queues it.
+func (m *machine) sendToProcess(recipient Process, sent *message) {
+	sent.Header = header{
+		Incarnation: m.incarnation, Position: m.disk.stored.Position, Lineage: m.disk.stored.getLineage(),
+		IsLeadingARound: m.trigger.round != nil, WriteFailure: m.disk.describeFailure(m.now), SendTime: m.now.Sub(m.startTime),
+	}
+	if m.hasQuorum() {
+		sent.Header.LeaderAddress = m.getLeader().Address
+	}
+	if recipient.ProcessID == m.self.ProcessID {
+		m.loopback = append(m.loopback, sent)
+		return
+	}
+	if p := m.peers[recipient.ProcessID]; p != nil {
+		sent.Recipient = p.ProcessID
+		sent.Header.EchoTime = p.header.SendTime + m.now.Sub(p.heardTime)
+	}
+	m.outbox = append(m.outbox, outgoing{recipient.Address, recipient.ProcessID, sent})
+}

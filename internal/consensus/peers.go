@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// roundTripFactor is the failure timeout in round trips. An election takes two.
+const roundTripFactor = 4
+
+// peer is what this process last heard from another.
+type peer struct {
+	Process
+	header    header
+	heardTime time.Time
+	roundTrip time.Duration
+	// isDisconnected is true from the end of its last link until its next message. A killed process needs no timeout.
+	isDisconnected bool
+	// report is its State as of its last kindReport.
+	report *State
+}
+
+func (p *peer) getNode() Node { return Node{p.Process, p.header.Incarnation.RaftID} }
+
+func (p *peer) getTimeout() time.Duration {
+	return min(max(FailureTimeout, roundTripFactor*p.roundTrip), maxFailureTimeout)
+}
+
+func (p *peer) isLive(now time.Time) bool {
+	return !p.isDisconnected && now.Sub(p.heardTime) < p.getTimeout()
+}
+
+// peerTable holds the peers by process ID.
+type peerTable map[uint64]*peer
+
+// recordHeader returns the peer of sender, with the later of its header and received.
+func (t peerTable) recordHeader(now time.Time, sender Process, received header) *peer {
+	p := t[sender.ProcessID]
+	if p == nil {
+		p = &peer{Process: sender}
+		t[sender.ProcessID] = p
+	}
+	if received.SendTime >= p.header.SendTime {
+		p.header = received
+		p.heardTime = now
+		p.isDisconnected = false
+	}
+	return p
+}
+
+// listLive returns the live peers, ordered by member.
+func (t peerTable) listLive(now time.Time) []*peer {
+	var live []*peer
+	for _, p := range t {
+		if p.isLive(now) {
+			live = append(live, p)
+		}
+	}
+	slices.SortFunc(live, func(a, b *peer) int { return cmp.Or(a.compare(b.memberKey), cmp.Compare(a.ProcessID, b.ProcessID)) })
+	return live
+}
+
+// findByAddress returns the live peer that was last heard from address, or nil.
+func (t peerTable) findByAddress(now time.Time, address string) (found *peer) {
+	for _, p := range t {
+		if p.Address != address || !p.isLive(now) {
+			continue
+		}
+		if found == nil || p.heardTime.After(found.heardTime) {
+			found = p
+		}
+	}
+	return found
+}
+
+// getTimeout returns the failure timeout that suits the slowest live peer.
+func (t peerTable) getTimeout(now time.Time) time.Duration {
+	timeout := FailureTimeout
+	for _, p := range t {
+		if p.isLive(now) {
+			timeout = max(timeout, p.getTimeout())
+		}
+	}
+	return timeout
+}
+
+func (t peerTable) deleteAbsent(now time.Time) {
+	maps.DeleteFunc(t, func(_ uint64, p *peer) bool { return now.Sub(p.heardTime) > absenceTimeout })
+}
