@@ -18,6 +18,6 @@ COPY --from=build --chown=65532:65532 /output/empty /tmp
 USER 65532:65532
 VOLUME /data
 # Coordinator, etcd peer, store, query.
-EXPOSE 7700 7701 7702 8000
+EXPOSE 7700 7702 8000
 ENTRYPOINT ["/usr/local/bin/ledgersync"]
 CMD ["--help"]

@@ -105,8 +105,8 @@ func sendRequest(t *testing.T, tlsConfig *tls.Config, method, url, body string, 
 }
 
 func (c *accessCluster) testInternalPorts(t *testing.T) {
-	if len(c.internalAddresses) != 3*2+2 {
-		t.Fatalf("expected two ports of each coordinator and one of each store, actual %v", c.internalAddresses)
+	if len(c.internalAddresses) != 3+2 {
+		t.Fatalf("expected one port of each coordinator and store, actual %v", c.internalAddresses)
 	}
 	other, err := transport.DeriveCredentials(transport.GenerateSecret())
 	requireNoError(t, err)
@@ -166,7 +166,7 @@ func (c *accessCluster) testKeyModes(t *testing.T) {
 	secret, err := os.ReadFile(filepath.Join(c.directory, config.SecretFileName))
 	requireNoError(t, err)
 	requirePrivateFiles(t, c.directory, secret, 1)
-	requirePrivateFiles(t, c.directory, c.credentials.KeyPEM, 3)
+	requirePrivateFiles(t, c.directory, c.credentials.KeyPEM, 0)
 }
 
 // openSession returns the error that ends a session after its first report, or nil if the leader answers.
@@ -208,7 +208,7 @@ func (c *accessCluster) testForeignProcesses(t *testing.T) {
 		for role, err := range map[string]error{
 			"worker": openSession[protocol.WorkerReport, protocol.WorkerCommand](t, leader, protocol.WorkerSessionProcedure, &protocol.WorkerReport{Hello: &hello}),
 			"store": openSession[protocol.StoreReport, protocol.StoreCommand](t, leader, protocol.StoreSessionProcedure,
-				&protocol.StoreReport{Hello: &protocol.StoreHello{Hello: hello}, Record: &protocol.Record{}}),
+				&protocol.StoreReport{Hello: &protocol.StoreHello{Hello: hello}}),
 		} {
 			if refusal, ok := errors.AsType[*transport.RefusedError](err); !ok || !strings.Contains(refusal.Reason, expected) {
 				t.Errorf("%s: expected a refusal with %q, actual %v", role, expected, err)

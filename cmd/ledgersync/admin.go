@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -53,31 +53,6 @@ func newMirrorRemoveCommand() *cobra.Command {
 	})
 }
 
-func newStoreDrainCommand() *cobra.Command {
-	var cancels, discardsLastCopies bool
-	command := newAdminCommand(&cobra.Command{
-		Use:   "drain NAME",
-		Short: "Move a store's segments to the other stores and remove it from the cluster",
-		Long: `A store that is not connected is removed at once: draining it states that it is permanently gone.
-A drain is refused if the remaining connected stores could not advance the watermark, or if a store
-that is not connected may hold the last copies of reported ledgers.
-
-The exit code is 4 if the drain is accepted but cannot be persisted until other stores are started or drained.`,
-		Example: "  ledgersync store drain --config ledgersync.toml store-c:7702",
-	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
-		switch {
-		case name == "":
-			return protocol.AdminRequest{}, errors.New("NAME is empty, expected a store that 'ledgersync status' lists")
-		case cancels:
-			return protocol.AdminRequest{CancelDrain: name}, nil
-		}
-		return protocol.AdminRequest{DrainStore: name, DiscardsLastCopies: discardsLastCopies}, nil
-	})
-	command.Flags().BoolVar(&cancels, "cancel", false, "cancel the drain, or let a drained store join again")
-	command.Flags().BoolVar(&discardsLastCopies, "discard-last-copies", false, "remove a store that is not connected even if no other has its ledgers, which are then replayed")
-	return command
-}
-
 // newAdminCommand completes a command that turns its arguments, joined by spaces, into a request to the leading coordinator.
 func newAdminCommand(command *cobra.Command, confirmation string, parseRequest func(string) (protocol.AdminRequest, error)) *cobra.Command {
 	var target clusterSelector
@@ -87,16 +62,15 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request, err := parseRequest(strings.Join(arguments, " "))
-		var membership config.Membership
-		if err == nil {
-			membership, err = target.selectMembership()
-		}
-		var credentials *transport.Credentials
-		if err == nil {
-			credentials, err = membership.Resolve()
-		}
 		if err != nil {
 			return newUsageError("%w", err)
+		}
+		membership, credentials, err := target.resolve()
+		if err != nil {
+			return err
+		}
+		if err := target.checkAddedStore(request.AddStore); err != nil {
+			return err
 		}
 		leader := transport.NewLeaderClient(credentials, membership.CoordinatorAddresses)
 		defer leader.Close()
@@ -116,10 +90,8 @@ func newAdminCommand(command *cobra.Command, confirmation string, parseRequest f
 		switch {
 		case err != nil:
 			return err
-		case reply.Pending != "":
-			return &exitError{code: exitNotDurable, err: fmt.Errorf("the change is accepted but not durable, and a restart of a coordinator may undo it. The leader is %s", reply.Pending)}
 		case reply.IsRemoved:
-			confirmation = "The store is removed from the node."
+			confirmation = string(cluster.RemovalCommitted)
 		case request.CancelDrain != "":
 			confirmation = "The store is not drained."
 		}

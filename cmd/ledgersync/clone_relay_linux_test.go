@@ -22,7 +22,7 @@ func TestRestoreFromABackupThatWorkersCannotRead(t *testing.T) {
 
 	t.Chdir(directory)
 	cluster := startCluster(t, source, "--clone-from", "/proc/self/cwd/backup", "--content-digest", contentDigest)
-	cluster.startStore("store-a")
+	cluster.startStore("store-0")
 	t.Chdir(t.TempDir())
 	status := cluster.waitForStatus("the clone in status", func(status *protocol.Status) bool { return status.Clone != nil && status.Clone.SourceLedger == 1087 })
 	if expected := []string{"file:///proc/self/cwd/backup"}; !slices.Equal(expected, status.Clone.Sources) {

@@ -8,6 +8,7 @@ import (
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
+	"ledgersync/internal/wire/transport"
 )
 
 // clusterSelector holds the two alternative settings that name the cluster of an administrative command.
@@ -26,6 +27,28 @@ func (s *clusterSelector) addFlags(command *cobra.Command) {
 	command.PreRun = func(*cobra.Command, []string) { // before the configuration is applied
 		s.hasDataFlag, s.hasAddressFlag = flags.Changed("data"), flags.Changed("coordinator-addresses")
 	}
+}
+
+// resolve returns the selected cluster and its credentials, or a usage error.
+func (s *clusterSelector) resolve() (membership config.Membership, credentials *transport.Credentials, err error) {
+	if membership, err = s.selectMembership(); err == nil {
+		credentials, err = membership.Resolve()
+	}
+	if err != nil {
+		return membership, nil, newUsageError("%w", err)
+	}
+	return membership, credentials, nil
+}
+
+// checkAddedStore refuses a new member that sync does not run, since its next start would wait for that member.
+func (s *clusterSelector) checkAddedStore(name string) error {
+	if name == "" || !s.hasDataFlag && len(s.membership.CoordinatorAddresses) > 0 {
+		return nil
+	}
+	if !cluster.RunsStore(s.dataDirectory, name) {
+		return newUsageError("sync runs no store %q in %s; to add a store, run sync again with a higher --stores", name, s.dataDirectory)
+	}
+	return nil
 }
 
 // selectMembership prefers a flag to the configuration, and refuses two clusters of equal precedence.

@@ -14,7 +14,6 @@ import (
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/coordinator"
-	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/stellar/chain"
 )
@@ -23,12 +22,11 @@ func init() { rootCommands = append(rootCommands, newCoordinatorCommand) }
 
 type coordinatorOptions struct {
 	roleOptions
-	node                                  config.Node
-	index                                 int
-	internalListen, peerListen            string
-	peerAddresses                         []string
-	reform, readThrough, replacesSettings bool
-	runID                                 string
+	node                          config.Node
+	index                         int
+	nodeID, internalListen        string
+	readThrough, replacesSettings bool
+	runID                         string
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -36,37 +34,38 @@ func newCoordinatorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "coordinator --config FILE --data DIR",
 		Short: "Run a coordinator, which schedules work and advances the watermark",
-		Long: `A cluster has 1 or 3 coordinators. They keep the catalog in embedded etcd and carry no bulk data.
+		Long: `A cluster has 1 or 3 coordinators, of which one schedules. They carry no bulk data.
 
-If two of three coordinator disks are lost, start all three as usual. If two coordinators
-stay away, make sure that they are stopped, and start the third once with --reform. If most
-coordinators have new addresses, stop the former ones, and start one once with --reform.`,
+Any or all of them may be restarted, lose their disks or move to other addresses. If the node waits
+for one that is gone, status says so, and 'ledgersync member remove --lost NAME' ends the wait.`,
 		Example: "  ledgersync coordinator --config ledgersync.toml --data /var/lib/ledgersync/coordinator",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runCoordinator(command.Context(), &options, command.Flag(config.FileFlag).Value.String())
+			return runCoordinator(command.Context(), &options)
 		},
 	}
 	flags := command.Flags()
-	options.addFlags(flags, "`directory` of the catalog", "127.0.0.1:7710")
+	options.addFlags(flags, "`directory` of the coordinator's copy of the node's record, receipts and anchors", "127.0.0.1:7710")
 	options.node.AddFlags(flags)
+	flags.Lookup("stores").Hidden = true // It is only compared with --store-names.
+	config.AddNodeIDFlag(flags, &options.nodeID)
 	flags.IntVar(&options.index, "index", -1, "`index` of this coordinator in --coordinator-addresses; -1 finds it from this machine's addresses")
 	flags.StringVar(&options.internalListen, "internal-listen", "", "`HOST:PORT` to bind for workers and stores (default: the port of its address, on every interface)")
-	flags.StringSliceVar(&options.peerAddresses, "peer-addresses", nil, "`HOST:PORT` of each coordinator's etcd port (default: the port after its address)")
-	flags.StringVar(&options.peerListen, "peer-listen", "", "`HOST:PORT` to bind for etcd (default: the port of its peer address, on every interface)")
-	flags.BoolVar(&options.reform, "reform", false, "re-form the catalog from this coordinator and the stores, after the loss of two coordinators or a change of most addresses; the former coordinators must be stopped")
 	flags.BoolVar(&options.readThrough, "read-through", true, "let stores fetch each large bucket once and answer lookups in it; if false, workers load whole snapshots, which suits workers that all share one --bucket-directory")
 	flags.BoolVar(&options.replacesSettings, "replace-settings", false, "replace the node's mirrors, network, replicas and timeouts by those given here, as sync does")
 	flags.StringVar(&options.runID, "run-id", "", "with --replace-settings, undo the mirror commands only at the first start with this `ID` (default: random)")
 	return makeConfigurable(command)
 }
 
-func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath string) error {
+func runCoordinator(ctx context.Context, options *coordinatorOptions) error {
 	credentials, err := options.resolve()
 	if err != nil {
 		return err
 	}
 	node := &options.node
+	if err := cmp.Or(config.CheckNodeID(options.nodeID), node.RequireStoreNames()); err != nil {
+		return newUsageError("%w", err)
+	}
 	replicaCount := node.Replicas // 0 leaves it to the node
 	sources, err := node.Resolve()
 	if err != nil {
@@ -77,39 +76,24 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 	if err := preflight.AdoptCloneSources(ctx, node, sources); err != nil {
 		slog.Warn("no clone source is usable", "error", err)
 	}
-	var membersPath string
-	if configPath != "" && len(node.StoreNames) == 0 {
-		membersPath = configPath + ".members"
-	}
-	peers, err := options.resolvePeers()
-	if errors.Is(err, endpoint.ErrNoLocalAddress) {
+	if err := options.resolveIndex(); errors.Is(err, endpoint.ErrNoLocalAddress) {
 		return err
 	} else if err != nil {
 		return newUsageError("%w", err)
 	}
-	if err := catalog.ExemptPeersFromProxy(peers); err != nil {
-		return err
-	}
-	self := peers[options.index]
-	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, endpoint.DeriveListenAddress(options.CoordinatorAddresses[options.index])), "")
+	address := options.CoordinatorAddresses[options.index]
+	listener, err := openListener("--internal-listen", cmp.Or(options.internalListen, endpoint.DeriveListenAddress(address)), "")
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	lock, err := lockDirectory(options.directory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	err = options.run(ctx, func(ctx context.Context) error {
 		err := coordinator.Run(ctx, coordinator.Options{
-			Name: self.Name, Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
-			Catalog: catalog.Options{
-				Name: self.Name, Directory: options.directory, Peers: peers, Credentials: credentials, Reform: options.reform,
-				ListenAddress: cmp.Or(options.peerListen, endpoint.DeriveListenAddress(self.Address)),
-			},
+			NodeID: options.nodeID, Name: fmt.Sprintf("coordinator-%d", options.index), Directory: options.directory,
+			Address: address, Coordinators: options.CoordinatorAddresses,
+			Listener: listener, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: segmentSize, SourceSegmentSize: chain.SegmentSize(node.SegmentLedgers),
-			Replicas: replicaCount, Stores: node.Stores, StoreNames: node.StoreNames, MembersPath: membersPath, IsSupervised: cluster.IsSupervised(), Workers: node.Workers,
+			Replicas: replicaCount, StoreNames: node.StoreNames, Workers: node.Workers,
 			Mirrors: sources.Mirrors, MetaSources: sources.MetaSources, TrustedHashes: sources.Anchors, NetworkURLs: node.NetworkURLs,
 			CloneSources: sources.CloneSources, ContentDigest: sources.ContentDigest,
 			TransientTimeout: node.TransientTimeout, PublishGrace: node.PublishGrace, StoreTimeout: node.StoreTimeout,
@@ -126,35 +110,20 @@ func runCoordinator(ctx context.Context, options *coordinatorOptions, configPath
 	return err
 }
 
-// resolvePeers sets o.index and returns the members of the catalog.
-func (o *coordinatorOptions) resolvePeers() ([]catalog.Peer, error) {
+// resolveIndex sets and validates o.index.
+func (o *coordinatorOptions) resolveIndex() error {
 	count := len(o.CoordinatorAddresses)
 	err := config.CheckCoordinatorCount("the number of --coordinator-addresses", count)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if o.index == -1 {
 		if o.index, err = endpoint.FindLocalAddress(o.CoordinatorAddresses); err != nil {
-			return nil, fmt.Errorf("--index is required: %w", err)
+			return fmt.Errorf("--index is required: %w", err)
 		}
 	}
 	if o.index < 0 || o.index >= count {
-		return nil, fmt.Errorf("--index is %d, expected 0 to %d", o.index, count-1)
+		return fmt.Errorf("--index is %d, expected 0 to %d", o.index, count-1)
 	}
-	if len(o.peerAddresses) == 0 {
-		for _, address := range o.CoordinatorAddresses {
-			o.peerAddresses = append(o.peerAddresses, endpoint.IncrementPort(address))
-		}
-	}
-	if len(o.peerAddresses) != count {
-		return nil, fmt.Errorf("--peer-addresses has %d addresses, expected %d like --coordinator-addresses", len(o.peerAddresses), count)
-	}
-	peers := make([]catalog.Peer, count)
-	for index, address := range o.peerAddresses {
-		if err := endpoint.CheckAddress(address); err != nil {
-			return nil, fmt.Errorf("--peer-addresses: %w", err)
-		}
-		peers[index] = catalog.Peer{Name: fmt.Sprintf("coordinator-%d", index), Address: address}
-	}
-	return peers, nil
+	return nil
 }

@@ -8,11 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"ledgersync/internal/sim/generator/generatortest"
-	"ledgersync/internal/testutil"
-	"ledgersync/internal/wire/nodeclient"
-	"ledgersync/internal/wire/protocol"
 )
 
 // listFreeAddresses avoids 127.0.0.1 where it can, since outgoing connections take their ports there.
@@ -35,13 +30,13 @@ func listFreeAddresses(t *testing.T, count int) (addresses []string) {
 type replicatedCluster struct {
 	t         *testing.T
 	directory string
-	// addresses holds the coordinators' internal addresses, and then their peer addresses.
+	// addresses holds the coordinators' internal addresses.
 	addresses []string
 }
 
 func newReplicatedCluster(t *testing.T, initArguments ...string) *replicatedCluster {
-	c := &replicatedCluster{t, t.TempDir(), listFreeAddresses(t, 6)}
-	startCommand(t, append([]string{"init", "--output", c.directory, "--coordinator-addresses", strings.Join(c.addresses[:3], ",")}, initArguments...)...).requireExit(t, exitSuccess)
+	c := &replicatedCluster{t, t.TempDir(), listFreeAddresses(t, 3)}
+	startCommand(t, append([]string{"init", "--output", c.directory, "--coordinator-addresses", strings.Join(c.addresses, ",")}, initArguments...)...).requireExit(t, exitSuccess)
 	return c
 }
 
@@ -52,7 +47,6 @@ func (c *replicatedCluster) startRole(arguments ...string) *commandProcess {
 func (c *replicatedCluster) startCoordinator(index int, arguments ...string) *commandProcess {
 	return c.startRole(append([]string{
 		"coordinator", "--data", filepath.Join(c.directory, strconv.Itoa(index)), "--index", strconv.Itoa(index), "--internal-listen", c.addresses[index],
-		"--peer-addresses", strings.Join(c.addresses[3:], ","), "--peer-listen", c.addresses[3+index],
 	}, arguments...)...)
 }
 
@@ -65,39 +59,6 @@ func killProcesses(processes ...*commandProcess) {
 	for _, process := range processes {
 		_ = process.Process.Kill()
 		process.waitForExit()
-	}
-}
-
-func TestReformRecoversFromTheLossOfTwoCoordinators(t *testing.T) {
-	t.Parallel()
-	source := generatortest.Generate(t, 1023, 2)
-	cluster := newReplicatedCluster(t, "--mirror", source.ArchiveDirectory, "--trusted-hashes", source.TrustedHashesPath)
-	coordinators := []*commandProcess{cluster.startCoordinator(0), cluster.startCoordinator(1), cluster.startCoordinator(2)}
-	worker := cluster.startRole("worker", "--data", t.TempDir())
-	client, err := nodeclient.New(cluster.startStore(), "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	client.RetryTimeout = 0
-	var expected *protocol.Status
-	testutil.WaitUntilWithin(t, testTimeout, "the state synced", func() bool {
-		expected, err = client.GetStatus(t.Context())
-		return err == nil && expected.State == protocol.StateSynced
-	})
-	killProcesses(worker, coordinators[0], coordinators[1])
-	if status, err := client.GetStatus(t.Context()); err == nil {
-		t.Fatalf("expected no status without a quorum, actual %+v", status)
-	}
-
-	killProcesses(coordinators[2])
-	cluster.startCoordinator(2, "--reform")
-	var actual *protocol.Status
-	testutil.WaitUntilWithin(t, testTimeout, "a status", func() bool {
-		actual, err = client.GetStatus(t.Context())
-		return err == nil
-	})
-	if actual.Watermark != expected.Watermark || actual.ContentDigest != expected.ContentDigest || actual.Epoch <= expected.Epoch {
-		t.Fatalf("expected the watermark of %+v in a later epoch, actual %+v", expected, actual)
 	}
 }
 

@@ -61,7 +61,7 @@ func TestShallowChunksOfThePublicMixNeverWaitForALookup(t *testing.T) {
 	t.Parallel()
 	source := generateShallowChain(t, 10)
 	c := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--remote-level", "5", "--workers", "6")
-	c.startStore("store")
+	c.startStore("store-0")
 	workers := c.startWorkers(6)
 	requireWholeDigest(t, source, c.requireSynced(source))
 	prefetchCount, missCount := sumMetric(t, `ledgersync_worker_lookup_seconds_count{kind="prefetch"}`, workers...), sumMetric(t, `ledgersync_worker_lookup_seconds_count{kind="miss"}`, workers...)
@@ -76,7 +76,7 @@ func TestOneWorkerRunsSeveralShallowChunks(t *testing.T) {
 	}
 	source := generateShallowChain(t, 5)
 	c := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--remote-level", "5", "--workers", "1")
-	c.startStore("store")
+	c.startStore("store-0")
 	t.Setenv("GOMAXPROCS", "8")
 	worker := startCommand(t, c.addRoleArguments("sim", "worker", "--name", "worker", "--worker-memory-mb", "2048", "--delay-per-ledger", "500us")...)
 	c.waitForStatus("four chunks on one worker", func(status *protocol.Status) bool {
@@ -98,7 +98,7 @@ func TestChunksFallBackIfTheBucketCacheIsTooSmall(t *testing.T) {
 	source := generateShallowChain(t, 5)
 	c := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--remote-level", "5", "--workers", "4")
 	t.Setenv("LEDGERSYNC_BUCKET_CACHE_MB", "1")
-	store := c.startStore("store")
+	store := c.startStore("store-0")
 	workers := c.startWorkers(4)
 	status := c.requireSynced(source)
 	requireWholeDigest(t, source, status)

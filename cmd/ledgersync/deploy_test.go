@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -84,36 +83,6 @@ func TestKubernetesContainersHaveValidArgumentsProbesAndRequests(t *testing.T) {
 	}
 	if containerCount != 4 {
 		t.Errorf("containers: expected 4, actual %d", containerCount)
-	}
-}
-
-func TestDeployedStoresHaveASeparateWritableAdmissionDirectory(t *testing.T) {
-	listMatches := func(pattern, text string) (values []string) {
-		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
-			values = append(values, strings.Fields(match[1])...)
-		}
-		return values
-	}
-	unit, manifest := readTextFile(t, getDeployPath("systemd/ledgersync-store.service")), readTextFile(t, getDeployPath("kubernetes/store.yaml"))
-	var stateDirectories, claimMounts []string
-	for _, name := range listMatches(`(?m)^StateDirectory=(.*)`, unit) {
-		stateDirectories = append(stateDirectories, "/var/lib/"+name)
-	}
-	_, claims, _ := strings.Cut(manifest, "volumeClaimTemplates:")
-	for _, name := range listMatches(`- metadata:\s+name: (\S+)`, claims) {
-		claimMounts = append(claimMounts, listMatches(`\{name: `+name+`, mountPath: ([^,}]+)\}`, manifest)...)
-	}
-	for name, test := range map[string]struct {
-		text   string
-		mounts []string // writable and persistent
-	}{"systemd": {unit, stateDirectories}, "kubernetes": {manifest, claimMounts}} {
-		findMountIndex := func(flagName string) int {
-			paths := listMatches(`--`+flagName+`=(\S+)`, test.text)
-			return slices.IndexFunc(test.mounts, func(mount string) bool { return len(paths) == 1 && isWithinDirectory(paths[0], mount) })
-		}
-		if dataIndex, admissionIndex := findMountIndex("data"), findMountIndex("admission-directory"); dataIndex < 0 || admissionIndex < 0 || dataIndex == admissionIndex {
-			t.Errorf("%s: expected --data and --admission-directory in two different mounts of %q, actual indexes %d and %d", name, test.mounts, dataIndex, admissionIndex)
-		}
 	}
 }
 

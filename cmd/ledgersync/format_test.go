@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"ledgersync/internal/command/config"
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
-	"ledgersync/internal/wire/protocol"
 )
 
 // storedNodes lists a data directory of each released format version. Never
@@ -96,7 +96,7 @@ func TestUnknownFormatVersionIsRefusedUntouched(t *testing.T) {
 // TestCurrentFormatHasAStoredNode writes the file of a new format version, and
 // then fails so that it gets an entry in storedNodes.
 func TestCurrentFormatHasAStoredNode(t *testing.T) {
-	name := fmt.Sprintf("node-format-%d.zip", protocol.FormatVersion)
+	name := fmt.Sprintf("node-format-%d.zip", nodestate.FormatVersion)
 	if _, err := os.Stat(filepath.Join("testdata", name)); err == nil && storedNodes[len(storedNodes)-1].file == name {
 		return
 	}

@@ -20,8 +20,9 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Write the configuration and secret of a cluster on several machines",
-		Long: `Init writes ledgersync.toml and secret, and never overwrites either. Settings that
-are not given as flags are left as comments to fill in.`,
+		Long: `Init writes ledgersync.toml and secret, and never overwrites either. The file has a new
+node_id and the names of the stores; --stores N names them store-0, store-1 and so on.
+Settings that are not given as flags are left as comments to fill in.`,
 		Example: `  ledgersync init --output cluster --coordinator-addresses a:7700,b:7700,c:7700 --store-names a,b,c \
     --mirror https://archive.example --trusted-hashes hashes.json --network https://rpc.example`,
 		Args: cobra.NoArgs,
@@ -38,7 +39,7 @@ are not given as flags are left as comments to fill in.`,
 
   ledgersync check       --config %[1]s
   ledgersync coordinator --config %[1]s --data DIR
-  ledgersync store       --config %[1]s --data DIR --name NAME
+  ledgersync store       --config %[1]s --data DIR --name NAME    # one of store_names
   ledgersync worker      --config %[1]s
 `, filepath.Join(directory, config.FileName), filepath.Join(directory, config.SecretFileName))
 			return err

@@ -24,7 +24,7 @@ func TestTrustedLedgersAreSyncedWhileTheNetworkIsDown(t *testing.T) {
 	}))
 	t.Cleanup(network.Close)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--network", network.URL)
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	cluster.waitForStatus("the first poll of the network", func(status *protocol.Status) bool { return status.State == protocol.StateSyncing })
 	isDown.Store(true)
 	cluster.startWorker("worker")

@@ -54,7 +54,7 @@ func TestWorkersJoinHandBackTheirChunksAndExitWhenIdle(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 8191, 0.2)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64")
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	var slowWorkers []*commandProcess
 	for _, name := range []string{"first", "second"} {
 		slowWorkers = append(slowWorkers, cluster.startSlowWorker(name))
@@ -125,7 +125,7 @@ func TestWorkersExitInAHaltThatOneGoodFileEnds(t *testing.T) {
 	source, path := generatortest.Generate(t, 2047, 1), archive.GetCheckpointPath(archive.CategoryTransactions, 703)
 	recovered := moveFile(t, source, path)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	requireSurplusWorkersExit(t, cluster, startExitingWorkers(cluster, 4))
 	startCommand(t, "audit", "--node", cluster.url, "--no-verify").requireExit(t, exitNoGoodCopy, "halted at ledger 639")
 	output, _, _ := strings.Cut(startCommand(t, "audit", "--node", cluster.url).requireExit(t, exitNoGoodCopy, "halted at ledger 639"), "ledgersync audit:")
@@ -180,7 +180,7 @@ func startContinuousReads(t *testing.T, cluster *testCluster, last chain.Sequenc
 func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 2047, 1)
-	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--stores", "4")
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--store-names", "kept,drained,replaced")
 	cluster.startStore("kept")
 	removeStore := func(name string, process *commandProcess) {
 		cluster.administer("store", "drain", name)
@@ -191,16 +191,12 @@ func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 		process.terminate(t)
 	}
 	drained, replaced, worker := cluster.startStore("drained"), cluster.startStore("replaced"), cluster.startWorker("worker")
-	testutil.WaitUntilWithin(t, testTimeout, "the leader has heard three stores", func() bool {
-		_, body := fetchURL(t, cluster.url+"/v1/status")
-		return strings.Contains(body, "3 of 4 have connected")
-	})
-	cluster.administer("store", "drain", "--discard-last-copies", "absent") // The node starts with three stores, and grows later.
 	before := cluster.requireSynced(source)
 	worker.terminate(t) // so that segments can only be copied
 	stopReads := startContinuousReads(t, cluster, before.Watermark)
 
 	added := cluster.startStore("added")
+	cluster.administer("store", "add", "added")
 	cluster.waitForStatus("the added store has its share", func(status *protocol.Status) bool {
 		store, _ := findStore(status, "added")
 		return store.Segments >= 2*32/4
@@ -287,7 +283,7 @@ func TestMirrorIsReplacedDuringASyncAndItsConcurrencyIsCapped(t *testing.T) {
 	source := generatortest.Generate(t, 4095, 0.5)
 	removed, added := startCountingMirror(t, source, 0), startCountingMirror(t, source, 10*time.Millisecond)
 	cluster := startCluster(t, source, "--mirror", removed.url, "--segment-ledgers", "64", "--workers", "1")
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	slow := cluster.startSlowWorker("slow")
 	cluster.waitForStatus("an upload", func(status *protocol.Status) bool { return hasUploaded(status, "slow") })
 	slow.terminate(t)

@@ -125,7 +125,7 @@ func TestStatusAsksTheCoordinatorsOfAConfiguration(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 63, 0)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	cluster.startWorker("worker")
 	cluster.requireSynced(source)
 	startCommand(t, "status", "--config", cluster.configPath).requireExit(t, exitSuccess, "synced")

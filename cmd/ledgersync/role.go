@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgersync/internal/command/config"
+	"ledgersync/internal/migration"
 	"ledgersync/internal/platform/endpoint"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/transport"
@@ -44,8 +45,8 @@ func (o *roleOptions) resolve() (*transport.Credentials, error) {
 	return credentials, nil
 }
 
-// run runs a role beside its admin port. A refusal by the cluster is a usage
-// error, which tells a supervisor not to restart the process.
+// run runs a role beside its admin port. A refusal by the cluster, or of the directory
+// of another node, is a usage error, which tells a supervisor not to restart the process.
 func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) error) error {
 	listener, err := openListener("--admin-listen", o.adminAddress, o.defaultAdminAddress)
 	if err != nil {
@@ -61,7 +62,7 @@ func (o *roleOptions) run(ctx context.Context, runRole func(context.Context) err
 		return runRole(ctx)
 	})
 	err = group.Wait()
-	if _, refused := errors.AsType[*transport.RefusedError](err); refused {
+	if _, isRefused := errors.AsType[*transport.RefusedError](err); isRefused || migration.IsRefusal(err) {
 		return newUsageError("%w", err)
 	}
 	return err

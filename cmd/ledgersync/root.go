@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/engine"
@@ -25,11 +27,12 @@ func newRootCommand() *cobra.Command {
 trusted hashes, stitches them into one node and serves queries.
 
 Exit codes: 0 success, 1 failure, 2 usage, 3 the node is halted (sync exits 1 for
-an unsupported or diverged ledger), 4 a change to the node is not durable yet.`
+an unsupported or diverged ledger).`
 	root.Example = `  ledgersync demo
   ledgersync sync --data node --mirror https://archive.example --trusted-hashes hashes.json`
 	root.SilenceErrors = true
 	root.SilenceUsage = true
+	root.SetFlagErrorFunc(explainRemovedFlag)
 	root.AddCommand(newParentCommand("sim", "Generate chains, serve faulty mirrors and run fault scenarios", simCommands))
 
 	flags := root.PersistentFlags()
@@ -40,6 +43,14 @@ an unsupported or diverged ledger), 4 a change to the node is not durable yet.`
 	}
 	prepareFlags(root)
 	return root
+}
+
+// explainRemovedFlag replaces the error for a flag of an earlier release by one that names the upgrade step.
+func explainRemovedFlag(_ *cobra.Command, err error) error {
+	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown {
+		return cmp.Or(config.CheckRemovedFlag("--"+unknown.GetSpecifiedName(), unknown.GetSpecifiedName()), err)
+	}
+	return err
 }
 
 // flagValues lists the values of each flag that has a fixed set.

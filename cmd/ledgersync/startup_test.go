@@ -43,7 +43,7 @@ func TestMissingFirstHeaderFileIsAHalt(t *testing.T) {
 	}
 
 	cluster := startCluster(t, source, "--mirror", directory)
-	cluster.startStore("store")
+	cluster.startStore("store-0")
 	cluster.startWorker("worker")
 	cluster.waitForStatus("the halt", func(status *protocol.Status) bool {
 		return status.Halt != nil && status.Halt.File.Path == firstHeaderPath
@@ -110,25 +110,25 @@ func TestStatusNamesTheStoresThatANewNodeWaitsFor(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 1023, 1)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--stores", "2")
-	cluster.startStore("store-a")
+	cluster.startStore("store-0")
 	testutil.WaitUntilWithin(t, testTimeout, "status names the cause", func() bool {
 		statusCode, body := fetchURL(t, cluster.url+"/v1/status")
 		if statusCode != http.StatusServiceUnavailable {
 			t.Fatalf("expected 503, actual %d %s", statusCode, body)
 		}
-		return strings.Contains(body, "1 of 2 have connected") && strings.Contains(body, "ledgersync store drain NAME")
+		return strings.Contains(body, "store-1") && strings.Contains(body, "member remove --lost")
 	})
-	cluster.startStore("store-b")
+	cluster.startStore("store-1")
 	cluster.startWorker("worker")
 	status := cluster.requireSynced(source)
 	if version := status.Coordinators[0].Version; version == "" || status.Stores[0].Version != version || status.Workers[0].Version != version {
 		t.Errorf("expected one version for every process, actual %+v", status)
 	}
 
-	duplicateURL := cluster.startStore("store-a").waitForOutput(t, queryMarker)
+	duplicateURL := cluster.startStore("store-0").waitForOutput(t, queryMarker)
 	testutil.WaitUntilWithin(t, testTimeout, "status names the duplicate", func() bool {
 		_, body := fetchURL(t, cluster.url+"/v1/status")
-		return strings.Contains(body, "store name store-a is in use")
+		return strings.Contains(body, "store-0") && strings.Contains(body, "is in use")
 	})
 	for url, expected := range map[string]int{cluster.url: http.StatusOK, duplicateURL: http.StatusServiceUnavailable} {
 		if actual, body := fetchURL(t, url+"/readyz"); actual != expected {
@@ -145,7 +145,7 @@ func TestFollowerOfAStaleNodeIsNotReady(t *testing.T) {
 	var clusters []*testCluster
 	for networkURL := network.URL; len(clusters) < 2; {
 		cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--network", networkURL)
-		cluster.startStore("store")
+		cluster.startStore("store-0")
 		cluster.startWorker("worker")
 		cluster.requireSynced(source)
 		clusters, networkURL = append(clusters, cluster), cluster.url+"/rpc"

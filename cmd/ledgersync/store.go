@@ -30,7 +30,8 @@ type storeOptions struct {
 	roleOptions
 	query                           config.Query
 	name, internalListen, advertise string
-	admissionDirectory              string
+	nodeID                          string
+	storeNames                      []string
 	cacheMB, bucketCacheMB, scrubMB uint32
 }
 
@@ -39,25 +40,26 @@ func newStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store --config FILE --data DIR",
 		Short: "Run a store, which holds segments and answers queries",
-		Long: `Any store answers any query. A store that store_names lists, or that stores counts, joins the cluster by itself,
-and one with a known name and an empty disk is refilled from the others.`,
-		Example: "  ledgersync store --config ledgersync.toml --data /var/lib/ledgersync/store --listen :8000",
+		Long: `Any store answers any query. A store joins the cluster if store_names lists its name, or after
+'ledgersync store add NAME'. One with a member's name and an empty disk is refilled from the others.`,
+		Example: "  ledgersync store --config ledgersync.toml --data /var/lib/ledgersync/store --name store-0 --listen :8000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command.Context(), &options) },
 	}
 	flags := command.Flags()
 	options.addFlags(flags, "`directory` of the segments", "127.0.0.1:7711")
 	options.query.AddFlags(flags)
-	flags.StringVar(&options.name, "name", "", "`name` that is unique among the stores and stays the same across restarts (default HOSTNAME:PORT)")
+	flags.StringVar(&options.name, "name", "",
+		"`name` of this store among the members (default: the only one of --store-names, or the one that is HOSTNAME or HOSTNAME:PORT)")
+	flags.StringSliceVar(&options.storeNames, "store-names", nil, "`NAME` of each store, separated by commas, from which --name takes its default")
+	config.AddNodeIDFlag(flags, &options.nodeID)
 	flags.StringVar(&options.internalListen, "internal-listen", "", fmt.Sprintf(
 		"`HOST:PORT` to bind for workers and other stores (default: port %d on every interface, or on loopback if the coordinators are there)", config.DefaultStorePort))
 	flags.StringVar(&options.advertise, "advertise", "", "`HOST:PORT` at which others reach --internal-listen (default: the interface that reaches the coordinators)")
-	flags.StringVar(&options.admissionDirectory, "admission-directory", "", "`directory` that records the node of --data and is not replaced with it; needed if the parent of --data is read-only or on the same volume")
 	flags.Uint32Var(&options.cacheMB, "cache-mb", store.DefaultCacheBytes>>20, "memory for decompressed ledgers, in `MiB`")
 	flags.Uint32Var(&options.bucketCacheMB, "bucket-cache-mb", 0, "disk space for the buckets that workers query or load, in `MiB` (default: an eighth of the free space, and at least 32 GiB)")
 	flags.Uint32Var(&options.scrubMB, "scrub-mb-s", store.DefaultScrubBytesPerSecond>>20, "read rate of the background scrub, in `MiB` a second")
-	config.MarkPaths(flags, "admission-directory")
-	command.AddCommand(newStoreDrainCommand())
+	command.AddCommand(newStoreAddCommand(), newStoreDrainCommand())
 	return makeConfigurable(command)
 }
 
@@ -66,8 +68,8 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	if err != nil {
 		return err
 	}
-	if options.admissionDirectory != "" && isWithinDirectory(options.admissionDirectory, options.directory) {
-		return newUsageError("--admission-directory %s is within --data %s; give a directory that is not replaced with it", options.admissionDirectory, options.directory)
+	if err := config.CheckNodeID(options.nodeID); err != nil {
+		return newUsageError("%w", err)
 	}
 	access, err := options.query.LoadAccess()
 	if err != nil {
@@ -93,7 +95,7 @@ func runStore(ctx context.Context, options *storeOptions) error {
 	slog.Info("serving queries", "url", access.FormatURL(queryListener))
 	return options.run(ctx, func(ctx context.Context) error {
 		return store.Run(ctx, store.Options{
-			Name: options.name, Directory: options.directory, AdmissionDirectory: options.admissionDirectory, Listener: listener, Address: options.advertise,
+			NodeID: options.nodeID, Name: options.name, Directory: options.directory, Listener: listener, Address: options.advertise,
 			Coordinators: options.CoordinatorAddresses, Credentials: credentials, Registerer: prometheus.DefaultRegisterer,
 			CacheBytes: int64(options.cacheMB) << 20, BucketCacheBytes: int64(options.bucketCacheMB) << 20, ScrubBytesPerSecond: int64(options.scrubMB) << 20,
 			QueryPort: getPublicPort(queryListener), BackupLocations: options.query.BackupLocations, RequestMemoryBytes: queryBytes,
@@ -105,14 +107,6 @@ func runStore(ctx context.Context, options *storeOptions) error {
 			},
 		})
 	})
-}
-
-// isWithinDirectory reports whether path is directory or is below it. It does not resolve symbolic links.
-func isWithinDirectory(path, directory string) bool {
-	path, _ = filepath.Abs(path) // It fails only if the path cannot be opened.
-	directory, _ = filepath.Abs(directory)
-	relativePath, err := filepath.Rel(directory, path)
-	return err == nil && filepath.IsLocal(relativePath)
 }
 
 // minPreparedHeapBytes is the heap growth below which queries see no stall.
@@ -164,7 +158,9 @@ func (o *storeOptions) resolveAddress(listener net.Listener) (err error) {
 			return fmt.Errorf("--name is required: %w", err)
 		}
 		_, port, _ := net.SplitHostPort(o.advertise)
-		o.name = hostname + ":" + port
+		if o.name, err = config.SelectStoreName(o.storeNames, hostname, port); err != nil {
+			return newUsageError("%w", err)
+		}
 	}
 	return nil
 }

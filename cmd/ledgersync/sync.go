@@ -10,6 +10,7 @@ import (
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/command/localsync"
+	"ledgersync/internal/migration"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -80,7 +81,7 @@ func runSync(command *cobra.Command, options localsync.Options, workerMemoryMB u
 		return tcpListener, access.FormatURL(listener), nil
 	}
 	err = localsync.Run(command.Context(), options)
-	if _, isInput := errors.AsType[*localsync.InputError](err); isInput {
+	if _, isInput := errors.AsType[*localsync.InputError](err); isInput || migration.IsRefusal(err) {
 		return &exitError{exitUsage, err}
 	}
 	if halt, isHalt := errors.AsType[*localsync.HaltError](err); isHalt && (halt.Halt.Cause == protocol.OutcomeNoGoodCopy || halt.Halt.Cause == protocol.OutcomeOtherDigest) {

@@ -73,7 +73,7 @@ func TestSyncResumesAndRefusesAnotherNode(t *testing.T) {
 	if err := resumed.Process.Signal(os.Interrupt); err != nil {
 		t.Fatal(err)
 	}
-	// The counter outlasts a restart, as far as the catalog had saved it.
+	// The counter outlasts a restart, as far as the coordinator had saved it.
 	granted := regexp.MustCompile(` \d granted`)
 	if expected, actual := granted.FindString(first), granted.FindString(resumed.requireExit(t, exitSuccess, " granted")); actual != expected && actual != " 0 granted" {
 		t.Errorf("expected no lease after the%s of the first run, actual%s", expected, actual)
@@ -205,7 +205,7 @@ func TestRolesRunFromTheFilesThatInitWrites(t *testing.T) {
 	}
 	defer socket.Close()
 	source, directory := generatortest.Generate(t, 1023, 2), t.TempDir()
-	startCommand(t, "init", "--output", directory, "--coordinator-addresses", listener.Addr().String(), "--stores", "2", "--replicas", "1",
+	startCommand(t, "init", "--output", directory, "--coordinator-addresses", listener.Addr().String(), "--store-names", "drained,kept", "--replicas", "1",
 		"--mirror", source.ArchiveDirectory+"/", "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
 	shared := []string{"--config", filepath.Join(directory, "ledgersync.toml"), "--admin-listen", "127.0.0.1:0"}
 	startCommandWithFile(t, socket, append([]string{"coordinator", "--data", t.TempDir(), "--internal-listen", "fd://3"}, shared...)...)

@@ -8,7 +8,6 @@ spec:
   selector: {app.kubernetes.io/name: ledgersync, app.kubernetes.io/component: coordinator}
   ports:
     - {name: internal, port: 7700}
-    - {name: peer, port: 7701}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -57,7 +56,6 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
           ports:
             - {name: internal, containerPort: 7700}
-            - {name: peer, containerPort: 7701}
             - {name: admin, containerPort: 7710}
           livenessProbe:
             httpGet: {path: /healthz, port: admin}

@@ -9,7 +9,7 @@ spec:
   policyTypes: [Ingress]
   ingress:
     - ports: [{port: query}]
-    - ports: [{port: internal}, {port: peer}]
+    - ports: [{port: internal}]
       from:
         - podSelector:
             matchLabels: {app.kubernetes.io/name: ledgersync}

@@ -59,7 +59,6 @@ spec:
             - store
             - --config=/etc/ledgersync/ledgersync.toml
             - --data=/data/store
-            - --admission-directory=/admission
             - --admin-listen=:7710
             - --log-format=json
             - --name=$(POD_NAME)
@@ -90,7 +89,6 @@ spec:
           volumeMounts:
             - {name: configuration, mountPath: /etc/ledgersync, readOnly: true}
             - {name: data, mountPath: /data}
-            - {name: admission, mountPath: /admission}
       volumes:
         - name: configuration
           secret: {secretName: ledgersync, defaultMode: 0440}
@@ -101,13 +99,6 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 1Ti}
-    # Records the node of the volume "data", so it must not be restored with that.
-    - metadata:
-        name: admission
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources:
-          requests: {storage: 1Gi}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -7,7 +7,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: No coordinator leads with a majority of the stores.
+          summary: No coordinator leads with a quorum of the voters. The reply to a status request names the absent members.
       - alert: LedgersyncProcessDown
         expr: up{job=~"ledgersync.*"} == 0
         for: 5m

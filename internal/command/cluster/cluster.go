@@ -39,6 +39,7 @@ const (
 	stopGracePeriod = 2 * time.Second
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
+	maxCoordinators = 3
 )
 
 // Spec describes a local cluster.
@@ -73,11 +74,14 @@ type Cluster struct {
 	// Exits delivers each unrequested end of a process. The owner must receive from it until Stop.
 	Exits <-chan Exit
 
-	spec       Spec
-	directory  *Directory
-	executable string
-	ports      portReservations
-	leader     *transport.LeaderClient
+	spec        Spec
+	directory   *Directory
+	executable  string
+	ports       portReservations
+	credentials *transport.Credentials
+	// coordinatorAddresses holds the listen addresses, which leader also uses.
+	coordinatorAddresses []string
+	leader               *transport.LeaderClient
 	// files holds the supervisor's copies of the inherited descriptors, in order.
 	files          []*os.File
 	livenessWriter *os.File
@@ -169,12 +173,6 @@ func (c *Cluster) WatchStatus(ctx context.Context) <-chan Observation {
 	return observations
 }
 
-// DrainStore does what the command "store drain" does.
-func (c *Cluster) DrainStore(ctx context.Context, name string) error {
-	_, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, c.leader, protocol.AdministerProcedure, &protocol.AdminRequest{DrainStore: name})
-	return err
-}
-
 // WriteAuditReport writes the node's audit report, as audit.WriteReport does.
 func (c *Cluster) WriteAuditReport(ctx context.Context, output io.Writer) error {
 	return audit.WriteReport(ctx, c.leader, output)
@@ -198,30 +196,33 @@ func (c *Cluster) prepare() error {
 		c.files = append(c.files, file)
 		_ = os.WriteFile(c.directory.getPath(runningFileName), []byte(c.spec.QueryListener.Addr().String()), 0o644) // A full disk must not prevent the start.
 	}
-	peerAddresses, err := c.directory.prepare(&c.spec, &c.ports)
+	if err := c.directory.prepare(&c.spec); err != nil {
+		return err
+	}
+	c.credentials, err = transport.LoadCredentials(c.directory.getPath(config.SecretFileName))
 	if err != nil {
 		return err
 	}
-	credentials, err := transport.LoadCredentials(c.directory.getPath(config.SecretFileName))
+	direct, advertised, err := c.addCoordinators()
 	if err != nil {
 		return err
 	}
-	direct, advertised, err := c.addCoordinators(peerAddresses)
-	if err != nil {
-		return err
-	}
-	c.leader = transport.NewLeaderClient(credentials, direct)
+	c.coordinatorAddresses = direct
+	c.leader = transport.NewLeaderClient(c.credentials, direct)
 	if err := errors.Join(c.addStores(), c.addWorkers()); err != nil {
 		return err
 	}
 	for _, process := range c.Processes {
 		process.arguments = append(process.arguments, "--coordinator-addresses", strings.Join(advertised, ","))
 	}
+	if err := c.migrateMembers(); err != nil {
+		return err
+	}
 	return c.directory.writeEndpoints(c.Processes, direct)
 }
 
 func (c *Cluster) addProcess(role string, index int, command ...string) (*Process, error) {
-	admin, err := c.ports.reserve(0)
+	admin, err := c.ports.reserve()
 	if err != nil {
 		return nil, err
 	}
@@ -246,8 +247,6 @@ func (c *Cluster) addProcess(role string, index int, command ...string) (*Proces
 	return process, nil
 }
 
-func getProcessName(role string, index int) string { return role + "-" + strconv.Itoa(index) }
-
 func (c *Cluster) advertise(owner *Process, listenAddress string) (string, error) {
 	if c.spec.Advertise == nil {
 		return listenAddress, nil
@@ -255,19 +254,19 @@ func (c *Cluster) advertise(owner *Process, listenAddress string) (string, error
 	return c.spec.Advertise(owner, listenAddress)
 }
 
-// addInternalPort gives owner its internal endpoint.
+// addInternalPort gives owner, a member of the node, its internal endpoint and the node's ID.
 func (c *Cluster) addInternalPort(owner *Process) (listenAddress, advertised string, err error) {
-	port, err := c.ports.reserve(0)
+	port, err := c.ports.reserve()
 	if err != nil {
 		return "", "", err
 	}
-	owner.arguments = append(owner.arguments, "--internal-listen", port.String())
+	owner.arguments = append(owner.arguments, "--internal-listen", port.String(), "--node-id", c.directory.Layout.NodeID)
 	advertised, err = c.advertise(owner, port.String())
 	return port.String(), advertised, err
 }
 
 // addCoordinators returns the coordinators' listen and advertised addresses.
-func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []string, err error) {
+func (c *Cluster) addCoordinators() (direct, advertised []string, err error) {
 	node, runID := c.spec.Node, rand.Text()
 	node.TrustedHashesFile, node.TrustedHashes, node.StoreNames = "", nil, nil
 	for _, index := range listStoreIndexes(c.spec.storeIndexes, node.Stores) {
@@ -278,25 +277,19 @@ func (c *Cluster) addCoordinators(peerAddresses []string) (direct, advertised []
 	}
 	// The workers share one bucket directory, so the stores fetch buckets only to answer their queries.
 	readThrough := fmt.Sprint("--read-through=", node.RemoteLevel != 0 && node.RemoteLevel < bucketlist.LevelCount)
-	count := len(peerAddresses)
-	direct, advertised, advertisedPeers := make([]string, count), make([]string, count), make([]string, count)
-	for index, peerAddress := range peerAddresses {
-		process, err := c.addProcess(RoleCoordinator, index, RoleCoordinator, "--index", strconv.Itoa(index), "--peer-listen", peerAddress, readThrough, "--replace-settings", "--run-id", runID)
+	direct, advertised = make([]string, c.spec.Coordinators), make([]string, c.spec.Coordinators)
+	for index := range c.spec.Coordinators {
+		process, err := c.addProcess(RoleCoordinator, index,
+			RoleCoordinator, "--index", strconv.Itoa(index), readThrough, "--replace-settings", "--run-id", runID)
 		if err != nil {
 			return nil, nil, err
 		}
 		if direct[index], advertised[index], err = c.addInternalPort(process); err != nil {
 			return nil, nil, err
 		}
-		if advertisedPeers[index], err = c.advertise(process, peerAddress); err != nil {
-			return nil, nil, err
-		}
 		// Unlike arguments, the environment is hidden from other users, and URLs may hold credentials.
 		process.environment = append(process.environment, config.ListVariables(node.AddFlags)...)
 		process.limitThreads(4)
-	}
-	for _, process := range c.ListProcesses(RoleCoordinator) {
-		process.arguments = append(process.arguments, "--peer-addresses", strings.Join(advertisedPeers, ","))
 	}
 	return direct, advertised, nil
 }
@@ -316,7 +309,7 @@ func (c *Cluster) addStores() error {
 			process.QueryAddress = c.spec.QueryListener.Addr().String()
 			c.setPortSharing(process, !slices.Contains(c.spec.drainedStores, process.Name))
 		} else {
-			port, err := c.ports.reserve(0)
+			port, err := c.ports.reserve()
 			if err != nil {
 				return err
 			}

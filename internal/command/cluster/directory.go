@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,13 +10,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 
 	"ledgersync/internal/command/config"
 	"ledgersync/internal/platform/jsonreply"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/storage/vfs"
-	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -28,17 +27,6 @@ const (
 	BucketDirectoryName   = "buckets"
 )
 
-// Layout is what a data directory records of the cluster that last ran in it.
-type Layout struct {
-	FormatVersion int `json:"format_version"`
-	Stores        int `json:"stores"`
-	Replicas      int `json:"replicas"`
-	// StoreIndexes is empty if they are 0 to Stores-1.
-	StoreIndexes []int `json:"store_indexes,omitempty"`
-	// PeerPorts has the etcd port of each coordinator. The catalog must re-form when one changes.
-	PeerPorts []uint16 `json:"peer_ports"`
-}
-
 // Directory is the locked data directory of a local cluster.
 type Directory struct {
 	Path   string // absolute
@@ -46,6 +34,9 @@ type Directory struct {
 
 	lock      io.Closer
 	isCreated bool // by OpenDirectory
+	// ReadRecord sets these. nodeID is that of the layout, or else of the members' directories.
+	nodeID              string
+	retiredCoordinators []string
 }
 
 // OpenDirectory locks path, and creates it if it is absent. It does not modify
@@ -80,74 +71,29 @@ func (d *Directory) Close() error {
 // GetLogDirectory returns the directory that holds one log for each process.
 func (d *Directory) GetLogDirectory() string { return d.getPath(LogDirectoryName) }
 
-// ListStoreDirectories returns the directories of the stores that have run here.
-func (d *Directory) ListStoreDirectories() []string {
-	var paths []string
-	for _, index := range listStoreIndexes(d.Layout.StoreIndexes, max(d.Layout.Stores, 1)) {
-		paths = append(paths, d.getPath(getProcessName(RoleStore, index)))
-	}
-	return paths
-}
-
 func (d *Directory) getPath(name string) string { return filepath.Join(d.Path, name) }
 
-func (d *Directory) readLayout() error {
-	content, err := os.ReadFile(d.getPath(layoutFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
+// prepare writes the files that the children read, and the layout. A new node, or one of an earlier release, gets its ID here.
+func (d *Directory) prepare(spec *Spec) error {
+	if err := os.MkdirAll(d.GetLogDirectory(), 0o755); err != nil {
 		return err
 	}
-	if err := json.Unmarshal(content, &d.Layout); err != nil {
-		return fmt.Errorf("parse %s: %w", layoutFileName, err)
-	}
-	if d.Layout.FormatVersion < 1 || d.Layout.FormatVersion > protocol.FormatVersion {
-		return fmt.Errorf("format version is %d, but this binary reads versions 1 to %d", d.Layout.FormatVersion, protocol.FormatVersion)
-	}
-	return nil
-}
-
-// prepare writes the files that the children read, and returns the listen address of each coordinator's etcd peer port.
-func (d *Directory) prepare(spec *Spec, ports *portReservations) ([]string, error) {
-	if err := os.MkdirAll(d.GetLogDirectory(), 0o755); err != nil {
-		return nil, err
-	}
 	if err := transport.CreateSecretFile(d.getPath(config.SecretFileName)); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
+		return err
 	}
 	// The copy serves restarted coordinators if the original was a pipe or has
 	// changed. Each run rewrites it, so it need not be durable.
 	var anchors bytes.Buffer
 	if err := archive.WriteTrustedHashes(&anchors, spec.Anchors); err != nil {
-		return nil, err
+		return err
 	}
 	if err := os.WriteFile(d.getPath(trustedHashesFileName), anchors.Bytes(), 0o644); err != nil {
-		return nil, err
+		return err
 	}
-
-	layout := Layout{FormatVersion: protocol.FormatVersion, Stores: spec.Node.Stores, StoreIndexes: spec.storeIndexes, Replicas: spec.Node.Replicas, PeerPorts: make([]uint16, spec.Coordinators)}
-	copy(layout.PeerPorts, d.Layout.PeerPorts)
-	addresses := make([]string, spec.Coordinators)
-	for index, port := range layout.PeerPorts {
-		address, err := ports.reserve(port)
-		if err != nil {
-			address, err = ports.reserve(0)
-		}
-		if err != nil {
-			return nil, err
-		}
-		layout.PeerPorts[index], addresses[index] = address.Port(), address.String()
-	}
-	if reflect.DeepEqual(layout, d.Layout) {
-		return addresses, nil
-	}
-	d.Layout = layout
-	content, err := json.Marshal(layout)
-	if err != nil {
-		return nil, err
-	}
-	return addresses, vfs.WriteFile(vfs.OS{}, d.getPath(layoutFileName), append(content, '\n'))
+	return d.writeLayout(Layout{
+		NodeID:       cmp.Or(d.Layout.NodeID, d.nodeID, config.GenerateNodeID()),
+		Coordinators: spec.Coordinators, Stores: spec.Node.Stores, StoreIndexes: spec.storeIndexes, Replicas: spec.Node.Replicas,
+	})
 }
 
 // Endpoints lists the addresses of the cluster that last ran in a data directory.
@@ -168,15 +114,26 @@ func (d *Directory) writeEndpoints(processes []*Process, coordinators []string) 
 	return os.WriteFile(d.getPath(endpointsFileName), append(content, '\n'), 0o644)
 }
 
-// ReadMembership returns how to reach the coordinators of the cluster that runs in the data directory at path.
-func ReadMembership(path string) (config.Membership, error) {
+func readEndpoints(path string) (endpoints Endpoints, err error) {
 	content, err := os.ReadFile(filepath.Join(path, endpointsFileName))
-	var endpoints Endpoints
 	if err == nil {
 		err = json.Unmarshal(content, &endpoints)
 	}
+	return endpoints, err
+}
+
+// ReadMembership returns how to reach the coordinators of the cluster that runs in the data directory at path.
+func ReadMembership(path string) (config.Membership, error) {
+	endpoints, err := readEndpoints(path)
 	if err != nil {
 		return config.Membership{}, fmt.Errorf("%s is not the data directory of a sync command: %w", path, err)
 	}
 	return config.Membership{CoordinatorAddresses: endpoints.Coordinators, SecretFile: filepath.Join(path, config.SecretFileName)}, nil
+}
+
+// RunsStore reports whether the cluster in the data directory at path has a store process with the given name.
+func RunsStore(path, name string) bool {
+	endpoints, _ := readEndpoints(path)
+	_, isStore := parseProcessName(RoleStore, name)
+	return isStore && endpoints.Admin[name] != ""
 }

@@ -17,8 +17,8 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // socket in the meantime.
 type portReservations struct{ sockets []int }
 
-// reserve returns the address of the given port, or of a free one if port is 0.
-func (r *portReservations) reserve(port uint16) (netip.AddrPort, error) {
+// reserve returns the address of a free port.
+func (r *portReservations) reserve() (netip.AddrPort, error) {
 	syscall.ForkLock.RLock()
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -26,18 +26,18 @@ func (r *portReservations) reserve(port uint16) (netip.AddrPort, error) {
 	}
 	syscall.ForkLock.RUnlock()
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("reserve loopback port %d: %w", port, err)
+		return netip.AddrPort{}, fmt.Errorf("reserve a loopback port: %w", err)
 	}
 	r.sockets = append(r.sockets, socket)
 	var bound syscall.Sockaddr
 	if err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
-		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: int(port), Addr: loopback.As4()})
+		err = syscall.Bind(socket, &syscall.SockaddrInet4{Addr: loopback.As4()})
 	}
 	if err == nil {
 		bound, err = syscall.Getsockname(socket)
 	}
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("reserve loopback port %d: %w", port, err)
+		return netip.AddrPort{}, fmt.Errorf("reserve a loopback port: %w", err)
 	}
 	return netip.AddrPortFrom(loopback, uint16(bound.(*syscall.SockaddrInet4).Port)), nil
 }

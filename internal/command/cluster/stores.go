@@ -13,13 +13,10 @@ import (
 // SelectStores sets the stores that s runs: the members and draining stores of record, then those of the previous run with the drained ones last, then new ones.
 func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 	var indexes []int
-	names := slices.Clone(record.Draining)
-	for _, member := range record.Members {
-		names = append(names, member.Name)
-	}
-	for _, name := range names {
-		var index int
-		if _, err := fmt.Sscanf(name, RoleStore+"-%d", &index); err == nil && !slices.Contains(indexes, index) {
+	for _, store := range record.Stores {
+		if store.State == protocol.MemberRemoved {
+			s.drainedStores = append(s.drainedStores, store.Name)
+		} else if index, isProcess := parseProcessName(RoleStore, store.Name); isProcess {
 			indexes = append(indexes, index)
 		}
 	}
@@ -27,14 +24,14 @@ func (s *Spec) SelectStores(previous Layout, record *protocol.Record) error {
 		return fmt.Errorf("--stores is %d, but %s holds part of the node; remove it first with 'ledgersync store drain'",
 			s.Node.Stores, getProcessName(RoleStore, indexes[s.Node.Stores]))
 	}
-	isDrained := func(index int) bool { return slices.Contains(record.Drained, getProcessName(RoleStore, index)) }
-	earlier, candidates := listStoreIndexes(previous.StoreIndexes, previous.Stores), listStoreIndexes(nil, s.Node.Stores+len(record.Drained))
+	isDrained := func(index int) bool { return slices.Contains(s.drainedStores, getProcessName(RoleStore, index)) }
+	earlier := listStoreIndexes(previous.StoreIndexes, previous.Stores)
+	candidates := listStoreIndexes(nil, s.Node.Stores+len(s.drainedStores))
 	for _, index := range slices.Concat(slices.DeleteFunc(slices.Clone(earlier), isDrained), earlier, slices.DeleteFunc(candidates, isDrained)) {
 		if len(indexes) < s.Node.Stores && !slices.Contains(indexes, index) {
 			indexes = append(indexes, index)
 		}
 	}
-	s.drainedStores = record.Drained
 	if slices.Sort(indexes); !slices.Equal(indexes, listStoreIndexes(nil, s.Node.Stores)) {
 		s.storeIndexes = indexes
 	}

@@ -7,8 +7,16 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
+// newRecord returns a record whose stores have the given states, in the order of their indexes.
+func newRecord(states ...protocol.MemberState) (record protocol.Record) {
+	for index, state := range states {
+		record.Stores = append(record.Stores, protocol.StoreMember{Member: protocol.Member{Name: getProcessName(RoleStore, index)}, State: state})
+	}
+	return record
+}
+
 func TestMembersAreSelectedFirst(t *testing.T) {
-	drained := protocol.Record{Members: []protocol.Member{{Name: "store-1"}, {Name: "store-2"}}, Drained: []string{"store-0"}}
+	drained := newRecord(protocol.MemberRemoved, protocol.MemberActive, protocol.MemberActive)
 	for name, test := range map[string]struct {
 		previous Layout
 		record   protocol.Record
@@ -18,7 +26,7 @@ func TestMembersAreSelectedFirst(t *testing.T) {
 		"lowered count": {Layout{Stores: 3}, drained, []int{1, 2}},
 		"raised count":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, drained, []int{1, 2, 3}},
 		"same count":    {Layout{Stores: 3}, drained, []int{0, 1, 2}},
-		"lost layout":   {Layout{}, protocol.Record{Members: drained.Members}, []int{1, 2}},
+		"lost layout":   {Layout{}, protocol.Record{Stores: drained.Stores[1:]}, []int{1, 2}},
 		"lost records":  {Layout{Stores: 2, StoreIndexes: []int{1, 2}}, protocol.Record{}, []int{1, 2}},
 	} {
 		var spec Spec
@@ -30,10 +38,10 @@ func TestMembersAreSelectedFirst(t *testing.T) {
 	}
 }
 
-func TestDrainingStoreThatIsNoMemberIsNotOmitted(t *testing.T) {
+func TestDrainingStoreIsNotOmitted(t *testing.T) {
 	var spec Spec
 	spec.Node.Stores = 1
-	if spec.SelectStores(Layout{Stores: 2}, &protocol.Record{Members: []protocol.Member{{Name: "store-0"}}, Draining: []string{"store-1"}}) == nil {
+	if spec.SelectStores(Layout{Stores: 2}, new(newRecord(protocol.MemberActive, protocol.MemberDraining))) == nil {
 		t.Fatal("expected a refusal of --stores 1, actual none")
 	}
 }

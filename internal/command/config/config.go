@@ -72,6 +72,11 @@ func Apply(flags *pflag.FlagSet, section string, schema Schema) error {
 }
 
 func applyEnvironment(flags *pflag.FlagSet) (err error) {
+	for name := range removedFlags {
+		if variable := GetVariableName(name); os.Getenv(variable) != "" {
+			return CheckRemovedFlag("the variable "+variable, name)
+		}
+	}
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := GetVariableName(flag.Name)
 		text := strings.TrimSpace(os.Getenv(variable))
@@ -105,6 +110,9 @@ func setFlag(flag *pflag.Flag, source string, values []string) error {
 func applyFile(flags *pflag.FlagSet, path, section string, schema Schema) error {
 	document, err := readDocument(path)
 	if err != nil {
+		return err
+	}
+	if err := checkRemovedKeys(document); err != nil {
 		return err
 	}
 	if unknown := findUnknownKeys(document, schema); len(unknown) > 0 {

@@ -57,8 +57,9 @@ func (n *Node) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&n.Engine, "engine", n.Engine, "`engine`: replay executes what it can and proves the rest from --meta-source, meta proves every ledger from it, none only proves files by hash")
 	flags.StringVar(&n.Passphrase, "network-passphrase", n.Passphrase, "network `passphrase` (default: found from the mirrors and the trust source)")
 	flags.IntVar(&n.SegmentLedgers, "segment-ledgers", n.SegmentLedgers, "ledgers in a segment, a multiple of 64, fixed when the node is created (default 256)")
-	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores: no more can join, and a cold start waits for as many (default: that of --store-names, or 1)")
-	flags.StringSliceVar(&n.StoreNames, "store-names", n.StoreNames, "`NAME` of each store, separated by commas: no other can join, and a cold start waits for these")
+	flags.IntVar(&n.Stores, "stores", n.Stores, "number of stores that sync runs, or that init names (default: that of --store-names, or 1)")
+	flags.StringSliceVar(&n.StoreNames, "store-names", n.StoreNames,
+		"`NAME` of each store of a new node, separated by commas; 'store add' and 'store drain' change the members later")
 	flags.IntVar(&n.Workers, "workers", n.Workers, "number of workers (default: to suit this machine for sync, unknown for a coordinator)")
 	flags.IntVar(&n.Replicas, "replicas", n.Replicas, "copies of each segment (default min(2, stores))")
 	flags.IntVar(&n.RemoteLevel, "remote-level", n.RemoteLevel, "first `level` of the bucket list that workers query at the stores instead of loading it: 5 to 10, or 11 for none (default 7, and 11 for sync)")
@@ -147,11 +148,12 @@ func (n *Node) ResolveCounts() error {
 	if n.Replicas == 0 {
 		n.Replicas = min(2, n.Stores)
 	}
+	if err := n.checkStoreNames(); err != nil {
+		return err
+	}
 	switch {
 	case n.Stores < 0 || n.Stores > MaxProcesses:
 		return fmt.Errorf("--stores is %d, expected 1 to %d", n.Stores, MaxProcesses)
-	case len(n.StoreNames) > 0 && (len(n.StoreNames) != n.Stores || len(slices.Compact(slices.Sorted(slices.Values(n.StoreNames)))) != n.Stores || slices.Contains(n.StoreNames, "")):
-		return fmt.Errorf("--store-names is %q, expected %d distinct names as --stores counts", n.StoreNames, n.Stores)
 	case n.Workers < 0 || n.Workers > MaxProcesses:
 		return fmt.Errorf("--workers is %d, expected 1 to %d", n.Workers, MaxProcesses)
 	case n.Replicas < 0 || n.Replicas > n.Stores:

@@ -16,7 +16,7 @@ const SyncSection = "sync"
 var roleSections = []string{"store", "coordinator", "worker"}
 
 // internalPortKeys configure ports that sync binds to loopback under a secret of its own.
-var internalPortKeys = []string{"secret_file", "internal_listen", "peer_listen", "admin_listen"}
+var internalPortKeys = []string{"secret_file", "internal_listen", "admin_listen"}
 
 // ForwardedFlags holds, by role, the settings that sync has no flag for and passes on to its children.
 var ForwardedFlags = map[string][]string{"store": {"cache-mb", "bucket-cache-mb", "scrub-mb-s"}, "worker": {"bucket-cache-mb"}}

@@ -21,7 +21,7 @@ import (
 
 // Default addresses.
 const (
-	DefaultCoordinatorPort = 7700 // its etcd peer port is the next one
+	DefaultCoordinatorPort = 7700
 	DefaultStorePort       = 7702
 	DefaultQueryAddress    = "127.0.0.1:8000"
 )

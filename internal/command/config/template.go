@@ -34,8 +34,8 @@ func formatTOML(value any) (string, error) {
 	return strings.TrimSpace(text.String()), err
 }
 
-// CreateFiles writes a commented configuration file and a new secret into
-// directory. Settings that node lacks are left as comments. If either file
+// CreateFiles writes a commented configuration file, with a new node_id and the names of the
+// stores, and a new secret into directory. Settings that node lacks are left as comments. If either file
 // exists it writes nothing and fails with fs.ErrExist.
 func CreateFiles(directory string, coordinatorAddresses []string, node Node) error {
 	membership := Membership{CoordinatorAddresses: coordinatorAddresses, SecretFile: SecretFileName}
@@ -44,6 +44,9 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 	}
 	if err := errors.Join(CheckCoordinatorCount("the number of --coordinator-addresses", len(coordinatorAddresses)), node.ResolveCounts()); err != nil {
 		return err
+	}
+	for index := len(node.StoreNames); index < node.Stores; index++ {
+		node.StoreNames = append(node.StoreNames, GetStoreName(index))
 	}
 	mirrors, err := node.ResolveMirrors()
 	if err != nil {
@@ -62,7 +65,8 @@ func CreateFiles(directory string, coordinatorAddresses []string, node Node) err
 	}
 	var content bytes.Buffer
 	parsed := template.Must(template.New(FileName).Funcs(template.FuncMap{"toml": formatTOML}).Parse(templateText))
-	if err := parsed.Execute(&content, map[string]any{"Membership": membership, "Node": node, "Mirrors": mirrors}); err != nil {
+	values := map[string]any{"NodeID": GenerateNodeID(), "Membership": membership, "Node": node, "Mirrors": mirrors}
+	if err := parsed.Execute(&content, values); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, FileName)

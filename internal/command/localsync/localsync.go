@@ -17,7 +17,6 @@ import (
 	"ledgersync/internal/command/preflight"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
-	"ledgersync/internal/store"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
@@ -63,14 +62,15 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return &InputError{err}
 	}
-	stored, err := checkStoredNode(directory, spec)
+	record, err := checkStoredNode(directory, spec)
 	if err != nil {
 		return fmt.Errorf("--data %s: %w", options.Directory, err)
 	}
-	if err := checkSourceDirectories(sources, &stored.Record.Settings); err != nil {
+	if err := checkSourceDirectories(sources, &record.Settings); err != nil {
 		return err
 	}
-	if stored.Identity == nil {
+	isResuming := record.Identity != protocol.Identity{}
+	if !isResuming {
 		if err := preflight.AdoptCloneSources(ctx, &spec.Node, sources); err != nil {
 			return err
 		}
@@ -87,10 +87,10 @@ func Run(ctx context.Context, options Options) error {
 		MetaSources: sources.MetaSources, CloneSources: sources.CloneSources,
 		Mirrors: sources.Mirrors, Anchors: sources.Anchors, NetworkURLs: spec.Node.NetworkURLs,
 		Passphrase: spec.Node.Passphrase, PassphraseSource: "--network-passphrase",
-		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: stored.Record.Watermark.Ledger,
+		Engine: spec.Node.Engine, Directory: directory.Path, Replicas: spec.Node.Replicas, Watermark: record.Watermark.Ledger,
 		Warn: func(message string) { warnings <- message },
 	}
-	if stored.Identity != nil {
+	if isResuming {
 		checks.IsResuming, checks.PassphraseSource = true, "the data directory "+options.Directory
 	}
 	if err := preflight.Run(ctx, checks); err != nil {
@@ -102,6 +102,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer processes.Stop()
 	processes.Start()
+	go processes.RemoveRetiredCoordinators(ctx)
 	fmt.Fprintf(options.Diagnostics, "Query endpoint: %s\nCoordinators: %d, stores: %d, workers: %d. Logs: %s\n",
 		url, spec.Coordinators, spec.Node.Stores, spec.Node.Workers, directory.GetLogDirectory())
 	m := &monitor{Options: &options, cluster: processes, logDirectory: directory.GetLogDirectory(), start: start, warnings: warnings}
@@ -122,7 +123,7 @@ func saveAuditReport(ctx context.Context, processes *cluster.Cluster, writeOutpu
 // resolveSpec validates spec and sets its defaults.
 func resolveSpec(spec *cluster.Spec, previous cluster.Layout) (config.Sources, error) {
 	node := &spec.Node
-	spec.Coordinators = cmp.Or(spec.Coordinators, len(previous.PeerPorts), 1)
+	spec.Coordinators = cmp.Or(spec.Coordinators, previous.Coordinators, 1)
 	if err := config.CheckCoordinatorCount("--coordinators", spec.Coordinators); err != nil {
 		return config.Sources{}, err
 	}
@@ -167,34 +168,29 @@ func checkSourceDirectories(sources config.Sources, stored *protocol.NodeSetting
 	return nil
 }
 
-// checkStoredNode returns an error if the stores in directory contradict spec.
-// Otherwise it gives spec their names, passphrase and segment size, and returns their
-// identity, which is nil for a new node, and their newest record.
-func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (newest store.DirectoryInfo, err error) {
-	node, paths := &spec.Node, directory.ListStoreDirectories()
-	for _, path := range paths {
-		info, err := store.ReadDirectory(path)
-		if err != nil {
-			return newest, err
-		}
-		if info.Identity == nil {
-			continue
-		}
-		node.Passphrase = cmp.Or(node.Passphrase, info.Identity.Passphrase)
-		node.SegmentLedgers = cmp.Or(node.SegmentLedgers, int(info.Identity.SegmentSize))
+// checkStoredNode returns an error if the members in directory contradict spec. Otherwise it gives spec their
+// names, passphrase and segment size, and returns their newest record, whose identity is zero for a new node.
+func checkStoredNode(directory *cluster.Directory, spec *cluster.Spec) (*protocol.Record, error) {
+	record, err := directory.ReadRecord(spec.Coordinators)
+	if err != nil {
+		return nil, err
+	}
+	if stored, node := record.Identity, &spec.Node; stored != (protocol.Identity{}) {
+		node.Passphrase = cmp.Or(node.Passphrase, stored.Passphrase)
+		node.SegmentLedgers = cmp.Or(node.SegmentLedgers, int(stored.SegmentSize))
 		requested := protocol.Identity{
-			FormatVersion: protocol.FormatVersion, Engine: node.Engine, Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
+			FormatVersion: protocol.FormatVersion, Engine: node.Engine,
+			Passphrase: node.Passphrase, SegmentSize: chain.SegmentSize(node.SegmentLedgers),
 		}
-		if err := requested.CheckMatch(*info.Identity); err != nil {
-			return newest, fmt.Errorf("it holds a node that does not match the flags: %w", err)
-		}
-		if anchor, stored, found := segmentstore.FindStoredAnchor(vfs.OS{}, path, spec.Anchors); found && stored != anchor.Hash {
-			return newest, fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
-				info.Identity.Passphrase, anchor.Ledger, stored, anchor.Hash)
-		}
-		if newest.Identity == nil || cmp.Or(cmp.Compare(info.Record.Epoch, newest.Record.Epoch), cmp.Compare(info.Record.MembershipVersion, newest.Record.MembershipVersion)) > 0 {
-			newest = info
+		if err := requested.CheckMatch(stored); err != nil {
+			return nil, fmt.Errorf("it holds a node that does not match the flags: %w", err)
 		}
 	}
-	return newest, spec.SelectStores(directory.Layout, &newest.Record)
+	for _, path := range directory.ListStoreDirectories() {
+		if anchor, hash, found := segmentstore.FindStoredAnchor(vfs.OS{}, path, spec.Anchors); found && hash != anchor.Hash {
+			return nil, fmt.Errorf("it holds another chain, %q: its ledger %d has the hash %s, but the trusted hash is %s",
+				record.Identity.Passphrase, anchor.Ledger, hash, anchor.Hash)
+		}
+	}
+	return record, spec.SelectStores(directory.Layout, record)
 }

@@ -36,6 +36,13 @@ func formatLag(status *protocol.Status) string {
 	return lag + "; the network has not answered"
 }
 
+func formatSyncedLedger(status *protocol.Status) string {
+	if status.SyncedLedger == nil {
+		return "none, while ledgers below the watermark have no copy"
+	}
+	return fmt.Sprint(*status.SyncedLedger)
+}
+
 func formatSettings(settings protocol.SettingsStatus) string {
 	storeTimeout := "by size"
 	if settings.StoreTimeoutSeconds > 0 {

@@ -154,6 +154,7 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 	}
 	t.addRow("network", status.Identity.Passphrase)
 	t.addRow("cluster", fmt.Sprintf("engine %s, %d replicas, leader %s in epoch %d", status.Identity.Engine, status.Replicas, status.Leader, status.Epoch))
+	t.addRow("voters", strings.Join(status.Voters, ", "))
 	t.addRow("settings", formatSettings(status.Settings))
 	if len(status.UnavailableRanges) > 0 {
 		t.addRow("unavailable", status.UnavailableRanges)
@@ -177,6 +178,7 @@ func WriteStatus(output io.Writer, status *protocol.Status) error {
 
 func (t table) addSummary(status *protocol.Status) {
 	t.addRow("watermark", fmt.Sprintf("%d of %d, %s transactions", status.Watermark, status.Target, formatCount(status.Progress.Transactions)))
+	t.addRow("synced ledger", formatSyncedLedger(status))
 	t.addRow("header hash", status.HeaderHash)
 	t.addRow("state hash", status.StateHash)
 	t.addRow("content digest", status.ContentDigest)
@@ -210,7 +212,7 @@ func (t table) addStores(stores []protocol.StoreStatus) {
 		case !store.Connected:
 			condition = "disconnected"
 		case store.Waiting:
-			condition = "waiting to join"
+			condition = "not a member"
 		case store.Draining:
 			condition = "draining"
 		case store.DiskBlocked:

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/command/config"
+	"ledgersync/internal/wire/protocol"
+)
+
+func init() {
+	rootCommands = append(rootCommands, func() *cobra.Command {
+		return newParentCommand("member", "Remove a lost store or coordinator from a cluster", []func() *cobra.Command{newMemberRemoveCommand})
+	})
+}
+
+func newStoreAddCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:   "add NAME",
+		Short: "Make a store a member of a running cluster",
+		Long: `Start the store with --name NAME, before or after this command. It then receives its share of the
+segments. The configuration needs no change, and no process needs a restart. A drained store may be added again.`,
+		Example: "  ledgersync store add --config ledgersync.toml store-3",
+	}, "The store is a member.", func(name string) (protocol.AdminRequest, error) {
+		return protocol.AdminRequest{AddStore: name}, config.CheckName("NAME", name)
+	})
+}
+
+func newStoreDrainCommand() *cobra.Command {
+	var cancels, discardsLastCopies bool
+	command := newAdminCommand(&cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a store's segments to the other stores and remove it from the cluster",
+		Long: `A store that is not connected is removed at once. A drain is refused if the remaining connected stores
+could not advance the watermark, or if a store that is not connected may hold the last copies of reported ledgers.
+The configuration needs no change, and no process needs a restart.
+
+A drain needs a quorum. If the node waits for a store that is gone, use 'ledgersync member remove --lost'.`,
+		Example: "  ledgersync store drain --config ledgersync.toml store-2",
+	}, "The store is draining. Stop it once 'ledgersync status' no longer lists it.", func(name string) (protocol.AdminRequest, error) {
+		switch {
+		case name == "":
+			return protocol.AdminRequest{}, errors.New("NAME is empty, expected a store that 'ledgersync status' lists")
+		case cancels:
+			return protocol.AdminRequest{CancelDrain: name}, nil
+		}
+		return protocol.AdminRequest{DrainStore: name, DiscardsLastCopies: discardsLastCopies}, nil
+	})
+	command.Flags().BoolVar(&cancels, "cancel", false, "cancel the drain, or let a drained store join again")
+	command.Flags().BoolVar(&discardsLastCopies, "discard-last-copies", false,
+		"remove a store that is not connected even if no other has its ledgers, which are then replayed")
+	return command
+}
+
+func newMemberRemoveCommand() *cobra.Command {
+	var target clusterSelector
+	var isLost, isUnsafe bool
+	command := &cobra.Command{
+		Use:   "remove --lost NAME",
+		Short: "Let a cluster start without a store or coordinator that is permanently gone",
+		Long: `After a majority of its voters has restarted, a node waits for every member, since an absent one may
+hold the newest watermark. Status names those. This command states that one of them will not return.
+NAME is a store's name, or a coordinator's name or address. Repeat the command for each lost member.
+
+If the lost members held a majority of the votes, the command also needs --unsafe. Make sure that they
+are stopped: if they still run, their clients get a stale watermark. The watermark may fall.`,
+		Example: "  ledgersync member remove --config ledgersync.toml --lost store-2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if !isLost {
+				return newUsageError("--lost is required, and states that %s is permanently gone; 'ledgersync store drain' removes a running store",
+					arguments[0])
+			}
+			membership, credentials, err := target.resolve()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+			defer cancel()
+			request := protocol.RemoveLostRequest{Name: arguments[0], IsUnsafe: isUnsafe}
+			outcome, err := cluster.RemoveLostMember(ctx, credentials, membership.CoordinatorAddresses, request)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), outcome)
+			return err
+		},
+	}
+	target.addFlags(command)
+	command.Flags().BoolVar(&isLost, "lost", false, "state that the member is permanently gone")
+	command.Flags().BoolVar(&isUnsafe, "unsafe", false, "remove it even if the lost members held a majority of the votes")
+	return makeConfigurable(command)
+}
