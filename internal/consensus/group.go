@@ -21,7 +21,7 @@ type group struct {
 	// confirmedReads wait for their entries, in order.
 	confirmedReads []confirmedRead
 
-	// leaderID is the established leader that this node last heard, at leaderTime.
+	// leaderID is the leader that this node last heard. leaderTime is when, or zero if that leader had no quorum.
 	leaderID   uint64
 	leaderTime time.Time
 	tickTime   time.Time
@@ -52,7 +52,7 @@ func (m *machine) hasQuorum() bool {
 		return false
 	}
 	if g.isEstablishedLeader() {
-		return true
+		return g.leadership.term != g.applied.Position.Term || !g.leadership.isIsolated
 	}
 	return g.leaderID == g.BasicStatus().Lead && g.findNode(g.leaderID) != nil && m.now.Sub(g.leaderTime) < m.timeout
 }
@@ -73,7 +73,7 @@ func (m *machine) tickGroup() {
 	if isDue || g.isEstablishedLeader() {
 		g.tickTime = m.now
 		g.Tick()
-		m.drainReady(true)
+		m.drainReady(causeTick)
 	}
 	if !g.campaignTime.IsZero() && !m.now.Before(g.campaignTime) {
 		g.campaignTime = time.Time{}
@@ -116,9 +116,15 @@ func (m *machine) receiveRaft(p *peer, received *message) {
 	g.senders[decoded.GetFrom()] = p.Process
 	g.leadership.recordActivity(decoded.GetFrom(), m.now)
 	_ = g.Step(decoded) // fails for a reply from a removed node
-	if g.BasicStatus().Lead == decoded.GetFrom() && received.Header.LeaderAddress == p.Address {
+	if g.BasicStatus().Lead == decoded.GetFrom() {
 		g.leaderID = decoded.GetFrom()
-		g.leaderTime = m.now
+		g.leaderTime = time.Time{}
+		if received.Header.hasQuorum() {
+			g.leaderTime = m.now
+		}
+	}
+	if received.IsToLearner {
+		m.drainReady(causeLearnerMessage)
 	}
 	m.drainGroup()
 	if !hadQuorum && m.hasQuorum() {
@@ -131,12 +137,21 @@ func (m *machine) receiveRaft(p *peer, received *message) {
 
 func (m *machine) drainGroup() {
 	if m.group != nil {
-		m.drainReady(false)
+		m.drainReady(causeOther)
 	}
 }
 
-// drainReady processes all output of the raft node. isTick is true if that output comes from its clock.
-func (m *machine) drainReady(isTick bool) {
+// outputCause is the input that made the raft node produce its pending output.
+type outputCause int
+
+const (
+	causeOther outputCause = iota
+	causeTick
+	causeLearnerMessage
+)
+
+// drainReady processes all output of the raft node.
+func (m *machine) drainReady(cause outputCause) {
 	g := m.group
 	for m.releaseAcknowledgements(); g.HasReady(); m.releaseAcknowledgements() {
 		messages, readStates := g.processReady()
@@ -147,24 +162,24 @@ func (m *machine) drainReady(isTick bool) {
 			m.committed = g.applied
 		}
 		for _, produced := range messages {
-			m.routeRaft(produced, isTick)
+			m.routeRaft(produced, cause)
 		}
 		m.confirmReads(readStates)
 	}
 }
 
-func (m *machine) routeRaft(produced *pb.Message, isTick bool) {
+func (m *machine) routeRaft(produced *pb.Message, cause outputCause) {
 	g := m.group
 	switch produced.GetType() {
 	case pb.MsgAppResp:
 		// An entry commits only when it is on the disks of a quorum.
-		if !produced.GetReject() {
+		if !produced.GetReject() && cause != causeLearnerMessage {
 			g.holdAcknowledgement(heldAcknowledgement{m.disk.stored.Position, produced})
 			return
 		}
 	case pb.MsgHeartbeat:
 		// Raft confirms a read with a heartbeat to every node. Only the voters' replies count, so the cost need not grow with the learners.
-		if !isTick && !g.applied.isVoter(produced.GetTo()) {
+		if cause != causeTick && g.isLearner(produced.GetTo()) {
 			return
 		}
 	}
@@ -178,12 +193,12 @@ func (g *group) holdAcknowledgement(held heldAcknowledgement) {
 	}), held)
 }
 
-// releaseAcknowledgements sends those whose entries are durable. A learner sends all, so a failing disk does not stop its reads.
+// releaseAcknowledgements sends those whose entries are durable.
 func (m *machine) releaseAcknowledgements() {
 	g := m.group
 	for len(g.heldAcknowledgements) > 0 {
 		held := g.heldAcknowledgements[0]
-		if g.mayVote() && held.position.compare(m.disk.savedPosition) > 0 {
+		if held.position.compare(m.disk.savedPosition) > 0 {
 			return
 		}
 		g.heldAcknowledgements = g.heldAcknowledgements[1:]
@@ -203,7 +218,9 @@ func (m *machine) deliverRaft(produced *pb.Message) {
 		isKnown = true
 	}
 	if isKnown {
-		m.sendToProcess(recipient, &message{Kind: kindRaft, Generation: g.generation, Raft: mustSucceed(proto.Marshal(produced))})
+		m.sendToProcess(recipient, &message{
+			Kind: kindRaft, Generation: g.generation, Raft: mustSucceed(proto.Marshal(produced)), IsToLearner: g.isLearner(produced.GetTo()),
+		})
 	}
 	// If the snapshot is lost, the node rejects the next entry and gets another one.
 	if produced.GetType() == pb.MsgSnap {

@@ -20,6 +20,8 @@ type leadership struct {
 	activeTimes map[uint64]time.Time
 	// presentTimes holds when each listed coordinator last had a node.
 	presentTimes map[string]time.Time
+	// isIsolated is true while no quorum answers. Raft notices that only at its next timeout.
+	isIsolated bool
 	// isChanging is true from a change of the configuration until nothing is left to change.
 	isChanging bool
 }
@@ -65,12 +67,19 @@ func (m *machine) reconcile() {
 		return
 	}
 	g := m.group
+	if term := g.applied.Position.Term; g.leadership.term != term {
+		g.leadership = leadership{term: term, activeTimes: map[uint64]time.Time{}, presentTimes: map[string]time.Time{}}
+	}
+	candidates := m.listCandidates()
+	isCandidate := func(voter Node) bool { return findCandidate(candidates, voter.RaftID) != nil }
+	g.leadership.isIsolated = !g.applied.isQuorum(isCandidate)
+	// A leader that hears no quorum may itself be cut off, and must not judge the others.
+	if g.leadership.isIsolated {
+		return
+	}
 	// Raft allows one uncommitted change.
 	if g.configurationIndex > g.applied.Position.Index {
 		return
-	}
-	if term := g.applied.Position.Term; g.leadership.term != term {
-		g.leadership = leadership{term: term, activeTimes: map[uint64]time.Time{}, presentTimes: map[string]time.Time{}}
 	}
 	if len(g.last.PreviousVoters) > 0 {
 		next := *g.last
@@ -79,11 +88,6 @@ func (m *machine) reconcile() {
 		return
 	}
 	g.leadership.isChanging = false
-	candidates := m.listCandidates()
-	// A leader that hears no quorum may itself be cut off, and must not judge the others.
-	if !g.last.isQuorum(func(voter Node) bool { return findCandidate(candidates, voter.RaftID) != nil }) {
-		return
-	}
 	next := planConfiguration(g.last, candidates, g.raftID)
 	if successor := m.findSuccessor(next, candidates); successor != nil {
 		g.TransferLeader(successor.RaftID)
@@ -213,6 +217,13 @@ func (m *machine) describeRefusal(p *peer) string {
 // findSuccessor returns a present voter that is of a better class than the leader, or nil.
 func (m *machine) findSuccessor(next *State, candidates []candidate) *candidate {
 	g := m.group
+	// A new leader answers no read until it has committed an entry.
+	if !g.last.isQuorum(func(voter Node) bool {
+		c := findCandidate(candidates, voter.RaftID)
+		return c != nil && c.isWritable
+	}) {
+		return nil
+	}
 	ownClass := findCandidate(candidates, g.raftID).getClass(g.last)
 	for _, voter := range next.Voters {
 		c := findCandidate(candidates, voter.RaftID)

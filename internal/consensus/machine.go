@@ -212,7 +212,7 @@ func (m *machine) sendHellos() {
 		}
 	}
 	switch {
-	case m.isEstablishedLeader():
+	case m.isEstablishedLeader() && m.hasQuorum():
 		nodes := slices.Concat(stored.Voters, stored.Learners)
 		addresses = slices.DeleteFunc(append(addresses, storeAddresses...), func(address string) bool {
 			return slices.ContainsFunc(nodes, func(node Node) bool { return node.Address == address })

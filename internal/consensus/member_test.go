@@ -43,7 +43,7 @@ func TestRestartsInTurnBesideDeadStoreNeedNoColdStart(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if actual := c.getStatus("c0").Generation; actual != generation {
-			t.Fatalf("generation: expected %d, actual %d", generation, actual)
+			c.t.Fatalf("generation: expected %d, actual %d", generation, actual)
 		}
 	})
 }
@@ -86,7 +86,7 @@ func TestColdStartWaitsForAbsentStoreUntilItIsDeclaredLost(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.setWatermark("c0", 5)
 		if err := c.hosts["c0"].DeclareLost("s2", false); !errors.Is(err, ErrHasQuorum) {
-			t.Fatalf("declare a loss with a quorum: expected ErrHasQuorum, actual %v", err)
+			c.t.Fatalf("declare a loss with a quorum: expected ErrHasQuorum, actual %v", err)
 		}
 		c.kill(c.listAll()...)
 		c.start("c0", "s0")
@@ -97,7 +97,7 @@ func TestColdStartWaitsForAbsentStoreUntilItIsDeclaredLost(t *testing.T) {
 			expected string
 		}{{"s0", false, "not an absent member"}, {"s1", false, "<nil>"}, {"s2", false, "--unsafe"}, {"s2", true, "<nil>"}} {
 			if actual := fmt.Sprint(c.hosts["c0"].DeclareLost(step.name, step.isUnsafe)); !strings.Contains(actual, step.expected) {
-				t.Fatalf("declare %+v lost: actual %s", step, actual)
+				c.t.Fatalf("declare %+v lost: actual %s", step, actual)
 			}
 		}
 		c.expectWatermark(5, time.Second, "c0", "s0")
@@ -113,7 +113,7 @@ func TestLastStoreCannotBeDeclaredLost(t *testing.T) {
 		c.kill("s0")
 		c.expectUnavailable("c0", "waiting for store s0")
 		if err := c.hosts["c0"].DeclareLost("s0", true); err == nil {
-			t.Fatal("expected a refusal")
+			c.t.Fatal("expected a refusal")
 		}
 	})
 }
@@ -141,7 +141,7 @@ func TestColdStartWaitsOnlyForRecentlyPresentCoordinators(t *testing.T) {
 		c.start(c.listOthers("c1", "c2")...)
 		c.expectUnavailable("c0", "waiting for coordinator c1:")
 		if err := c.hosts["c0"].DeclareLost("c1:7000", false); err != nil {
-			t.Fatal(err)
+			c.t.Fatal(err)
 		}
 		c.start("c2")
 		c.waitForQuorum(2*time.Second, c.listOthers("c1")...)
@@ -163,7 +163,7 @@ func TestTermMovesToAnotherCoordinator(t *testing.T) {
 				}
 				_, next := c.waitForTerm(timeout, c.listOthers(append(c.stores, holder)...)...)
 				if next.Epoch != term.Epoch+1 {
-					t.Fatalf("epoch: expected %d, actual %d", term.Epoch+1, next.Epoch)
+					c.t.Fatalf("epoch: expected %d, actual %d", term.Epoch+1, next.Epoch)
 				}
 				c.waitUntil(10*time.Second, "the end of the old term", func() (hasEnded bool) {
 					c.hosts[holder].modify(func() { hasEnded = c.hosts[holder].term == nil })
@@ -180,10 +180,10 @@ func TestSupersededTermNeitherReadsNorWrites(t *testing.T) {
 		heal := c.network.Partition([]string{holder}, c.listOthers(holder))
 		c.waitForTerm(2*time.Second, c.listOthers(append(c.stores, holder)...)...)
 		time.AfterFunc(time.Second, heal)
-		_, updateError := term.Update(t.Context(), func(record *protocol.Record) error { record.Watermark.Ledger = 9; return nil })
-		_, readError := term.Read(t.Context())
+		_, updateError := term.Update(c.t.Context(), func(record *protocol.Record) error { record.Watermark.Ledger = 9; return nil })
+		_, readError := term.Read(c.t.Context())
 		if !errors.Is(updateError, ErrSuperseded) || !errors.Is(readError, ErrSuperseded) {
-			t.Fatalf("expected ErrSuperseded twice, actual %v and %v", updateError, readError)
+			c.t.Fatalf("expected ErrSuperseded twice, actual %v and %v", updateError, readError)
 		}
 		c.expectWatermark(0, time.Second, "s0")
 	})
@@ -197,8 +197,8 @@ func TestOnlyCoordinatorKeepsItsTermThroughPauseAndColdStart(t *testing.T) {
 		c.hosts["c0"].process.Thaw()
 		c.waitForQuorum(2*time.Second, "c0")
 		c.restart(c.stores...)
-		if _, err := term.Read(t.Context()); err != nil {
-			t.Fatal(err)
+		if _, err := term.Read(c.t.Context()); err != nil {
+			c.t.Fatal(err)
 		}
 	})
 }
@@ -231,7 +231,7 @@ func TestLinksOfOneSecondLeaveALeader(t *testing.T) {
 					c.expectWatermark(ledger, 7*time.Second, "s0")
 				}
 				if after := c.getStatus("s0"); after.RaftTerm != before.RaftTerm || after.Record.Epoch != before.Record.Epoch {
-					t.Fatalf("expected no election, actual %+v after %+v", after, before)
+					c.t.Fatalf("expected no election, actual %+v after %+v", after, before)
 				}
 			})
 		})
@@ -253,7 +253,7 @@ func TestVoterWithFailingDiskLosesItsVoteAndStillReads(t *testing.T) {
 				}
 				status := c.getStatus(c.getRaftLeader("c0"))
 				if strings.Contains(fmt.Sprint(status.Voters), failing) || !strings.Contains(fmt.Sprint(status.Problems), failing+" cannot write") {
-					t.Fatalf("expected %s among the problems and not the voters, actual %+v", failing, status)
+					c.t.Fatalf("expected %s among the problems and not the voters, actual %+v", failing, status)
 				}
 			})
 		})
@@ -266,13 +266,13 @@ func TestWatermarkIsNotCommittedBeforeItIsDurable(t *testing.T) {
 		c.hosts["s0"].modify(func() { c.hosts["s0"].writeError = syscall.EIO })
 		raise := func(record *protocol.Record) { record.Watermark.Ledger = 3 }
 		if err := c.update("c0", time.Minute, raise); !strings.Contains(fmt.Sprint(err), "store s0 cannot write") {
-			t.Fatalf("expected an error that names the disk, actual %v", err)
+			c.t.Fatalf("expected an error that names the disk, actual %v", err)
 		}
 		c.expectWatermark(0, time.Second, "s0")
 		// The cold start adopts the uncommitted entry, which is still on one disk only.
 		c.restart("s0")
 		if err := c.update("c0", time.Minute, raise); err == nil {
-			t.Fatal("expected no commit after the cold start")
+			c.t.Fatal("expected no commit after the cold start")
 		}
 		c.hosts["s0"].modify(func() { c.hosts["s0"].writeError = nil })
 		c.expectWatermark(3, 2*time.Second, "s0")
@@ -288,12 +288,12 @@ func TestDirectoryOfAnotherInstanceIsRefusedAndUnchanged(t *testing.T) {
 		c.hosts["s2"].writeDisk(foreign)
 		c.start("s2")
 		if _, isRefused := errors.AsType[*OtherNodeError](<-c.hosts["s2"].ended); !isRefused {
-			t.Fatal("expected an OtherNodeError")
+			c.t.Fatal("expected an OtherNodeError")
 		}
 		c.restart(c.listAll()...)
 		c.expectUnavailable("c0", "directories of different nodes")
 		if actual := c.hosts["s2"].readDisk(); actual.Position != foreign.Position || actual.Record.InstanceID != "other" {
-			t.Fatalf("expected an unchanged disk, actual %+v", actual)
+			c.t.Fatalf("expected an unchanged disk, actual %+v", actual)
 		}
 	})
 }
@@ -313,7 +313,7 @@ func TestSecondProcessWithTheSameNameWaitsForTheFirstToFail(t *testing.T) {
 		c.kill("s1")
 		record, err := c.read("spare", 2*time.Second)
 		if err != nil || record.FindStore("s1").Address != "spare:7000" {
-			t.Fatalf("expected the new address, actual %+v, %v", record, err)
+			c.t.Fatalf("expected the new address, actual %+v, %v", record, err)
 		}
 	})
 }
@@ -329,7 +329,7 @@ func TestUpdateRefusesInvalidRecords(t *testing.T) {
 			},
 		} {
 			if err := c.update("c0", time.Second, change); !strings.Contains(fmt.Sprint(err), expected) {
-				t.Errorf("expected an error with %q, actual %v", expected, err)
+				c.t.Errorf("expected an error with %q, actual %v", expected, err)
 			}
 		}
 	})

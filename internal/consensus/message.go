@@ -7,7 +7,7 @@ type messageKind uint8
 const (
 	kindHello    messageKind = iota + 1 // asks for a kindAnswer
 	kindAnswer                          // carries only the header and a Cause
-	kindRaft                            // Generation and Raft
+	kindRaft                            // Generation, Raft and IsToLearner
 	kindProposal                        // Generation, Version and Record
 	kindProbe                           // a coordinator without a quorum asks for a kindReport; Cause
 	kindReport                          // State
@@ -27,6 +27,8 @@ type message struct {
 
 	Generation uint64 `cbor:",omitempty"`
 	Raft       []byte `cbor:",omitempty"`
+	// IsToLearner lets the recipient acknowledge Raft before it is durable, so that a failing disk does not stop its reads.
+	IsToLearner bool `cbor:",omitempty"`
 	// Record is encoded, and replaces the record of Version.
 	Version uint64 `cbor:",omitempty"`
 	Record  []byte `cbor:",omitempty"`

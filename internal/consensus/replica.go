@@ -172,9 +172,9 @@ func (r *replica) isEstablishedLeader() bool {
 	return status.RaftState == raft.StateLeader && r.applied.Position.Term == status.GetTerm()
 }
 
-// mayVote reports whether an acknowledgement of this node can count for a commit, now or after a change in its log.
-func (r *replica) mayVote() bool {
-	return r.applied == nil || r.applied.isVoter(r.raftID) || r.configurationIndex > r.applied.Position.Index
+// isLearner reports whether no acknowledgement of raftID can commit an entry that this leader has now.
+func (r *replica) isLearner(raftID uint64) bool {
+	return r.isEstablishedLeader() && !r.applied.isVoter(raftID) && !r.last.isVoter(raftID)
 }
 
 // findNode returns the node with raftID in the last or the applied configuration, or nil.
