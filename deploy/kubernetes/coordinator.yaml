@@ -50,7 +50,6 @@ spec:
             - --admin-listen=:7710
             - --log-format=json
             - --index=$(POD_INDEX)
-            - --store-names=store-0,store-1,store-2 # the pods of store.yaml
           env:
             - name: POD_INDEX # Kubernetes 1.28 or later
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
