@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/buildinfo"
 	"ledgersync/internal/wire/protocol"
 )
@@ -21,7 +22,7 @@ func newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			info := buildinfo.GetInfo()
 			_, err := fmt.Fprintf(command.OutOrStdout(), "ledgersync %s (%s %s/%s), on-disk format %d, cluster protocol %d\n",
-				info.Version, info.GoVersion, runtime.GOOS, runtime.GOARCH, protocol.FormatVersion, protocol.Version)
+				info.Version, info.GoVersion, runtime.GOOS, runtime.GOARCH, nodestate.FormatVersion, protocol.Version)
 			return err
 		},
 	}

@@ -19,6 +19,7 @@ type settings struct {
 	Node
 	Membership
 	Query
+	nodeID string
 }
 
 // load applies the environment and the file at path to the flags of a store section.
@@ -29,6 +30,7 @@ func load(t *testing.T, path string, arguments ...string) (*settings, error) {
 	loaded.Node.AddFlags(flags)
 	loaded.Membership.AddFlags(flags)
 	loaded.Query.AddFlags(flags)
+	AddNodeIDFlag(flags, &loaded.nodeID)
 	if err := flags.Parse(arguments); err != nil {
 		t.Fatal(err)
 	}
@@ -133,12 +135,19 @@ func TestListVariablesPassesEveryValue(t *testing.T) {
 }
 
 func TestCreateFilesWritesWhatApplyReads(t *testing.T) {
+	var previousID string
 	for _, expected := range []Node{newExampleNode(), {Engine: "replay", Stores: 1, Replicas: 1}} {
 		directory, addresses := t.TempDir(), []string{"a:7700", "b:7700", "c:7700"}
 		if err := CreateFiles(directory, addresses, expected); err != nil {
 			t.Fatal(err)
 		}
 		loaded, err := load(t, filepath.Join(directory, FileName))
+		if loaded.nodeID == "" || loaded.nodeID == previousID {
+			t.Errorf("expected a new node_id, actual %q", loaded.nodeID)
+		}
+		previousID = loaded.nodeID
+		expected.StoreNames = []string{"store-0", "store-1", "store-2", "store-3"}[:expected.Stores]
+		expected.Stores = 0
 		if err != nil || !reflect.DeepEqual(expected, loaded.Node) || !reflect.DeepEqual(addresses, loaded.CoordinatorAddresses) {
 			t.Fatalf("expected %+v and %v, actual %+v, error %v", expected, addresses, loaded, err)
 		}
