@@ -20,7 +20,7 @@ A second panic of the same report, an election during the replay of the log, was
 
 ## Test
 
-`TestOldLogThatMeetsItsLeaderIsDiscardedWithoutAnExit`, and `record/old_directories_meet_paused_leader.py`.
+`TestOldLogThatMeetsItsLeaderIsDiscardedWithoutAnExit`, and `consensus/old_directories_meet_paused_leader.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The first byte still waits for the whole file. Two alternatives were rejected wi
 
 ## Test
 
-`TestRangeRequestsThatTimeOutShareOneDerivation` fails without the fix. `TestAbandonedDerivationEndsAfterTheIdleTimeout`. In `load/resumed_range_never_finishes.py`, the second attempt now succeeds.
+`TestRangeRequestsThatTimeOutShareOneDerivation` fails without the fix. `TestAbandonedDerivationEndsAfterTheIdleTimeout`. In `limits/resumed_range_never_finishes.py`, the second attempt now succeeds.
 
 ## Cost
 

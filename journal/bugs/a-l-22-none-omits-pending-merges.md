@@ -17,7 +17,7 @@ That engine computes no merges, and clears the mirrors' claims because no hash c
 `/archive/` refuses the file with `invalid_argument`, like any other query that the engine cannot answer. The protocol of the oldest pending merge's input decides, so stored segments need no change.
 A client that does not use pending merges states that in a request header. The mirror pool, clones and `export` do; [`export` applies the rule itself](a-l-22-export-omits-pending-merges.md).
 The root state file was first refused too, which stopped clients that read only headers and transactions. It was then exempt, which restored the wrong answer for that file. It is refused again,
-since a wrong answer is worse than none. `restore/engine_none_refuses_root_state.py` runs unchanged as an expected failure.
+since a wrong answer is worse than none. `meta/engine_none_refuses_root_state.py` runs unchanged as an expected failure.
 
 No reply satisfies both. The merges of the last checkpoint are committed by later ledgers, so if the highest trusted hash is at that checkpoint, no hash that the node has covers them. Only execution or meta gives them.
 
@@ -31,7 +31,7 @@ No reply satisfies both. The merges of the last checkpoint are committed by late
 
 ## Test
 
-`TestStateFileIsExactOrRefusedWithoutAnEngine`. `operator/known_none_omits_pending_merges.py` now accepts the refusal. For that engine on the public genesis,
+`TestStateFileIsExactOrRefusedWithoutAnEngine`. `meta/none_omits_pending_merges.py` now accepts the refusal. For that engine on the public genesis,
 `TestRealArchivesSyncAndAreServedBack` requires the refusal, and then compares and scans the archive through a proxy that adds the header.
 
 ## Cost

@@ -33,7 +33,7 @@ the state files of every present clone while a later segment is unreachable, aga
 ## Test
 
 `TestPendingMergesAreProvenByTheLedgersThatCommitThem` accepts every segment of a chain through protocols 1 to 19, and refuses a replaced, an added and an omitted merge at each level.
-`TestReplayAfterAnUnprovenStateFile` and `TestUnprovenStateFileIsServedOnceItsMergesAreCommitted` cover stored files. `operator/unmarked_cloned_state_file.py` is an expected failure, and its control showed the bug before the fix.
+`TestReplayAfterAnUnprovenStateFile` and `TestUnprovenStateFileIsServedOnceItsMergesAreCommitted` cover stored files. `clones/unmarked_cloned_state_file.py` is an expected failure, and its control showed the bug before the fix.
 
 ## Cost
 

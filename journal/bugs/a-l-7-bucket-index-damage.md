@@ -20,7 +20,7 @@ Keeping the filters in anonymous memory was rejected: they are outside the worke
 
 ## Test
 
-`TestFlippedIndexBitOfAnOpenFileNeverHidesAnEntry/mask_3`, `TestZeroedOrMisplacedIndexPageNeverHidesAnEntry` and `TestMergeDoesNotCopyADamagedTag` fail without the fix. `known_bucket_index_two_bits.py` and its control pass.
+`TestFlippedIndexBitOfAnOpenFileNeverHidesAnEntry/mask_3`, `TestZeroedOrMisplacedIndexPageNeverHidesAnEntry` and `TestMergeDoesNotCopyADamagedTag` fail without the fix. `bucket_index_two_bits.py` and its control pass.
 
 ## Cost
 

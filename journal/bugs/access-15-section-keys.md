@@ -18,7 +18,7 @@ It has no flag for them, and its children get no configuration file.
 
 ## Test
 
-`TestSyncAppliesTheKeysOfItsRoles`, and `access/sync_ignores_section_keys.py`.
+`TestSyncAppliesTheKeysOfItsRoles`, and `commands/sync_ignores_section_keys.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That case exits 1 and names the error for each address, since an interface may a
 
 ## Test
 
-`TestCoordinatorWithoutItsAddressMayBeRestarted`, and `access/coordinator_dns_exit_2.py`.
+`TestCoordinatorWithoutItsAddressMayBeRestarted`, and `commands/coordinator_dns_exit_2.py`.
 
 ## Cost
 

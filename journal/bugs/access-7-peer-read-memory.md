@@ -22,7 +22,7 @@ The pages of the ballast are released after its allocation. An idle store had ab
 
 ## Test
 
-`TestFilesAreDerivedForPeersWithinTheMemoryBudget`, `TestAbandonedDerivationOfAFileStops`, `TestBallastIsNotResidentAfterEarlierAllocations`, and `access/peer_read_memory.py`, which measured 339 and 356 MiB against its limit of 640.
+`TestFilesAreDerivedForPeersWithinTheMemoryBudget`, `TestAbandonedDerivationOfAFileStops`, `TestBallastIsNotResidentAfterEarlierAllocations`, and `limits/peer_read_memory.py`, which measured 339 and 356 MiB against its limit of 640.
 
 ## Cost
 

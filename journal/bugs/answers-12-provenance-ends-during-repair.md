@@ -22,7 +22,7 @@ A catalog has no such record if it was lost too, if an earlier release last wrot
 
 ## Test
 
-`TestProvenanceReachesTheWatermarkDuringARepair` and `answers/provenance_ends_during_repair.py`, also with `--lost-catalog`. All fail without the fix.
+`TestProvenanceReachesTheWatermarkDuringARepair` and `meta/provenance_ends_during_repair.py`, also with `--lost-catalog`. All fail without the fix.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Dropping all the others was rejected: a repeated `mirror remove` would fail, and
 
 ## Test
 
-`TestRemovedMirrorsNeverFillTheSettings` and `answers/removed_mirrors_fill_settings.py` fail without the fix. `TestRemovalsOfConfiguredSourcesAreNeverPruned` covers meta sources and endpoints.
+`TestRemovedMirrorsNeverFillTheSettings` and `commands/removed_mirrors_fill_settings.py` fail without the fix. `TestRemovalsOfConfiguredSourcesAreNeverPruned` covers meta sources and endpoints.
 
 ## Cost
 

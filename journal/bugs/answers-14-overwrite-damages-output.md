@@ -23,7 +23,7 @@ No atomic replacement exists for such a file. Refusing it would bring back `oper
 ## Test
 
 `TestOverwriteOnAFullDiskKeepsTheEarlierOutput`, `TestInterruptedOverwriteNeverResemblesAnOutput` and `TestEarlierOutputBehindADescriptorIsOverwrittenOnlyOnSuccess` fail with a truncating copy. No test covers a power loss. [The lock](late4-1-locked-output.md) has its own tests.
-`answers/killed_overwrite_loses_output.py` shows the remainder, as an expected failure.
+`reports/killed_overwrite_loses_output.py` shows the remainder, as an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A file that gives EIO is replaced. After any other failure of the check, the run
 
 ## Test
 
-`TestUnreadableSegmentKeepsNoLaterLedgerOut` and `operator/bad_sector_stops_backups.py`.
+`TestUnreadableSegmentKeepsNoLaterLedgerOut` and `backups/bad_sector_stops_backups.py`.
 
 ## Cost
 

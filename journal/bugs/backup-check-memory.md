@@ -18,7 +18,7 @@ At most one check runs for each core.
 
 ## Test
 
-`TestChecksOfKeptSegmentsAreLimitedToTheCores` and `operator/second_backup_memory.py`.
+`TestChecksOfKeptSegmentsAreLimitedToTheCores` and `backups/second_backup_memory.py`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Two cheaper designs were rejected. A list of damage left by `verify` needs `veri
 
 ## Test
 
-`TestBackupRepairsEveryDamagedFile`, `TestBackupRepairsADamagedObject` and `operator/backup_keeps_damaged_segment.py`.
+`TestBackupRepairsEveryDamagedFile`, `TestBackupRepairsADamagedObject` and `backups/backup_keeps_damaged_segment.py`.
 
 ## Cost
 

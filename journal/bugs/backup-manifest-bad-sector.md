@@ -20,7 +20,7 @@ Any other error, such as a denied permission or a failing S3 request, still fail
 
 ## Test
 
-`TestBadSectorInTheManifestIsRepairedOnlyByItsNode` fails without the fix. `restore/backup_stops_at_bad_sector.py --file=manifest` shows it on real processes.
+`TestBadSectorInTheManifestIsRepairedOnlyByItsNode` fails without the fix. `backups/backup_stops_at_bad_sector.py --file=manifest` shows it on real processes.
 
 ## Cost
 

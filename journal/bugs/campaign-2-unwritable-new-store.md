@@ -23,7 +23,7 @@ The seed's final `verify` requires every store, which was [a defect of the harne
 
 ## Test
 
-`TestNewStoreRetriesItsIdentityWithinOneSession`, `TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore`, `TestStoreThatHasNotJoinedRefusesChecks`, `restore/new_store_cannot_write_identity.py`.
+`TestNewStoreRetriesItsIdentityWithinOneSession`, `TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore`, `TestStoreThatHasNotJoinedRefusesChecks`, `identity/new_store_cannot_write_identity.py`.
 
 ## Cost
 

@@ -34,7 +34,7 @@ A delay that grows across terms, as that for workers does, was not tried: it wou
 
 ## Test
 
-`leader/delayed_stores_rotate_leadership.py` is an expected failure. It showed four handovers in 10 of 12 runs, and none without the delay. The second form has no script.
+`consensus/delayed_stores_rotate_leadership.py` is an expected failure. It showed four handovers in 10 of 12 runs, and none without the delay. The second form has no script.
 
 ## Cost
 

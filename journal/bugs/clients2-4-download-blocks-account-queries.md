@@ -18,7 +18,7 @@ A request is admitted with as many parallel reads as fit in a quarter of the bud
 
 ## Test
 
-`TestOneRequestForLargeLedgersExcludesNoAccountQuery`, `access/one_download_blocks_account_queries.py` and `access/slow_download_blocks_queries.py`.
+`TestOneRequestForLargeLedgersExcludesNoAccountQuery`, `limits/one_download_blocks_account_queries.py` and `limits/slow_download_blocks_queries.py`.
 
 ## Cost
 

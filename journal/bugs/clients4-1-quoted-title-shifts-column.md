@@ -19,7 +19,7 @@ Such a line is split into fields first, and quotes at the start of a field enclo
 
 ## Test
 
-`TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign` fails without the fix. `clients/quoted_title_shifts_column.py` and `clients/header_misaligns_column.py` pass, with their controls.
+`TestParseAccountsKeepsTheQuotesOfALineThatStartsWithANumberSign` fails without the fix. `reports/quoted_title_shifts_column.py` and `reports/header_misaligns_column.py` pass, with their controls.
 
 ## Cost
 

@@ -18,7 +18,7 @@ pflag parses integers with base 0.
 
 ## Test
 
-`TestZeroPaddedIntegerFlagsAreDecimal` visits every command and fails without the fix. `clients/zero_padded_ledger_is_octal.py` and its control pass.
+`TestZeroPaddedIntegerFlagsAreDecimal` visits every command and fails without the fix. `reports/zero_padded_ledger_is_octal.py` and its control pass.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The audit report bypassed the first fix through a second function. `writeOutput`
 
 ## Test
 
-`TestOutputToDevStdoutUsesTheInheritedDescriptor` and `TestAuditReportToDevStdoutKeepsARedirectedFile` fail without the fix. `clients/output_to_stdout_erases_file.py`, `clients/audit_report_to_stdout_erases_file.py` and their controls pass.
+`TestOutputToDevStdoutUsesTheInheritedDescriptor` and `TestAuditReportToDevStdoutKeepsARedirectedFile` fail without the fix. `reports/output_to_stdout_erases_file.py`, `reports/audit_report_to_stdout_erases_file.py` and their controls pass.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It also takes the group and the owner, each if the process may set it. That foll
 
 ## Test
 
-`TestOutputKeepsItsOwnerAndGroup` fails without the fix, and is skipped without the permission to change an owner. `clients/output_loses_owner.py` and its control pass.
+`TestOutputKeepsItsOwnerAndGroup` fails without the fix, and is skipped without the permission to change an owner. `reports/output_loses_owner.py` and its control pass.
 
 ## Cost
 

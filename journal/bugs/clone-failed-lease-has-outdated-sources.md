@@ -18,7 +18,7 @@ Each lease records the sources' last ledger and whether the digests were known, 
 
 ## Test
 
-`restore/clone_halts_for_a_minute.py` fails without the fix. `TestFailureWithOutdatedCloneInputIsRetriedOnce` covers both orders, and fails if the comparison or the retry is removed.
+`clones/clone_halts_for_a_minute.py` fails without the fix. `TestFailureWithOutdatedCloneInputIsRetriedOnce` covers both orders, and fails if the comparison or the retry is removed.
 
 ## Cost
 

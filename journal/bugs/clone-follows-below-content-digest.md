@@ -20,8 +20,8 @@ A second tester then halted it with one 503 in reply to the request for that has
 
 ## Test
 
-`connectors/following_clone_halts_at_digest.py`, also with `no-hash`, `connectors/failed_anchor_request_halts_clone.py`, `TestMonitorRepeatsOnlyAFailedRequestForTheAnchorOfTheContentDigest`, `TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip` and `TestMonitorAnchorsTheLedgerOfTheContentDigest` fail without the fix.
+`clones/following_clone_halts_at_digest.py`, also with `no-hash`, `clones/failed_anchor_request_halts_clone.py`, `TestMonitorRepeatsOnlyAFailedRequestForTheAnchorOfTheContentDigest`, `TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip` and `TestMonitorAnchorsTheLedgerOfTheContentDigest` fail without the fix.
 
 ## Cost
 
-Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). So does an endpoint that fails that request for longer: `connectors/missing_anchor_halts_clone.py` is an expected failure. A node that has halted in this way keeps its segments.
+Followers start after the last segment is cloned. A source that fails for longer than its timeout still leaves the segment to them, and the halt can then occur (by reading). So does an endpoint that fails that request for longer: `clones/missing_anchor_halts_clone.py` is an expected failure. A node that has halted in this way keeps its segments.

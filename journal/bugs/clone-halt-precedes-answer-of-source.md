@@ -18,7 +18,7 @@ A block is provisional, and so no halt, until every source has given a definite 
 
 ## Test
 
-`restore/restarted_clone_exits_on_false_halt.py` and `TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers` fail without the fix. `TestLeaderAwaitsTheFirstAnswerOfItsCloneSources` covers the timeout. `TestHaltIsReportedOnceTheCloneSourceHasFailed` shows that a real halt settles if the source is down or lacks the ledgers.
+`clones/restarted_clone_exits_on_false_halt.py` and `TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers` fail without the fix. `TestLeaderAwaitsTheFirstAnswerOfItsCloneSources` covers the timeout. `TestHaltIsReportedOnceTheCloneSourceHasFailed` shows that a real halt settles if the source is down or lacks the ledgers.
 
 ## Cost
 

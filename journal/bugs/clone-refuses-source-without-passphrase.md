@@ -20,7 +20,7 @@ The first version also took a 403 or an HTML page for an outage, so that a wrong
 
 ## Test
 
-`restore/clone_refuses_source_without_passphrase.py` and `TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently` fail without the fix. No test covers the second probe.
+`clones/clone_refuses_source_without_passphrase.py` and `TestNodeWithoutArchiveIsRefusedUnlessItsManifestFailsTransiently` fail without the fix. No test covers the second probe.
 
 ## Cost
 

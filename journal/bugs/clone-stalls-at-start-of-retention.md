@@ -18,7 +18,7 @@ None. An attempt anchored the source's last ledger, and skipped the probes if a 
 
 ## Test
 
-`restore/clone_stalls_at_start_of_retention.py`, as an expected failure.
+`clones/clone_stalls_at_start_of_retention.py`, as an expected failure.
 
 ## Cost
 

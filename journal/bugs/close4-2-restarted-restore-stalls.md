@@ -18,7 +18,7 @@ If every mirror is a backup, any block starts the polling, so the next follower 
 
 ## Test
 
-`TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups` and `restore/restarted_restore_stalls.py` fail without the fix.
+`TestBlockThatIsNotDueNeedsTheCloneSourcesOnlyIfAllMirrorsAreBackups` and `clones/restarted_restore_stalls.py` fail without the fix.
 
 ## Cost
 

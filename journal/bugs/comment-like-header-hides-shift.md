@@ -18,7 +18,7 @@ None for these forms. Each of the two earlier changes of that check refused some
 
 ## Test
 
-`clients/comment_like_header_hides_shift.py` is an expected failure.
+`reports/comment_like_header_hides_shift.py` is an expected failure.
 
 ## Cost
 

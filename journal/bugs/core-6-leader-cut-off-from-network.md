@@ -20,7 +20,7 @@ A transfer of the leadership was rejected: it alternates without end if one coor
 
 ## Test
 
-`TestLeaderReachesTheNetworkThroughAnotherCoordinator`, `TestRelayReplacesAFailingRoute`, and `core/leader_cut_off_from_network.py`.
+`TestLeaderReachesTheNetworkThroughAnotherCoordinator`, `TestRelayReplacesAFailingRoute`, and `following/leader_cut_off_from_network.py`.
 
 ## Cost
 

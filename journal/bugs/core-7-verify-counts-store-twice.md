@@ -18,7 +18,7 @@ The request names the expected store, and any other refuses it.
 
 ## Test
 
-`TestStoreAtTheAddressOfAnotherIsCheckedOnce`, and `core/verify_counts_one_store_twice.py`.
+`TestStoreAtTheAddressOfAnotherIsCheckedOnce`, and `storage/verify_counts_one_store_twice.py`.
 
 ## Cost
 

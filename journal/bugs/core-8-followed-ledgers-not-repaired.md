@@ -18,7 +18,7 @@ While a stitched range has no copy and every store has reported or timed out, th
 
 ## Test
 
-`TestLostLedgersAboveTheLastAnchorAreReplayed`, and `core/followed_ledgers_never_repaired.py`.
+`TestLostLedgersAboveTheLastAnchorAreReplayed`, and `following/followed_ledgers_never_repaired.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Requests between stores carry the [node ID](storage-2-foreign-record-merged.md),
 
 ## Test
 
-`disks/foreign_ledgers_stay_in_caches.py`, also with `--released`, and `TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`.
+`identity/foreign_ledgers_stay_in_caches.py`, also with `--released`, and `TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`.
 
 ## Cost
 

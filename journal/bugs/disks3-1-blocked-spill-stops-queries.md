@@ -18,7 +18,7 @@ Temporary files have a watchdog of their own, which always fails an operation af
 
 ## Test
 
-`TestTemporaryFileFailsOnABlockedDisk` and `operator/blocked_spill_stops_queries.py` fail without the fix.
+`TestTemporaryFileFailsOnABlockedDisk` and `limits/blocked_spill_stops_queries.py` fail without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Checksums are accepted only if they match the pages with the provenance. Otherwi
 
 ## Test
 
-`TestChecksumFileOfAReplacedFileIsIgnored` and `operator/rewritten_segment_has_stale_checksums.py` fail without the fix.
+`TestChecksumFileOfAReplacedFileIsIgnored` and `storage/rewritten_segment_has_stale_checksums.py` fail without the fix.
 
 ## Cost
 

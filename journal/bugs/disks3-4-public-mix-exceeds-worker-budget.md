@@ -18,7 +18,7 @@ None was attempted. The input would have to be fetched and verified in parts of 
 
 ## Test
 
-`operator/public_mix_exceeds_worker_budget.py` is an expected failure.
+`limits/public_mix_exceeds_worker_budget.py` is an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The write has [a timeout](disks3-1-blocked-spill-stops-queries.md). The last, pa
 
 ## Test
 
-`TestTemporaryFileFailsOnABlockedDisk` and `operator/blocked_spill_hangs_uploads.py` fail without the fix.
+`TestTemporaryFileFailsOnABlockedDisk` and `limits/blocked_spill_hangs_uploads.py` fail without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That refusal does not set `WasAdmitted`.
 
 ## Test
 
-`TestRefusalAsADuplicateIsNoAdmission` fails without the fix. `record/replacement_is_taken_for_drained.py`.
+`TestRefusalAsADuplicateIsNoAdmission` fails without the fix. `drains/replacement_is_taken_for_drained.py`.
 
 ## Cost
 

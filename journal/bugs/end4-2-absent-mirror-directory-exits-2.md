@@ -19,7 +19,7 @@ For a listed meta source `sync` exits 1, so its service unit restarts it. Any ot
 
 ## Test
 
-`TestSyncTreatsAnAbsentDirectoryOfAStoredSourceAsAnOutage` fails without the fix. `restore/absent_mirror_directory_exits_2.py` passes, also with `FAULT=eio`.
+`TestSyncTreatsAnAbsentDirectoryOfAStoredSourceAsAnOutage` fails without the fix. `commands/absent_mirror_directory_exits_2.py` passes, also with `FAULT=eio`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ None was tried. Writing in the background would let the store serve before its a
 
 ## Test
 
-`load/admission_write_blocks_session.py` is an expected failure.
+`identity/admission_write_blocks_session.py` is an expected failure.
 
 ## Cost
 

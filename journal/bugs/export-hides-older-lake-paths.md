@@ -18,7 +18,7 @@ The highest object's path is always checked, and a nonstandard one is refused.
 
 ## Test
 
-`TestLakeExportRefusesTheOlderPathsOfALakeWithAManifest` and `operator/export_hides_lake_with_older_paths.py`.
+`TestLakeExportRefusesTheOlderPathsOfALakeWithAManifest` and `exports/export_hides_lake_with_older_paths.py`.
 
 ## Cost
 

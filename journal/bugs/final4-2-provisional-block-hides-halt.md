@@ -18,7 +18,7 @@ A lease whose start fails for a whole transient timeout counts as an attempt at 
 
 ## Test
 
-`TestOutageAtTheStartOfARetryEndsAProvisionalBlock` fails without the fix. `restore/provisional_block_hides_halt.py`.
+`TestOutageAtTheStartOfARetryEndsAProvisionalBlock` fails without the fix. `clones/provisional_block_hides_halt.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ While the followers own the range, their block is listed at the last ledger that
 
 ## Test
 
-`TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted` and `restore/throttled_source_halt_never_settles.py` fail without the fix. The script's `sync` now exits 3 after 59 s. In single runs without `--exit-when-synced`, the node resumed when the throttling ended, and reported no halt if that was within `transient_timeout`.
+`TestBlockOfAFollowerIsListedAtTheLastLedgerThatCanBeCommitted` and `clones/throttled_source_halt_never_settles.py` fail without the fix. The script's `sync` now exits 3 after 59 s. In single runs without `--exit-when-synced`, the node resumed when the throttling ended, and reported no halt if that was within `transient_timeout`.
 
 ## Cost
 

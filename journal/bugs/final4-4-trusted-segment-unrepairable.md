@@ -18,7 +18,7 @@ Such a copy is a candidate in the form in which trusted meta is stored. The cont
 
 ## Test
 
-`TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne` fails without the fix. `connectors/trusted_segment_is_unrepairable.py`.
+`TestTrustedCopyWithAWrongStateIsSelectedBesideAProvenOne` fails without the fix. `meta/trusted_segment_is_unrepairable.py`.
 
 ## Cost
 

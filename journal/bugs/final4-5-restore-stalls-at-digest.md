@@ -18,7 +18,7 @@ Without another mirror, a source is kept while it has a ledger of the unfinished
 
 ## Test
 
-`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` fails without the fix. `restore/restore_stalls_at_digest.py` and `restore/hanging_source_stalls_follower.py`.
+`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment` fails without the fix. `clones/restore_stalls_at_digest.py` and `clones/hanging_source_stalls_follower.py`.
 
 ## Cost
 

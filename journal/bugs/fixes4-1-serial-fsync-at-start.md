@@ -18,7 +18,7 @@ The same files are synced with up to 128 concurrent calls, or a sixteenth of the
 
 ## Test
 
-`TestSegmentsAreSyncedConcurrentlyAtOpen` and `load/restart_syncs_every_recent_segment.py`.
+`TestSegmentsAreSyncedConcurrentlyAtOpen` and `storage/restart_syncs_every_recent_segment.py`.
 
 ## Cost
 

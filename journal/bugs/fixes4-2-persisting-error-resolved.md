@@ -19,7 +19,7 @@ All three keep the time of their first occurrence, and so does "worker fails at 
 ## Test
 
 `TestUnhealthyEndpointWithAChangingMessageIsNotResolved`, `TestFailingCopyWithAChangingMessageIsNotResolved`,
-`TestPersistingProblemKeepsTheTimeOfItsFirstOccurrence`, `TestWorkerThatKeepsFailingIsOneProblem` and `connectors/present_error_floods_resolved_errors.py`.
+`TestPersistingProblemKeepsTheTimeOfItsFirstOccurrence`, `TestWorkerThatKeepsFailingIsOneProblem` and `following/present_error_floods_resolved_errors.py`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Asking it for its size was rejected, without a trial: a truncated file would res
 
 ## Test
 
-`TestPaddedBucketIsAbandonedAfterAChangeOfMirrors` and `load/padded_bucket_ignores_added_mirror.py`. `load/padded_bucket_ignores_repaired_mirror.py` is an expected failure.
+`TestPaddedBucketIsAbandonedAfterAChangeOfMirrors` and `mirrors/padded_bucket_ignores_added_mirror.py`. `mirrors/padded_bucket_ignores_repaired_mirror.py` is an expected failure.
 
 ## Cost
 

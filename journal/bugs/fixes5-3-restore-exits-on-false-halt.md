@@ -18,7 +18,7 @@ A block was provisional only if a source had gained the ledger after its boundar
 
 ## Test
 
-`TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint` and `restore/restore_exits_on_halt_that_backup_ends.py`, also with `mirror` or `stale`, fail without the fix.
+`TestBlockIsProvisionalOnceASourceHasTheFailedCommittedCheckpoint` and `clones/restore_exits_on_halt_that_backup_ends.py`, also with `mirror` or `stale`, fail without the fix.
 
 ## Cost
 

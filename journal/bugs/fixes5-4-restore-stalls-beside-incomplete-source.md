@@ -20,7 +20,7 @@ It was reverted for a regression beside a source that hangs. A following clone l
 
 ## Test
 
-`restore/restore_stalls_beside_incomplete_source.py`, as an expected failure. `mirror` selects the other variant.
+`clones/restore_stalls_beside_incomplete_source.py`, as an expected failure. `mirror` selects the other variant.
 
 ## Cost
 

@@ -18,7 +18,7 @@ None was tried. It needs a change to how chunks and followers share a segment.
 
 ## Test
 
-`restore/follower_halts_below_trusted_hash.py`, as an expected failure.
+`following/follower_halts_below_trusted_hash.py`, as an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It starts at the lowest. Everything below then derives from the trusted hash, an
 
 ## Test
 
-`TestWalkStartsAtTheLowestAnchorOfACheckpoint`, and `restore/fork_is_stitched_below_trusted_hash.py`.
+`TestWalkStartsAtTheLowestAnchorOfACheckpoint`, and `following/fork_is_stitched_below_trusted_hash.py`.
 
 ## Cost
 

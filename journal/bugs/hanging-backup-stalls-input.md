@@ -19,7 +19,7 @@ None was tried. A stall timeout of 10 s on that read should end both.
 
 ## Test
 
-`restore/hanging_backup_stalls_replay.py` and `restore/hanging_source_stalls_first_follower.py` are expected failures.
+`clones/hanging_backup_stalls_replay.py` and `clones/hanging_source_stalls_first_follower.py` are expected failures.
 
 ## Cost
 

@@ -24,7 +24,7 @@ A coordinator with a lost or old disk still does not vote if another had failed 
 
 ## Test
 
-`TestLeaderFailsDuringARejoin`, `TestFollowerFailsDuringARejoin`, `TestReformKeepsEntriesWithoutAKnownCommit`, and `record/k22_failure_during_rejoin.py`.
+`TestLeaderFailsDuringARejoin`, `TestFollowerFailsDuringARejoin`, `TestReformKeepsEntriesWithoutAKnownCommit`, and `consensus/failure_during_rejoin.py`.
 
 ## Cost
 

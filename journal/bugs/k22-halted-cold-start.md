@@ -20,7 +20,7 @@ The reply stays 503. Status with a watermark is impossible here: a rollback of t
 
 ## Test
 
-`TestColdStartNamesTheHaltWhileItWaits` fails without the fix; `TestSavedHaltLastsUntilTheWatermarkPassesIt` covers its expiry. `k22_halted_cold_start.py` required a 200, and is adapted: it accepts a 503 that names the missing file, and then requires the state `halted` after the drain.
+`TestColdStartNamesTheHaltWhileItWaits` fails without the fix; `TestSavedHaltLastsUntilTheWatermarkPassesIt` covers its expiry. `halted_cold_start.py` required a 200, and is adapted: it accepts a 503 that names the missing file, and then requires the state `halted` after the drain.
 
 ## Cost
 
@@ -30,7 +30,7 @@ One save of the catalog for each change of the message; not measured.
 
 A second model compared the script with the tester's original. The 503 is a right change of the interface, but the script accepted any status without comparing its watermark.
 It now waits the original 80 s for a status, or for a 503 that names both the file and the absent store. It then requires the state `halted` and no lower watermark, also in its control.
-`k22_failure_during_rejoin.py` equals its original.
+`failure_during_rejoin.py` equals its original.
 
 The adapted script passes on 3652da2, whose 503 already named the halt, while the original fails there. It shows only the later regression, on the parent of e50e24a.
-What the tester reported, a 503 instead of a status, is therefore unchanged, and stays for the reason under Fix. The original script is the expected failure `k22_halted_node_has_no_status.py`.
+What the tester reported, a 503 instead of a status, is therefore unchanged, and stays for the reason under Fix. The original script is the expected failure `halted_node_has_no_status.py`.

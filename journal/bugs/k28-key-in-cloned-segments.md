@@ -20,7 +20,7 @@ That alone left the key in the stores' own files. The background conversion of f
 
 ## Test
 
-`TestConversionRemovesTheKeyOfACloneSource`, `TestStoreServesASegmentWithoutTheKeyOfItsSource`, `TestBackupNeitherCopiesNorKeepsTheKeyOfACloneSource`, and `restore/cloned_segments_pass_on_key.py`.
+`TestConversionRemovesTheKeyOfACloneSource`, `TestStoreServesASegmentWithoutTheKeyOfItsSource`, `TestBackupNeitherCopiesNorKeepsTheKeyOfACloneSource`, and `clones/cloned_segments_pass_on_key.py`.
 
 ## Cost
 

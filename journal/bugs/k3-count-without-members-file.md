@@ -28,7 +28,7 @@ The argument was checked against these designs:
 
 ## Test
 
-`record/k3_count_without_members_file.py` runs as an expected failure.
+`consensus/count_without_members_file.py` runs as an expected failure.
 
 ## Cost
 

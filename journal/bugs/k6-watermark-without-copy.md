@@ -18,7 +18,7 @@ Open. Lowering the watermark would break the fourth promise, and withholding sta
 
 ## Test
 
-`record/k6_watermark_without_copy.py` runs as an expected failure.
+`consensus/watermark_without_copy.py` runs as an expected failure.
 
 ## Cost
 

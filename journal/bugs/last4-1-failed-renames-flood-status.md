@@ -18,7 +18,7 @@ A rename's error also names only the directory.
 
 ## Test
 
-`TestFailedRenamesOfSegmentsHaveOneMessage` fails without the fix. `load/store_write_error_floods_resolved_errors.py`.
+`TestFailedRenamesOfSegmentsHaveOneMessage` fails without the fix. `storage/store_write_error_floods_resolved_errors.py`.
 
 ## Cost
 

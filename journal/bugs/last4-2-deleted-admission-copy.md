@@ -18,7 +18,7 @@ After a refused write, the store checks whether the copy still exists.
 
 ## Test
 
-`TestDeletedCopyOfAnEarlierNodeIsNoLongerReported` fails without the fix. `load/deleted_admission_copy_stays_in_status.py`.
+`TestDeletedCopyOfAnEarlierNodeIsNoLongerReported` fails without the fix. `identity/deleted_admission_copy_stays_in_status.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That directory has its own watchdog, and its blockage is reported as an error of
 
 ## Test
 
-`TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk` fails without the fix. `load/admission_retry_blocks_data_disk.py`.
+`TestBlockedAdmissionDirectoryDoesNotBlockTheDataDisk` fails without the fix. `identity/admission_retry_blocks_data_disk.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ Not counting any draining store was considered. The watermark would then wait fo
 ## Test
 
 `TestUploadDuringAStoreRemovalIsNotStitched` fails without the fix for one and two replicas, a short segment and a restart of the leader. Its case
-with a cancelled drain passes either way. The script is `testdata/bugs/leader/upload_during_store_removal.py`.
+with a cancelled drain passes either way. The script is `testdata/bugs/drains/upload_during_store_removal.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It takes a record lock, which does not conflict with `flock`, and does not wait:
 
 ## Test
 
-`TestOverwriteIgnoresTheFlockOfItsCaller` and `TestOverwriteRefusesAFileThatAnotherCommandWrites` fail without the fix. `restore/locked_output_blocks_command.py`.
+`TestOverwriteIgnoresTheFlockOfItsCaller` and `TestOverwriteRefusesAFileThatAnotherCommandWrites` fail without the fix. `reports/locked_output_blocks_command.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ With `stores = 3` and one store drained, a restart of the only coordinator gave 
 
 [A store that has kept running](leader-5-follower-restart.md) has no restored disk. If every member is such a store, no named store is absent, and no record is newer than the catalog, the count is not awaited.
 
-The wait stays if a member has restarted too. With all of them restarted, the inputs are those of `k4_catalog_between_drain_and_replacement.py`. It also stays for a drained store that is stopped and still in `store_names`.
+The wait stays if a member has restarted too. With all of them restarted, the inputs are those of `catalog_between_drain_and_replacement.py`. It also stays for a drained store that is stopped and still in `store_names`.
 
 ## Test
 

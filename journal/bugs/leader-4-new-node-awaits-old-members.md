@@ -14,7 +14,7 @@ The members file beside the configuration outlives the node, which is its purpos
 
 ## Fix
 
-The wait has no fix. This script and `k3_new_store_first.py` give the leader the same inputs: a configuration, its members file, an empty catalog, and `stores` empty stores with other names. They differ only in whether the absent members' disks exist. A rule that starts here reports watermark 0 there, which is worse. The members' addresses would not separate them, since new machines have new ones. Binding the file to the cluster secret would not either, and would lose the protection when the secret changes.
+The wait has no fix. This script and `new_store_first.py` give the leader the same inputs: a configuration, its members file, an empty catalog, and `stores` empty stores with other names. They differ only in whether the absent members' disks exist. A rule that starts here reports watermark 0 there, which is worse. The members' addresses would not separate them, since new machines have new ones. Binding the file to the cluster secret would not either, and would lose the protection when the secret changes.
 
 The remedy is now one step. The 503 gives the path, the coordinator and the names. The leader starts once that file is deleted on [every coordinator](leader3-3-outdated-members-file.md), without a restart.
 

@@ -24,7 +24,7 @@ Records are merged by descending epoch, so those of a rollback count.
 
 ## Test
 
-`TestRecordsWithoutANodeID`, `TestShorterForkWithoutANodeIDIsRefused`, `TestOnlyStoreWithoutANodeIDNeedsTheAddressOfTheCatalog`, `storage/only_store_is_foreign_at_upgrade.py`, `storage/only_store_of_sync_is_foreign_at_upgrade.py`, `storage/foreign_directory_without_id.py`, also with `--at-upgrade`, and `storage/rollback_makes_member_foreign.py`, also with `--one-store`.
+`TestRecordsWithoutANodeID`, `TestShorterForkWithoutANodeIDIsRefused`, `TestOnlyStoreWithoutANodeIDNeedsTheAddressOfTheCatalog`, `identity/only_store_is_foreign_at_upgrade.py`, `identity/only_store_of_sync_is_foreign_at_upgrade.py`, `identity/foreign_directory_without_id.py`, also with `--at-upgrade`, and `identity/rollback_makes_member_foreign.py`, also with `--one-store`.
 
 ## Cost
 

@@ -26,7 +26,7 @@ Binding the file to an inode would refuse a restored copy of the own directory, 
 
 ## Test
 
-`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, `TestWatermarkIsNotWrittenToAnUnadmittedDirectory`, `TestAdmissionIsBoundToThePathAndTheCoordinators`, `storage/foreign_directory_served_without_leader.py`, `storage/foreign_directory_with_same_secret.py`, `TestDirectoryOfAnEarlierNodeAtTheSamePathIsNotAdmitted` and `storage/predecessor_directory_served_without_leader.py`. `storage/predecessor_directory_without_external_admission.py` is an expected failure.
+`TestOnlyAnAdmittedDirectoryIsServedWithoutALeader`, `TestWatermarkIsNotWrittenToAnUnadmittedDirectory`, `TestAdmissionIsBoundToThePathAndTheCoordinators`, `identity/foreign_directory_served_without_leader.py`, `identity/foreign_directory_with_same_secret.py`, `TestDirectoryOfAnEarlierNodeAtTheSamePathIsNotAdmitted` and `identity/predecessor_directory_served_without_leader.py`. `identity/predecessor_directory_without_external_admission.py` is an expected failure.
 
 ## Cost
 

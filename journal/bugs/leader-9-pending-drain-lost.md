@@ -18,7 +18,7 @@ Both exit 4, and name the stores that are still awaited. A separate code lets a 
 
 ## Test
 
-`TestDrainSucceedsOnlyOnceItIsDurable` fails without the fix. `acknowledged_drain_is_lost.py` passes. `k4_drained_stores_return.py` is adapted to accept exit code 4 for its drains.
+`TestDrainSucceedsOnlyOnceItIsDurable` fails without the fix. `acknowledged_drain_is_lost.py` passes. `drained_stores_return.py` is adapted to accept exit code 4 for its drains.
 
 ## Cost
 

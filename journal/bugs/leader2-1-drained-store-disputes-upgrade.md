@@ -18,7 +18,7 @@ A record without an ID causes no conflict if another store's record is newer in 
 
 ## Test
 
-`TestStoreThatAnEarlierReleaseHasDrainedCausesNoConflict`, and `leader/drained_store_disputes_upgrade.py`.
+`TestStoreThatAnEarlierReleaseHasDrainedCausesNoConflict`, and `identity/drained_store_disputes_upgrade.py`.
 
 ## Cost
 

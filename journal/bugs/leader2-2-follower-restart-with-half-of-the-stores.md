@@ -18,7 +18,7 @@ None. The bug that this rule fixes lowered the watermark. Three stores avoid it.
 
 ## Test
 
-`leader/follower_restart_with_one_of_two_stores.py` is an expected failure.
+`consensus/follower_restart_with_one_of_two_stores.py` is an expected failure.
 
 ## Cost
 

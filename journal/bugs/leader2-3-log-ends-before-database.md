@@ -20,7 +20,7 @@ A write that is really torn has not been applied, and keeps the catalog.
 
 ## Test
 
-`TestLogThatEndsBeforeTheDatabaseIsDiscarded` and `leader/damaged_log_stalls_coordinator.py`.
+`TestLogThatEndsBeforeTheDatabaseIsDiscarded` and `consensus/damaged_log_stalls_coordinator.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A store is excluded only once the stores that have persisted its drain intersect
 
 ## Test
 
-`TestOnlyMemberIsNotExcluded`, `TestExcludedStoreStaysListedWhileDisconnected`, `TestCancelledDrainKeepsAnExcludedStore`, `TestDrainingStoreThatIsNoMemberIsNotOmitted`, `leader/draining_store_vanishes.py` and `leader/only_store_is_read_only.py`.
+`TestOnlyMemberIsNotExcluded`, `TestExcludedStoreStaysListedWhileDisconnected`, `TestCancelledDrainKeepsAnExcludedStore`, `TestDrainingStoreThatIsNoMemberIsNotOmitted`, `drains/draining_store_vanishes.py` and `storage/only_store_is_read_only.py`.
 
 Each mode of `TestModelNeverMovesTheWatermarkBackward` also runs with read-only disks. In histories without a lost disk or a gone store, it checks that no majority confirms a former leader with a lower watermark. 120,000 histories with read-only disks passed; they had 4,090 exclusions. Seed 4493 showed a defect of the model, which counted a spare as a member once the last member was drained.
 

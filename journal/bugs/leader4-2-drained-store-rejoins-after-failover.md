@@ -21,7 +21,7 @@ A list of these stores in the catalog was tried first. Alone it did not help. Wi
 
 ## Test
 
-`TestDrainedStoreWithoutARecordStaysDrainedUnderALaterLeader`, `TestDrainedStoreWithoutARecordStaysDrainedWithoutACatalog` and `leader/drained_unwritable_store_after_failover.py` fail without the fix.
+`TestDrainedStoreWithoutARecordStaysDrainedUnderALaterLeader`, `TestDrainedStoreWithoutARecordStaysDrainedWithoutACatalog` and `drains/drained_unwritable_store_after_failover.py` fail without the fix.
 
 ## Cost
 

@@ -20,7 +20,7 @@ by the operator could separate the two. With a current members file the leader w
 
 ## Test
 
-`leader/drain_of_replaced_store.py` is an expected failure.
+`drains/drain_of_replaced_store.py` is an expected failure.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A limit on the age of a connection would shorten the stale period without ending
 
 ## Test
 
-`leader/moved_coordinator_address.py` is an expected failure. A proxy stands for the host name.
+`consensus/moved_coordinator_address.py` is an expected failure. A proxy stands for the host name.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The file `running` holds the query address until the children are stopped. A run
 
 ## Test
 
-`TestSyncWaitsForTheQueryPortOfAKilledRun`, and `leads/restart_after_kill.py`.
+`TestSyncWaitsForTheQueryPortOfAKilledRun`, and `commands/restart_after_kill.py`.
 
 ## Cost
 

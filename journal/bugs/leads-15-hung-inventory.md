@@ -18,7 +18,7 @@ The wait ends with the store's timeout, as for a disconnected store.
 
 ## Test
 
-`TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout`, and `stalls/blocked_inventory_stops_leader.py`.
+`TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout`, and `storage/blocked_inventory_stops_leader.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The first fix overwrote the version's digit in place, which a full copy-on-write
 
 ## Test
 
-`TestFullDiskDefersTheUpgradeOfTheIdentity`, and `restore/upgrade_on_full_copy_on_write_disk.py`, which injects the errors.
+`TestFullDiskDefersTheUpgradeOfTheIdentity`, and `identity/upgrade_on_full_copy_on_write_disk.py`, which injects the errors.
 
 ## Cost
 

@@ -20,7 +20,7 @@ An error that names a limit, a permission or a lock ends the process and keeps t
 
 ## Test
 
-`TestLockedFileKeepsTheCatalog`, `TestKillsDuringTheStartKeepTheCatalog`, `TestOnlyFailuresOfTheDirectoryAreCounted`, and `leads/catalog_discarded_on_open_error.py`.
+`TestLockedFileKeepsTheCatalog`, `TestKillsDuringTheStartKeepTheCatalog`, `TestOnlyFailuresOfTheDirectoryAreCounted`, and `consensus/catalog_discarded_on_open_error.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Never preempting was rejected: a stalled client cannot be told from the slowest 
 
 ## Test
 
-`TestOversizedDownloadsThatRetryFinishAtAnyRate` and `load/steady_downloads_abort_each_other.py`.
+`TestOversizedDownloadsThatRetryFinishAtAnyRate` and `limits/steady_downloads_abort_each_other.py`.
 
 ## Cost
 

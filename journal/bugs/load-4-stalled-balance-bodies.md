@@ -18,7 +18,7 @@ It is read before admission, by the code and within the budget that the bodies o
 
 ## Test
 
-`TestStalledBalanceBodiesHoldNoQueryMemory` and `load/stalled_balance_bodies.py`.
+`TestStalledBalanceBodiesHoldNoQueryMemory` and `limits/stalled_balance_bodies.py`.
 
 ## Cost
 

@@ -21,8 +21,8 @@ The files are bounded, and beyond that the abort remains: the store would otherw
 
 ## Test
 
-`TestPausedDownloadFreesItsMemoryAndFinishes` and `TestSlowLargeBodiesDoNotAbortEachOther` fail without the fix. In `load/slow_readers_are_aborted.py`, all 200 replies are now complete.
-`load/slow_readers_without_disk_space.py` shows the remainder, as an expected failure.
+`TestPausedDownloadFreesItsMemoryAndFinishes` and `TestSlowLargeBodiesDoNotAbortEachOther` fail without the fix. In `limits/slow_readers_are_aborted.py`, all 200 replies are now complete.
+`limits/slow_readers_without_disk_space.py` shows the remainder, as an expected failure.
 
 ## Cost
 

@@ -21,7 +21,7 @@ commit e56eedc peaked at 1,779 MiB of anonymous memory and 1,818 MiB with mapped
 
 ## Test
 
-`TestLimitOnRetainedMetaFreesItAndKeepsTheBytes` and `TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded` fail without the fix. `load/small_worker_budget.py` passes.
+`TestLimitOnRetainedMetaFreesItAndKeepsTheBytes` and `TestLargeCheckpointKeepsItsReservationUntilTheNextIsNeeded` fail without the fix. `limits/small_worker_budget.py` passes.
 
 ## Cost
 

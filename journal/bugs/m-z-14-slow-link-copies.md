@@ -18,7 +18,7 @@ Every byte that arrives on the connection, below TLS, is progress. That covers a
 
 ## Test
 
-`TestPartOfATLSRecordIsProgress`. `storage/known_slow_link_copies.py` passes in 53 s, of which the link needs about 50.
+`TestPartOfATLSRecordIsProgress`. `storage/slow_link_copies.py` passes in 53 s, of which the link needs about 50.
 
 ## Cost
 

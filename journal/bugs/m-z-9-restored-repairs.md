@@ -21,7 +21,7 @@ The live list cannot supply the values, since it has usually merged the last rec
 
 ## Test
 
-`TestUpgradeTo24RepairsManyRestoredEntries`, `TestTableGivesTheLedgerOfARepairedValue` and `answers/restored_repairs_halt_upgrade.py`. No test has the public upgrade itself.
+`TestUpgradeTo24RepairsManyRestoredEntries`, `TestTableGivesTheLedgerOfARepairedValue` and `meta/restored_repairs_halt_upgrade.py`. No test has the public upgrade itself.
 
 ## Cost
 

@@ -20,7 +20,7 @@ The coordinator now returns a `FlagError` for the three refusals that no source 
 
 ## Test
 
-`TestSyncExitsWithTheUsageCodeForFlagsThatItsCoordinatorRefuses` and `restore/refused_flags_exit_1.py`. `TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine` and `TestClone/with_a_digest_above_the_target` asserted the wrong code, and now expect 2. Neither is in 3652da2.
+`TestSyncExitsWithTheUsageCodeForFlagsThatItsCoordinatorRefuses` and `commands/refused_flags_exit_1.py`. `TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine` and `TestClone/with_a_digest_above_the_target` asserted the wrong code, and now expect 2. Neither is in 3652da2.
 
 ## Cost
 

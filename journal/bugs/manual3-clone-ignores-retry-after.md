@@ -23,7 +23,7 @@ A node states `Retry-After: 1` in its own 503 for meta and archive files. That r
 ## Test
 
 `TestSourceSendsNoRequestBeforeRetryAfter` fails without the fix, and `TestUnavailableFileOfANodeDelaysNoOtherRequest` without the exception. `TestSourceWaitsForAShortRetryAfter` covers the wait.
-`restore/clone_source_retry_after_ignored.py [--s3]` now counts 4 requests in 25 s.
+`clones/clone_source_retry_after_ignored.py [--s3]` now counts 4 requests in 25 s.
 
 Single runs of 2047 ledgers with `Retry-After: 600`: 0.4 and 0.7 s beside a second source, and 10.7 and 10.8 s by replay. A restore from S3 alone took 15.6 s after one `Retry-After: 15`.
 

@@ -23,7 +23,7 @@ In S3 with `backup.json` and all its copies lost, the run must still start with 
 
 ## Test
 
-`TestRunWithUnreadableManifestNeverLowersTheBackup`, `restore/transient_error_empties_manifest.py [--segment-size]` and `restore/lagging_node_lowers_backup.py [--delete]`.
+`TestRunWithUnreadableManifestNeverLowersTheBackup`, `backups/transient_error_empties_manifest.py [--segment-size]` and `backups/lagging_node_lowers_backup.py [--delete]`.
 
 ## Cost
 

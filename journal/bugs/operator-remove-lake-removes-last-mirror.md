@@ -18,7 +18,7 @@ A URL that is a mirror in use always passes those checks.
 
 ## Test
 
-`TestLastMirrorIsNotRemovedAsAMetaSource`, `operator/remove_lake_removes_last_mirror.py`.
+`TestLastMirrorIsNotRemovedAsAMetaSource`, `meta/remove_lake_removes_last_mirror.py`.
 
 ## Cost
 

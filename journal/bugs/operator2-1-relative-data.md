@@ -18,7 +18,7 @@ It is relative to the file. Every other path that the file can hold already was.
 
 ## Test
 
-`TestConfiguredDataIsRelativeToTheFile`, and `restore/relative_data_changes_other_node.py`.
+`TestConfiguredDataIsRelativeToTheFile`, and `commands/relative_data_changes_other_node.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ when only the state files were throttled. Both are now halts that name the file 
 ## Test
 
 `TestRestoreWaitsForTheRepairOfItsManifest`, `TestSizeSearchHaltsOnDefiniteAnswersOrAfterTheTimeout`, `TestThrottledStateFilesHaltThePassphraseSearch`,
-`restore/damaged_manifest_pins_segment_size.py` and `restore/stopped_node_pins_segment_size.py`.
+`clones/damaged_manifest_pins_segment_size.py` and `clones/stopped_node_pins_segment_size.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It reads the digests again with a backoff of up to 20 s, until a source has supp
 
 ## Test
 
-`TestMonitorReadsWrongDigestsAgain`, and `restore/repaired_digests_are_not_reread.py`.
+`TestMonitorReadsWrongDigestsAgain`, and `clones/repaired_digests_are_not_reread.py`.
 
 ## Cost
 

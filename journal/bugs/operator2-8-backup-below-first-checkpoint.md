@@ -18,7 +18,7 @@ The check accepts such a source by its manifest. The passphrase of a manifest is
 
 ## Test
 
-`TestBackupBelowTheFirstCheckpointIsUsable`, `TestBackupBelowTheFirstCheckpointIsRestored`, and `restore/backup_below_first_checkpoint.py`.
+`TestBackupBelowTheFirstCheckpointIsUsable`, `TestBackupBelowTheFirstCheckpointIsRestored`, and `backups/backup_below_first_checkpoint.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A stored removal is compared with the present name and with the name that 3652da
 
 ## Test
 
-`TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost`, and `restore/upgrade_removes_other_lake.py`.
+`TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost`, and `meta/upgrade_removes_other_lake.py`.
 
 ## Cost
 

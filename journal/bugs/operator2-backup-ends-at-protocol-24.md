@@ -21,7 +21,7 @@ Storing the repairs in the backup was rejected: it changes the format, and resto
 
 ## Test
 
-`TestUpgradeTo24IsProvenFromEarlierMeta` and `TestReplayFromBackupThatEndsInTheCheckpointOfProtocol24` fail without the fix. `restore/backup_ends_at_protocol_24.py` passes. No test has the public upgrade itself.
+`TestUpgradeTo24IsProvenFromEarlierMeta` and `TestReplayFromBackupThatEndsInTheCheckpointOfProtocol24` fail without the fix. `backups/backup_ends_at_protocol_24.py` passes. No test has the public upgrade itself.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Polling each file's size and version was rejected: a range also depends on objec
 
 ## Test
 
-`TestOnlyTheLowestFailedRangePollsForARepair` fails without the fix. `restore/repaired_segment_awaits_backoff.py` passes.
+`TestOnlyTheLowestFailedRangePollsForARepair` fails without the fix. `clones/repaired_segment_awaits_backoff.py` passes.
 
 ## Cost
 

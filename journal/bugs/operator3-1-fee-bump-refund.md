@@ -19,7 +19,7 @@ neither the envelope nor the outer or inner result states the refund.
 
 ## Test
 
-`TestFeeOfAFeeBumpIsNetOfItsRefund` and `protocols/fee_bump_fee_ignores_refund.py` fail without the fix.
+`TestFeeOfAFeeBumpIsNetOfItsRefund` and `queries/fee_bump_fee_ignores_refund.py` fail without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It sends the header, since its checks prove the merges. `verify` and the export 
 
 ## Test
 
-`TestUnprovenStateFileIsServedOnceItsMergesAreCommitted`, and `operator/backup_of_upgraded_clone_fails.py`.
+`TestUnprovenStateFileIsServedOnceItsMergesAreCommitted`, and `backups/backup_of_upgraded_clone_fails.py`.
 
 ## Cost
 

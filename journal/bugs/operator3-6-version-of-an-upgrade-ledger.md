@@ -26,7 +26,7 @@ The other places use `Header.GetApplyVersion`, which takes an upgrade to be by o
 
 ## Test
 
-`TestEventsAreRecoveredInTheLedgerOfAVersionUpgrade`, `TestLumensCreatedInTheUpgradeToProtocol8HaveAMintEvent` and `protocols/reconciliation_event_at_upgrade.py` fail without the fix.
+`TestEventsAreRecoveredInTheLedgerOfAVersionUpgrade`, `TestLumensCreatedInTheUpgradeToProtocol8HaveAMintEvent` and `queries/reconciliation_event_at_upgrade.py` fail without the fix.
 The second and the last row were found by reading, and have no test of their own.
 
 ## Cost

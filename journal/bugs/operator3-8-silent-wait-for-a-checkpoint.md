@@ -19,7 +19,7 @@ The follower also probes the mirrors while it waits, and continues once one has 
 
 ## Test
 
-`TestFollowerUsesAMirrorThatIsAheadOfTheNetwork`, `TestFollowerReportsItsWaitForACheckpointBelowTheWindow` and `protocols/tip_below_first_checkpoint_stalls.py` fail without the fix.
+`TestFollowerUsesAMirrorThatIsAheadOfTheNetwork`, `TestFollowerReportsItsWaitForACheckpointBelowTheWindow` and `following/tip_below_first_checkpoint_stalls.py` fail without the fix.
 
 ## Cost
 

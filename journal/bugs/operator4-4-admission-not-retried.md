@@ -18,7 +18,7 @@ The store keeps the write for the leader's latest decision until it succeeds, an
 
 ## Test
 
-`TestFailedWritesOfTheAdmissionAreRetried` and `restore/admission_is_not_retried.py`. Both fail without the fix. Another tester found the same for `admission_directory`: `leader/failed_admission_copy_is_resolved.py`.
+`TestFailedWritesOfTheAdmissionAreRetried` and `identity/admission_is_not_retried.py`. Both fail without the fix. Another tester found the same for `admission_directory`: `identity/failed_admission_copy_is_resolved.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A follower that starts later in that segment still needs the other mirror, since
 
 ## Test
 
-`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment`, `TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt` and `restore/dead_mirror_stalls_restore.py` fail without the fix. `restore/hanging_source_stalls_follower.py` still passes.
+`TestSourcesAreKeptWhileTheyHaveLedgersOfTheUnfinishedSegment`, `TestCloneSourceRemainsAMirrorUntilThePlannerReleasesIt` and `clones/dead_mirror_stalls_restore.py` fail without the fix. `clones/hanging_source_stalls_follower.py` still passes.
 
 ## Cost
 

@@ -18,7 +18,7 @@ None was tried. The scheduler does not know which ledgers the endpoint retains, 
 
 ## Test
 
-`restore/dead_source_stalls_restarted_clone.py` is an expected failure.
+`clones/dead_source_stalls_restarted_clone.py` is an expected failure.
 
 ## Cost
 

@@ -18,7 +18,7 @@ None was tried, for the reason given there.
 
 ## Test
 
-`restore/mirror_outage_halts_beside_endpoint.py` is an expected failure.
+`following/mirror_outage_halts_beside_endpoint.py` is an expected failure.
 
 ## Cost
 

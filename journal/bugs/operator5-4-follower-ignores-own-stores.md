@@ -18,7 +18,7 @@ None was tried.
 
 ## Test
 
-`restore/worker_kill_stalls_restored_node.py` is an expected failure.
+`clones/worker_kill_stalls_restored_node.py` is an expected failure.
 
 ## Cost
 

@@ -19,7 +19,7 @@ But a tester showed that with a setup of 5 s or more, as without credentials bes
 
 ## Test
 
-`restore/hanging_backup_delays_restart.py` is an expected failure. `restore/slow_s3_setup_blocks_first_start.py` and `restore/slow_s3_setup_fails_mirror_add.py` show the failures of the undone fix.
+`clones/hanging_backup_delays_restart.py` is an expected failure. `commands/slow_s3_setup_blocks_first_start.py` and `commands/slow_s3_setup_fails_mirror_add.py` show the failures of the undone fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A cursor replaces both forms of To, and a note names its end. `latest` is resolv
 
 ## Test
 
-`TestPageListsEveryMovementAndRefusesAReversedRange`, `access/page_cursor_refused_after_end_time.py` and `access/page_reversed_range_from_latest.py`.
+`TestPageListsEveryMovementAndRefusesAReversedRange`, `queries/page_cursor_refused_after_end_time.py` and `queries/page_reversed_range_from_latest.py`.
 
 ## Cost
 

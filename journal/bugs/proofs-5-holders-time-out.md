@@ -21,7 +21,7 @@ A first attempt started every page with 32 candidates. It passed, but the script
 
 ## Test
 
-`TestPagesOfHoldersAdvanceOnASlowStore` and `proofs/holders_with_closed_lines_times_out.py`.
+`TestPagesOfHoldersAdvanceOnASlowStore` and `reports/holders_with_closed_lines_times_out.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ accounts, or the one of `--column`. A first row with an unusual title stays a he
 
 ## Test
 
-`TestParseAccountsRefusesWhatItWouldDrop`, `TestParseAccountsReportsAnUnknownHeader` and `proofs/accounts_rows_still_dropped.py`.
+`TestParseAccountsRefusesWhatItWouldDrop`, `TestParseAccountsReportsAnUnknownHeader` and `reports/accounts_rows_still_dropped.py`.
 
 ## Cost
 

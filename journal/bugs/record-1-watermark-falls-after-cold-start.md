@@ -20,7 +20,7 @@ With only a count, a first start and a lost catalog with new stores give the lea
 
 ## Test
 
-`TestNoEndpointEndsAColdStart`, `TestNewStoreDoesNotCountInPlaceOfAMember` (whose case with only a count is an expected failure), and the recovery model, which with names lets any store connect at any time and restores any catalog. `k4_drained_stores_return.py` is adapted: its drains consent to the loss of last copies, and it passes if the drained stores report nothing. `k4_catalog_between_drain_and_replacement.py`, `k5_reform_beside_running.py` and `reform_then_return.py` drain the store that their cold start now waits for.
+`TestNoEndpointEndsAColdStart`, `TestNewStoreDoesNotCountInPlaceOfAMember` (whose case with only a count is an expected failure), and the recovery model, which with names lets any store connect at any time and restores any catalog. `drained_stores_return.py` is adapted: its drains consent to the loss of last copies, and it passes if the drained stores report nothing. `catalog_between_drain_and_replacement.py`, `reform_beside_running.py` and `reform_then_return.py` drain the store that their cold start now waits for.
 
 The shortcuts were put back one at a time. A majority with an endpoint fails `TestNoEndpointEndsAColdStart`, and a saved count of drained stores fails `TestEmptyMajorityWaitsForTheIntactStoreOrItsDrain`. A majority at the trusted hash passed both, so `TestOutdatedStoresAtTheTargetDoNotEndAColdStart` was added, which fails with it.
 
@@ -32,6 +32,6 @@ A cold start with a dead store neither reports nor syncs until a drain, which mu
 
 A second model compared two scripts with the tester's originals, and found both weaker.
 
-- `k4_drained_stores_return.py` passed as soon as the drained stores had no status for 20 s, and skipped the second loss of the catalog. It now runs to its end, compares the watermark after both losses,
+- `drained_stores_return.py` passed as soon as the drained stores had no status for 20 s, and skipped the second loss of the catalog. It now runs to its end, compares the watermark after both losses,
   and requires a status from the members. Only the first drain may exit 4, and `--discard-last-copies` is passed only if the refusal names it.
-- `k4_catalog_between_drain_and_replacement.py` repeated the drain in its control too, which would hide a needless wait. It now does so only with the trigger, where the cold start rightly waits.
+- `catalog_between_drain_and_replacement.py` repeated the drain in its control too, which would hide a needless wait. It now does so only with the trigger, where the cold start rightly waits.

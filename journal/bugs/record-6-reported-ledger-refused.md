@@ -20,7 +20,7 @@ Serving up to the watermark of a majority of the records was rejected. The leade
 
 ## Test
 
-`TestWatermarkIsOnDiskBeforeAClientReceivesIt`, `TestStoreLearnsTheReportedLedgerFromAPeer`, and `record/stitched_ledger_refused_after_power_loss.py`.
+`TestWatermarkIsOnDiskBeforeAClientReceivesIt`, `TestStoreLearnsTheReportedLedgerFromAPeer`, and `consensus/stitched_ledger_refused_after_power_loss.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Only `acceptSegmentSize` ends the assumption, and not after the leadership has e
 
 ## Test
 
-`TestContradictedSegmentSizeIsNeverConfirmed`; `testdata/bugs/operator/inherited_segment_size.py`.
+`TestContradictedSegmentSizeIsNeverConfirmed`; `testdata/bugs/clones/inherited_segment_size.py`.
 
 ## Cost
 

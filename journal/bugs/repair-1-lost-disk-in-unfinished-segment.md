@@ -38,7 +38,7 @@ A segment that came from several differing sources in turn is still found only b
 
 ## Test
 
-`TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment`, `TestRepairChainsOverCheckpointsWithoutAStitchedDigest`, `TestRetryTakesCheckpointsWithoutAStitchedDigestFromOneSource` and `core/lost_store_disk_halts_repair.py`.
+`TestLostStoreDiskIsRepairedWithinAnUnfinishedSegment`, `TestRepairChainsOverCheckpointsWithoutAStitchedDigest`, `TestRetryTakesCheckpointsWithoutAStitchedDigestFromOneSource` and `storage/lost_store_disk_halts_repair.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Leases keep the sources until their last known ledger is stitched. A halted foll
 
 ## Test
 
-`TestFollowerReadsExpiredLedgersOfTheLastSegmentFromTheCloneSource` and `core/clone_drops_source_in_last_segment.py`.
+`TestFollowerReadsExpiredLedgersOfTheLastSegmentFromTheCloneSource` and `clones/clone_drops_source_in_last_segment.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A node with a valid manifest needs no ledger.
 
 ## Test
 
-`TestNodeAtWatermarkZeroIsUsable` and `operator/clone_refuses_starting_source.py`.
+`TestNodeAtWatermarkZeroIsUsable` and `clones/clone_refuses_starting_source.py`.
 
 ## Cost
 

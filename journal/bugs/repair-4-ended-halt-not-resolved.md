@@ -19,7 +19,7 @@ The hour counts from the end of an error, and a full log evicts resolved errors 
 
 ## Test
 
-`TestEndedDerivedErrorIsListedAsResolved` and `core/ended_halt_is_not_resolved.py`.
+`TestEndedDerivedErrorIsListedAsResolved` and `mirrors/ended_halt_is_not_resolved.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A temporary manifest does not count as content. A run removes the temporary file
 
 ## Test
 
-`TestGenerateRemovesTheTemporaryFilesOfAKilledRun` and `core/killed_generator_leaves_temporary_files.py`.
+`TestGenerateRemovesTheTemporaryFilesOfAKilledRun` and `commands/killed_generator_leaves_temporary_files.py`.
 
 ## Cost
 

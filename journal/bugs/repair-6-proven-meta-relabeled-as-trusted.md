@@ -20,7 +20,7 @@ Segments that were already relabeled keep their label.
 
 ## Test
 
-`TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState` and `connectors/repair_marks_proven_meta_as_trusted.py`.
+`TestSelectedMetaIsProvenIfTheReplacedCopyGaveTheState` and `meta/repair_marks_proven_meta_as_trusted.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It first takes those that are not within a run of consecutive checkpoints. The l
 
 ## Test
 
-`TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints`, and `restore/restart_ignores_low_trusted_hash.py`.
+`TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints`, and `commands/restart_ignores_low_trusted_hash.py`.
 
 ## Cost
 

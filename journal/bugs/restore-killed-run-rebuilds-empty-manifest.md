@@ -19,7 +19,7 @@ Deferring the write, as in a locked directory, would let two runs mix their file
 
 ## Test
 
-`TestKilledRunWithoutAnyManifestKeepsTheLedgers` and `restore/killed_run_rebuilds_empty_manifest.py`. Both fail without the fix.
+`TestKilledRunWithoutAnyManifestKeepsTheLedgers` and `backups/killed_run_rebuilds_empty_manifest.py`. Both fail without the fix.
 
 ## Cost
 

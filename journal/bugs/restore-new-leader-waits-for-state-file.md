@@ -18,7 +18,7 @@ A follower skips those probes if every mirror is a backup. It fails at once, and
 
 ## Test
 
-`TestFollowerDoesNotProbeABackupForAStateFile` and `connectors/restarted_restore_waits_for_state_file.py`. Both fail without the fix.
+`TestFollowerDoesNotProbeABackupForAStateFile` and `clones/restarted_restore_waits_for_state_file.py`. Both fail without the fix.
 
 ## Cost
 

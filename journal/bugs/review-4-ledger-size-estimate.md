@@ -18,7 +18,7 @@ The estimate is at least what the store's densest full segment suggests, up to t
 
 ## Test
 
-`TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments`, and `access/burst_after_small_ledger.py`, which measured 524 and 528 MiB.
+`TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments`, and `limits/burst_after_small_ledger.py`, which measured 524 and 528 MiB.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-`restore/flaky_lake_moves_meta_to_slow_lake.py`, which had passed on the product code of fc031888 before.
+`meta/flaky_lake_moves_meta_to_slow_lake.py`, which had passed on the product code of fc031888 before.
 
 ## Symptom
 

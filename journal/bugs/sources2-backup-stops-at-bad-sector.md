@@ -18,7 +18,7 @@ All use `objectstore.IsBadSector`. An unreadable header file is skipped only if 
 
 ## Test
 
-`TestBadSectorInAnyKeptFileIsRepaired` and `restore/backup_stops_at_bad_sector.py`.
+`TestBadSectorInAnyKeptFileIsRepaired` and `backups/backup_stops_at_bad_sector.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Its grant starts at the size for 32 KiB, and grows 16-fold as the body arrives. 
 
 ## Test
 
-`TestSmallBodiesWithoutALengthDoNotAbortEachOther` and `restore/balance_uploads_abort_each_other.py`.
+`TestSmallBodiesWithoutALengthDoNotAbortEachOther` and `limits/balance_uploads_abort_each_other.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Comparing the workers' byte rates was rejected, because a worker that replay lim
 
 ## Test
 
-`TestNoLeaseIsCopiedSoonIfOneLinkLimitsEveryWorker`. `restore/copies_slow_down_shared_link.py` took 68 s and 2 leases instead of 151 s and 6, in one run each.
+`TestNoLeaseIsCopiedSoonIfOneLinkLimitsEveryWorker`. `storage/copies_slow_down_shared_link.py` took 68 s and 2 leases instead of 151 s and 6, in one run each.
 
 ## Cost
 

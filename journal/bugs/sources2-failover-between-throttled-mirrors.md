@@ -18,7 +18,7 @@ A mirror that has lost the file is probed for twice the bytes that it had sent, 
 
 ## Test
 
-`TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix`. In one run each, `restore/failover_between_throttled_mirrors.py` took 8 requests and 18 s before, and 4 requests and the 15 s of one transfer after.
+`TestFileDoesNotReturnToAMirrorThatThrottlesAfterThePrefix`. In one run each, `mirrors/failover_between_throttled_mirrors.py` took 8 requests and 18 s before, and 4 requests and the 15 s of one transfer after.
 
 ## Cost
 

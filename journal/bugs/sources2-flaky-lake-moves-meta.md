@@ -18,7 +18,7 @@ The substituted ledgers are first fetched again from the source of the most ledg
 
 ## Test
 
-`TestSingleFailoverIsRefetchedFromTheMainSource`. `restore/flaky_lake_moves_meta_to_slow_lake.py` took 3.2 s in one run.
+`TestSingleFailoverIsRefetchedFromTheMainSource`. `meta/flaky_lake_moves_meta_to_slow_lake.py` took 3.2 s in one run.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Those writes tolerate a read-only file system. An auxiliary directory that canno
 
 ## Test
 
-`TestStoreStartsOnAReadOnlyDisk`, `TestStoreStartsWithAnUnreadableAuxiliaryDirectory`, which omits `found/`, and `stalls/read_only_store_does_not_start.py`.
+`TestStoreStartsOnAReadOnlyDisk`, `TestStoreStartsWithAnUnreadableAuxiliaryDirectory`, which omits `found/`, and `storage/read_only_store_does_not_start.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ While no other answers, the last result stands, or it is used like a single endp
 
 ## Test
 
-`TestEndpointWithoutGetNetworkIsUsedUnlessASiblingContradictsIt`, `TestNetworkWithoutGetNetworkSuppliesMeta`, `stalls/two_endpoints_without_get_network.py`.
+`TestEndpointWithoutGetNetworkIsUsedUnlessASiblingContradictsIt`, `TestNetworkWithoutGetNetworkSuppliesMeta`, `following/two_endpoints_without_get_network.py`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The general case stays open. A store that has no copy cannot tell the two histor
 
 ## Test
 
-`storage/predecessor_directory_under_deployed_mounts.py` takes the flags and writable mounts from `deploy/`, and runs the store as user 65532 in a mount namespace. Both deployments gave wrong ledgers before the fix and 503 after it, and both serve their own data without a leader. Neither systemd nor Kubernetes ran it; the unit passes `systemd-analyze verify`.
+`identity/predecessor_directory_under_deployed_mounts.py` takes the flags and writable mounts from `deploy/`, and runs the store as user 65532 in a mount namespace. Both deployments gave wrong ledgers before the fix and 503 after it, and both serve their own data without a leader. Neither systemd nor Kubernetes ran it; the unit passes `systemd-analyze verify`.
 
 `TestDeployedStoresHaveASeparateWritableAdmissionDirectory` fails with the earlier files, and `TestCopyDirectoryOverridesAnEarlierNodeUnderAReadOnlyParent` without the copy.
 

@@ -19,7 +19,7 @@ A fix needs to compare a store's latency at the tip with that of the others and 
 
 ## Test
 
-`record/fsync_below_timeout_delays_watermark.py`, as an expected failure. It showed the bug in 10 of 10 runs, each within 28 s.
+`storage/fsync_below_timeout_delays_watermark.py`, as an expected failure. It showed the bug in 10 of 10 runs, each within 28 s.
 
 ## Cost
 

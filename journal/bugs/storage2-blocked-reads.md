@@ -18,7 +18,7 @@ The watchdog also covers the reads of a file that is being written. The upload f
 
 ## Test
 
-`TestCopyToADiskWithBlockedReadsFails`, `stalls/blocked_reads_stop_watermark.py` and `stalls/copy_to_blocked_store_never_ends.py`.
+`TestCopyToADiskWithBlockedReadsFails`, `storage/blocked_reads_stop_watermark.py` and `storage/copy_to_blocked_store_never_ends.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A conflict has its own field in the command. It suspends a store only while it l
 
 ## Test
 
-`TestStoreServesAgainWhenADisputeEnds`, and `stalls/conflict_revokes_healthy_stores.py`.
+`TestStoreServesAgainWhenADisputeEnds`, and `storage/conflict_revokes_healthy_stores.py`.
 
 ## Cost
 

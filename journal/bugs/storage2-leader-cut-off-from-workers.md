@@ -19,7 +19,7 @@ The stores may not reach that coordinator, which then returns the leadership, so
 
 ## Test
 
-`TestLeaderThatNoWorkerReachesHandsOver` and `record/leader_cut_off_from_workers.py`. The backoff has no test.
+`TestLeaderThatNoWorkerReachesHandsOver` and `consensus/leader_cut_off_from_workers.py`. The backoff has no test.
 
 ## Cost
 

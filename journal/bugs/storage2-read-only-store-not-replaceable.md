@@ -18,7 +18,7 @@ A store reports that it cannot write its record. If it is draining, and the othe
 
 ## Test
 
-`TestOneOfTwoStoresIsReplacedAlthoughItCannotWriteItsRecord`, and `stalls/read_only_store_cannot_be_replaced.py`.
+`TestOneOfTwoStoresIsReplacedAlthoughItCannotWriteItsRecord`, and `drains/read_only_store_cannot_be_replaced.py`.
 
 ## Cost
 

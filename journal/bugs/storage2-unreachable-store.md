@@ -18,7 +18,7 @@ A store probes each connected peer until it answers, and again after a failed ca
 
 ## Test
 
-`TestStoreReportsThePeersThatItCannotReach`, `TestInaccessibleStoreTakesOverNoCopy`, `TestUnreachableOrFailingStoreGivesUpTheSurplusCopies`, and `stalls/segments_move_to_unreachable_store.py`.
+`TestStoreReportsThePeersThatItCannotReach`, `TestInaccessibleStoreTakesOverNoCopy`, `TestUnreachableOrFailingStoreGivesUpTheSurplusCopies`, and `storage/segments_move_to_unreachable_store.py`.
 
 ## Cost
 

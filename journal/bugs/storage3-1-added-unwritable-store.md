@@ -22,7 +22,7 @@ Keeping the store active and delaying only the change was considered. The waterm
 ## Test
 
 `TestStoreJoinsOnlyAfterItHasPersistedTheRecord` and `TestAddedStoreThatCannotWriteIsNamedAndStopsNothing` fail without the fix.
-The script is `testdata/bugs/record/added_unwritable_store_stops_node.py`. In `TestOnlyMemberIsNotExcluded`, the added store now persists the record before the drain.
+The script is `testdata/bugs/drains/added_unwritable_store_stops_node.py`. In `TestOnlyMemberIsNotExcluded`, the added store now persists the record before the drain.
 
 ## Cost
 

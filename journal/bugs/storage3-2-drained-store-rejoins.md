@@ -19,7 +19,7 @@ A [later fix](leader4-2-drained-store-rejoins-after-failover.md) extends that to
 
 ## Test
 
-`TestDrainedStoreWithoutARecordStaysDrained` fails without the fix. The script is `testdata/bugs/record/drained_unwritable_store_rejoins.py`.
+`TestDrainedStoreWithoutARecordStaysDrained` fails without the fix. The script is `testdata/bugs/drains/drained_unwritable_store_rejoins.py`.
 
 ## Cost
 

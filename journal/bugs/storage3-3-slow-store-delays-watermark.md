@@ -22,7 +22,7 @@ An `fsync` below 2.5 s is [still not detected](storage-fsync-below-timeout.md). 
 ## Test
 
 `TestStoreWithASlowDiskIsRankedLast` fails without the fix. `TestWatchdogReportsASlowDiskWhileItsCallsExceedTheTimeout` tests the new method.
-In one run of `testdata/bugs/record/slow_store_delays_watermark.py`, all ten samples had a lag of 0 and named the disk.
+In one run of `testdata/bugs/storage/slow_store_delays_watermark.py`, all ten samples had a lag of 0 and named the disk.
 A first version ignored the end of a blockage: one sample had no error, and the lag reached 10 ledgers.
 
 ## Cost

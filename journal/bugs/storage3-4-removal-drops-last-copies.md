@@ -19,7 +19,7 @@ By reading, a leader with an old catalog could pass that check before the store'
 
 ## Test
 
-`TestPendingRemovalKeepsAStoreThatHasTheLastCopies` fails without the fix. The script is `testdata/bugs/record/removal_completes_after_loss_of_copies.py`.
+`TestPendingRemovalKeepsAStoreThatHasTheLastCopies` fails without the fix. The script is `testdata/bugs/drains/removal_completes_after_loss_of_copies.py`.
 The tester's version required every ledger without a mirror, although three segments had no copy left. It now requires the copies of the draining
 store's segments without a mirror, and then, with the mirror, the removal and every ledger.
 

@@ -34,7 +34,7 @@ Until then `target` is the foreign tip, and the node is not `synced`. An endpoin
 `TestEndpointIsRefusedOnlyWhileItLeadsToAnotherNetwork` and `TestEndpointOfAnotherNetworkStaysRefusedWithoutGetNetwork`.
 `TestWithdrawnTipIsNoLongerTheTarget`, `TestForeignCheckpointThatTheNetworkHasPassedIsCorrected`, `TestLatestSeenFallsAfterAForeignTip`, `TestFollowerEndsAfterASkipToTheWindowOfAnotherChain`
 and `TestAdoptedFollowerAboveTheTipIsReplaced` fail without the second part.
-`leads/misrouted_endpoint_stops_following.py` shows the bug on e56eedc with `--balanced` or `--no-get-network`. It now finds the node `synced` about 20 s after the fault.
+`following/misrouted_endpoint_stops_following.py` shows the bug on e56eedc with `--balanced` or `--no-get-network`. It now finds the node `synced` about 20 s after the fault.
 
 ## Cost
 

@@ -18,7 +18,7 @@ With that engine, each sample also verifies the results and the state file, and 
 
 ## Test
 
-`TestCheckSamplesEveryCategoryThatTheEngineNeeds` and `leads/check_accepts_mirror_without_buckets.py`.
+`TestCheckSamplesEveryCategoryThatTheEngineNeeds` and `commands/check_accepts_mirror_without_buckets.py`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The script expected exit code 2. `sync` exits 1 whenever its coordinator refuses
 
 ## Test
 
-`TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine` and `leads/trusted_hash_below_first_checkpoint.py`.
+`TestTrustedHashBelowTheFirstCheckpointIsRefusedWithoutAnEngine` and `commands/trusted_hash_below_first_checkpoint.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A store that lacks the digest of a reported checkpoint asks the other stores of 
 
 ## Test
 
-`TestStoreFetchesMissingDigestsFromAPeer`, and `leads/damaged_digests_block_reads.py`.
+`TestStoreFetchesMissingDigestsFromAPeer`, and `storage/damaged_digests_block_reads.py`.
 
 ## Cost
 

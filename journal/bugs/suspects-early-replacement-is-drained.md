@@ -18,7 +18,7 @@ A record that is marked as a duplicate's counts as an empty disk there.
 
 ## Test
 
-`TestDuplicateOfADrainedStoreJoinsOnceThatHasStopped`, and `leads/early_replacement_is_drained.py`.
+`TestDuplicateOfADrainedStoreJoinsOnceThatHasStopped`, and `drains/early_replacement_is_drained.py`.
 
 ## Cost
 

@@ -25,7 +25,7 @@ A store records the checksum of every page when it receives a segment, and each 
 
 ## Test
 
-`TestPageOfAnotherSegmentIsNeverServed` returns wrong ledgers without the fix. Also `TestArchiveFileWithAPageOfAnotherChainIsReadFromAReplica` and `leads/foreign_segment_page_is_served.py`.
+`TestPageOfAnotherSegmentIsNeverServed` returns wrong ledgers without the fix. Also `TestArchiveFileWithAPageOfAnotherChainIsReadFromAReplica` and `identity/foreign_segment_page_is_served.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A new leader polls the sources only once the follower is blocked. Their answer d
 
 ## Test
 
-`TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers` and `connectors/restarted_clone_ignores_source.py` fail without the fix. No Go test covers the retry on the arrival of the digests.
+`TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers` and `clones/restarted_clone_ignores_source.py` fail without the fix. No Go test covers the retry on the arrival of the digests.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It returns at once if a clone source of the lease has the whole checkpoint. A le
 
 ## Test
 
-`TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas` and `connectors/restored_follower_waits_for_state_file.py`. The Go test fails without the fix.
+`TestFollowerDoesNotWaitForACheckpointThatACloneSourceHas` and `clones/restored_follower_waits_for_state_file.py`. The Go test fails without the fix.
 
 ## Cost
 

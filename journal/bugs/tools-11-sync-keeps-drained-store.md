@@ -18,7 +18,7 @@ It started the stores by index on one listener, whatever the membership.
 
 ## Test
 
-`TestSyncTakesADrainedStoreOffItsQueryPort`, `TestMembersAreSelectedFirst`, and `tools/sync_keeps_drained_store.py`.
+`TestSyncTakesADrainedStoreOffItsQueryPort`, `TestMembersAreSelectedFirst`, and `drains/sync_keeps_drained_store.py`.
 
 ## Cost
 

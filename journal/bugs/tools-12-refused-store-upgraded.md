@@ -18,7 +18,7 @@ A store upgrades and opens a directory only after its [admission](leader-7-forei
 
 ## Test
 
-`TestDirectoryIsUpgradedOnlyAfterItsAdmission`, and `tools/refused_store_is_upgraded.py`, which needs a build of commit b07d963.
+`TestDirectoryIsUpgradedOnlyAfterItsAdmission`, and `identity/refused_store_is_upgraded.py`, which needs a build of commit b07d963.
 
 ## Cost
 

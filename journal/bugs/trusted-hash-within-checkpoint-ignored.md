@@ -25,7 +25,7 @@ A comparison after stitching was simpler, but would have reported the wrong ledg
 ## Test
 
 `TestNewSegmentIsComparedWithATrustedHashWithinIt` and `TestTrustedHashesOfASegmentAreReadInBoundedBatches`.
-The scripts are `clients/trusted_hash_within_checkpoint_ignored.py`, `restore/follower_ignores_checkpoint_hash.py` and `restore/wrong_hashes_repeat_replay.py`.
+The scripts are `commands/trusted_hash_within_checkpoint_ignored.py`, `following/follower_ignores_checkpoint_hash.py` and `commands/wrong_hashes_repeat_replay.py`.
 
 ## Cost
 

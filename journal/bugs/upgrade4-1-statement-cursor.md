@@ -18,7 +18,7 @@ The cursor ends with a version, so that of an earlier release is 400. As a prefi
 
 ## Test
 
-`TestAuditQueriesRefuseBadInput` fails without the fix. `operator/statement_cursor_across_upgrade.py` needs a build of 3652da2.
+`TestAuditQueriesRefuseBadInput` fails without the fix. `queries/statement_cursor_across_upgrade.py` needs a build of 3652da2.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The temporary file's name does not depend on the output's.
 
 ## Test
 
-`TestOutputMayHaveTheLongestFileName` fails without the fix. `operator/long_output_name.py`.
+`TestOutputMayHaveTheLongestFileName` fails without the fix. `reports/long_output_name.py`.
 
 ## Cost
 

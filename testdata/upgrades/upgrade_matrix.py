@@ -5,9 +5,9 @@ Usage: upgrade_matrix.py BINARY [--no-trigger] [--engine-none] [--sigterm] [BUIL
 BUILD names the file ledgersync-BUILD in $OLD_BINARY_DIRECTORY.
 --no-trigger makes BINARY write the nodes too. --sigterm stops mid-sync nodes with SIGTERM and synced ones with SIGKILL; the default is the reverse.
 Each build generates its own chain. Answers are compared with those before the upgrade, with those of a node that
-BINARY synced from genesis, and with the generated archive. common.py is that of testdata/bugs/operator.
+BINARY synced from genesis, and with the generated archive.
 """
-from common import *
+from harness import *
 
 BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or ["b07d963", "3b8b471", "3652da2", "e56eedc"]
 OLD_BINARY_DIRECTORY = Path(os.environ["OLD_BINARY_DIRECTORY"]).absolute()

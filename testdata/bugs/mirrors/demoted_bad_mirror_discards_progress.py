@@ -5,7 +5,7 @@ The good mirror sends the largest bucket at 400 kB/s. The other answers 503 to a
 and then serves the first 90% of its file. Expected: the good mirror sends the bucket once.
 With `corrupt`, the copy has the right size and one flipped bit near its end. With --no-trigger, the outage does not end.
 """
-from common import *
+from harness import *
 
 SLOW_BYTES_PER_SECOND, STEP_BYTES, RECOVERY_FRACTION = 400_000, 8192, 0.5
 
@@ -36,10 +36,10 @@ def check_progress() -> bool:
             return handler.send_status(503)
         handler.send_file(bad_body if path == large_path else chain.read_file(path))
 
-    cluster = Cluster([Mirror(serve_bad_file), Mirror(serve_slow_file)], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start_processes()
-    require_condition(cluster.wait_until_synced(150), "the node is not synced after 150 s")
+    cluster = MirrorCluster([Mirror(serve_bad_file), Mirror(serve_slow_file)], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start()
+    require(cluster.wait_until_synced(150), "the node is not synced after 150 s")
     slow_bytes = len(slow_write_times) * STEP_BYTES
-    log_message(f"the good mirror sent {slow_bytes} bytes for a bucket of {len(large_body)} in {slow_write_times[-1] - slow_write_times[0]:.0f} s")
+    log(f"the good mirror sent {slow_bytes} bytes for a bucket of {len(large_body)} in {slow_write_times[-1] - slow_write_times[0]:.0f} s")
     return slow_bytes > 1.5 * len(large_body)
 
 

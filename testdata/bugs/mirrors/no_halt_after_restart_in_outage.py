@@ -4,7 +4,7 @@ The only mirror answers 503 from watermark 2047 of 8191 on, and all processes ar
 Expected: the state is "halted" within 30 s of that timeout. The script waits for 50 s.
 With --no-trigger only the worker is restarted. With "full", the script waits for up to 330 s.
 """
-from common import *
+from harness import *
 
 TRANSIENT_TIMEOUT_SECONDS = 8
 
@@ -19,17 +19,17 @@ def check_halt() -> bool:
         handler.send_file(chain.read_file(path))
 
     flags = [*chain.all_hashes_flags, "--transient-timeout", f"{TRANSIENT_TIMEOUT_SECONDS}s"]
-    cluster = Cluster([Mirror(serve_file)], flags, worker_count=1).start_processes()
-    require_condition(cluster.wait_until(lambda status: status["watermark"] == 2047, 60), "no watermark of 2047 within 60 s")
+    cluster = MirrorCluster([Mirror(serve_file)], flags, worker_count=1).start()
+    require(cluster.wait_for_status(lambda status: status["watermark"] == 2047, 60), "no watermark of 2047 within 60 s")
     names = list(cluster.processes) if HAS_TRIGGER else ["w0"]
-    cluster.kill_processes(*names)
+    cluster.kill(*names)
     is_down.set()
-    cluster.start_processes(*names)
+    cluster.start(*names)
     start_time = time.monotonic()
-    status = cluster.wait_until(lambda status: status["state"] == "halted", 330 if "full" in sys.argv else 50) or cluster.get_status()
+    status = cluster.wait_for_status(lambda status: status["state"] == "halted", 330 if "full" in sys.argv else 50) or cluster.get_status()
     seconds = time.monotonic() - start_time
-    require_condition(status, "no status")
-    log_message(f"{seconds:.0f} s after the restart:", describe_status(status), "resolved:", [error["message"][:60] for error in status["resolved_errors"]])
+    require(status, "no status")
+    log(f"{seconds:.0f} s after the restart:", describe_status(status), "resolved:", [error["message"][:60] for error in status["resolved_errors"]])
     return seconds > TRANSIENT_TIMEOUT_SECONDS + 30
 
 

@@ -4,7 +4,7 @@ Four healthy workers sync from a healthy mirror, and the proxy of a fifth answer
 fails fewer than 100 leases. With --no-trigger the fifth worker is not started.
 With "all", every file gets 404. That rules out the snapshots for all workers, and in some runs the worker is named.
 """
-from common import *
+from harness import *
 
 TIMEOUT_SECONDS, MAX_FAILURE_COUNT = 240, 10 if "all" in sys.argv else 100
 FAILING_PREFIX = "" if "all" in sys.argv else "transactions/"
@@ -18,9 +18,9 @@ def check_sync() -> bool:
         handler.send_file(chain.read_file(path))
 
     mirror = Mirror(serve_file)
-    cluster = Cluster([mirror.proxied_url], chain.all_hashes_flags, worker_count=5 if HAS_TRIGGER else 4)
+    cluster = MirrorCluster([mirror.proxied_url], chain.all_hashes_flags, worker_count=5 if HAS_TRIGGER else 4)
     cluster.set_proxy("w4", lambda handler, path: handler.send_status(404) if path.startswith(FAILING_PREFIX) else serve_file(handler, path))
-    cluster.start_processes()
+    cluster.start()
     start_time, messages = time.monotonic(), set()
 
     def count_failures() -> int:
@@ -30,10 +30,10 @@ def check_sync() -> bool:
         messages.update(error["message"][:150] for error in status["errors"] + status["resolved_errors"])
         return status["state"] == "synced" or count_failures() >= MAX_FAILURE_COUNT
 
-    status = cluster.wait_until(observe_status, TIMEOUT_SECONDS) or cluster.get_status()
+    status = cluster.wait_for_status(observe_status, TIMEOUT_SECONDS) or cluster.get_status()
     failure_count = count_failures()
     is_named = any("worker w4" in message for message in messages)
-    log_message(f"{status['state']} after {time.monotonic() - start_time:.0f} s; w4 failed {failure_count} leases "
+    log(f"{status['state']} after {time.monotonic() - start_time:.0f} s; w4 failed {failure_count} leases "
                 f"and is named: {is_named}; errors: {sorted(messages)[:2]}")
     return failure_count >= MAX_FAILURE_COUNT and not is_named
 

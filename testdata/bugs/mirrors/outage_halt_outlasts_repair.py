@@ -3,7 +3,7 @@
 The only mirror answers 503, and the worker is restarted meanwhile. Once the node has halted, the mirror returns.
 Expected: the watermark advances within 20 s. With --no-trigger the worker is not restarted.
 """
-from common import *
+from harness import *
 
 MAX_RESUME_SECONDS = 20
 
@@ -15,20 +15,20 @@ def check_resumption() -> bool:
         time.sleep(1 if path.startswith("transactions/") else 0)
         handler.send_status(503) if is_down.is_set() else handler.send_file(chain.read_file(path))
 
-    cluster = Cluster([Mirror(serve_file).url + "#max_concurrency=4"], [*chain.all_hashes_flags, "--transient-timeout", "8s"], worker_count=1).start_processes()
-    require_condition(cluster.wait_until(lambda status: status["watermark"] > 0, 60), "no watermark within 60 s")
+    cluster = MirrorCluster([Mirror(serve_file).url + "#max_concurrency=4"], [*chain.all_hashes_flags, "--transient-timeout", "8s"], worker_count=1).start()
+    require(cluster.wait_for_status(lambda status: status["watermark"] > 0, 60), "no watermark within 60 s")
     is_down.set()
     if HAS_TRIGGER:
-        cluster.kill_processes("w0")
-        cluster.start_processes("w0")
-    halted = cluster.wait_until(lambda status: status["state"] == "halted", 60)
-    require_condition(halted, f"no halt within 60 s: {describe_status(cluster.get_status())}")
-    log_message(halted["halt"]["cause"], describe_status(halted))
+        cluster.kill("w0")
+        cluster.start("w0")
+    halted = cluster.wait_for_status(lambda status: status["state"] == "halted", 60)
+    require(halted, f"no halt within 60 s: {describe_status(cluster.get_status())}")
+    log(halted["halt"]["cause"], describe_status(halted))
     is_down.clear()
     start_time = time.monotonic()
-    status = cluster.wait_until(lambda status: status["watermark"] > halted["watermark"], 90)
+    status = cluster.wait_for_status(lambda status: status["watermark"] > halted["watermark"], 90)
     seconds = time.monotonic() - start_time
-    log_message(f"{seconds:.0f} s after the mirror's return:", describe_status(status or cluster.get_status()))
+    log(f"{seconds:.0f} s after the mirror's return:", describe_status(status or cluster.get_status()))
     return seconds > MAX_RESUME_SECONDS
 
 

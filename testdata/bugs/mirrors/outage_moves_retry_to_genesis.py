@@ -5,7 +5,7 @@ starts 12,288 ledgers below the watermark, or after 200 s. It then takes 1 s for
 Expected: the watermark advances within 30 s. With --no-trigger the mirror returns at the halt.
 With "running" the workers are not restarted. "timeout=N" sets transient_timeout to N seconds instead of 8.
 """
-from common import *
+from harness import *
 
 WATERMARK = 16383
 MAX_OUTAGE_SECONDS = 200
@@ -30,22 +30,22 @@ def check_resumption() -> bool:
         handler.send_file(chain.read_file(path))
 
     flags = [*chain.all_hashes_flags, "--transient-timeout", f"{TRANSIENT_TIMEOUT_SECONDS}s"]
-    cluster = Cluster([Mirror(serve_file).url + "#max_concurrency=4"], flags, worker_count=4).start_processes()
-    require_condition(cluster.wait_until(lambda status: status["watermark"] == WATERMARK, 90), f"no watermark of {WATERMARK} within 90 s")
+    cluster = MirrorCluster([Mirror(serve_file).url + "#max_concurrency=4"], flags, worker_count=4).start()
+    require(cluster.wait_for_status(lambda status: status["watermark"] == WATERMARK, 90), f"no watermark of {WATERMARK} within 90 s")
     is_down.set()
     if "running" not in sys.argv:
-        cluster.kill_processes(*cluster.workers)
-        cluster.start_processes(*cluster.workers)
+        cluster.kill(*cluster.workers)
+        cluster.start(*cluster.workers)
     start_time = time.monotonic()
-    require_condition(cluster.wait_until(lambda status: status["state"] == "halted", TRANSIENT_TIMEOUT_SECONDS + 60), "no halt")
+    require(cluster.wait_for_status(lambda status: status["state"] == "halted", TRANSIENT_TIMEOUT_SECONDS + 60), "no halt")
     if HAS_TRIGGER:
-        cluster.wait_until(has_only_distant_retries, MAX_OUTAGE_SECONDS)
-    log_message(f"the mirror returns after {time.monotonic() - start_time:.0f} s:", describe_status(cluster.get_status())[:250])
+        cluster.wait_for_status(has_only_distant_retries, MAX_OUTAGE_SECONDS)
+    log(f"the mirror returns after {time.monotonic() - start_time:.0f} s:", describe_status(cluster.get_status())[:250])
     is_repaired.set()
     start_time = time.monotonic()
-    status = cluster.wait_until(lambda status: status["watermark"] > WATERMARK, 120)
+    status = cluster.wait_for_status(lambda status: status["watermark"] > WATERMARK, 120)
     seconds = time.monotonic() - start_time
-    log_message(f"{seconds:.0f} s after the mirror's return:", describe_status(status or cluster.get_status())[:250])
+    log(f"{seconds:.0f} s after the mirror's return:", describe_status(status or cluster.get_status())[:250])
     return seconds > MAX_RESUME_SECONDS
 
 

@@ -7,7 +7,7 @@ usage: padded_bucket_without_stated_size.py BINARY [--no-trigger]
 """
 import threading
 
-from common import *
+from harness import *
 
 LIMIT_MIB = 256
 
@@ -34,9 +34,9 @@ def check_transfer():
             sent_counts.append(sent_count)
             has_reply_ended.set()
 
-    Cluster([Mirror(serve_file)], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start_processes()
-    require_condition(has_reply_ended.wait(120), "no reply for the bucket has ended")
-    log_message(f"MiB sent in the first reply for the bucket: {sent_counts[0]}")
+    MirrorCluster([Mirror(serve_file)], [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start()
+    require(has_reply_ended.wait(120), "no reply for the bucket has ended")
+    log(f"MiB sent in the first reply for the bucket: {sent_counts[0]}")
     return sent_counts[0] >= LIMIT_MIB
 
 

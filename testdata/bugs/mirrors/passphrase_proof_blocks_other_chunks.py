@@ -3,7 +3,7 @@
 The mirror has no results/, only the tip's hash is trusted, and the header file of ledger 3000 is missing.
 Expected: the node halts, and commits the anchored ledgers above that file. With --no-trigger the mirror has results/.
 """
-from common import *
+from harness import *
 
 
 def check_progress() -> bool:
@@ -13,11 +13,11 @@ def check_progress() -> bool:
         is_missing = HAS_TRIGGER and path.startswith("results/") or path == get_checkpoint_path("ledger", 3000)
         handler.send_file(None if is_missing else chain.read_file(path))
 
-    cluster = Cluster([Mirror(serve_file)], chain.tip_hash_flags).start_processes()
-    has_progress = cluster.wait_until(lambda status: status["progress"]["ledgers_committed"] > 4000, 30)
+    cluster = MirrorCluster([Mirror(serve_file)], chain.tip_hash_flags).start()
+    has_progress = cluster.wait_for_status(lambda status: status["progress"]["ledgers_committed"] > 4000, 30)
     status = cluster.get_status()
-    require_condition(status, "the node reports no status")
-    log_message(f"{status['progress']['ledgers_committed']} ledgers are committed:", describe_status(status))
+    require(status, "the node reports no status")
+    log(f"{status['progress']['ledgers_committed']} ledgers are committed:", describe_status(status))
     return not has_progress
 
 

@@ -5,7 +5,7 @@ The proxy of w1 answers 502 for transactions files only. Expected: the watermark
 With --no-trigger that proxy forwards every file. With "all" it answers 502 for every file.
 With "default", transient_timeout keeps its default instead of 10 s.
 """
-from common import *
+from harness import *
 
 FAILING_PREFIX = "" if "all" in sys.argv else "transactions/"
 TIMEOUT_SECONDS = 60
@@ -28,16 +28,16 @@ def check_resumption() -> bool:
         serve_file(handler, path)
 
     flags = [*chain.all_hashes_flags, *([] if "default" in sys.argv else ["--transient-timeout", "10s"])]
-    cluster = Cluster([Mirror(serve_file).proxied_url], flags, worker_count=2)
+    cluster = MirrorCluster([Mirror(serve_file).proxied_url], flags, worker_count=2)
     cluster.set_proxy("w1", serve_proxy)
-    cluster.start_processes()
-    halted = cluster.wait_until(lambda status: status["state"] == "halted" and status["halt"]["settled"], 60)
-    require_condition(halted, f"no halt: {describe_status(cluster.get_status())}")
+    cluster.start()
+    halted = cluster.wait_for_status(lambda status: status["state"] == "halted" and status["halt"]["settled"], 60)
+    require(halted, f"no halt: {describe_status(cluster.get_status())}")
     is_repaired.set()
     start_time, log_offset = time.monotonic(), len(cluster.read_log("c0"))
-    status = cluster.wait_until(lambda status: status["watermark"] > halted["watermark"], TIMEOUT_SECONDS)
+    status = cluster.wait_for_status(lambda status: status["watermark"] > halted["watermark"], TIMEOUT_SECONDS)
     cancel_count = len(re.findall(r"worker=w0.*cancel=true", cluster.read_log("c0")[log_offset:]))
-    log_message(f"{time.monotonic() - start_time:.0f} s after the repair, {cancel_count} leases of w0 are cancelled:", describe_status(status or cluster.get_status()))
+    log(f"{time.monotonic() - start_time:.0f} s after the repair, {cancel_count} leases of w0 are cancelled:", describe_status(status or cluster.get_status()))
     return status is None
 
 

@@ -6,7 +6,7 @@ bucket at 400 kB/s. The third is unlimited, has recompressed that bucket, and an
 Expected: the third mirror supplies the bucket within seconds of its recovery. With --no-trigger, the first mirror answers 503 to buckets.
 With `equal`, the third mirror has the same compressed bytes and its outage covers all buckets.
 """
-from common import *
+from harness import *
 
 TRICKLE_BYTES_PER_SECOND, SLOW_BYTES_PER_SECOND, STEP_BYTES, OUTAGE_SECONDS = 8000, 400_000, 8192, 4
 IS_EQUAL_COPY = "equal" in sys.argv
@@ -44,10 +44,10 @@ def check_failover() -> bool:
         handler.send_file(fast_body if path == large_path else chain.read_file(path))
 
     mirrors = [Mirror(serve_trickling_file), Mirror(serve_slow_file), Mirror(serve_fast_file)]
-    cluster = Cluster(mirrors, [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start_processes()
-    require_condition(cluster.wait_until_synced(150) and slow_write_times, "the node is not synced after 150 s, or the slow mirror was not asked")
+    cluster = MirrorCluster(mirrors, [*chain.all_hashes_flags, "--engine", "none"], worker_count=1).start()
+    require(cluster.wait_until_synced(150) and slow_write_times, "the node is not synced after 150 s, or the slow mirror was not asked")
     slow_bytes = len(slow_write_times) * STEP_BYTES
-    log_message(f"the slow mirror sent {slow_bytes} of {len(large_body)} bytes in {slow_write_times[-1] - slow_write_times[0]:.0f} s")
+    log(f"the slow mirror sent {slow_bytes} of {len(large_body)} bytes in {slow_write_times[-1] - slow_write_times[0]:.0f} s")
     return slow_bytes > 0.7 * len(large_body)
 
 

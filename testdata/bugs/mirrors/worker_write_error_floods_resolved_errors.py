@@ -5,7 +5,7 @@ Expected: no resolved error names the failure while it lasts. With --no-trigger 
 """
 import resource
 
-from common import *
+from harness import *
 
 OBSERVATION_SECONDS = 45
 
@@ -17,17 +17,17 @@ def check_errors() -> bool:
         time.sleep(2 if path.startswith("transactions/") else 0)
         handler.send_file(chain.read_file(path))
 
-    cluster = Cluster([Mirror(serve_file).url + "#max_concurrency=2"], chain.all_hashes_flags, worker_count=1).start_processes()
-    require_condition(cluster.wait_until(lambda status: status["watermark"] > 0, 60), "no watermark within 60 s")
-    cluster.start_processes("w1")  # Its chunk starts from a snapshot, whose buckets it must write.
+    cluster = MirrorCluster([Mirror(serve_file).url + "#max_concurrency=2"], chain.all_hashes_flags, worker_count=1).start()
+    require(cluster.wait_for_status(lambda status: status["watermark"] > 0, 60), "no watermark within 60 s")
+    cluster.start("w1")  # Its chunk starts from a snapshot, whose buckets it must write.
     if HAS_TRIGGER:
         resource.prlimit(cluster.processes["w1"].pid, resource.RLIMIT_FSIZE, (2000, 2000))
     time.sleep(OBSERVATION_SECONDS)
-    status = cluster.wait_until(lambda status: True, 10)
-    require_condition(status and status["state"] == "syncing", f"expected the state syncing, actual {describe_status(status)}")
+    status = cluster.wait_for_status(lambda status: True, 10)
+    require(status and status["state"] == "syncing", f"expected the state syncing, actual {describe_status(status)}")
     present_count, resolved_count = (sum("file too large" in error["message"] for error in status[key]) for key in ("errors", "resolved_errors"))
-    require_condition(present_count or not HAS_TRIGGER, "no error names the failing write")
-    log_message(f"{present_count} errors and {resolved_count} resolved errors name the failing write")
+    require(present_count or not HAS_TRIGGER, "no error names the failing write")
+    log(f"{present_count} errors and {resolved_count} resolved errors name the failing write")
     return resolved_count > 0
 
 

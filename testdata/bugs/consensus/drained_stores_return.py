@@ -1,0 +1,40 @@
+"""K4, first case (B7, W1): drained stores return after the loss of the catalog, and the watermark later falls.
+
+s0 and s1 are drained while disconnected, and replaced by s3 and s4. After a loss of the catalog they start first
+and reach the tip. After a second loss, the three members report less. --no-trigger starts the members both times.
+"""
+from harness import *
+
+
+def main():
+    cluster = NetworkCluster(coordinator_count=1, close_interval="200ms")
+    cluster.start()
+    cluster.require_synced()
+    time.sleep(4)
+    cluster.kill("s0", "s1")
+    members = cluster.stores = ["s2", "s3", "s4"]
+    cluster.start("s3", "s4")
+    time.sleep(2)
+    for name, exit_codes in (("s0", (0, 4)), ("s1", (0,))):  # Without a majority, the first drain is not durable before the second.
+        result = cluster.run_admin("store", "drain", name)
+        if result.returncode not in exit_codes and "--discard-last-copies" in result.stderr:
+            result = cluster.run_admin("store", "drain", "--discard-last-copies", name)
+        require(result.returncode in exit_codes, f"the drain of {name} succeeds")
+        time.sleep(1)
+    cluster.require_synced()
+    watermark = advance_watermark(cluster, 0)
+    cluster.kill()
+    cluster.wipe_disks("c0")
+    first_stores = ["s0", "s1"] if HAS_TRIGGER else members
+    cluster.start("c0", *first_stores, *cluster.workers)
+    if check_watermark_fall(cluster, watermark, first_stores[0], timeout_seconds=40):
+        return True
+    if not HAS_TRIGGER or cluster.query_store("s0", "/v1/status")[0] == 200:  # The drained stores alone may have no status.
+        watermark = advance_watermark(cluster, 20, first_stores[0])
+    cluster.kill()
+    cluster.wipe_disks("c0")
+    cluster.start("c0", *members)
+    return check_watermark_fall(cluster, watermark, "s2") or advance_watermark(cluster, 0, "s2") < watermark
+
+
+run_script(main)

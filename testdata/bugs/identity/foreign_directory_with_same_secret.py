@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""B2, D7: without a leader, a store serves the directory of another node that has the same secret and coordinator hosts.
+
+--no-trigger starts s0 on a copy of its own directory.
+"""
+from harness import *
+
+
+def check_behavior(has_same_path: bool = False, has_external_admission: bool = True) -> bool:
+    chain = write_chain(MEDIUM_CHAIN)
+    fork, node = sync_fork_node(chain, MEDIUM_CHAIN, 1023), StorageCluster(chain)
+    for path in fork.config_path.parent.glob("*secret*"):
+        shutil.copy(path, node.config_path.parent)
+    foreign_directory = shutil.move(fork.directory / "s0", node.directory / "s0.foreign")
+    if has_same_path:
+        node.directory = fork.directory
+        for name in ("c0", "s1", "s2", "w0"):
+            shutil.rmtree(node.directory / name, ignore_errors=True)
+    node.start()
+    node.require_synced()
+    node.kill("c0", "s0")
+    own_directory = shutil.move(node.directory / "s0", node.directory / "s0.own")
+    shutil.copytree(foreign_directory if HAS_TRIGGER else own_directory, node.directory / "s0")
+    if not has_external_admission:
+        (node.directory / ".s0.admission").unlink(missing_ok=True)
+    node.start("s0")
+    require(wait_until(lambda: send_request(node.get_url("s0", "query") + "/v1/ledgers/2", timeout_seconds=12)[0] in (200, 503), 60), "s0 does not answer")
+    return any(node.check_ledger("s0", first + 10) == "wrong" for first in sorted(node.list_segments("s0"), reverse=True)[:3])
+
+
+if __name__ == "__main__":
+    run_script(check_behavior)

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""At protocols 20 to 22 a forged TTL within a ledger is served as the final one, if it is the largest.
+
+Expected: the lake is refused, or liveUntilLedgerSeq is 7000. With --no-trigger the lake is honest.
+"""
+from harness import *
+
+
+def check_entry() -> tuple[bool, str]:
+    chain, hashes = extract_chain("extension")
+    node = start_node("--mirror", chain / "archive", "--meta-source", chain / ("forged-lake" if HAS_TRIGGER else "lake"), "--trusted-hash", hashes["127"])
+    status = node.wait_while_running(lambda status: status["state"] in ("synced", "halted"), 45)
+    assert status, describe_status(node.get_status())
+    if status["state"] == "halted":
+        assert HAS_TRIGGER and status["watermark"] < 100, describe_status(status)
+        return True, describe_status(status)
+    key = json.loads((chain / "manifest.json").read_text())["key"]
+    entries = call_rpc(node.url + "/rpc", "getLedgerEntries", {"keys": [key]})["result"]["entries"]
+    live_until = entries[0]["liveUntilLedgerSeq"]
+    return live_until == 7000, f"provenance {status['provenance'][-1]}, liveUntilLedgerSeq: expected 7000, actual {live_until}"
+
+
+run_case(check_entry)

@@ -1,0 +1,30 @@
+"""Q13: a command whose `--output` no rename can replace never ends if its caller holds a flock on that file. It prints nothing, and ignores SIGTERM.
+
+The output is a nonempty file behind a descriptor. --no-trigger takes no lock.
+"""
+import fcntl
+
+from harness import *
+
+
+def check_output():
+    node = Node("node", *get_source_flags(generate_chain(ledger_count=127)))
+    node.require_synced()
+    path = WORK_DIRECTORY / "holders.csv"
+    path.write_bytes(b"previous output\n")
+    with path.open("r+b") as output:
+        if HAS_TRIGGER:
+            fcntl.flock(output, fcntl.LOCK_EX)
+        arguments = ["holders", "USD:GAAZI4TCR3TY5OJHCTJC2A4QSY6CJWJH5IAJTGKIN2ER7LBNVKOCCWN7", "--node", node.url, "--output", f"/dev/fd/{output.fileno()}"]
+        process = subprocess.Popen([BINARY, *arguments], pass_fds=[output.fileno()], env={**ENVIRONMENT, "TMPDIR": str(WORK_DIRECTORY)})
+        cleanup.callback(kill_process, process)
+        if wait_until(lambda: process.poll() is not None, 12):
+            require(process.returncode == 0, f"exit code {process.returncode}")
+            return False
+        process.terminate()
+        time.sleep(4)
+        log("no exit within 12 s; exit code 4 s after SIGTERM:", process.poll())
+        return True
+
+
+run_script(check_output)

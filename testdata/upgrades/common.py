@@ -1,1 +1,0 @@
-../bugs/operator/common.py
