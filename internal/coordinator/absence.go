@@ -14,18 +14,20 @@ const absenceDelay = 5 * time.Second
 // absenceSet holds, by the message of its error, when each present absence began.
 type absenceSet map[string]time.Time
 
-// updateAbsences records which processes the node lacks. The stores' set reports its own.
+// updateAbsences records which processes the node lacks, and which the consensus cannot use. The stores' set reports its own.
 func (l *leader) updateAbsences(now time.Time) {
 	var messages []string
 	needsWorker := l.network != nil || l.condition.state != protocol.StateSynced
 	if needsWorker && len(l.workers.sessions) == 0 {
 		messages = append(messages, "no worker is connected, so the node gains no ledger; start one")
 	}
-	for _, peer := range l.term.ListPeers() {
-		if !peer.HasAnswered {
-			messages = append(messages, "coordinator "+peer.Name+" does not answer; restart it before another fails")
+	for _, coordinator := range l.listCoordinators() {
+		if !coordinator.Connected {
+			messages = append(messages, "coordinator "+coordinator.Name+" does not answer; restart it before another fails")
 		}
 	}
+	status, _ := l.member.GetStatus()
+	messages = append(messages, status.Problems...)
 	previous := l.absences
 	l.absences = absenceSet{}
 	for _, message := range messages {

@@ -212,7 +212,7 @@ func (l *leader) updateFoundSegments(now time.Time) (isWaiting bool) {
 // awaitsFirstInventory reports whether a store has yet to list its segments, which the found ones precede. A
 // disconnected one counts only in a new node or a restore, so that a dead store delays no other change of leader.
 func (l *leader) awaitsFirstInventory() bool {
-	isRestoring := l.machine.GetState().Record.Epoch <= 1 || l.prefix.clones.NeedsDigests()
+	isRestoring := l.isNewNode || l.prefix.clones.NeedsDigests()
 	for name, store := range l.stores.members {
 		if store.Condition == inventory.Unknown && (isRestoring || l.stores.sessions[name].canSendInventory() && !store.isDiskBlocked) {
 			return true
@@ -240,7 +240,7 @@ func (l *leader) addProvenAnchors(anchors []chain.Anchor) error {
 		return l.checkTrust(time.Now())
 	}
 	if isNew {
-		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, anchors)
+		l.unsavedAnchors = append(l.unsavedAnchors, anchors...)
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package coordinator is the role that schedules workers, stitches receipts and
 // reports the watermark. It carries no bulk data. The decisions are made by the
-// pure packages trust, scheduler, inventory, stitcher and recovery; this package
-// connects them to sessions and to the catalog.
+// pure packages trust, scheduler, inventory and stitcher; this package connects
+// them to sessions, to the record of package consensus, and to package replication.
 package coordinator
 
 import (
@@ -11,174 +11,191 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"ledgersync/internal/coordinator/catalog"
-	"ledgersync/internal/engine"
-	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/migration"
+	"ledgersync/internal/nodestate"
+	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
-// Defaults of Options.
-const (
-	DefaultTransientTimeout = 5 * time.Minute
-	DefaultPublishGrace     = 5 * time.Minute
-)
-
-// Options configures one coordinator. The values that protocol.NodeSettings holds create a new
-// node. For an existing one they only add mirrors and network endpoints, unless ReplacesSettings is set.
-type Options struct {
-	// NodeID is node_id.
-	NodeID string
-	Name   string
-	// Address is the host:port at which other processes reach Listener. It should be an element of Coordinators.
-	Address string
-	// Coordinators holds the address of every coordinator.
-	Coordinators []string
-	// StoreNames holds the stores of a new node.
-	StoreNames []string
-	// Directory holds the coordinator's files on FS, which defaults to the operating system's. Run creates and migrates it.
-	Directory string
-	FS        vfs.FS
-
-	Listener    net.Listener
-	Credentials *transport.Credentials
-	// Registerer receives the metrics. It may be nil.
-	Registerer prometheus.Registerer
-
-	Engine string
-	// Passphrase is found from the network or the mirrors if it is empty.
-	Passphrase string
-	// SegmentSize, if 0, is that of the stored node, or else SourceSegmentSize, that of the clone sources, or else the default.
-	SegmentSize, SourceSegmentSize chain.SegmentSize
-	Replicas                       int
-	// Workers is the number of workers expected at the start, or 0 if unknown.
-	Workers int
-
-	Mirrors       []protocol.MirrorConfig
-	MetaSources   []protocol.MirrorConfig
-	TrustedHashes []chain.Anchor // in ascending order
-	NetworkURLs   []string
-	ReadThrough   bool
-	// RemoteLevel is as in config.Node. It has no effect without ReadThrough.
-	RemoteLevel int
-
-	// CloneSources holds the URLs of nodes and backups. ContentDigest, unless it is zero, must prove their meta.
-	CloneSources  []string
-	ContentDigest chain.Anchor
-
-	// TransientTimeout is how long a file may fail without a definite answer.
-	TransientTimeout time.Duration
-	// PublishGrace is how long the newest checkpoint may be missing before the sync halts.
-	PublishGrace time.Duration
-	// StoreTimeout is how long a store may be away before its segments are replaced. With 0 it depends on their size.
-	StoreTimeout time.Duration
-	// ReplacesSettings makes the sources and each value other than zero replace the node's settings.
-	ReplacesSettings bool
-	// RunID is equal for the coordinators of one run of sync, and across their restarts. The default is random.
-	RunID string
-}
-
-// ConfigurationError reports that the node cannot start without a change of its configuration.
-type ConfigurationError struct{ error }
-
-// FlagError wraps a ConfigurationError or a transport.RefusedError that is due to the values of the flags, and not to the content of a source.
-type FlagError struct{ error }
-
-func (e *FlagError) Unwrap() error { return e.error }
-
-// server hands requests to the present leadership, if this coordinator has one.
+// server is the coordinator's process. It hands requests to the present leadership, if it has one.
 type server struct {
 	options Options
+	member  *consensus.Member
+	replica *replication.Replica
 	survey  *surveyor
 	relays  *networkRelays
 	metrics metrics
 	// stop ends Run with an error that a new leadership cannot fix.
 	stop context.CancelCauseFunc
-	// resetsAnchors makes the next leadership discard the anchors above the watermark. Only leaderships use it.
-	resetsAnchors bool
-	// anchorLimit, unless it is 0, makes the next leadership discard the anchors above it.
-	anchorLimit chain.Sequence
-	// storedSegmentSize is that of the latest segmentSizeError. Only leaderships use it.
-	storedSegmentSize chain.SegmentSize
-	// workerHandovers counts the handovers for workers since this coordinator last led one. Only leaderships use it.
-	workerHandovers handoverTimer
 
-	polling     pollingStores
-	membersFile membersFile
+	// Only the goroutine of runLeaderships uses these fields.
+	restart restartState
+	hasLed  bool
+	// resignationCount is the number of resignations since this coordinator last led with enough stores and workers.
+	resignationCount int
 
-	leaderMutex sync.Mutex
-	leader      *leader
-	elected     chan struct{} // closed when leader is set
+	stateMutex sync.Mutex
+	leader     *leader
+	elected    chan struct{} // closed when leader is set
+	// quorumLossTime is zero while the member has a quorum.
+	quorumLossTime time.Time
+	// hasSeenOtherLeader is true once another coordinator has led during this process's life.
+	hasSeenOtherLeader bool
 }
 
-var errNotLeader = errors.New("this coordinator does not lead")
+// restartState is what a leadership that ends with errRestart passes to the next one of the same term.
+type restartState struct {
+	// resetsAnchors discards the anchors above the watermark.
+	resetsAnchors bool
+	// anchorLimit, unless it is 0, discards the anchors above it.
+	anchorLimit chain.Sequence
+	// storedSegmentSize is that of the latest segmentSizeError.
+	storedSegmentSize chain.SegmentSize
+}
+
+var (
+	errNotLeader = errors.New("this coordinator does not lead")
+	// errRestart ends a leadership whose state must be built again. The coordinator keeps its term.
+	errRestart = errors.New("the leadership starts again")
+)
 
 // Run runs the coordinator until ctx ends, and then returns nil. It returns a
 // transport.RefusedError if the stored node contradicts options, or a ConfigurationError.
-func Run(parent context.Context, options Options) error {
-	options.Stores = max(options.Stores, 1)
+func Run(ctx context.Context, options Options) error {
+	options.FS = cmp.Or[vfs.FS](options.FS, vfs.OS{})
+	options.RunID = cmp.Or(options.RunID, rand.Text())
+	err := runServer(ctx, options)
+	if migration.IsRefusal(err) {
+		return &FlagError{newRefusal("%v", err)}
+	}
+	return err
+}
+
+func runServer(parent context.Context, options Options) error {
+	defer options.Listener.Close()
 	survey, err := newSurveyor(options)
 	if err != nil {
 		return err
 	}
+	owner := nodestate.Owner{NodeID: options.NodeID, Role: consensus.RoleCoordinator}
+	directory, lock, err := migration.OpenDirectory(options.FS, options.Directory, owner)
+	if err != nil {
+		return fmt.Errorf("open the directory %s: %w", options.Directory, err)
+	}
+	defer lock.Close()
+	for _, damage := range directory.ListDamage() {
+		slog.Warn("a state file is damaged", "error", damage)
+	}
 
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	options.RunID = cmp.Or(options.RunID, rand.Text())
-	s := &server{options: options, survey: survey, stop: stop, workerHandovers: newWorkerHandoverTimer(), elected: make(chan struct{})}
-	s.metrics, s.relays = newMetrics(s), newNetworkRelays(options.Catalog)
+	s := &server{options: options, survey: survey, stop: stop, elected: make(chan struct{}), quorumLossTime: time.Now()}
+	s.member = consensus.New(consensus.Options{
+		NodeID: options.NodeID, Role: consensus.RoleCoordinator, Name: options.Name, Address: options.Address,
+		Coordinators: options.Coordinators, StoreNames: options.StoreNames,
+		State: directory.GetSnapshot().Consensus, Save: directory.SaveState, Credentials: options.Credentials, Logger: slog.Default(),
+	})
+	s.replica = replication.Open(replication.Options{
+		FS: options.FS, Directory: options.Directory, NodeID: options.NodeID, Name: options.Name, Address: options.Address, IsCoordinator: true,
+	})
+	s.metrics = newMetrics(s)
+	s.relays = newNetworkRelays(options.Credentials, options.listOtherCoordinators())
 	defer s.relays.closeConnections()
-	options.Catalog.RegisterHandlers = s.relays.registerHandler
-	s.polling.counts, options.Catalog.ListClients = map[string]int{}, s.polling.listNames
-	s.membersFile.path, options.Catalog.Watch = options.MembersPath, catalog.Watch{Key: metadataKey, Apply: s.membersFile.applyMetadata}
-	s.membersFile.names.Store(new(s.membersFile.readNames()))
-	options.Catalog.ListStoreNames = s.membersFile.getNames
+
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { s.membersFile.pollNames(groupContext); return nil })
 	group.Go(func() error { survey.run(groupContext); return nil })
 	group.Go(func() error {
 		return transport.Serve(groupContext, options.Listener, options.Credentials, s.newHandler())
 	})
-	group.Go(func() error { return catalog.Run(groupContext, options.Catalog, s.lead) })
+	group.Go(func() error { return s.member.Run(groupContext) })
+	group.Go(func() error { s.watchMember(groupContext); return nil })
+	group.Go(func() error { s.runLeaderships(groupContext); return nil })
 	if err := group.Wait(); err != nil || parent.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)
 }
 
-func (s *server) lead(ctx context.Context, term *catalog.Term) error {
+// runLeaderships leads whenever this coordinator has the term, and follows the leader's receipts otherwise.
+func (s *server) runLeaderships(ctx context.Context) {
+	stopFollowing := s.startFollowing(ctx)
+	s.member.Lead(ctx, func(termContext context.Context, term *consensus.Term) {
+		stopFollowing()
+		s.leadTerm(termContext, term)
+		stopFollowing = s.startFollowing(ctx)
+	})
+	stopFollowing()
+}
+
+// startFollowing returns a function that does not wait, since the replica's disk may block.
+func (s *server) startFollowing(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	if others := s.options.listOtherCoordinators(); len(others) > 0 {
+		go func() {
+			client := transport.NewLeaderClient(s.options.Credentials, others)
+			defer client.Close()
+			s.replica.Follow(ctx, client, s.getRecord)
+		}()
+	}
+	return stop
+}
+
+// getRecord returns the last record that this process has seen committed, or nil.
+func (s *server) getRecord() *protocol.Record {
+	status, _ := s.member.GetStatus()
+	return status.Record
+}
+
+// leadTerm runs leaderships until the term ends or this coordinator resigns.
+func (s *server) leadTerm(ctx context.Context, term *consensus.Term) {
+	for ctx.Err() == nil {
+		err := s.runLeadership(ctx, term)
+		_, isMisconfigured := errors.AsType[*ConfigurationError](err)
+		_, isRefused := errors.AsType[*transport.RefusedError](err)
+		if isMisconfigured || isRefused {
+			s.stop(err)
+			return
+		}
+		if ctx.Err() == nil {
+			slog.Warn("leadership ended", "error", err)
+		}
+		if !errors.Is(err, errRestart) {
+			return
+		}
+	}
+}
+
+func (s *server) runLeadership(ctx context.Context, term *consensus.Term) error {
 	l, err := newLeader(ctx, s, term)
-	if err == nil {
-		s.metrics.leaderships.Inc()
-		s.setLeader(l)
-		err = l.run()
-		s.setLeader(nil)
+	if err != nil {
+		return err
 	}
+	s.hasLed = true
+	s.metrics.leaderships.Inc()
+	s.setLeader(l)
+	err = l.run()
+	s.setLeader(nil)
 	if mismatch, isMismatch := errors.AsType[*segmentSizeError](err); isMismatch {
-		s.storedSegmentSize = mismatch.stored
-	}
-	_, isMisconfigured := errors.AsType[*ConfigurationError](err)
-	if _, isRefused := errors.AsType[*transport.RefusedError](err); isRefused || isMisconfigured {
-		s.stop(err)
-	} else if ctx.Err() == nil {
-		slog.Warn("leadership ended", "error", err)
+		s.restart.storedSegmentSize = mismatch.stored
 	}
 	return err
 }
 
 func (s *server) setLeader(l *leader) {
-	s.leaderMutex.Lock()
-	defer s.leaderMutex.Unlock()
-	if s.leader = l; l != nil {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.leader = l
+	if l != nil {
 		close(s.elected)
 	} else {
 		s.elected = make(chan struct{})
@@ -186,29 +203,20 @@ func (s *server) setLeader(l *leader) {
 }
 
 func (s *server) getLeader() (*leader, <-chan struct{}) {
-	s.leaderMutex.Lock()
-	defer s.leaderMutex.Unlock()
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
 	return s.leader, s.elected
 }
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(ctx context.Context, clientName string) error {
-		l, elected := s.getLeader()
-		if l == nil && clientName != "" {
-			s.polling.addRequests(clientName, 1)
-			defer time.AfterFunc(pollGap, func() { s.polling.addRequests(clientName, -1) })
-		}
-		select {
-		case <-elected:
-			return nil
-		case <-ctx.Done():
-			return errNotLeader
-		}
-	})
+	s.member.RegisterHandler(mux)
+	s.relays.registerHandler(mux)
+	transport.HandleAwaitLeadership(mux, s.awaitLeadership)
+	transport.HandleCall(mux, protocol.RemoveLostProcedure, s.removeLostMember)
 	handleSession(s, mux, protocol.WorkerSessionProcedure, func(l *leader) workerSessionFunc { return l.workers.runSession })
-	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.runStoreSession })
-	handleSession(s, mux, protocol.ConfirmSessionProcedure, func(l *leader) confirmSessionFunc { return l.fence.runSession })
+	handleSession(s, mux, protocol.StoreSessionProcedure, func(l *leader) storeSessionFunc { return l.stores.runSession })
+	handleSession(s, mux, replication.SessionProcedure, func(l *leader) replicaSessionFunc { return l.replicas.runSession })
 	handleCall(s, mux, protocol.GetWatermarkProcedure, (*leader).getWatermark)
 	handleCall(s, mux, protocol.GetStatusProcedure, (*leader).getStatus)
 	handleCall(s, mux, protocol.AdministerProcedure, (*leader).administer)
@@ -223,7 +231,7 @@ type (
 	sessionFunc[Report, Command any] func(context.Context, transport.Stream[Command, Report]) error
 	workerSessionFunc                = sessionFunc[protocol.WorkerReport, protocol.WorkerCommand]
 	storeSessionFunc                 = sessionFunc[protocol.StoreReport, protocol.StoreCommand]
-	confirmSessionFunc               = sessionFunc[protocol.ConfirmReport, protocol.ConfirmCommand]
+	replicaSessionFunc               = sessionFunc[replication.Report, replication.Command]
 )
 
 func handleSession[Report, Command any](s *server, mux *http.ServeMux, procedure string, getRunner func(*leader) sessionFunc[Report, Command]) {
@@ -251,25 +259,4 @@ func (s *server) getProcessName() string { return "coordinator " + s.options.Nam
 
 func newRefusal(format string, arguments ...any) error {
 	return &transport.RefusedError{Reason: fmt.Sprintf(format, arguments...)}
-}
-
-// listCoordinators returns recovery.Config.Coordinators. Each run of sync has new addresses, and locks out the previous one.
-func (o *Options) listCoordinators() (addresses []string) {
-	if !o.IsSupervised {
-		for _, peer := range o.Catalog.Peers {
-			addresses = append(addresses, peer.Address)
-		}
-	}
-	return addresses
-}
-
-// defaultRemoteLevel balances the workers' starts against the stores' cores; see journal/deep-levels.md.
-const defaultRemoteLevel = 7
-
-// getRemoteLevel returns protocol.Settings.RemoteLevel. Only an engine that executes knows ahead which entries a ledger reads.
-func (o *Options) getRemoteLevel() int {
-	if !o.ReadThrough || !engine.Executes(o.Engine) || o.RemoteLevel == bucketlist.LevelCount {
-		return 0
-	}
-	return cmp.Or(o.RemoteLevel, defaultRemoteLevel)
 }

@@ -3,15 +3,15 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
 
-	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/cloning"
-	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
@@ -21,6 +21,8 @@ const (
 	// idleFactor is the pause after a step as a multiple of its duration. It
 	// bounds the share of a core that steps take, whatever the rate of events.
 	idleFactor = 2
+	// flushTimeout is how long the end of a leadership waits for its own disk.
+	flushTimeout = time.Second
 )
 
 // leader is one leadership. Its parts own their state, and step passes data between them.
@@ -28,101 +30,119 @@ const (
 type leader struct {
 	*server
 	*hub
-	term       *catalog.Term
-	background sync.WaitGroup
+	term        *consensus.Term
+	termContext context.Context
+	background  sync.WaitGroup
+	wakeCommits wait.Signal
+	// isNewNode is true if the record had no identity at the start.
+	isNewNode bool
+	// isFirstOfProcess is true for the process's first leadership, and followsOtherLeader if another coordinator has led during its life.
+	isFirstOfProcess, followsOtherLeader bool
 
-	machine *recovery.Machine
-	prefix  *prefix
-	stores  *storeSet
-	fence   *fence
-	workers *workerSet
-	writer  *catalogWriter
-	network *networkMonitor // nil without a trusted network
-	finder  *passphraseFinder
+	prefix   *prefix
+	stores   *storeSet
+	replicas *replicaSet
+	workers  *workerSet
+	network  *networkMonitor // nil without a trusted network
+	finder   *passphraseFinder
 
-	// nodeSettings is the machine's settings with what this coordinator's configuration adds.
+	// nodeSettings is the record's settings with what this coordinator's configuration adds.
 	nodeSettings protocol.NodeSettings
-	tip          tipView
-	trust        networkTrust
-	absences     absenceSet
+	// unsavedSettings is a copy of nodeSettings while the record should have it and does not.
+	unsavedSettings *protocol.NodeSettings
+	unsavedAnchors  []chain.Anchor
+	tip             tipView
+	trust           networkTrust
+	absences        absenceSet
 	// reported may be given to clients while isReportable is true. reportable is closed meanwhile.
 	reported     chain.Watermark
 	isReportable bool
 	reportable   chan struct{}
-	// isWorking is true once the leader has given the stores time to connect.
+	// isWorking is true, and working is closed, once the leader has given the members time to connect.
 	isWorking bool
-	// committedTime is the last step at which the stores had persisted the members and the settings, or the first step.
-	committedTime time.Time
+	working   chan struct{}
+	// shortageTime is when the present shortage of stores or workers began, or zero.
+	shortageTime time.Time
 
 	clone     cloneState
 	condition condition
 	progress  progressMeter
-	counters  counterState
+	summary   summaryState
 	timeline  timeline
 }
 
-func newLeader(ctx context.Context, s *server, term *catalog.Term) (*leader, error) {
-	stored, err := loadMetadata(ctx, term, s.options)
+// newLeader builds the state of a leadership from the record and from this coordinator's replica.
+func newLeader(ctx context.Context, s *server, term *consensus.Term) (*leader, error) {
+	record := s.getRecord()
+	identity, err := selectIdentity(record, &s.options)
 	if err != nil {
 		return nil, err
 	}
-	isSizeAssumed := s.assumeSegmentSize(&stored.Identity)
-	l := &leader{server: s, term: term, hub: newHub(stored.Identity), reportable: make(chan struct{})}
+	l := &leader{
+		server: s, term: term, termContext: ctx, wakeCommits: wait.NewSignal(), isFirstOfProcess: !s.hasLed,
+		isNewNode: record.Identity == protocol.Identity{}, reportable: make(chan struct{}), working: make(chan struct{}),
+	}
+	s.stateMutex.Lock()
+	l.followsOtherLeader = s.hasSeenOtherLeader
+	s.stateMutex.Unlock()
+	isSizeAssumed := s.assumeSegmentSize(&identity)
+	l.hub = newHub(identity, record)
 	l.isSegmentSizeAssumed = isSizeAssumed
-	l.machine = recovery.New(stored.State, recovery.Config{
-		StoreCount: s.options.Stores, StoreNames: s.options.StoreNames, Coordinators: s.options.listCoordinators(),
-		HasStableAddresses: !s.options.IsSupervised,
-	}, term.IsColdStart())
-	l.condition.lastHalt = stored.LastHalt
-	l.fence = newFence(l.hub)
-	l.prefix = newPrefix(stored.Identity.SegmentSize, &l.problems)
-	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(stored.Identity))
-	l.prefix.digestCheck.expected, l.prefix.trustedHashes.anchors = s.options.ContentDigest, s.options.TrustedHashes
+	l.prefix = newPrefix(identity.SegmentSize, &l.problems)
+	l.prefix.clones = cloning.New(l.prefix.size, l.prefix.anchors, s.options.ContentDigest, hasMeta(identity))
+	l.prefix.digestCheck.expected = s.options.ContentDigest
+	l.prefix.trustedHashes.anchors = s.options.TrustedHashes
 	if err := l.prefix.anchors.Add(s.options.TrustedHashes...); err != nil {
 		return nil, err
 	}
-	if err := l.revokeAnchors(ctx, &stored); err != nil {
+	l.stores = newStoreSet(l.hub, s.options.NodeID, l.prefix)
+	if err := l.restoreContents(ctx); err != nil {
 		return nil, err
-	}
-	l.prefix.stitcher.SetTailFingerprints(stored.TailFingerprints)
-	l.prefix.stitcher.SetTailProvenance(stored.TailProvenance)
-	if err := loadPrefix(ctx, term, l.prefix); err != nil {
-		return nil, err
-	}
-	l.prefix.stitcher.AddRecordedDigests(stored.TailDigests.Start, stored.TailDigests.Values)
-	if err := loadValues(ctx, term, countersKey, func(counters auditCounters) error { l.counters.restore(counters, &l.mirrorUse); return nil }); err != nil {
-		return nil, err
-	}
-	if term.IsColdStart() {
-		l.mirrorUse.forgetProcess(s.getProcessName())
 	}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.startTime = time.Now()
-	l.stores = newStoreSet(l.hub, l.machine, l.prefix)
 	l.workers = newWorkerSet(l.hub, l.prefix, s.options.Workers, l.options.getRemoteLevel())
-	l.writer = newCatalogWriter(term, stored, len(l.prefix.stitcher.GetReceipts()))
-	l.logger.Info("leading", "watermark", l.machine.GetState().Record.Watermark.Ledger, "cold_start", term.IsColdStart())
+	l.updateReplicas()
+	l.stores.updateRoles(l.startTime)
+	l.logger.Info("leading", "epoch", term.Epoch, "watermark", l.record.Watermark.Ledger)
 	return l, nil
+}
+
+// restoreContents loads the anchors, the receipts and the summary of this coordinator's replica.
+func (l *leader) restoreContents(ctx context.Context) error {
+	contents := l.replica.GetContents()
+	anchors, err := l.selectValidAnchors(ctx, contents.Anchors)
+	if err != nil {
+		return err
+	}
+	l.replicas = newReplicaSet(l.hub, replication.NewSource(l.term.Epoch, l.record.Anchors.Revision, contents.Summary, l))
+	l.replicas.coordinatorNames[l.options.Address] = l.options.Name
+	for _, batch := range anchors {
+		if err := l.prefix.anchors.Add(batch...); err != nil {
+			return newMismatchError(err)
+		}
+		l.replicas.source.AddAnchors(batch)
+	}
+	if err := l.updateRecord(); err != nil {
+		return err
+	}
+	if err := l.extendReceipts(contents.Receipts); err != nil {
+		return newMismatchError(err)
+	}
+	l.RestoreSummary(contents.Summary)
+	return nil
 }
 
 // run leads until the term or the leadership ends.
 func (l *leader) run() error {
 	defer l.background.Wait()
-	l.background.Go(func() { l.end(l.saveCatalog()) })
-	l.background.Go(l.runHandovers)
-	l.background.Go(l.runMemberConfirmations)
+	defer l.startOwnReplica()()
+	l.background.Go(func() { l.end(l.runCommits(l.termContext)) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	surveyDone := l.survey.done
 	for {
-		l.mutex.Lock()
-		now := time.Now()
-		if err := l.step(now); err != nil {
-			l.end(err)
-		}
-		l.mutex.Unlock()
-		l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
-		time.Sleep(min(idleFactor*time.Since(now), tickInterval))
+		time.Sleep(min(idleFactor*l.runStep(), tickInterval))
 		select {
 		case <-l.ctx.Done():
 			return context.Cause(l.ctx)
@@ -134,57 +154,127 @@ func (l *leader) run() error {
 	}
 }
 
+// startOwnReplica keeps this coordinator's replica current. stop saves the last summary there.
+func (l *leader) startOwnReplica() (stop func()) {
+	stopping, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		l.replicas.writeOwnReplica(l.replica, stopping)
+	}()
+	return func() {
+		l.mutex.Lock()
+		l.saveSummary()
+		l.mutex.Unlock()
+		close(stopping)
+		select {
+		case <-done:
+		case <-time.After(flushTimeout):
+		}
+	}
+}
+
+// runStep runs one step, unless the leadership has ended, and returns its duration.
+func (l *leader) runStep() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ctx.Err() != nil {
+		return 0
+	}
+	now := time.Now()
+	if err := l.step(now); err != nil {
+		l.end(err)
+	}
+	l.metrics.stepSeconds.Observe(time.Since(now).Seconds())
+	return time.Since(now)
+}
+
 // step advances every part and queues the resulting messages. An error ends the leadership.
 func (l *leader) step(now time.Time) error {
-	if isRecovered, err := l.recoverState(now); !isRecovered || err != nil {
+	if err := l.updateRecord(); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(), l.updateWatermark(now)); err != nil {
+	if err := cmp.Or(l.updateNodeSettings(), l.updateTip(now), l.updateIdentity(now), l.updatePrefix(now)); err != nil {
 		return err
 	}
 	l.stores.updateMembers(now, l.nodeSettings.StoreTimeout)
-	l.isWorking = l.isWorking || l.stores.isSettled(now)
-	if l.machine.IsCommitted() || l.committedTime.IsZero() {
-		l.committedTime = now
-	}
+	l.updateWorking(now)
 	l.updateReported()
 	l.updateSettings()
 	if l.isWorking && l.hasIdentity() {
-		l.stores.executeRepairs(now, l.listUploads(now), l.isReportable, l.workers.isScheduling && !l.condition.hasWork)
+		l.prefix.table.KeepSurplus(!l.areSettingsCommitted())
+		l.stores.executeRepairs(now, l.listUploads(now), l.workers.isScheduling && !l.condition.hasWork)
 		if err := l.scheduleWorkers(now); err != nil {
 			return err
 		}
 	}
+	if l.isWorking && l.areSettingsCommitted() {
+		l.stores.updateDrains()
+	}
 	l.updateCondition(now)
-	l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, l.workers.scheduler.GetWalker().TakeProven()...)
-	l.writer.wake.Notify()
-	return nil
+	if l.isReportable {
+		l.stores.setCondition(l.buildWatermarkReply(now))
+	}
+	l.updateReplicas()
+	l.updateSummary(now)
+	l.wakeCommits.Notify()
+	return l.checkReachability(now)
+}
+
+func (l *leader) updateWorking(now time.Time) {
+	if l.isWorking {
+		return
+	}
+	hasSummary := l.summary.restored.Version != replication.Version{}
+	if l.stores.isSettled(now) && l.replicas.isSettled(now, len(l.stores.members), hasSummary) {
+		l.isWorking = true
+		close(l.working)
+	}
 }
 
 // updateNodeSettings adds this coordinator's configuration to the node's settings, and follows a change of the network.
 func (l *leader) updateNodeSettings() (err error) {
-	record := l.machine.GetState().Record
-	l.nodeSettings = mergeSettings(l.restoreFlaggedSources(record.Settings), l.options, len(record.Members))
-	// A node of format 1 has no stored settings. Its inventories give the replicas, since a lower configured count would delete copies.
-	isUpgrade := record.Settings.Revision == 0 && record.Watermark.Ledger > 0 && !l.options.ReplacesSettings
-	if isUpgrade {
-		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(record.Watermark.Ledger))
-	}
-	if (!isUpgrade || !l.prefix.table.HasUnknownStore()) && !reflect.DeepEqual(l.nodeSettings, record.Settings) {
-		if err := checkSettingsSize(&l.nodeSettings, &record.Settings); err != nil {
-			return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
+	if stored := &l.record.Settings; stored.Revision == 0 || stored.Revision != l.nodeSettings.Revision {
+		if err := l.mergeConfiguration(); err != nil {
+			return err
 		}
-		l.machine.SetSettings(l.nodeSettings)
 	}
 	l.prefix.table.SetReplicas(l.nodeSettings.Replicas)
 	if l.network != nil && !slices.Equal(l.network.urls, l.nodeSettings.NetworkURLs) {
 		l.network.stop()
-		l.network, l.tip = nil, tipView{}
+		l.network = nil
+		l.tip = tipView{}
 	}
 	if l.network == nil && len(l.nodeSettings.NetworkURLs) > 0 {
 		l.network, err = startNetworkMonitor(l.ctx, &l.background, l.relays, l.nodeSettings.NetworkURLs, l.identity.Passphrase, l.wakeStep)
 	}
 	return err
+}
+
+// mergeConfiguration derives nodeSettings and unsavedSettings from the record.
+func (l *leader) mergeConfiguration() error {
+	stored := l.record.Settings
+	l.nodeSettings = mergeSettings(l.restoreFlaggedSources(stored), l.options, countActiveStores(l.record))
+	l.unsavedSettings = nil
+	// A node with ledgers and no settings takes its replicas from the inventories, since a lower configured count would delete copies.
+	if ledger := l.record.Watermark.Ledger; stored.Revision == 0 && ledger > 0 && !l.options.ReplacesSettings {
+		l.nodeSettings.Replicas = max(l.nodeSettings.Replicas, l.prefix.table.EstimateReplicas(ledger))
+		if l.prefix.table.HasUnknownStore() {
+			return nil
+		}
+	}
+	if haveEqualValues(l.nodeSettings, stored) {
+		return nil
+	}
+	if err := checkSettingsSize(&l.nodeSettings, &stored); err != nil {
+		return &FlagError{newRefusal("with the configured sources, %v; configure fewer or shorter URLs", err)}
+	}
+	l.unsavedSettings = new(l.nodeSettings)
+	return nil
+}
+
+// areSettingsCommitted is false while the node may have more replicas than this leader knows.
+func (l *leader) areSettingsCommitted() bool {
+	return l.record.Settings.Revision > 0 && l.unsavedSettings == nil
 }
 
 // updateTip passes the latest view of the network to the scheduler.
@@ -198,12 +288,17 @@ func (l *leader) updateTip(now time.Time) error {
 	return l.checkTrust(now)
 }
 
-// updateIdentity looks for the passphrase until the catalog, a store or a source has given it.
-func (l *leader) updateIdentity() error {
+// updateIdentity looks for the passphrase until the record, a store or a source has given it.
+func (l *leader) updateIdentity(now time.Time) error {
 	if isClosed(l.survey.done) && l.survey.intervalError != nil && l.prefix.floor.Ledger == 0 {
 		return &ConfigurationError{l.survey.intervalError}
 	}
-	if l.updateSegmentSize(time.Now()); l.identity.Passphrase == "" {
+	// A store that has lost only its record still knows the identity.
+	if !l.hasIdentity() && !l.isWorking {
+		return nil
+	}
+	l.updateSegmentSize(now)
+	if l.identity.Passphrase == "" {
 		if l.finder == nil {
 			l.finder = startPassphraseFinder(l.ctx, &l.background, l.survey, l.relays, l.nodeSettings, l.wakeStep)
 		}
@@ -224,11 +319,8 @@ func (l *leader) updateIdentity() error {
 	return nil
 }
 
-// updateWatermark stitches the stores' segments, and gives the end of the prefix to the machine.
-func (l *leader) updateWatermark(now time.Time) error {
-	if err := l.prefix.raiseFloor(l.machine.GetState().Record.Watermark); err != nil {
-		return err
-	}
+// updatePrefix stitches the stores' segments.
+func (l *leader) updatePrefix(now time.Time) error {
 	if err := l.prefix.stitchSegments(now, l.workers.scheduler); err != nil {
 		return err
 	}
@@ -238,26 +330,20 @@ func (l *leader) updateWatermark(now time.Time) error {
 	l.workers.anchorConflict = cmp.Or(l.workers.anchorConflict, l.prefix.trustedHashes.conflict)
 	l.stores.requestLedgerReads(now)
 	l.stores.requestRowChecks(now)
-	if err := cmp.Or(l.checkTargetIsSyncable(), l.checkContentDigest(now)); err != nil {
-		return err
-	}
-	l.machine.Advance(l.prefix.floor)
-	l.machine.Step()
-	return nil
+	return cmp.Or(l.checkTargetIsSyncable(), l.checkContentDigest(now))
 }
 
 func (l *leader) updateReported() {
-	reported, isReportable := l.machine.GetReported()
 	// Without an identity, status is held back until it can name the cause.
-	isReportable = isReportable && l.isWorking && (l.hasIdentity() || l.getIdentityFailure().err != nil)
-	if isReportable && reported != l.reported {
-		l.reported = reported
-		l.stores.setReported(reported.Ledger)
+	isReportable := l.isWorking && (l.hasIdentity() || l.getIdentityFailure().err != nil)
+	if isReportable && l.record.Watermark != l.reported {
+		l.reported = l.record.Watermark
+		l.prefix.table.SetReported(l.reported.Ledger)
 	}
 	switch {
 	case isReportable && !l.isReportable:
 		close(l.reportable)
-		l.logger.Info("ready", "epoch", l.machine.GetState().Record.Epoch, "watermark", l.reported.Ledger)
+		l.logger.Info("ready", "epoch", l.term.Epoch, "watermark", l.reported.Ledger)
 	case !isReportable && l.isReportable:
 		l.reportable = make(chan struct{})
 	}
@@ -267,8 +353,9 @@ func (l *leader) updateReported() {
 // scheduleWorkers runs the scheduler once it knows the chain and the running leases.
 func (l *leader) scheduleWorkers(now time.Time) error {
 	if !l.workers.isScheduling {
-		isNewNode := l.machine.GetState().Record.Epoch == 1
-		if !isNewNode && l.workers.isAdopting(now, l.term.IsColdStart()) || !isClosed(l.survey.done) || l.network != nil && !l.tip.wasPolled {
+		isAdopting := !l.isNewNode && l.workers.isAdopting(now, !l.followsOtherLeader)
+		awaitsTip := l.network != nil && !l.tip.wasPolled
+		if isAdopting || awaitsTip || !isClosed(l.survey.done) {
 			return nil
 		}
 		l.workers.startScheduling(l.survey.estimate, l.survey.findVerifiedCheckpoint(l.prefix.anchors))

@@ -10,6 +10,7 @@ import (
 
 type metrics struct {
 	leaderships prometheus.Counter
+	elections   prometheus.Counter
 	stepSeconds prometheus.Histogram
 }
 
@@ -40,6 +41,9 @@ func newMetrics(s *server) metrics {
 	}
 	return metrics{
 		leaderships: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "leaderships_total", Help: "Leaderships that this process has begun."}),
+		elections: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "elections_total", Help: "Elections among the voters, cold starts included, that this process has seen.",
+		}),
 		stepSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "step_duration_seconds", Help: "Time of one pass of stitching, repair and scheduling.",
 			Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),

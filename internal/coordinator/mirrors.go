@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -30,7 +29,7 @@ type mirrorUse struct {
 }
 
 // statsKey holds the name of a process and the URL of a mirror.
-type statsKey [2]string
+type statsKey = [2]string
 
 type mirrorTotal struct {
 	protocol.MirrorStatus
@@ -137,7 +136,6 @@ func (u *mirrorUse) restoreStats(totals []protocol.MirrorStats, last map[statsKe
 	u.totals, u.last = map[string]*mirrorTotal{}, map[statsKey]protocol.MirrorStats{}
 	maps.Copy(u.last, last)
 	for _, stats := range totals {
-		stats.URL = httpclient.GetDisplayName(stats.URL) // An earlier version hid fewer path elements.
 		stats.RejectedFiles = slices.Clone(stats.RejectedFiles)
 		u.totals[stats.URL] = &mirrorTotal{MirrorStatus: protocol.MirrorStatus{MirrorStats: stats}}
 	}

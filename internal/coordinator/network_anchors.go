@@ -9,22 +9,18 @@ import (
 	"slices"
 	"time"
 
-	"ledgersync/internal/coordinator/catalog"
+	"ledgersync/internal/replication"
 	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/wire/transport"
+	"ledgersync/internal/wire/protocol"
 )
 
-const (
-	// anchorOriginKey is the catalog key of the network URLs from which the saved anchors may derive.
-	anchorOriginKey = "anchor_origin"
-	// anchorResetInterval is how long a leadership that began by discarding anchors waits before it does so again.
-	anchorResetInterval = time.Minute
-)
+// anchorResetInterval is how long a leadership that began by discarding anchors waits before it does so again.
+const anchorResetInterval = time.Minute
 
 var (
-	errNetworkChanged = errors.New("the network endpoints have changed")
-	errAnchorsReset   = errors.New("the sources of trust contradict anchors above the watermark, which are derived again")
+	errNetworkChanged = fmt.Errorf("%w: the network endpoints have changed", errRestart)
+	errAnchorsReset   = fmt.Errorf("%w: the sources of trust contradict anchors above the watermark, which are derived again", errRestart)
 )
 
 // networkTrust is the relation of a leadership's anchors to the network endpoints.
@@ -36,76 +32,49 @@ type networkTrust struct {
 	withdrawal   tipWithdrawal
 }
 
-// revokeAnchors discards the saved anchors above the watermark if an endpoint that may have supplied them was
-// removed, or if they were contradicted, and those above a withdrawn tip's anchorLimit. It precedes their load. Header walks extend them, so their ledger decides and not their origin.
-func (l *leader) revokeAnchors(ctx context.Context, stored *metadata) error {
-	settings := stored.Record.Settings
-	l.trust = networkTrust{urls: mergeSettings(settings, l.options, len(stored.Record.Members)).NetworkURLs, followsReset: l.resetsAnchors}
-	// A catalog without the key is of an earlier version, which accepted the endpoint of any network.
-	isRevoked := len(settings.NetworkURLs)+len(settings.RemovedNetworkURLs) > 0
-	isSaved := false
-	if err := loadValues(ctx, l.term, anchorOriginKey, func(origin struct{ URLs []string }) error {
-		isRevoked = slices.ContainsFunc(origin.URLs, func(url string) bool { return !slices.Contains(l.trust.urls, url) })
-		isSaved = slices.Equal(origin.URLs, l.trust.urls)
+// selectValidAnchors returns the saved anchors that this leadership may use. It revokes those above the watermark
+// if an endpoint that may have supplied them was removed, or if they were contradicted, and those above a
+// withdrawn tip. Header walks extend anchors, so their ledger decides and not their origin.
+func (l *leader) selectValidAnchors(ctx context.Context, saved []replication.AnchorBatch) (valid [][]chain.Anchor, _ error) {
+	urls := mergeSettings(l.record.Settings, l.options, countActiveStores(l.record)).NetworkURLs
+	l.trust = networkTrust{urls: urls, followsReset: l.restart.resetsAnchors}
+	previous := l.record.Anchors
+	isEndpointRemoved := slices.ContainsFunc(previous.NetworkURLs, func(url string) bool { return !slices.Contains(urls, url) })
+	last := trust.MaxLedger
+	if isEndpointRemoved || l.restart.resetsAnchors {
+		last = l.getSettled().Ledger
+	} else if l.restart.anchorLimit > 0 {
+		last = max(l.getSettled().Ledger, l.restart.anchorLimit)
+	}
+	scope := protocol.AnchorScope{Revision: previous.Revision, NetworkURLs: urls}
+	if last < trust.MaxLedger {
+		scope.Revision++
+		slog.Info("anchors above the watermark are derived again from the present sources of trust", "above", last)
+	}
+	record, err := l.term.Update(ctx, func(record *protocol.Record) error {
+		if record.Anchors.Revision != scope.Revision || !slices.Equal(record.Anchors.NetworkURLs, urls) {
+			record.Anchors = scope
+		}
 		return nil
-	}); err != nil {
-		return err
-	}
-	if last := stored.Record.Watermark.Ledger; isRevoked || l.resetsAnchors || l.anchorLimit > 0 {
-		if !isRevoked && !l.resetsAnchors {
-			last = max(last, l.anchorLimit)
-		}
-		if err := deleteAnchorsAbove(ctx, l.term, last); err != nil {
-			return fmt.Errorf("delete the anchors above ledger %d: %w", last, err)
-		}
-	}
-	if l.resetsAnchors, l.anchorLimit = false, 0; isSaved {
-		return nil
-	}
-	encoded, err := transport.Codec{}.Marshal(struct{ URLs []string }{l.trust.urls})
+	})
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("commit the sources of the anchors: %w", err)
 	}
-	return l.term.Save(ctx, catalog.Entry{Key: anchorOriginKey, Value: encoded})
-}
-
-func deleteAnchorsAbove(ctx context.Context, term *catalog.Term, ledger chain.Sequence) error {
-	entries, err := term.Load(ctx, anchorPrefix)
-	if err != nil {
-		return err
-	}
-	var changed []catalog.Entry
-	for _, entry := range entries {
-		var anchors []chain.Anchor
-		if (transport.Codec{}).Unmarshal(entry.Value, &anchors) != nil {
-			continue // The load reports it.
-		}
-		count := len(anchors)
-		if anchors = slices.DeleteFunc(anchors, func(anchor chain.Anchor) bool { return anchor.Ledger > ledger }); len(anchors) == count {
-			continue
-		}
-		if entry.Value = nil; len(anchors) > 0 {
-			if entry.Value, err = (transport.Codec{}).Marshal(anchors); err != nil {
-				return err
-			}
-		}
-		changed = append(changed, entry)
-	}
-	for batch := range slices.Chunk(changed, catalog.MaxSaveEntries) {
-		if err := term.Save(ctx, batch...); err != nil {
-			return err
+	l.record = record
+	l.restart.resetsAnchors = false
+	l.restart.anchorLimit = 0
+	for _, batch := range saved {
+		if batch.Revision == previous.Revision {
+			valid = append(valid, slices.DeleteFunc(slices.Clone(batch.Anchors), func(anchor chain.Anchor) bool { return anchor.Ledger > last }))
 		}
 	}
-	if len(changed) > 0 {
-		slog.Info("anchors above the watermark are derived again from the present sources of trust", "above", ledger)
-	}
-	return nil
+	return valid, nil
 }
 
 // checkTrust returns an error that ends the leadership if its anchors must be revoked, or contradict this process's own configuration.
 func (l *leader) checkTrust(now time.Time) error {
 	urls := l.nodeSettings.NetworkURLs
-	if !slices.Equal(urls, l.trust.urls) && l.isReportable && slices.Equal(urls, l.writer.saved.Record.Settings.NetworkURLs) {
+	if !slices.Equal(urls, l.trust.urls) && l.isReportable && slices.Equal(urls, l.record.Settings.NetworkURLs) {
 		return errNetworkChanged
 	}
 	switch conflict := l.workers.anchorConflict; {
@@ -114,7 +83,7 @@ func (l *leader) checkTrust(now time.Time) error {
 	case len(urls)+len(l.trust.urls) == 0, l.options.ReplacesSettings && l.trust.followsReset:
 		return newRefusal("%v", conflict) // Otherwise only a running leader can correct the stored endpoints.
 	case !l.trust.followsReset || now.Sub(l.startTime) > anchorResetInterval:
-		l.resetsAnchors = true
+		l.restart.resetsAnchors = true
 		return fmt.Errorf("%w: %w", errAnchorsReset, conflict)
 	}
 	return nil
@@ -138,7 +107,7 @@ func (l *leader) anchorTip(now time.Time) bool {
 		return false
 	}
 	if view.checkpoint != l.tip.checkpoint && view.checkpoint.Ledger > 0 {
-		l.writer.unsavedAnchors = append(l.writer.unsavedAnchors, []chain.Anchor{view.checkpoint})
+		l.unsavedAnchors = append(l.unsavedAnchors, view.checkpoint)
 	}
 	l.tip = view
 	return true

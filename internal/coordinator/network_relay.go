@@ -4,13 +4,12 @@ import (
 	"context"
 	"net/http"
 
-	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/source/tip"
 	"ledgersync/internal/wire/transport"
 )
 
-// relayProcedure is served on the catalog's peer port, which every coordinator reaches.
+// relayProcedure is served by every coordinator, whether or not it leads.
 const relayProcedure = "/ledgersync.Coordinator/RelayNetworkRequest"
 
 // networkRelays lets a leader that cannot reach a network endpoint do so through the other coordinators.
@@ -20,14 +19,12 @@ type networkRelays struct {
 	endpointTransport *http.Transport
 }
 
-func newNetworkRelays(options catalog.Options) *networkRelays {
-	r := &networkRelays{peerClient: transport.NewCallClient(options.Credentials), endpointTransport: httpclient.NewTransport()}
-	for _, peer := range options.Peers {
-		if peer.Name != options.Name {
-			r.relays = append(r.relays, func(ctx context.Context, request *tip.RelayRequest) (*tip.RelayReply, error) {
-				return transport.Call[tip.RelayRequest, tip.RelayReply](ctx, r.peerClient, peer.Address, relayProcedure, request)
-			})
-		}
+func newNetworkRelays(credentials *transport.Credentials, addresses []string) *networkRelays {
+	r := &networkRelays{peerClient: transport.NewCallClient(credentials), endpointTransport: httpclient.NewTransport()}
+	for _, address := range addresses {
+		r.relays = append(r.relays, func(ctx context.Context, request *tip.RelayRequest) (*tip.RelayReply, error) {
+			return transport.Call[tip.RelayRequest, tip.RelayReply](ctx, r.peerClient, address, relayProcedure, request)
+		})
 	}
 	return r
 }

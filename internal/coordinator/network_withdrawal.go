@@ -1,14 +1,14 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
 )
 
-var errTipWithdrawn = errors.New("the network no longer reports a ledger that it has reported; an endpoint may have led to another chain")
+var errTipWithdrawn = fmt.Errorf("%w: the network no longer reports a ledger that it has reported; "+
+	"an endpoint may have led to another chain", errRestart)
 
 // tipWithdrawal detects that the network continues below a ledger that it has reported. No check of the passphrase
 // excludes that, since the request for it may reach another server than the request for the ledger.
@@ -42,6 +42,6 @@ func (l *leader) checkTipWithdrawal() error {
 	if !l.trust.withdrawal.applyView(&l.tip, confirmed < highest) {
 		return nil
 	}
-	l.anchorLimit = confirmed
+	l.restart.anchorLimit = confirmed
 	return fmt.Errorf("%w: expected at least ledger %d, actual %d", errTipWithdrawn, highest, l.tip.answeredLedger)
 }

@@ -26,8 +26,9 @@ type prefix struct {
 
 	// floor is the highest watermark that this or an earlier leadership has stitched. The
 	// stitcher is behind it until the ledgers are stitched again from the stores' receipts, or replayed.
-	floor          chain.Watermark
-	hasFloorRaised bool
+	floor chain.Watermark
+	// isStitchingDue is true if the floor or the receipts have changed since the last stitchSegments.
+	isStitchingDue bool
 	// unavailable holds the aligned ranges with stitched ledgers that no connected store has.
 	unavailable *roaring.Bitmap
 	// replicatedLedger is that of protocol.StoreCommand.Replicated.
@@ -59,7 +60,7 @@ func (p *prefix) raiseFloor(watermark chain.Watermark) error {
 	if err := p.anchors.Check(chain.Anchor{Ledger: watermark.Ledger, Hash: watermark.Boundary.HeaderHash}); err != nil {
 		return newRefusal("the stores hold another chain: %v", err)
 	}
-	p.floor, p.hasFloorRaised = watermark, true
+	p.floor, p.isStitchingDue = watermark, true
 	p.stitcher.SetFloor(watermark)
 	for index := range p.size.Index(watermark.Ledger) + 1 {
 		p.updateAvailability(index)
@@ -113,8 +114,8 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 		p.updateAvailability(int(index))
 		p.replicatedLedger = min(p.replicatedLedger, p.size.Range(int(index)).First-1)
 	}
-	isDue := len(changed) > 0 || p.hasFloorRaised || p.rowChecks.hasResults || p.ledgerReads.hasResults
-	p.hasFloorRaised, p.rowChecks.hasResults, p.ledgerReads.hasResults = false, false, false
+	isDue := len(changed) > 0 || p.isStitchingDue || p.rowChecks.hasResults || p.ledgerReads.hasResults
+	p.isStitchingDue, p.rowChecks.hasResults, p.ledgerReads.hasResults = false, false, false
 	for p.compareCompleted(now); isDue; p.compareCompleted(now) {
 		var err error
 		if isDue, err = p.extendPrefix(now); err != nil {
@@ -126,7 +127,7 @@ func (p *prefix) stitchSegments(now time.Time, replays *scheduler.Scheduler) err
 	return nil
 }
 
-// compareCompleted examines each aligned range once it is completed. The catalog's receipts may reach beyond the floor, and beyond every segment.
+// compareCompleted examines each aligned range once it is completed. Restored receipts may reach beyond every segment.
 func (p *prefix) compareCompleted(now time.Time) {
 	for ; p.comparedCount < len(p.stitcher.GetProvenReceipts()); p.comparedCount++ {
 		p.compareRange(now, p.comparedCount)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/replication"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -21,6 +22,8 @@ type problemLog struct {
 	entries []loggedProblem
 	// derived is the last argument of setDerived.
 	derived []protocol.Problem
+	// revision grows when an entry is added or ends.
+	revision int
 }
 
 type loggedProblem struct {
@@ -29,6 +32,8 @@ type loggedProblem struct {
 	endTime    time.Time   // zero while the cause remains
 	// isLeaseFailure is true for an entry of addLeaseFailure.
 	isLeaseFailure bool
+	// isRestored is true for an entry of restoreEntries.
+	isRestored bool
 }
 
 // add records and logs an error, or renews an equal one. isResolved, if not nil, tells when its cause is gone.
@@ -54,6 +59,7 @@ func (p *problemLog) addLeaseFailure(now time.Time, problem protocol.Problem) {
 
 // appendEntry keeps at most maxProblems entries. It evicts the oldest ended one, or else the oldest.
 func (p *problemLog) appendEntry(entry loggedProblem) {
+	p.revision++
 	if p.entries = append(p.entries, entry); len(p.entries) > maxProblems {
 		index := max(0, slices.IndexFunc(p.entries, func(other loggedProblem) bool { return !other.endTime.IsZero() }))
 		p.entries = slices.Delete(p.entries, index, index+1)
@@ -87,12 +93,39 @@ func (p *problemLog) list(now time.Time) (present, resolved []protocol.Problem) 
 		case age >= problemLifetime:
 		case age >= minProblemDuration && entry.isResolved != nil && entry.isResolved():
 			p.entries[index].endTime = now
+			p.revision++
 			resolved = append(resolved, entry.Problem)
 		default:
 			present = append(present, entry.Problem)
 		}
 	}
 	return present, resolved
+}
+
+// copyEntries returns the entries for the summary.
+func (p *problemLog) copyEntries() (saved []replication.Problem) {
+	for _, entry := range p.entries {
+		saved = append(saved, replication.Problem{Problem: entry.Problem, EndTime: entry.endTime, IsLasting: entry.isResolved == nil})
+	}
+	return saved
+}
+
+// restoreEntries inserts the entries of an earlier leadership before the present ones. isResolved replaces their own conditions.
+func (p *problemLog) restoreEntries(saved []replication.Problem, isResolved func() bool) {
+	present := slices.DeleteFunc(p.entries, func(entry loggedProblem) bool { return entry.isRestored })
+	p.entries = nil
+	for _, problem := range saved {
+		entry := loggedProblem{Problem: problem.Problem, endTime: problem.EndTime, isRestored: true}
+		if !problem.IsLasting {
+			entry.isResolved = isResolved
+		}
+		if !slices.ContainsFunc(present, func(other loggedProblem) bool { return other.Message == problem.Message }) {
+			p.appendEntry(entry)
+		}
+	}
+	for _, entry := range present {
+		p.appendEntry(entry)
+	}
 }
 
 func isAlwaysResolved() bool { return true }

@@ -75,6 +75,7 @@ func (l *leader) measureProgress(now time.Time, target chain.Sequence) {
 	l.measureRates(now)
 	m.LedgersCommitted, m.Fraction = workers.scheduler.MeasureCommitted(target)
 	if !workers.isScheduling {
+		m.Fraction = cmp.Or(l.summary.restored.CommittedFraction, m.Fraction) // The survey has yet to weigh the ledgers.
 		return
 	}
 	current := l.takeMeasurement(now, target)
@@ -147,6 +148,9 @@ func (m *progressMeter) addMeasurement(current *measurement) {
 
 // getCommittedFraction is countCommitted for the share of the work. A new leader has the watermark before it has measured the stores' inventories.
 func (l *leader) getCommittedFraction(target chain.Sequence) float64 {
+	if restored := l.summary.restored.CommittedFraction; restored > 0 && !l.workers.isScheduling {
+		return restored
+	}
 	if !l.prefix.unavailable.IsEmpty() {
 		return l.progress.Fraction
 	}

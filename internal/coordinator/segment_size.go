@@ -18,7 +18,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// A clone inherits its segment size, so neither the configuration nor a lost catalog has it. A leader then assumes a size,
+// A clone inherits its segment size, so the configuration lacks it. The leader of a new node then assumes a size,
 // and neither saves nor distributes its identity until a store has confirmed that size, or no store has one.
 
 // segmentSizeError ends a leadership that has assumed another segment size than a store has.
@@ -28,10 +28,12 @@ func (e *segmentSizeError) Error() string {
 	return fmt.Sprintf("the stores or backups have segments of %d ledgers, which the next leadership adopts", e.stored)
 }
 
+func (e *segmentSizeError) Unwrap() error { return errRestart }
+
 // assumeSegmentSize gives identity a segment size, and reports whether it lacked one.
 func (s *server) assumeSegmentSize(identity *protocol.Identity) bool {
 	isAssumed := identity.SegmentSize == 0
-	identity.SegmentSize = cmp.Or(identity.SegmentSize, s.storedSegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize)
+	identity.SegmentSize = cmp.Or(identity.SegmentSize, s.restart.storedSegmentSize, s.options.SourceSegmentSize, chain.DefaultSegmentSize)
 	return isAssumed
 }
 
@@ -110,10 +112,10 @@ func classifyManifestError(err error) protocol.AnswerKind {
 // updateSegmentSize ends the assumption once no store has a size. A node that restores without a mirror also waits
 // for that of a clone source, since it can clone no segments of another size, nor replay a backup's without meta.
 func (l *leader) updateSegmentSize(now time.Time) {
-	if !l.isSegmentSizeAssumed || !l.machine.IsRecovered() {
+	if !l.isSegmentSizeAssumed {
 		return
 	}
-	if cmp.Or(l.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
+	if cmp.Or(l.restart.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
 		l.acceptSegmentSize()
 		return
 	}
@@ -174,13 +176,4 @@ func (s *backupSizeSearch) fetchSegmentSize(ctx context.Context, urls []string) 
 	}
 	group.Wait()
 	return cmp.Or(sizes...)
-}
-
-// getCatalogIdentity returns the identity to save. One without a passphrase binds no later leadership.
-func (h *hub) getCatalogIdentity() protocol.Identity {
-	identity := h.identity
-	if h.isSegmentSizeAssumed {
-		identity.Passphrase = ""
-	}
-	return identity
 }

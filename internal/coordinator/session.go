@@ -32,6 +32,8 @@ type hub struct {
 	wakeStep  wait.Signal
 
 	mutex sync.Mutex
+	// record is the last committed one that the leadership has adopted.
+	record *protocol.Record
 	// identity has no passphrase until that is found.
 	identity protocol.Identity
 	// isSegmentSizeAssumed is true while a store may have another size than identity.
@@ -45,11 +47,13 @@ type hub struct {
 	limit     limitMeter
 }
 
-func newHub(identity protocol.Identity) *hub {
-	return &hub{logger: slog.Default(), wakeStep: wait.NewSignal(), identity: identity}
+func newHub(identity protocol.Identity, record *protocol.Record) *hub {
+	return &hub{logger: slog.Default(), wakeStep: wait.NewSignal(), identity: identity, record: record}
 }
 
-func (h *hub) hasIdentity() bool { return h.identity.Passphrase != "" && !h.isSegmentSizeAssumed }
+// isIdentityFound reports whether identity is complete, and hasIdentity whether it is also committed.
+func (h *hub) isIdentityFound() bool { return h.identity.Passphrase != "" && !h.isSegmentSizeAssumed }
+func (h *hub) hasIdentity() bool     { return h.record.Identity != protocol.Identity{} }
 
 // distribute sets what every session sends, and reports whether that has changed.
 func (h *hub) distribute(settings *protocol.Settings, storeList []protocol.StoreInfo) (hasChanged bool) {
@@ -81,17 +85,11 @@ func newSession(ctx context.Context, hello *protocol.Hello) session {
 	return s
 }
 
-// takeSettings returns the settings if the session has not sent them yet.
-func (s *session) takeSettings(h *hub) (settings *protocol.Settings) {
+// takeUpdates returns the settings and the store list if the session has not sent them yet.
+func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
 	if s.sentSettings != h.settings {
 		settings, s.sentSettings = h.settings, h.settings
 	}
-	return settings
-}
-
-// takeUpdates returns the settings and the store list if the session has not sent them yet.
-func (s *session) takeUpdates(h *hub) (settings *protocol.Settings, storeList []protocol.StoreInfo) {
-	settings = s.takeSettings(h)
 	if len(h.storeList) > 0 && (len(s.sentStoreList) == 0 || &s.sentStoreList[0] != &h.storeList[0]) {
 		storeList, s.sentStoreList = h.storeList, h.storeList
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// maxSettingsBytes leaves half of a store's record for the membership.
+// maxSettingsBytes leaves half of the record for the stores and the tail.
 const maxSettingsBytes = 32 << 10
 
 // mergeSettings returns stored with what options may change. A configuration fills the values that the node
@@ -26,7 +27,7 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 		merged.MetaSources = nil
 	}
 	merged.MetaSources = mergeMetaSources(merged.MetaSources, options.MetaSources)
-	merged.Replicas = cmp.Or(merged.Replicas, min(2, max(options.Stores, memberCount)))
+	merged.Replicas = cmp.Or(merged.Replicas, min(2, max(1, memberCount)))
 	merged.TransientTimeout, merged.PublishGrace = cmp.Or(merged.TransientTimeout, DefaultTransientTimeout), cmp.Or(merged.PublishGrace, DefaultPublishGrace)
 	for _, config := range options.Mirrors {
 		if findMirror(merged.Mirrors, config.URL) < 0 {
@@ -39,6 +40,14 @@ func mergeSettings(stored protocol.NodeSettings, options Options, memberCount in
 		}
 	}
 	return merged
+}
+
+// haveEqualValues compares two settings as the record stores them, apart from their revisions.
+func haveEqualValues(a, b protocol.NodeSettings) bool {
+	b.Revision = a.Revision
+	encodedA, _ := json.Marshal(a)
+	encodedB, _ := json.Marshal(b)
+	return bytes.Equal(encodedA, encodedB)
 }
 
 // restoreFlaggedSources undoes, with ReplacesSettings, what commands removed or changed before this run started, since its flags list the sources.
@@ -64,7 +73,7 @@ func applyValues(settings *protocol.NodeSettings, change protocol.SettingsChange
 }
 
 // listIgnoredKeys describes each value of options that differs from the node's and so has no effect.
-func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCount int) (messages []string) {
+func listIgnoredKeys(settings *protocol.NodeSettings, options *Options) (messages []string) {
 	compare := func(key string, isSet bool, configured, actual any) {
 		if isSet && configured != actual {
 			messages = append(messages, fmt.Sprintf("%s is %v in the configuration of %s, but the node keeps %v; correct the configuration, or run 'ledgersync settings set %[1]s=%[2]v'",
@@ -84,9 +93,6 @@ func listIgnoredKeys(settings *protocol.NodeSettings, options *Options, memberCo
 	}
 	if len(options.MetaSources) > 0 && len(listMetaSources(settings)) == 0 {
 		messages = append(messages, fmt.Sprintf("every meta source in the configuration of %s was removed; correct the configuration, or run 'ledgersync mirror add --no-check URL' to use one again", options.Name))
-	}
-	if options.Stores < memberCount {
-		messages = append(messages, fmt.Sprintf("--stores is %d in the configuration of %s, but the node has %d; raise it, or the loss of the catalog and of %[1]d stores goes unnoticed", options.Stores, options.Name, memberCount))
 	}
 	return messages
 }

@@ -15,54 +15,72 @@ import (
 // reportableWait is how long a request waits for a leader that cannot report yet, before it gets the cause.
 const reportableWait = 1500 * time.Millisecond
 
-// errWatermarkAdopted makes the caller try again.
-var errWatermarkAdopted = errors.New("the leader has just adopted the watermark of another leader")
+// errRecordNotAdopted makes the caller try again.
+var errRecordNotAdopted = errors.New("the leader has not adopted the committed watermark yet")
 
-// awaitLinearizable returns nil once the leader's state may be reported: no later leadership had
-// begun at some moment after the call started. A refusal names what the leader is waiting for.
+// awaitLinearizable returns nil once the leader's state may be reported. A refusal names what the leader is waiting for.
 func (l *leader) awaitLinearizable(ctx context.Context) error {
-	waitContext, cancel := context.WithTimeout(l.ctx, reportableWait)
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
+	return l.awaitState(ctx, l.getReportable())
+}
+
+func (l *leader) getReportable() <-chan struct{} {
 	l.mutex.Lock()
-	reportable := l.reportable
-	l.mutex.Unlock()
-	select {
-	case <-reportable:
-	case <-waitContext.Done():
+	defer l.mutex.Unlock()
+	return l.reportable
+}
+
+// awaitState returns nil once ready is closed, and the leader has adopted a record that was the committed one after the call started.
+func (l *leader) awaitState(ctx context.Context, ready <-chan struct{}) error {
+	if !isClosed(ready) {
+		select {
+		case <-ready:
+		case <-time.After(reportableWait):
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+		}
 	}
-	if err := l.term.Confirm(ctx); err != nil {
+	record, err := l.callWithQuorum(ctx, l.term.Read)
+	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
+	isBehind := l.record != record
+	l.mutex.Unlock()
+	if isBehind {
+		l.runStep()
+	}
+	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isConfirmed := l.confirmLeadership(waitContext)
-	if l.ctx.Err() != nil {
+	switch {
+	case l.ctx.Err() != nil:
 		return errNotLeader
-	}
-	if !isConfirmed || !isClosed(reportable) {
+	case !isClosed(ready):
 		return newRefusal("%s", l.describeWait())
-	}
-	if l.reported.Ledger < l.machine.GetFloor() {
-		return errWatermarkAdopted
+	case l.isReportable && l.reported.Ledger < record.Watermark.Ledger:
+		return errRecordNotAdopted
 	}
 	return nil
 }
 
 // describeWait returns why the watermark is not reported, and after protocol.ProgressSeparator the progress.
 func (l *leader) describeWait() string {
-	if !l.machine.IsRecovered() {
-		return l.describeColdStart()
+	cause := "waiting for the stores to list their segments"
+	var absent []string
+	for _, store := range l.stores.listStatus() {
+		if !store.Connected {
+			absent = append(absent, store.Name)
+		}
 	}
-	cause := l.stores.describeWait()
-	if err := l.getIdentityFailure().err; err != nil {
-		cause += ". Also, " + err.Error()
-	} else if l.finder != nil {
+	switch {
+	case l.isWorking && l.finder != nil:
 		cause = "looking for the network passphrase"
-	} else if halt := l.condition.getHalt(0); halt != nil {
-		cause += ". Also, the sync is halted: " + halt.Message
+	case l.isWorking:
+		cause = "waiting for the segment size, or for the members to save the node's identity"
+	case len(absent) > 0:
+		cause = fmt.Sprintf("waiting for the stores %v to connect", absent)
 	}
-	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed", cause, protocol.ProgressSeparator, 100*l.progress.Fraction, l.getTarget())
+	return fmt.Sprintf("%s%s%.1f%% of the work up to ledger %d is committed",
+		cause, protocol.ProgressSeparator, 100*l.getCommittedFraction(l.getTarget()), l.getTarget())
 }
 
 func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol.WatermarkReply, error) {
@@ -71,16 +89,20 @@ func (l *leader) getWatermark(ctx context.Context, _ *protocol.Empty) (*protocol
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.buildWatermarkReply(time.Now()), nil
+}
+
+func (l *leader) buildWatermarkReply(now time.Time) *protocol.WatermarkReply {
 	reply := &protocol.WatermarkReply{Watermark: l.reported, State: l.condition.state, Target: l.getTarget(), Following: l.network != nil}
 	if reply.Following {
-		if reply.NotCurrent = l.tip.describeDoubt(time.Now()); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
+		if reply.NotCurrent = l.tip.describeDoubt(now); reply.NotCurrent == "" && reply.State != protocol.StateSynced {
 			reply.NotCurrent = fmt.Sprintf("state is %s, expected %s", reply.State, protocol.StateSynced)
 		}
 	}
 	if ranges := l.prefix.listUnavailableRanges(l.reported.Ledger, 1); len(ranges) > 0 {
 		reply.NotCurrent = fmt.Sprintf("state is %s: no connected store has ledgers %s", protocol.StateRepairing, ranges[0])
 	}
-	return reply, nil
+	return reply
 }
 
 func (l *leader) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.Status, error) {
@@ -102,11 +124,16 @@ func (l *leader) buildStatus() *protocol.Status {
 		Mirrors:    append(l.mirrorUse.listStatus(mirrors), l.mirrorUse.listMetaStatus(&l.nodeSettings)...),
 		Provenance: l.listProvenance(protocol.MaxStatusRanges),
 		Workers:    l.workers.listStatus(), Stores: l.stores.listStatus(),
-		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.machine.GetState().Record.Epoch,
-		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, l.options.Stores),
+		Identity: l.identity, Replicas: l.nodeSettings.Replicas, Leader: l.options.Name, Epoch: l.term.Epoch,
+		Coordinators: l.listCoordinators(), Settings: describeSettings(&l.nodeSettings, len(l.stores.members)),
 		Following: l.network != nil, Progress: l.progress.Progress, Ranges: l.workers.scheduler.ListRanges(l.reported.Ledger, target),
 		Halt: l.condition.getHalt(l.reported.Ledger), LostLeases: counters.LostLeases,
 	}
+	if len(status.UnavailableRanges) == 0 {
+		status.SyncedLedger = new(l.reported.Ledger)
+	}
+	memberStatus, _ := l.member.GetStatus()
+	status.Voters = append([]string{}, memberStatus.Voters...)
 	if !l.tip.answerTime.IsZero() {
 		status.TipEvidenceAgeSeconds = new(now.Sub(l.tip.answerTime).Seconds())
 	}
@@ -125,8 +152,16 @@ func (l *leader) buildStatus() *protocol.Status {
 
 func (l *leader) listCoordinators() []protocol.CoordinatorStatus {
 	list := []protocol.CoordinatorStatus{{Name: l.options.Name, Version: buildinfo.GetInfo().String(), Connected: true}}
-	for _, peer := range l.term.ListPeers() {
-		list = append(list, protocol.CoordinatorStatus{Name: peer.Name, Version: peer.Build, Connected: peer.HasAnswered})
+	connected := []string{l.options.Address}
+	for name, session := range l.replicas.coordinators {
+		list = append(list, protocol.CoordinatorStatus{Name: name, Version: session.build, Connected: true})
+		connected = append(connected, session.hello.Address)
+	}
+	for _, address := range l.options.Coordinators {
+		// A coordinator may state another form of its address than the configured one.
+		if len(list) < len(l.options.Coordinators) && !slices.Contains(connected, address) {
+			list = append(list, protocol.CoordinatorStatus{Name: cmp.Or(l.replicas.coordinatorNames[address], address)})
+		}
 	}
 	slices.SortFunc(list, func(a, b protocol.CoordinatorStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return list
@@ -175,7 +210,7 @@ func (l *leader) updateDerivedProblems(now time.Time, mirrors []protocol.MirrorC
 			add(protocol.PartyTrust, failure.Since, failure.Err.Error())
 		}
 	}
-	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options, len(l.machine.GetState().Record.Members)) {
+	for _, message := range listIgnoredKeys(&l.nodeSettings, &l.options) {
 		add(protocol.PartyCluster, l.startTime, message)
 	}
 	present = slices.Concat(present, l.absences.listProblems(now), l.stores.listProblems(l.nodeSettings.Replicas), l.workers.listProblems())

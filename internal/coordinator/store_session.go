@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
-	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -18,20 +16,13 @@ import (
 
 var errRejoining = errors.New("the store joins again and must repeat its inventory")
 
-// nameInUseError refuses a store that has the name of a connected one.
-type nameInUseError struct{ connected, refused protocol.Member }
-
-func (e *nameInUseError) Error() string {
-	return fmt.Sprintf("store name %s is in use at %s, so the store at %s is refused", e.refused.Name, e.connected.Address, e.refused.Address)
-}
-
 type storeSession struct {
 	session
 	stores     *storeSet
 	address    protocol.Member
 	startTime  time.Time
 	reportTime time.Time
-	// member is nil while the store is waiting or drained.
+	// member is nil while the store is not a member.
 	member *member
 	// pending collects the requests for the next command.
 	pending protocol.StoreCommand
@@ -48,11 +39,10 @@ type storeSession struct {
 	held     []protocol.HeldRun
 	changes  []protocol.SegmentChange
 
-	digests    digestSender
-	sentRecord *protocol.Record
-	// disk and initialLedgers describe the store's directory when the session began.
-	disk           recovery.Disk
-	initialLedgers []chain.Range
+	digests digestSender
+	// sentPrepare is the last StoreCommand.Prepare, and prepared the last answer.
+	sentPrepare, prepared chain.Sequence
+	sentCondition         *protocol.WatermarkReply
 }
 
 func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) error {
@@ -60,75 +50,70 @@ func (s *storeSet) runSession(ctx context.Context, stream transport.Stream[proto
 	if err != nil {
 		return err
 	}
-	if report.Hello == nil || report.Record == nil {
+	if report.Hello == nil {
 		return errNoHello
 	}
 	current := &storeSession{
 		session: newSession(ctx, &report.Hello.Hello), stores: s, startTime: time.Now(),
-		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address}, initialLedgers: report.Hello.Ledgers,
-		disk: recovery.Disk{Record: *report.Record, IsCurrent: report.Hello.HasAcceptedRecord, WasAdmitted: report.Hello.WasAdmitted, Digests: report.Hello.Digests},
-	}
-	if identity := report.Hello.Identity; identity != nil {
-		current.disk.Passphrase = identity.Passphrase
+		address: protocol.Member{Name: report.Hello.Name, Address: report.Hello.Address},
 	}
 	defer current.end(nil)
-	s.mutex.Lock()
-	err = s.connect(current, report)
-	record, settings := s.machine.GetPublishedRecord(), s.settings
-	s.mutex.Unlock()
-	if _, isNameInUse := errors.AsType[*nameInUseError](err); isNameInUse && report.Record.Epoch == 0 && record != nil {
-		// Without a record, this store could pass for a new node after the loss of the catalog.
-		record.IsDuplicate = true
-		_ = stream.Send(&protocol.StoreCommand{NodeID: record.NodeID, Settings: settings, Publish: record}) // sent again at its next attempt
-	}
-	if err != nil {
+	if err := s.connect(current, report); err != nil {
 		return err
 	}
 	return serveSession(s.hub, &current.session, stream, current)
 }
 
 func (s *storeSet) connect(current *storeSession, report *protocol.StoreReport) error {
-	now, name := current.startTime, current.address.Name
-	if err := s.checkHello(&report.Hello.Hello); err != nil {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, hello := current.startTime, report.Hello
+	if err := cmp.Or(s.checkHello(&hello.Hello), s.checkNode(hello), s.checkNameIsFree(now, current.address)); err != nil {
 		return err
 	}
-	current.disk.ContradictsPrefix = current.disk.Digests.ContradictsDigests(s.prefix.stitcher.GetProvenDigests(s.machine.GetState().Record.Watermark.Ledger))
-	if previous := s.sessions[name]; previous != nil {
-		// A duplicate that connected first yields to the member, unless it has stored more by now.
-		isOriginal := previous.disk.Record.IsDuplicate && report.Record.Epoch > 0 && !report.Record.IsDuplicate &&
-			(previous.member == nil || report.StoredBytes >= previous.member.StoredBytes)
-		takesPrecedence := !s.machine.IsForeign(current.disk) && (isOriginal || s.machine.IsForeign(previous.disk))
-		if previous.address != current.address && !takesPrecedence {
-			err := &nameInUseError{previous.address, current.address}
-			// A store that has moved is refused too, until its earlier session times out.
-			if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
-				s.problems.add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, isAlwaysResolved)
-			}
-			return err
-		}
+	if previous := s.sessions[hello.Name]; previous != nil {
 		previous.end(errReplaced)
 		previous.disconnect(now, errReplaced)
 	}
-	if s.identities[name] = report.Hello.Identity; s.machine.IsRecovered() && !s.machine.IsForeign(current.disk) {
-		if err := s.adoptIdentity(name); err != nil {
+	if hello.Identity != nil && s.record.IsMember(hello.Name) {
+		s.identity.Passphrase = cmp.Or(s.identity.Passphrase, hello.Identity.Passphrase)
+		if err := s.confirmSegmentSize(hello.Identity.SegmentSize); err != nil {
 			return err
 		}
 	}
-	s.sessions[name] = current
-	s.machine.Connect(current.address, current.disk)
+	s.sessions[hello.Name] = current
 	s.updateRoles(now)
 	current.applyReport(now, report)
+	s.wakeStep.Notify()
 	return nil
 }
 
-// adoptIdentity completes the node's identity from that of a store of this node.
-func (s *storeSet) adoptIdentity(name string) error {
-	identity := s.identities[name]
-	if identity == nil {
+// checkNode refuses a store of another node.
+func (s *storeSet) checkNode(hello *protocol.StoreHello) error {
+	if hello.NodeID != s.nodeID {
+		return newRefusal("%s belongs to another node: its node_id is %q, expected %q", hello.Name, hello.NodeID, s.nodeID)
+	}
+	if hello.InstanceID != "" && hello.InstanceID != s.record.InstanceID {
+		return newRefusal("%s has the directory of another node with the same node_id; start it on its own or an empty directory", hello.Name)
+	}
+	return nil
+}
+
+// checkNameIsFree returns an error if a store at another address has a session under the name of store. The record decides between them.
+func (s *storeSet) checkNameIsFree(now time.Time, store protocol.Member) error {
+	previous := s.sessions[store.Name]
+	if previous == nil || previous.address == store {
 		return nil
 	}
-	s.identity.Passphrase = cmp.Or(s.identity.Passphrase, identity.Passphrase)
-	return s.confirmSegmentSize(identity.SegmentSize)
+	if recorded := s.record.FindStore(store.Name); recorded != nil && recorded.Member == store {
+		return nil
+	}
+	err := fmt.Errorf("store name %s is in use at %s, so the store at %s is refused", store.Name, previous.address.Address, store.Address)
+	// A store that has moved is refused too, until its earlier session times out.
+	if now.Sub(previous.reportTime) < 2*protocol.HeartbeatInterval {
+		s.problems.add(now, protocol.Problem{Party: protocol.PartyCluster, Message: err.Error()}, isAlwaysResolved)
+	}
+	return err
 }
 
 // setMember attaches the session to store, which may be nil.
@@ -148,18 +133,12 @@ func (s *storeSession) setMember(store *member) {
 // canSendInventory reports whether the store is connected and can open its directory. A nil s is allowed.
 func (s *storeSession) canSendInventory() bool { return s != nil && !s.hasInitializationFailure }
 
-// listDiskProblems returns the problems of the last report that concern the store's disk.
-func (s *storeSession) listDiskProblems() []protocol.Problem {
-	return slices.DeleteFunc(slices.Clone(s.problems), func(problem protocol.Problem) bool { return problem.Party != protocol.PartyLocalDisk })
-}
-
 func (s *storeSession) disconnect(now time.Time, cause error) {
 	set, name := s.stores, s.address.Name
 	if set.sessions[name] != s {
 		return
 	}
 	delete(set.sessions, name)
-	set.machine.Disconnect(name)
 	set.prefix.clones.DisconnectStore(name)
 	// A session that ends before its inventory is complete does not restart the store's timeout.
 	if store := s.member; store != nil && store.Condition == inventory.Connected {
@@ -178,10 +157,8 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 	}
 	s.reportTime, s.waits, s.hasInitializationFailure = now, report.Waits, report.HasInitializationFailure
 	s.peers, s.hasBlockedRead, s.hasRecordFailure = cmp.Or(report.Peers, s.peers), report.HasBlockedRead, report.HasRecordFailure
-	if report.Record != nil {
-		set.machine.Acknowledge(s.address.Name, *report.Record)
-	}
-	if report.Record != nil || report.InventoryComplete || len(report.Changes)+len(report.Ledgers)+len(report.Verified) > 0 {
+	s.prepared = max(s.prepared, report.Prepared)
+	if report.Prepared > 0 || report.InventoryComplete || len(report.Changes)+len(report.Ledgers)+len(report.Verified) > 0 {
 		set.wakeStep.Notify()
 	}
 	s.digests.applyReport(report)
@@ -249,49 +226,54 @@ func (s *storeSession) applySegments(now time.Time, report *protocol.StoreReport
 }
 
 func (s *storeSession) buildCommand() *protocol.StoreCommand {
-	set, command := s.stores, s.pending
+	set, name := s.stores, s.address.Name
+	if s.member == nil {
+		if recorded := set.record.FindStore(name); recorded != nil {
+			return &protocol.StoreCommand{Epoch: set.record.Epoch, Drained: recorded.State == protocol.MemberRemoved}
+		}
+		return &protocol.StoreCommand{Epoch: set.record.Epoch, Waiting: describeNonMember(name)}
+	}
+	command := s.pending
 	s.pending = protocol.StoreCommand{}
-	if s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Foreign {
-		if set.machine.HasConflict() {
-			return &protocol.StoreCommand{IsDisputed: true, Waiting: set.describeWait()}
-		}
-		return &protocol.StoreCommand{IsOtherNode: true, Waiting: set.describeForeign(s.address.Name)}
+	command.Epoch = set.record.Epoch
+	command.Settings, command.Stores = s.takeUpdates(set.hub)
+	if s.sentCondition != set.condition {
+		s.sentCondition = set.condition
+		command.Condition = set.condition
 	}
-	command.Drained = s.member == nil && set.machine.GetRole(s.address.Name) == recovery.Drained
-	if s.member == nil && !command.Drained {
-		if command.Settings = s.takeSettings(set.hub); !set.isAboutToJoin(s.address) {
-			command.Waiting = set.describeWaiting(s.address.Name)
-		}
-	} else {
-		command.Settings, command.Stores = s.takeUpdates(set.hub)
-		command.Reported = set.reported
-	}
-	if command.Settings != nil {
-		command.NodeID = set.machine.GetState().Record.NodeID
-	}
-	if s.member != nil && s.sentSettings != nil && !s.isInventoryRequested {
-		s.isInventoryRequested, s.recordedStart = true, max(len(set.prefix.stitcher.GetDigests())-1, 0)
-		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: set.prefix.size.Range(len(set.prefix.stitcher.GetProvenReceipts())).First, DigestsFrom: s.recordedStart}
-	}
-	if s.member != nil && s.member.Condition == inventory.Connected {
-		command.Replicated = set.prefix.replicatedLedger
-	}
-	record := set.machine.GetRecordFor(s.address.Name)
-	if record == nil {
+	if s.sentSettings == nil {
 		return &command
 	}
-	command.Epoch = record.Epoch
-	// A later leader may stitch other content above the watermark that the catalog has.
-	saved, stitched := record.Watermark.Ledger, set.prefix.stitcher
-	hasMore := s.digests.fillCommand(&command, stitched.GetProvenDigests(saved), stitched.GetWatermark().Ledger >= saved)
-	if s.member != nil && s.member.Condition == inventory.Connected {
-		command.Stitched = s.member.TakeMarks(saved)
-		hasMore = hasMore || s.member.HasMarks(saved)
+	if stitched := set.prefix.stitcher; !s.isInventoryRequested {
+		s.isInventoryRequested = true
+		s.recordedStart = max(len(stitched.GetDigests())-1, 0)
+		receiptsFrom := set.prefix.size.Range(len(stitched.GetProvenReceipts())).First
+		command.Inventory = &protocol.InventoryRequest{ReceiptsFrom: receiptsFrom, DigestsFrom: s.recordedStart}
+	}
+	s.addSettledContent(&command)
+	return &command
+}
+
+// addSettledContent adds the next digests and marks to command, and Prepare after the last. A later
+// leader may stitch other content above the ledger that the record has settled, so it sends none of that.
+func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
+	settled, stitched := s.stores.getSettled().Ledger, s.stores.prefix.stitcher
+	isComplete := stitched.GetWatermark().Ledger >= settled
+	hasMore := s.digests.fillCommand(command, stitched.GetProvenDigests(settled), isComplete)
+	isConnected := s.member.Condition == inventory.Connected
+	if isConnected {
+		command.Replicated = s.stores.prefix.replicatedLedger
+		command.Stitched = s.member.TakeMarks(settled)
+		hasMore = hasMore || s.member.HasMarks(settled)
 	}
 	if hasMore {
-		s.wake.Notify() // a store acknowledges a watermark only after it has the digests and marks below it
-	} else if !reflect.DeepEqual(s.sentRecord, record) {
-		s.sentRecord, command.Publish = record, record
+		s.wake.Notify()
+	} else if isConnected && isComplete && settled > s.sentPrepare {
+		s.sentPrepare = settled
+		command.Prepare = settled
 	}
-	return &command
+}
+
+func describeNonMember(name string) string {
+	return fmt.Sprintf("store %s is not a member; run 'ledgersync store add %[1]s', or stop it", name)
 }

@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator/inventory"
-	"ledgersync/internal/coordinator/recovery"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
 const (
-	// A leader starts to work once a majority of the stores is connected and the others have had this
-	// long to follow. Neither decides a watermark. A connected store has unknownStoreGrace for its inventory.
+	// A leader starts to work once half of the stores are connected and the others have had this
+	// long to follow. Neither decides a watermark. After unknownStoreGrace it works with any number.
 	storeGrace        = 300 * time.Millisecond
 	unknownStoreGrace = 5 * time.Second
 
@@ -29,16 +28,17 @@ const (
 // storeSet is the stores' sessions, and the members that they belong to.
 type storeSet struct {
 	*hub
-	machine *recovery.Machine
-	prefix  *prefix
+	nodeID string
+	prefix *prefix
 
 	// members holds the active and the draining stores, connected or not.
 	members map[string]*member
-	// sessions also holds those of the waiting, the drained and the foreign stores.
+	// sessions also holds those of the stores that are not members.
 	sessions map[string]*storeSession
-	// identities holds that of each store's last hello, which may be nil.
-	identities map[string]*protocol.Identity
-	reported   chain.Sequence
+	// settled holds the ends of the ledgers that the record has settled above its watermark, in ascending order.
+	settled []chain.Watermark
+	// condition is protocol.StoreCommand.Condition, or nil. It is replaced, never modified.
+	condition *protocol.WatermarkReply
 	// inventoryCount is the number of inventories that have arrived.
 	inventoryCount int
 	// hasCheckedInventories is true once all stores have been connected at the same time.
@@ -54,12 +54,14 @@ type member struct {
 	hasInventory bool
 	// hasWriteFailure is that of the store's last report.
 	hasWriteFailure bool
+	// isLeaving is true while the store is draining and no longer needed.
+	isLeaving bool
 	// copyFailure is the last failed copy to the store, or nil.
 	copyFailure *protocol.Problem
 }
 
-func newStoreSet(h *hub, machine *recovery.Machine, p *prefix) *storeSet {
-	return &storeSet{hub: h, machine: machine, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}, identities: map[string]*protocol.Identity{}}
+func newStoreSet(h *hub, nodeID string, p *prefix) *storeSet {
+	return &storeSet{hub: h, nodeID: nodeID, prefix: p, members: map[string]*member{}, sessions: map[string]*storeSession{}}
 }
 
 // getSession returns the session of the member name, or nil.
@@ -76,78 +78,103 @@ func (s *storeSet) wakeSessions() {
 	}
 }
 
-func (s *storeSet) setReported(ledger chain.Sequence) {
-	s.reported = ledger
-	s.prefix.table.SetReported(ledger)
-	s.wakeSessions()
+func (s *storeSet) setCondition(condition *protocol.WatermarkReply) {
+	if s.condition == nil || *s.condition != *condition {
+		s.condition = condition
+		s.wakeSessions()
+	}
 }
 
-// updateRoles makes the members and the sessions agree with the machine.
-func (s *storeSet) updateRoles(now time.Time) {
-	listed, draining := s.machine.ListStores(), s.machine.GetState().Record.Draining
-	for _, address := range listed {
-		store := s.members[address.Name]
-		if store == nil {
-			store = &member{Store: s.prefix.table.AddStore(address), absentSince: now}
-			s.members[address.Name] = store
-		}
-		store.Address = cmp.Or(address.Address, store.Address)
-		s.prefix.table.SetUsage(store.Store, slices.Contains(draining, address.Name), store.DiskFull)
-		s.prefix.table.SetLeaving(store.Store, s.machine.IsLeaving(address.Name))
+// addSettled makes the sessions prepare the stores for end, the last settled ledger of the record.
+func (s *storeSet) addSettled(end chain.Watermark) {
+	watermark := s.record.Watermark.Ledger
+	s.settled = slices.DeleteFunc(s.settled, func(other chain.Watermark) bool { return other.Ledger <= watermark })
+	if end.Ledger > watermark && !slices.Contains(s.settled, end) {
+		s.settled = append(s.settled, end)
+		s.wakeSessions()
 	}
-	if len(s.members) > len(listed) {
-		for name, store := range s.members {
-			if !slices.ContainsFunc(listed, func(address protocol.Member) bool { return address.Name == name }) {
+}
+
+// findPreparedWatermark returns the highest settled end that most of the working stores can serve, or nil.
+// A slow minority does not delay it, since a store fetches what it lacks from the others.
+func (s *storeSet) findPreparedWatermark() *chain.Watermark {
+	var prepared []chain.Sequence
+	for name, store := range s.members {
+		if session := s.getSession(name); session != nil && store.Condition == inventory.Connected && !store.HasFailingDisk {
+			prepared = append(prepared, session.prepared)
+		}
+	}
+	if len(prepared) == 0 {
+		return nil
+	}
+	slices.Sort(prepared)
+	limit := prepared[(len(prepared)-1)/2]
+	for _, end := range slices.Backward(s.settled) {
+		if end.Ledger <= limit {
+			return &end
+		}
+	}
+	return nil
+}
+
+// updateRoles makes the members and the sessions agree with the record.
+func (s *storeSet) updateRoles(now time.Time) {
+	isFirst := len(s.members) == 0
+	for _, recorded := range s.record.Stores {
+		name, store := recorded.Name, s.members[recorded.Name]
+		if recorded.State == protocol.MemberRemoved {
+			if store != nil {
 				s.prefix.table.RemoveStore(store.Store)
 				delete(s.members, name)
-				if !s.machine.IsAwaitingRecord(name) {
-					s.logger.Info("store has left the cluster", "store", name)
-				}
+				s.logger.Info("store has left the cluster", "store", name)
+			}
+			continue
+		}
+		if store == nil {
+			store = &member{Store: s.prefix.table.AddStore(recorded.Member), absentSince: now}
+			s.members[name] = store
+			if !isFirst { // No repair waits for the inventory of a store that has just been added.
+				s.prefix.table.SetCondition(store.Store, inventory.Absent)
 			}
 		}
+		store.Address = cmp.Or(recorded.Address, store.Address)
+		s.prefix.table.SetUsage(store.Store, recorded.State == protocol.MemberDraining, store.DiskFull)
 	}
-	foreign := s.machine.ListForeign()
 	for name, session := range s.sessions {
-		if slices.Contains(foreign, session.address) {
-			session.setMember(nil)
-		} else {
-			session.setMember(s.members[name])
+		store := s.members[name]
+		if store != nil {
+			store.Address = session.address.Address
 		}
+		session.setMember(store)
 	}
 }
 
-// updateMembers marks a store that stays away as lost, and removes a drained one.
+// updateMembers follows the record, and marks a store that stays away as lost.
 func (s *storeSet) updateMembers(now time.Time, configuredTimeout time.Duration) {
+	s.updateRoles(now)
 	for name, store := range s.members {
-		if session := s.getSession(name); session != nil {
+		session := s.getSession(name)
+		if session != nil {
 			s.prefix.table.SetInaccessible(store.Store, session.isInaccessible())
-			if store.HasMarks(s.reported) {
+			if store.HasMarks(s.getSettled().Ledger) {
 				session.wake.Notify()
-			}
-			if session.hasRecordFailure {
-				s.machine.ExcludeFromQuorums(name)
 			}
 		}
 		if store.Condition == inventory.Absent && now.Sub(store.absentSince) > absenceDelay {
 			s.prefix.table.MarkOverdue(store.Store)
 		}
-		if store.Condition != inventory.Connected && store.Condition != inventory.Lost {
-			since := store.absentSince
-			if session := s.getSession(name); session.canSendInventory() && session.startTime.After(since) {
-				since = session.startTime // Its inventory may take as long again.
-			}
-			if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
-				s.prefix.table.SetCondition(store.Store, inventory.Lost)
-				s.logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
-			}
+		if store.Condition == inventory.Connected || store.Condition == inventory.Lost {
+			continue
 		}
-		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
-		awaitsInventory := store.Condition == inventory.Unknown && s.prefix.stitcher.GetWatermark().Ledger < s.prefix.floor.Ledger
-		if store.Draining && !awaitsInventory && s.machine.IsCommitted() && s.prefix.unavailable.IsEmpty() && s.prefix.table.IsDispensable(store.Store) {
-			s.machine.RemoveDrainingStore(name)
+		since := store.absentSince
+		if session.canSendInventory() && session.startTime.After(since) {
+			since = session.startTime // Its inventory may take as long again.
+		}
+		if timeout := cmp.Or(configuredTimeout, s.getDefaultTimeout(store)); now.Sub(since) > timeout {
+			s.prefix.table.SetCondition(store.Store, inventory.Lost)
+			s.logger.Warn("store is lost; its segments are copied or replayed", "store", name, "timeout", timeout)
 		}
 	}
-	s.updateRoles(now)
 }
 
 func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
@@ -162,31 +189,41 @@ func (s *storeSet) getDefaultTimeout(store *member) time.Duration {
 
 // isSettled reports whether a new leader knows enough of the stores to work.
 func (s *storeSet) isSettled(now time.Time) bool {
-	age, isComplete := now.Sub(s.startTime), true
+	age := now.Sub(s.startTime)
+	isWithinGrace := age < unknownStoreGrace
+	// Without the inventories, status would list the stitched ledgers as unavailable.
+	needsInventories := s.hasIdentity() && (isWithinGrace || !s.prefix.unavailable.IsEmpty())
+	connectedCount := 0
 	for name, store := range s.members {
-		if session := s.getSession(name); !session.canSendInventory() || store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
-			isComplete = false
-		} else if s.hasIdentity() && store.Condition != inventory.Connected && (age < unknownStoreGrace || !s.prefix.unavailable.IsEmpty()) {
-			return false // its inventory is on the way
+		session := s.getSession(name)
+		if !session.canSendInventory() {
+			continue
 		}
+		if store.Condition == inventory.Lost && now.Sub(session.startTime) > unknownStoreGrace {
+			continue // Its inventory is overdue.
+		}
+		if needsInventories && store.Condition != inventory.Connected {
+			return false
+		}
+		connectedCount++
 	}
-	if age < unknownStoreGrace && (s.prefix.ledgerReads.hasUnanswered() || slices.ContainsFunc(s.machine.ListWaiting(), s.isAboutToJoin)) {
+	if !isWithinGrace {
+		return true
+	}
+	if s.prefix.ledgerReads.hasUnanswered() {
 		return false
 	}
-	return s.machine.HasConnectedMajority() && (isComplete || age > storeGrace)
+	return connectedCount == len(s.members) || age > storeGrace && 2*connectedCount >= len(s.members)
 }
 
-// executeRepairs sends the copies and deletions that the table plans. Until isReportable, the replicas may be more than
-// the leader knows. Segments move to an added store only while isIdle, since they would compete with a sync.
-func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isReportable, isIdle bool) {
-	if isReportable {
-		s.blameLostSegments(now)
-	}
-	s.prefix.table.KeepSurplus(!isReportable || !s.machine.IsCommitted())
+// executeRepairs sends the copies and deletions that the table plans. Segments
+// move to an added store only while isIdle, since they would compete with a sync.
+func (s *storeSet) executeRepairs(now time.Time, uploads []chain.Range, isIdle bool) {
+	s.blameLostSegments(now)
 	s.prefix.table.SetUploading(uploads)
 	actions := s.prefix.table.Plan(now, s.prefix.floor.Ledger)
-	if isReportable && isIdle {
-		actions = append(actions, s.prefix.table.PlanMoves(now, s.reported)...)
+	if isIdle {
+		actions = append(actions, s.prefix.table.PlanMoves(now, s.record.Watermark.Ledger)...)
 	}
 	for _, action := range actions {
 		session := s.sessions[action.Store.Name]
@@ -221,7 +258,7 @@ func (s *storeSet) blameLostSegments(now time.Time) {
 		return
 	}
 	s.hasCheckedInventories = true
-	if ranges := s.prefix.listUnavailableRanges(s.reported, 1); len(ranges) > 0 {
+	if ranges := s.prefix.listUnavailableRanges(s.record.Watermark.Ledger, 1); len(ranges) > 0 {
 		s.problems.add(now, protocol.Problem{
 			Party: protocol.PartyLocalDisk, Range: &ranges[0],
 			Message: fmt.Sprintf("the stores' disks lack %d stitched segments, starting with ledgers %s; they are replayed again", s.prefix.unavailable.GetCardinality(), ranges[0]),
@@ -229,9 +266,8 @@ func (s *storeSet) blameLostSegments(now time.Time) {
 	}
 }
 
-// listStatus returns the members by name, and then the waiting stores that could replace the disconnected ones.
+// listStatus returns the members by name, and then the connected stores that were never added.
 func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
-	absentCount := 0
 	for _, name := range slices.Sorted(maps.Keys(s.members)) {
 		store := s.members[name]
 		list = append(list, protocol.StoreStatus{
@@ -239,15 +275,23 @@ func (s *storeSet) listStatus() (list []protocol.StoreStatus) {
 			DiskFull: store.DiskFull && !store.isDiskBlocked, DiskBlocked: store.isDiskBlocked,
 			Segments: store.SegmentCount, StoredBytes: store.StoredBytes, FreeBytes: store.FreeBytes,
 		})
-		if s.getSession(name) == nil {
-			absentCount++
-		}
 	}
-	waiting := s.machine.ListWaiting()
-	for _, store := range waiting[:min(len(waiting), absentCount)] {
-		list = append(list, protocol.StoreStatus{Name: store.Name, Address: store.Address, Version: s.sessions[store.Name].build, Connected: true, Waiting: true})
+	for _, session := range s.listWaiting() {
+		list = append(list, protocol.StoreStatus{
+			Name: session.address.Name, Address: session.address.Address, Version: session.build, Connected: true, Waiting: true,
+		})
 	}
 	return list
+}
+
+// listWaiting returns, by name, the sessions of the stores that the record does not list.
+func (s *storeSet) listWaiting() (waiting []*storeSession) {
+	for _, name := range slices.Sorted(maps.Keys(s.sessions)) {
+		if s.record.FindStore(name) == nil {
+			waiting = append(waiting, s.sessions[name])
+		}
+	}
+	return waiting
 }
 
 // listProblems describes the stores that are away or cannot join, and what that prevents.
@@ -266,44 +310,25 @@ func (s *storeSet) listProblems(replicaCount int) (problems []protocol.Problem) 
 		if store.absentSince.After(lastLossTime) {
 			lastLossTime = store.absentSince
 		}
-		problems = append(problems, protocol.Problem{
-			Party: protocol.PartyCluster, Time: store.absentSince,
-			Message: fmt.Sprintf("store %s at %s is not connected; restart it, replace it under the same name, or drain it", name, store.Address),
-		})
+		message := fmt.Sprintf("store %s at %s is not connected; restart it, replace it under the same name, or drain it", name, store.Address)
+		if store.Address == "" {
+			message = fmt.Sprintf("store %s was added and is not connected; start it, or drain it", name)
+		}
+		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: store.absentSince, Message: message})
 	}
-	for _, store := range slices.DeleteFunc(s.machine.ListWaiting(), s.isAboutToJoin) {
-		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeWaiting(store.Name)})
-		problems = append(problems, s.sessions[store.Name].listDiskProblems()...)
+	for _, session := range s.listWaiting() {
+		message := describeNonMember(session.address.Name)
+		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: session.startTime, Message: message})
 	}
-	for _, store := range s.machine.ListForeign() {
-		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: s.sessions[store.Name].startTime, Message: s.describeForeign(store.Name)})
-	}
-	if required := max(replicaCount, len(s.machine.GetState().Record.Members)/2+1); connectedCount < required {
+	if connectedCount < replicaCount {
 		problems = append(problems, protocol.Problem{
 			Party: protocol.PartyCluster, Time: lastLossTime,
-			Message: fmt.Sprintf("the watermark cannot advance: %d stores are connected, and %d are required", connectedCount, required),
+			Message: fmt.Sprintf("the watermark cannot advance: %d stores are connected, and %d are required", connectedCount, replicaCount),
 		})
 	} else if err := s.checkWritable(replicaCount, ""); err != nil {
 		problems = append(problems, protocol.Problem{Party: protocol.PartyCluster, Time: lastLossTime, Message: "the watermark cannot advance: " + err.Error()})
 	}
 	return problems
-}
-
-// isAboutToJoin reports whether a waiting store lacks only the record, and has reported no failure to write it.
-func (s *storeSet) isAboutToJoin(store protocol.Member) bool {
-	session := s.sessions[store.Name]
-	return session != nil && s.machine.IsAwaitingRecord(store.Name) && !session.hasRecordFailure && len(session.listDiskProblems()) == 0
-}
-
-func (s *storeSet) describeWaiting(name string) string {
-	if s.machine.IsAwaitingRecord(name) {
-		return fmt.Sprintf("store %s cannot join until it has written its record; repair its disk, or stop it", name)
-	}
-	config := s.machine.GetConfig()
-	if len(config.StoreNames) > 0 {
-		return fmt.Sprintf("store %s cannot join: the node has %d stores, and --store-names is %v; list it there on every coordinator, and drain a member that is not listed", name, len(s.members), config.StoreNames)
-	}
-	return fmt.Sprintf("store %s cannot join: the node has %d stores, and --stores is %d; raise it on every coordinator, or drain a store", name, len(s.members), config.StoreCount)
 }
 
 // checkWritable returns an error unless replicaCount stores other than excludedName accept new segments.

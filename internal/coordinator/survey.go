@@ -32,7 +32,7 @@ const (
 )
 
 // surveyor samples header files to estimate the work of the chain.
-// It runs while the catalog elects a leader.
+// It runs while the members elect a leader.
 type surveyor struct {
 	options Options
 	pool    *mirror.Pool

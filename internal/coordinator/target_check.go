@@ -10,7 +10,7 @@ import (
 // network, also if a command has removed the configured one, since another command can restore that.
 func (l *leader) findFinalTarget() (target chain.Sequence, isFinal bool) {
 	target = max(l.findLastSyncable(l.prefix.anchors.GetHighest()), l.prefix.floor.Ledger)
-	return target, l.machine.IsRecovered() && l.network == nil && len(l.options.NetworkURLs) == 0
+	return target, l.network == nil && len(l.options.NetworkURLs) == 0
 }
 
 // checkTargetIsSyncable refuses trusted hashes with which the engine can sync no ledger.

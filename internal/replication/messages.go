@@ -33,8 +33,8 @@ type Report struct {
 // Hello opens a session.
 type Hello struct {
 	protocol.Hello
-	InstanceID    string
-	IsCoordinator bool
+	InstanceID, Address string
+	IsCoordinator       bool
 }
 
 // Command is a message from the leader to a member. The leader sends the next one with a Sequence once the last is reported as applied.

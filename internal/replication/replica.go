@@ -31,7 +31,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	NodeID    string
-	Name      string
+	// Name and Address identify the member to the leader. Only a coordinator needs an Address.
+	Name, Address string
 	// IsCoordinator makes the replica hold the anchors too, and keep its contents in memory.
 	IsCoordinator bool
 }
@@ -205,7 +206,10 @@ func (r *Replica) newSessionHandler(getRecord func() *protocol.Record) transport
 	answers := make(chan *Report, 1) // The leader awaits each answer before it sends another command.
 	sendReports := func(ctx context.Context, send func(*Report) error) error {
 		report := r.GetReport()
-		report.Hello = &Hello{Hello: protocol.NewHello(r.options.Name), InstanceID: getRecord().InstanceID, IsCoordinator: r.options.IsCoordinator}
+		report.Hello = &Hello{
+			Hello: protocol.NewHello(r.options.Name), InstanceID: getRecord().InstanceID,
+			Address: r.options.Address, IsCoordinator: r.options.IsCoordinator,
+		}
 		heartbeat := time.NewTicker(protocol.HeartbeatInterval)
 		defer heartbeat.Stop()
 		for {

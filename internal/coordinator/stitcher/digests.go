@@ -49,8 +49,8 @@ func (s *Stitcher) GetTailDigests(last chain.Sequence) TailDigests {
 	return tail
 }
 
-// AddRecordedDigests offers the content digests that a store or the catalog has from the checkpoint with index start on.
-// Up to the floor they stand in for those that the catalog lacks, while they agree with the stitched ones.
+// AddRecordedDigests offers the content digests that a store or the record has from the checkpoint with index start on.
+// Up to the floor they stand in for those that the receipts lack, while they agree with the stitched ones.
 func (s *Stitcher) AddRecordedDigests(start int, digests []chain.Hash) {
 	if s.continuesDigests(start, digests) && (!s.continuesDigests(s.recordedStart, s.recorded) || start+len(digests) > s.recordedStart+len(s.recorded)) {
 		s.recordedStart, s.recorded = start, digests

@@ -34,9 +34,9 @@ type Stitcher struct {
 	transactionCount uint64 // in receipts
 	tailTransactions uint64 // after receipts
 	tailFingerprints Fingerprints
-	tailProvenance   []chain.Provenance // from the catalog, for ledgers up to floor
+	tailProvenance   []chain.Provenance // from the record, for ledgers up to floor
 
-	// floor is the watermark of an earlier leadership. Its ledgers are stitched again if the catalog lacks them.
+	// floor is the watermark of an earlier leadership. Its ledgers are stitched again if no member has their receipts.
 	floor chain.Watermark
 	// provenCount is the number of receipts that are known to lead to floor.
 	provenCount int

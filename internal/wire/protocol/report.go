@@ -37,10 +37,10 @@ type Audit struct {
 	// Provenance tells how each range of ledgers up to Watermark was obtained.
 	Provenance []chain.Provenance `json:"provenance"`
 	// BoundariesThrough is the last ledger with known segment boundaries. It is
-	// below Watermark only while a lost catalog is rebuilt from the stores.
+	// below Watermark only while lost receipts are restored from the stores.
 	BoundariesThrough chain.Sequence `json:"boundaries_through"`
 
-	// CountersSince is when the catalog that holds the counters was created.
+	// CountersSince is when the counters were last zero.
 	CountersSince      time.Time     `json:"counters_since"`
 	Retries            Retries       `json:"retries"`
 	MirrorBytesFetched uint64        `json:"mirror_bytes_fetched"`

@@ -64,12 +64,12 @@ func TestSilentSessionMovesToAnotherLeader(t *testing.T) {
 // Otherwise a session that times out goes back to the same silent leader, and a failover takes two timeouts.
 func TestFailureOfOneCallerClearsTheLeaderThatAnotherFound(t *testing.T) {
 	client := startSilentLeaders(t, 1)
-	first, err := client.findLeader(t.Context())
+	first, err := client.findLeader(t.Context(), false)
 	if err != nil {
 		t.Fatal(err)
 	}
 	client.leader.Store(nil) // as seen by a second caller that started at the same time
-	if _, err := client.findLeader(t.Context()); err != nil {
+	if _, err := client.findLeader(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}
 	if !client.leader.CompareAndSwap(first, nil) {

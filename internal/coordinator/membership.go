@@ -1,0 +1,161 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ledgersync/internal/coordinator/inventory"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// These limits keep the stores within their share of the record.
+const (
+	maxStoreNameBytes = 63
+	maxListedStores   = 128
+)
+
+func countActiveStores(record *protocol.Record) (count int) {
+	for _, store := range record.Stores {
+		if store.State == protocol.MemberActive {
+			count++
+		}
+	}
+	return count
+}
+
+func listMemberNames(record *protocol.Record) (names []string) {
+	for _, store := range record.Stores {
+		if store.State != protocol.MemberRemoved {
+			names = append(names, store.Name)
+		}
+	}
+	return names
+}
+
+// planAddition returns the change that makes name an active member.
+func planAddition(name string) (recordChange, error) {
+	if len(name) > maxStoreNameBytes {
+		return nil, newRefusal("the store's name has %d bytes, and the limit is %d", len(name), maxStoreNameBytes)
+	}
+	return func(record *protocol.Record) error {
+		if store := record.FindStore(name); store != nil {
+			store.State = protocol.MemberActive
+			return nil
+		}
+		if len(record.Stores) >= maxListedStores {
+			return newRefusal("the node has had %d stores, which is the limit; reuse the name of a drained one", len(record.Stores))
+		}
+		record.Stores = append(record.Stores, protocol.StoreMember{Member: protocol.Member{Name: name}, State: protocol.MemberActive})
+		return nil
+	}, nil
+}
+
+// planCancellation returns the change that makes a draining or drained store active again.
+func (s *storeSet) planCancellation(name string) (recordChange, error) {
+	if s.record.FindStore(name) == nil {
+		return nil, newRefusal("store %q is neither a member nor drained; the members are %v", name, listMemberNames(s.record))
+	}
+	return planAddition(name)
+}
+
+// planDrain returns the change that starts to move the segments of a connected member. It
+// removes a disconnected one at once: the drain is the operator's statement that the store is gone.
+func (s *storeSet) planDrain(name string, replicaCount int, discardsLastCopies bool) (recordChange, error) {
+	store := s.record.FindStore(name)
+	if store == nil {
+		return nil, newRefusal("store %q is not a member; the members are %v", name, listMemberNames(s.record))
+	}
+	isConnected := s.sessions[name] != nil
+	// The command repeats its request until the store has left.
+	if store.State == protocol.MemberRemoved || store.State == protocol.MemberDraining && isConnected {
+		return func(*protocol.Record) error { return nil }, nil
+	}
+	// A running store must not be taken for a gone one. The caller tries again.
+	if !isConnected && time.Since(s.startTime) < peerSilenceTimeout {
+		return nil, fmt.Errorf("store %s may not have found this leader yet", name)
+	}
+	if err := checkRemainingStores(s.record, name, replicaCount); err != nil {
+		return nil, err
+	}
+	next := protocol.MemberRemoved
+	if isConnected {
+		next = protocol.MemberDraining
+		if err := s.checkWritable(replicaCount, name); err != nil {
+			return nil, newRefusal("draining store %s would stop the watermark: without it, %v", name, err)
+		}
+	} else if !discardsLastCopies {
+		if err := s.checkLastCopies(name); err != nil {
+			return nil, err
+		}
+	}
+	return func(record *protocol.Record) error {
+		store := record.FindStore(name)
+		if store.State == next || store.State == protocol.MemberRemoved {
+			return nil
+		}
+		store.State = next
+		return checkRemainingStores(record, name, record.Settings.Replicas) // Another request may have been committed since.
+	}, nil
+}
+
+// checkRemainingStores refuses a drain of name after which the active stores could not hold replicaCount copies.
+func checkRemainingStores(record *protocol.Record, name string, replicaCount int) error {
+	remainingCount := countActiveStores(record)
+	if record.FindStore(name).State == protocol.MemberActive {
+		remainingCount--
+	}
+	if remainingCount >= max(replicaCount, 1) {
+		return nil
+	}
+	return newRefusal("draining store %s would leave %d stores for %d replicas; add a store first, or lower replicas",
+		name, remainingCount, replicaCount)
+}
+
+// checkLastCopies refuses the removal of the disconnected store name if it may hold settled ledgers that no connected member has.
+func (s *storeSet) checkLastCopies(name string) error {
+	missing := newLedgerSet([]chain.Range{{First: 1, Last: s.getSettled().Ledger}})
+	if store := s.members[name]; store != nil && store.hasInventory {
+		missing.And(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+	}
+	for _, store := range s.members {
+		if store.Condition == inventory.Connected {
+			missing.AndNot(newLedgerSet(s.prefix.table.ListCopies(store.Store)))
+		}
+	}
+	if missing.IsEmpty() {
+		return nil
+	}
+	return newRefusal("store %s is not connected and may hold the last copies of %d ledgers, starting with %d; start it and "+
+		"drain it then, or pass --discard-last-copies to replay them from the sources", name, missing.GetCardinality(), missing.Minimum())
+}
+
+func newLedgerSet(ranges []chain.Range) *roaring.Bitmap {
+	set := roaring.New()
+	for _, ledgers := range ranges {
+		set.AddRange(uint64(ledgers.First), uint64(ledgers.Last)+1)
+	}
+	return set
+}
+
+// updateDrains marks the draining stores whose segments have all their replicas on other stores.
+func (s *storeSet) updateDrains() {
+	p := s.prefix
+	for _, store := range s.members {
+		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
+		awaitsInventory := store.Condition == inventory.Unknown && p.stitcher.GetWatermark().Ledger < p.floor.Ledger
+		store.isLeaving = store.Draining && !awaitsInventory && p.unavailable.IsEmpty() && p.table.IsDispensable(store.Store)
+		p.table.SetLeaving(store.Store, store.isLeaving)
+	}
+}
+
+func (s *storeSet) listLeaving() (names []string) {
+	for name, store := range s.members {
+		if store.isLeaving && s.record.FindStore(name).State == protocol.MemberDraining {
+			names = append(names, name)
+		}
+	}
+	return names
+}

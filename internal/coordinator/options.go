@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ledgersync/internal/engine"
+	"ledgersync/internal/stellar/bucketlist"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/wire/protocol"
+	"ledgersync/internal/wire/transport"
+)
+
+// Defaults of Options.
+const (
+	DefaultTransientTimeout = 5 * time.Minute
+	DefaultPublishGrace     = 5 * time.Minute
+)
+
+// Options configures one coordinator. The values that protocol.NodeSettings holds create a new
+// node. For an existing one they only add mirrors and network endpoints, unless ReplacesSettings is set.
+type Options struct {
+	// NodeID is node_id.
+	NodeID string
+	Name   string
+	// Address is the host:port at which other processes reach Listener. It should be an element of Coordinators.
+	Address string
+	// Coordinators holds the address of every coordinator.
+	Coordinators []string
+	// StoreNames holds the stores of a new node.
+	StoreNames []string
+	// Directory holds the coordinator's files on FS, which defaults to the operating system's. Run creates and migrates it.
+	Directory string
+	FS        vfs.FS
+
+	Listener    net.Listener
+	Credentials *transport.Credentials
+	// Registerer receives the metrics. It may be nil.
+	Registerer prometheus.Registerer
+
+	Engine string
+	// Passphrase is found from the network or the mirrors if it is empty.
+	Passphrase string
+	// SegmentSize, if 0, is that of the stored node, or else SourceSegmentSize, that of the clone sources, or else the default.
+	SegmentSize, SourceSegmentSize chain.SegmentSize
+	Replicas                       int
+	// Workers is the number of workers expected at the start, or 0 if unknown.
+	Workers int
+
+	Mirrors       []protocol.MirrorConfig
+	MetaSources   []protocol.MirrorConfig
+	TrustedHashes []chain.Anchor // in ascending order
+	NetworkURLs   []string
+	ReadThrough   bool
+	// RemoteLevel is as in config.Node. It has no effect without ReadThrough.
+	RemoteLevel int
+
+	// CloneSources holds the URLs of nodes and backups. ContentDigest, unless it is zero, must prove their meta.
+	CloneSources  []string
+	ContentDigest chain.Anchor
+
+	// TransientTimeout is how long a file may fail without a definite answer.
+	TransientTimeout time.Duration
+	// PublishGrace is how long the newest checkpoint may be missing before the sync halts.
+	PublishGrace time.Duration
+	// StoreTimeout is how long a store may be away before its segments are replaced. With 0 it depends on their size.
+	StoreTimeout time.Duration
+	// ReplacesSettings makes the sources and each value other than zero replace the node's settings.
+	ReplacesSettings bool
+	// RunID is equal for the coordinators of one run of sync, and across their restarts. The default is random.
+	RunID string
+}
+
+// ConfigurationError reports that the node cannot start without a change of its configuration.
+type ConfigurationError struct{ error }
+
+// FlagError wraps a ConfigurationError or a transport.RefusedError that is due to the values of the flags, and not to the content of a source.
+type FlagError struct{ error }
+
+func (e *FlagError) Unwrap() error { return e.error }
+
+// defaultRemoteLevel balances the workers' starts against the stores' cores; see journal/deep-levels.md.
+const defaultRemoteLevel = 7
+
+// getRemoteLevel returns protocol.Settings.RemoteLevel. Only an engine that executes knows ahead which entries a ledger reads.
+func (o *Options) getRemoteLevel() int {
+	if !o.ReadThrough || !engine.Executes(o.Engine) || o.RemoteLevel == bucketlist.LevelCount {
+		return 0
+	}
+	return cmp.Or(o.RemoteLevel, defaultRemoteLevel)
+}
+
+// listOtherCoordinators returns the addresses of the other coordinators.
+func (o *Options) listOtherCoordinators() []string {
+	if len(o.Coordinators) <= 1 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(o.Coordinators), func(address string) bool { return address == o.Address })
+}

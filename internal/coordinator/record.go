@@ -1,0 +1,171 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/protocol"
+)
+
+// maxTailProvenance keeps the record small. The segments have the complete list.
+const maxTailProvenance = 16
+
+// proposal is the changes of the record that are due. Each field is nil or empty if it changes nothing.
+//
+// A ledger becomes the watermark in two commits. The first settles its content, so that the stores may mark its
+// segments: a later leader could otherwise stitch other meta. The second follows once the stores can serve it.
+type proposal struct {
+	identity *protocol.Identity
+	// settings replaces the settings of the same revision.
+	settings *protocol.NodeSettings
+	// stitched comes with tail.
+	stitched  *chain.Watermark
+	tail      protocol.Tail
+	watermark *chain.Watermark
+	// drainedStores holds the draining stores whose segments have been moved.
+	drainedStores []string
+}
+
+// buildProposal returns nil if the record is up to date.
+func (l *leader) buildProposal() *proposal {
+	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark(), drainedStores: l.stores.listLeaving()}
+	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
+		p.identity = new(l.identity)
+	}
+	if floor := l.prefix.floor; floor.Ledger > l.getSettled().Ledger {
+		p.stitched = &floor
+		p.tail = buildTail(l.prefix.stitcher, floor.Ledger)
+	}
+	if p.identity == nil && p.settings == nil && p.stitched == nil && p.watermark == nil && len(p.drainedStores) == 0 {
+		return nil
+	}
+	return p
+}
+
+// applyTo is idempotent, as consensus.Term.Update requires.
+func (p *proposal) applyTo(record *protocol.Record) error {
+	if p.identity != nil && record.Identity == (protocol.Identity{}) {
+		record.Identity = *p.identity
+	}
+	if p.settings != nil {
+		replaceSettings(record, *p.settings)
+	}
+	if p.stitched != nil && p.stitched.Ledger > record.Stitched.Ledger {
+		record.Stitched = *p.stitched
+		record.Tail = p.tail
+	}
+	if p.watermark != nil && p.watermark.Ledger > record.Watermark.Ledger {
+		record.Watermark = *p.watermark
+	}
+	for index, store := range record.Stores {
+		// The drain may have been cancelled since.
+		if store.State == protocol.MemberDraining && slices.Contains(p.drainedStores, store.Name) {
+			record.Stores[index].State = protocol.MemberRemoved
+		}
+	}
+	return nil
+}
+
+// replaceSettings does nothing if the record's settings have changed since settings was derived from them.
+func replaceSettings(record *protocol.Record, settings protocol.NodeSettings) {
+	if record.Settings.Revision == settings.Revision {
+		record.Settings = settings
+		record.Settings.Revision++
+	}
+}
+
+// runCommits commits each proposal until the leadership ends. A commit that has begun
+// lasts until termContext ends, so that the next leadership of the term knows its outcome.
+func (l *leader) runCommits(termContext context.Context) error {
+	for {
+		select {
+		case <-l.ctx.Done():
+			return nil
+		case <-l.wakeCommits:
+		}
+		l.mutex.Lock()
+		err := l.updateRecord()
+		due := l.buildProposal()
+		l.mutex.Unlock()
+		// A leadership that has ended may hold a state that it has refused.
+		if err != nil || l.ctx.Err() != nil {
+			return err
+		}
+		if due == nil {
+			continue
+		}
+		if _, err := l.term.Update(termContext, due.applyTo); err != nil {
+			return fmt.Errorf("commit the record: %w", err)
+		}
+		l.wakeStep.Notify()
+	}
+}
+
+// updateRecord adopts the last committed record.
+func (l *leader) updateRecord() error {
+	record := l.getRecord()
+	if record.Epoch != l.term.Epoch {
+		return consensus.ErrSuperseded
+	}
+	l.record = record
+	// A cold start can raise the watermark within a term.
+	if err := l.prefix.raiseFloor(l.getSettled()); err != nil {
+		return err
+	}
+	l.stores.addSettled(l.getSettled())
+	return nil
+}
+
+// getSettled returns the end of the ledgers whose content the record has settled.
+func (h *hub) getSettled() chain.Watermark {
+	if h.record.Watermark.Ledger >= h.record.Stitched.Ledger {
+		return h.record.Watermark
+	}
+	return h.record.Stitched
+}
+
+func buildTail(stitched *stitcher.Stitcher, last chain.Sequence) protocol.Tail {
+	fingerprints, digests := stitched.GetTailFingerprints(), stitched.GetTailDigests(last)
+	return protocol.Tail{
+		First: fingerprints.First, Fingerprints: fingerprints.Values, DigestStart: digests.Start, Digests: digests.Values,
+		Provenance: stitched.GetTailProvenance(last, maxTailProvenance),
+	}
+}
+
+// restoreTail follows the receipts, since the digests must continue theirs.
+func restoreTail(stitched *stitcher.Stitcher, tail *protocol.Tail) {
+	stitched.AddRecordedDigests(tail.DigestStart, tail.Digests)
+	if stitched.GetTailFingerprints().First == 0 {
+		stitched.SetTailFingerprints(stitcher.Fingerprints{First: tail.First, Values: tail.Fingerprints})
+	}
+	stitched.SetTailProvenance(tail.Provenance)
+}
+
+// selectIdentity returns the record's identity, or the configured part of a new node's. It refuses options that contradict the record.
+func selectIdentity(record *protocol.Record, options *Options) (protocol.Identity, error) {
+	identity := protocol.Identity{
+		FormatVersion: protocol.FormatVersion, Engine: options.Engine, Passphrase: options.Passphrase, SegmentSize: options.SegmentSize,
+	}
+	stored := record.Identity
+	if stored == (protocol.Identity{}) {
+		return identity, nil
+	}
+	if identity.Passphrase == "" {
+		identity.Passphrase = stored.Passphrase
+	}
+	if identity.SegmentSize == 0 {
+		identity.SegmentSize = stored.SegmentSize
+	}
+	if err := identity.CheckMatch(stored); err != nil {
+		return identity, newMismatchError(err)
+	}
+	return identity, nil
+}
+
+func newMismatchError(cause error) error {
+	return newRefusal("the stored node does not match the configuration: %v", cause)
+}

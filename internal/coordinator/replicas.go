@@ -1,0 +1,234 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgersync/internal/coordinator/stitcher"
+	"ledgersync/internal/platform/wait"
+	"ledgersync/internal/replication"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/wire/transport"
+)
+
+// summaryStoreCount is the number of stores that hold the summary, beside the coordinators.
+const summaryStoreCount = 3
+
+var errOtherInstance = errors.New("the member belongs to another node with the same node_id")
+
+// replicaSet is the sessions that keep the members' replicas equal to the leader's source.
+type replicaSet struct {
+	*hub
+	source *replication.Source
+	// stores and coordinators hold the sessions by name.
+	stores, coordinators map[string]*replicaSession
+	// coordinatorNames is replication.Summary.CoordinatorNames.
+	coordinatorNames map[string]string
+	// wakeOwn wakes writeOwnReplica.
+	wakeOwn wait.Signal
+}
+
+type replicaSession struct {
+	session
+	replicas *replicaSet
+	hello    *replication.Hello
+	peer     *replication.Peer
+}
+
+func newReplicaSet(h *hub, source *replication.Source) *replicaSet {
+	return &replicaSet{
+		hub: h, source: source, stores: map[string]*replicaSession{}, coordinators: map[string]*replicaSession{},
+		coordinatorNames: map[string]string{}, wakeOwn: wait.NewSignal(),
+	}
+}
+
+func (s *replicaSet) runSession(ctx context.Context, stream transport.Stream[replication.Command, replication.Report]) error {
+	report, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	if report.Hello == nil {
+		return errNoHello
+	}
+	current := &replicaSession{session: newSession(ctx, &report.Hello.Hello), replicas: s, hello: report.Hello}
+	defer current.end(nil)
+	if err := s.connect(current, report); err != nil {
+		return err
+	}
+	return serveSession(s.hub, &current.session, stream, current)
+}
+
+func (s *replicaSet) connect(current *replicaSession, report *replication.Report) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hello := current.hello
+	if err := s.checkHello(&hello.Hello); err != nil {
+		return err
+	}
+	if hello.InstanceID != s.record.InstanceID {
+		return errOtherInstance
+	}
+	if previous := current.getSessions()[hello.Name]; previous != nil {
+		previous.end(errReplaced)
+	}
+	current.peer = s.source.NewPeer(report, hello.IsCoordinator)
+	current.getSessions()[hello.Name] = current
+	if hello.IsCoordinator {
+		s.coordinatorNames[hello.Address] = hello.Name
+	}
+	s.selectSummaryStores()
+	s.wakeStep.Notify()
+	return nil
+}
+
+func (s *replicaSet) selectSummaryStores() {
+	for index, name := range slices.Sorted(maps.Keys(s.stores)) {
+		s.stores[name].peer.ReceivesSummary = index < summaryStoreCount
+	}
+}
+
+// getSessions returns the sessions of the same role.
+func (s *replicaSession) getSessions() map[string]*replicaSession {
+	if s.hello.IsCoordinator {
+		return s.replicas.coordinators
+	}
+	return s.replicas.stores
+}
+
+func (s *replicaSession) applyReport(_ time.Time, report *replication.Report) {
+	if s.peer.ApplyReport(report) {
+		s.wake.Notify()
+	}
+}
+
+func (s *replicaSession) buildCommand() *replication.Command { return s.peer.BuildCommand(time.Now()) }
+
+func (s *replicaSession) disconnect(time.Time, error) {
+	if sessions := s.getSessions(); sessions[s.hello.Name] == s {
+		delete(sessions, s.hello.Name)
+		s.replicas.selectSummaryStores()
+	}
+}
+
+// wakeSessions sends a change of the source at once, instead of with the next heartbeat.
+func (s *replicaSet) wakeSessions() {
+	s.wakeOwn.Notify()
+	for _, sessions := range []map[string]*replicaSession{s.stores, s.coordinators} {
+		for _, session := range sessions {
+			session.wake.Notify()
+		}
+	}
+}
+
+func (s *replicaSet) addAnchors(anchors []chain.Anchor) {
+	if len(anchors) > 0 {
+		s.source.AddAnchors(anchors)
+		s.wakeSessions()
+	}
+}
+
+// isSettled reports whether a new leader has fetched what the members hold beyond its own replica, or has waited for long enough.
+func (s *replicaSet) isSettled(now time.Time, storeCount int, hasSummary bool) bool {
+	age := now.Sub(s.startTime)
+	if age >= unknownStoreGrace {
+		return true
+	}
+	for _, sessions := range []map[string]*replicaSession{s.stores, s.coordinators} {
+		for _, session := range sessions {
+			if session.peer.HasMore() {
+				return false
+			}
+		}
+	}
+	if len(s.stores) >= storeCount {
+		return true
+	}
+	// A leader with an empty disk needs one other replica.
+	return age > storeGrace && (hasSummary || len(s.stores) > 0)
+}
+
+// writeOwnReplica is the session of the leader's own replica. It executes one more command after stop is closed.
+func (s *replicaSet) writeOwnReplica(replica *replication.Replica, stop <-chan struct{}) {
+	s.mutex.Lock()
+	peer := s.source.NewPeer(replica.GetReport(), true)
+	s.mutex.Unlock()
+	for isLast := false; !isLast; {
+		isLast = isClosed(stop)
+		s.mutex.Lock()
+		command := peer.BuildCommand(time.Now())
+		s.mutex.Unlock()
+		if command.Sequence == 0 {
+			select {
+			case <-stop:
+			case <-s.wakeOwn:
+			}
+			continue
+		}
+		report := replica.ApplyCommand(s.ctx, command)
+		s.mutex.Lock()
+		peer.ApplyReport(report)
+		s.mutex.Unlock()
+	}
+}
+
+// updateReplicas passes the settled receipts and the new anchors to the members.
+func (l *leader) updateReplicas() {
+	receipts := l.prefix.stitcher.GetProvenReceipts()
+	if l.replicas.source.SetReceipts(receipts[:min(len(receipts), l.countSettledRanges())]) {
+		l.replicas.wakeSessions()
+	}
+	l.unsavedAnchors = append(l.unsavedAnchors, slices.Concat(l.workers.scheduler.GetWalker().TakeProven()...)...)
+	// Until then, a corrected configuration may name another chain.
+	if l.hasIdentity() {
+		l.replicas.addAnchors(l.unsavedAnchors)
+		l.unsavedAnchors = nil
+	}
+}
+
+// countSettledRanges returns the number of aligned ranges whose content the record has settled.
+func (l *leader) countSettledRanges() int { return l.prefix.size.Index(l.getSettled().Ledger + 1) }
+
+// LacksReceipts implements replication.Restorer.
+func (l *leader) LacksReceipts() bool {
+	return len(l.prefix.stitcher.GetProvenReceipts()) < l.countSettledRanges()
+}
+
+// RestoreReceipts implements replication.Restorer.
+func (l *leader) RestoreReceipts(receipts []*chain.Receipt) {
+	if err := l.extendReceipts(receipts); err != nil {
+		l.logger.Warn("a member's receipts contradict the node's, and are replaced", "error", err)
+	}
+	l.updateReplicas()
+	l.wakeStep.Notify()
+}
+
+// extendReceipts stitches those of receipts, which is in ascending order, that the record has settled and the prefix lacks.
+func (l *leader) extendReceipts(receipts []*chain.Receipt) error {
+	p := l.prefix
+	if len(p.stitcher.GetProvenReceipts()) < len(p.stitcher.GetReceipts()) {
+		p.stitcher.DiscardUnproven()
+	}
+	p.isStitchingDue = true
+	defer restoreTail(p.stitcher, &l.record.Tail)
+	for _, receipt := range receipts {
+		index := p.size.Index(receipt.Range.First)
+		if index >= l.countSettledRanges() {
+			break
+		}
+		if index < len(p.stitcher.GetReceipts()) {
+			continue
+		}
+		if err := p.stitcher.ExtendWithEvidence(stitcher.Evidence{IsMarked: true}, receipt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RestoreAnchors implements replication.Restorer.
+func (l *leader) RestoreAnchors(anchors []chain.Anchor) bool {
+	return l.prefix.anchors.Add(anchors...) == nil
+}

@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"ledgersync/internal/platform/wait"
+)
+
+// A leader that lacks stores or workers cannot tell whether they are down or reach only another coordinator.
+// So it resigns, which interrupts status briefly, and waits four times as long before each further resignation.
+const (
+	minResignationDelay = 3 * time.Second
+	maxResignationDelay = 10 * time.Minute
+	// storeSilenceDelay is how long a store sends nothing before it counts as cut off.
+	storeSilenceDelay = time.Second
+)
+
+// checkReachability returns an error that ends the term if another coordinator should try to lead.
+func (l *leader) checkReachability(now time.Time) error {
+	shortage := l.describeShortage(now)
+	if shortage == "" && l.workers.isScheduling {
+		l.resignationCount = 0
+	}
+	if status, _ := l.member.GetStatus(); shortage == "" || len(status.Coordinators) <= 1 {
+		l.shortageTime = time.Time{}
+		return nil
+	}
+	if l.shortageTime.IsZero() {
+		l.shortageTime = now
+	}
+	delay := wait.ComputeBackoff(minResignationDelay, maxResignationDelay, 2*l.resignationCount+1)
+	if now.Sub(l.shortageTime) < delay {
+		return nil
+	}
+	l.resignationCount++
+	return fmt.Errorf("%s for %v, so another coordinator may lead", shortage, delay)
+}
+
+// describeShortage returns which absent processes keep the watermark from advancing, or "".
+func (l *leader) describeShortage(now time.Time) string {
+	responsiveCount, memberCount := l.stores.countResponsive(now), len(l.stores.members)
+	// An absent store matters if new segments cannot get their replicas, or if it may hold the only copies of stitched ones.
+	needsStores := responsiveCount < l.nodeSettings.Replicas || !l.prefix.unavailable.IsEmpty()
+	if needsStores && responsiveCount < memberCount {
+		return fmt.Sprintf("only %d of the %d stores have reached this leader", responsiveCount, memberCount)
+	}
+	needsWorker := l.network != nil || l.condition.hasWork
+	if needsWorker && len(l.workers.sessions) == 0 {
+		return "no worker has reached this leader"
+	}
+	return ""
+}
+
+func (s *storeSet) countResponsive(now time.Time) (count int) {
+	for name := range s.members {
+		if session := s.getSession(name); session != nil && now.Sub(session.reportTime) < storeSilenceDelay {
+			count++
+		}
+	}
+	return count
+}
