@@ -268,7 +268,11 @@ func (s *storeSession) addSettledContent(command *protocol.StoreCommand) {
 	}
 	if hasMore {
 		s.wake.Notify()
-	} else if isConnected && isComplete && settled > s.sentPrepare {
+		return
+	}
+	// A leader has a condition once it has compared the first inventories, and so has queued their marks.
+	hasAllMarks := isConnected && isComplete && s.sentCondition != nil
+	if hasAllMarks && settled > s.sentPrepare {
 		s.sentPrepare = settled
 		command.Prepare = settled
 	}

@@ -44,7 +44,7 @@ func startLeaders(t *testing.T, count int, serveSession func(context.Context, St
 
 func TestSilentSessionMovesToAnotherLeader(t *testing.T) {
 	client := startSilentLeaders(t, 2)
-	successor, err := client.pollCoordinators(t.Context(), &client.addresses[0]) // also opens the connection
+	successor, err := client.pollCoordinators(t.Context(), &client.addresses[0], false) // also opens the connection
 	if err != nil {
 		t.Fatal(err)
 	}
