@@ -44,7 +44,7 @@ func startLeaders(t *testing.T, count int, serveSession func(context.Context, St
 
 func TestSilentSessionMovesToAnotherLeader(t *testing.T) {
 	client := startSilentLeaders(t, 2)
-	successor, err := client.pollCoordinators(t.Context(), &client.addresses[0]) // also opens the connection
+	successor, err := client.pollCoordinators(t.Context(), &client.addresses[0], false) // also opens the connection
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,12 +64,12 @@ func TestSilentSessionMovesToAnotherLeader(t *testing.T) {
 // Otherwise a session that times out goes back to the same silent leader, and a failover takes two timeouts.
 func TestFailureOfOneCallerClearsTheLeaderThatAnotherFound(t *testing.T) {
 	client := startSilentLeaders(t, 1)
-	first, err := client.findLeader(t.Context())
+	first, err := client.findLeader(t.Context(), false)
 	if err != nil {
 		t.Fatal(err)
 	}
 	client.leader.Store(nil) // as seen by a second caller that started at the same time
-	if _, err := client.findLeader(t.Context()); err != nil {
+	if _, err := client.findLeader(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}
 	if !client.leader.CompareAndSwap(first, nil) {
