@@ -60,7 +60,10 @@ func (s *Stitcher) AddRecordedDigests(start int, digests []chain.Hash) {
 // continuesDigests reports whether digests, from index start, have the last stitched digest and a later one.
 func (s *Stitcher) continuesDigests(start int, digests []chain.Hash) bool {
 	last := len(s.digests) - 1
-	return start+len(digests) > len(s.digests) && (last < 0 || start <= last && digests[last-start] == s.digests[last])
+	if start+len(digests) <= len(s.digests) || start > max(last, 0) {
+		return false
+	}
+	return last < 0 || digests[last-start] == s.digests[last]
 }
 
 // getDigest returns the stitched or recorded content digest of the checkpoint with index.

@@ -26,6 +26,7 @@ func Serve(ctx context.Context, listener net.Listener, credentials *Credentials,
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         credentials.NewTLSConfig(),
+		BaseContext:       func(net.Listener) context.Context { return context.WithoutCancel(ctx) },
 		ConnContext:       addConn,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
