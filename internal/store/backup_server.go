@@ -23,7 +23,7 @@ func (c *cloneServer) serveObject(writer http.ResponseWriter, request *http.Requ
 		return newCloneArgumentError("id is %.100q and offset is %.20q, expected CHECKPOINT-HASH and a number of bytes", query.Get("id"), query.Get("offset"))
 	}
 	if segments.GetObjectSize(id) > 0 {
-		err := sendFile(writer, func(output io.Writer, start func(int64)) error {
+		err := c.sendFile(writer, func(output io.Writer, start func(int64)) error {
 			return segments.WriteObject(id, int64(offset), output, func(sizeBytes int64) { start(sizeBytes - int64(offset)) })
 		})
 		if !errors.Is(err, segmentstore.ErrNotHeld) { // An object outlasts its segment, without which it is not served.

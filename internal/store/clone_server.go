@@ -40,9 +40,11 @@ const (
 // query port, and on the internal port for the requests that other stores relay.
 type cloneServer struct {
 	*server
-	leader          *transport.LeaderClient
-	peers           *http.Client
-	uploadSlots     chan struct{}
+	leader      *transport.LeaderClient
+	peers       *http.Client
+	uploadSlots chan struct{}
+	// sendSlots admits the writes of files to clones and backups on half of the cores, so that queries find an idle one.
+	sendSlots       chan struct{}
 	backupLocations backup.Locations
 }
 
@@ -57,6 +59,7 @@ func (e *cloneError) Error() string { return e.Message }
 
 func (s *server) newCloneHandler(leader *transport.LeaderClient) http.Handler {
 	c := &cloneServer{server: s, leader: leader, peers: transport.NewBulkClient(s.options.Credentials), uploadSlots: make(chan struct{}, maxBackupUploads)}
+	c.sendSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	c.backupLocations = backup.OpenLocations(s.options.BackupLocations)
 	context.AfterFunc(s.ctx, c.peers.CloseIdleConnections)
 	mux := http.NewServeMux()
@@ -197,18 +200,18 @@ func (c *cloneServer) serveDigests(writer http.ResponseWriter, request *http.Req
 	return writeCloneReply(writer, &reply)
 }
 
-// sendSlots admits the writes of files to clones and backups on half of the cores, so that queries find an idle one.
-var sendSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
-
 // sendSlotTimeout ends the slot of a write that waits for its client, and so uses no core.
 const sendSlotTimeout = time.Millisecond
 
 // admittedWriter takes one of sendSlots for each write.
-type admittedWriter struct{ destination io.Writer }
+type admittedWriter struct {
+	destination io.Writer
+	sendSlots   chan struct{}
+}
 
 func (w admittedWriter) Write(data []byte) (int, error) {
-	sendSlots <- struct{}{}
-	release := func() { <-sendSlots }
+	w.sendSlots <- struct{}{}
+	release := func() { <-w.sendSlots }
 	timer := time.AfterFunc(sendSlotTimeout, release)
 	defer func() {
 		if timer.Stop() {
@@ -219,9 +222,9 @@ func (w admittedWriter) Write(data []byte) (int, error) {
 }
 
 // sendFile answers with what write produces. It aborts the reply if that fails after it has called start.
-func sendFile(writer http.ResponseWriter, write func(output io.Writer, start func(sizeBytes int64)) error) error {
+func (c *cloneServer) sendFile(writer http.ResponseWriter, write func(output io.Writer, start func(sizeBytes int64)) error) error {
 	var isStarted bool
-	err := write(admittedWriter{writer}, func(sizeBytes int64) {
+	err := write(admittedWriter{writer, c.sendSlots}, func(sizeBytes int64) {
 		isStarted = true
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("Content-Length", strconv.FormatInt(sizeBytes, 10))
@@ -244,5 +247,5 @@ func (c *cloneServer) serveSegment(writer http.ResponseWriter, request *http.Req
 	if err := c.reader.CheckSynced(request.Context(), held.Last); err != nil {
 		return fmt.Errorf("segment %s is not reported yet: %s", held, err.Error()) // not wrapped, since ledgers is synced
 	}
-	return sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
+	return c.sendFile(writer, func(output io.Writer, start func(int64)) error { return segments.WriteSegment(held, output, start) })
 }

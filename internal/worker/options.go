@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgersync/internal/engine"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/transport"
 )
 
@@ -30,6 +31,10 @@ type Options struct {
 	ExitWhenIdle bool
 	// Registerer, if not nil, receives the worker's metrics.
 	Registerer prometheus.Registerer
+	// FS holds the spooled segments. It defaults to vfs.OS.
+	FS vfs.FS
+	// SharesProcess makes Run leave GOMAXPROCS and the garbage collector unchanged.
+	SharesProcess bool
 	// WrapEngine, if not nil, replaces the engine of a lease. Only the simulator
 	// sets it. A wrapper that waits calls noteActivity, or the lease counts as stalled.
 	WrapEngine func(inner engine.Engine, noteActivity func()) engine.Engine

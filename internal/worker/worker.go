@@ -70,13 +70,15 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	chunkSlots := countChunkSlots(&options, runtime.GOMAXPROCS(0), budgetBytes)
-	// A page fault in a bucket file blocks its thread without the runtime starting another.
-	if runtime.GOMAXPROCS(0) == 1 {
-		runtime.GOMAXPROCS(2)
-	}
 	memory := newMemoryPlan(budgetBytes, chunkSlots)
-	configureCollector(memory.heapBytes)
-	w, err := newWorker(options, memory, vfs.OS{})
+	if !options.SharesProcess {
+		// A page fault in a bucket file blocks its thread without the runtime starting another.
+		if runtime.GOMAXPROCS(0) == 1 {
+			runtime.GOMAXPROCS(2)
+		}
+		configureCollector(memory.heapBytes)
+	}
+	w, err := newWorker(options, memory, cmp.Or[vfs.FS](options.FS, vfs.OS{}))
 	if err != nil {
 		return err
 	}

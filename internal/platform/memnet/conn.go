@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// maxUnreadBytes ends the output of a server that sends an endless reply.
+const maxUnreadBytes = 4 << 20
+
 // packet is the data of one write.
 type packet struct {
 	data        []byte
@@ -20,8 +23,12 @@ type conn struct {
 	process *Process
 	local   address
 	peer    *conn
-	signal  chan struct{}
-	input   []packet
+	// dialLink leads from the host that opened the connection to the one that accepted it.
+	dialLink link
+	// signal wakes Read, and writeSignal wakes Write.
+	signal, writeSignal chan struct{}
+	input               []packet
+	inputBytes          int
 	// endTime is when the close of the peer arrives, or zero.
 	endTime                     time.Time
 	readDeadline, writeDeadline time.Time
@@ -29,7 +36,7 @@ type conn struct {
 }
 
 func newConn(process *Process, local address) *conn {
-	c := &conn{process: process, local: local, signal: make(chan struct{}, 1)}
+	c := &conn{process: process, local: local, signal: make(chan struct{}, 1), writeSignal: make(chan struct{}, 1)}
 	process.network.connections[c] = struct{}{}
 	return c
 }
@@ -50,7 +57,9 @@ func (c *conn) checkUsable(operation string, deadline time.Time) error {
 }
 
 func (c *conn) isInputHeld() bool {
-	return c.process.isFrozen || c.peer.process.isFrozen || c.process.network.isBlocked(c.peer.process.host, c.process.host)
+	n := c.process.network
+	isFrozen := c.process.isFrozen || c.peer.process.isFrozen
+	return isFrozen || n.isBlocked(c.peer.process.host, c.process.host) || n.dialBlockCounts[c.dialLink] > 0
 }
 
 // getNextArrivalTime returns when the next data or the end of the input arrives, or zero if that is unknown.
@@ -77,10 +86,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 		if hasPassed(wakeTime) {
 			return c.takeInput(buffer)
 		}
-		if wakeTime.IsZero() || !c.readDeadline.IsZero() && c.readDeadline.Before(wakeTime) {
-			wakeTime = c.readDeadline
-		}
-		n.waitForChange(c.signal, wakeTime)
+		n.waitForChange(c.signal, selectEarlier(wakeTime, c.readDeadline))
 	}
 }
 
@@ -98,6 +104,8 @@ func (c *conn) takeInput(buffer []byte) (byteCount int, err error) {
 			c.input = c.input[1:]
 		}
 	}
+	c.inputBytes -= byteCount
+	notify(c.peer.writeSignal)
 	return byteCount, nil
 }
 
@@ -105,19 +113,44 @@ func (c *conn) Write(data []byte) (int, error) {
 	n := c.process.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := c.checkUsable("write", c.writeDeadline); err != nil {
+	if err := c.awaitCapacity(); err != nil {
 		return 0, err
 	}
-	if hasPassed(c.endTime) && !c.isInputHeld() {
-		return 0, newError("write", c.peer.local, syscall.EPIPE)
-	}
-	if len(data) > 0 && !c.peer.isClosed {
+	if len(data) > 0 {
+		c.peer.inputBytes += len(data)
 		c.peer.input = append(c.peer.input, packet{bytes.Clone(data), c.drawArrivalTime()})
 		if len(c.peer.input) == 1 {
 			notify(c.peer.signal)
 		}
 	}
 	return len(data), nil
+}
+
+func (c *conn) awaitCapacity() error {
+	for {
+		if err := c.checkUsable("write", c.writeDeadline); err != nil {
+			return err
+		}
+		var resetTime time.Time
+		if !c.isInputHeld() {
+			resetTime = c.endTime
+		}
+		if hasPassed(resetTime) {
+			return newError("write", c.peer.local, syscall.EPIPE)
+		}
+		if c.peer.inputBytes < maxUnreadBytes {
+			return nil
+		}
+		c.process.network.waitForChange(c.writeSignal, selectEarlier(resetTime, c.writeDeadline))
+	}
+}
+
+// selectEarlier treats the zero time as never.
+func selectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
 }
 
 func (c *conn) drawArrivalTime() time.Time {
@@ -136,11 +169,12 @@ func (c *conn) close() {
 		return
 	}
 	c.isClosed = true
-	c.input = nil
 	c.peer.endTime = c.drawArrivalTime()
 	delete(c.process.network.connections, c)
 	notify(c.signal)
+	notify(c.writeSignal)
 	notify(c.peer.signal)
+	notify(c.peer.writeSignal)
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.local }
@@ -163,5 +197,6 @@ func (c *conn) SetWriteDeadline(deadline time.Time) error {
 	c.process.network.mutex.Lock()
 	defer c.process.network.mutex.Unlock()
 	c.writeDeadline = deadline
+	notify(c.writeSignal)
 	return nil
 }

@@ -1,8 +1,8 @@
 // Package memnet is an in-memory TCP network with fault injection, for tests in a
 // testing/synctest bubble. Create the network inside the bubble.
 //
-// A write never blocks, because crypto/tls and net/http hold a sync.Mutex during it,
-// and virtual time does not advance while a goroutine waits for one.
+// A write blocks only once 4 MiB are unread, because crypto/tls and net/http hold a sync.Mutex
+// during it, and virtual time does not advance while a goroutine waits for one.
 package memnet
 
 import (
@@ -21,10 +21,12 @@ type link struct{ from, to string }
 type Network struct {
 	mutex sync.Mutex
 	// changed is closed and replaced whenever a fault starts or ends.
-	changed         chan struct{}
-	listeners       map[string]*listener
-	connections     map[*conn]struct{}
-	blockCounts     map[link]int
+	changed     chan struct{}
+	listeners   map[string]*listener
+	connections map[*conn]struct{}
+	blockCounts map[link]int
+	// dialBlockCounts is keyed by the host that opens a connection and the one that accepts it.
+	dialBlockCounts map[link]int
 	delays          map[link]time.Duration
 	poweredOffHosts map[string]bool
 	latency, jitter time.Duration
@@ -39,6 +41,7 @@ func New() *Network {
 		listeners:       map[string]*listener{},
 		connections:     map[*conn]struct{}{},
 		blockCounts:     map[link]int{},
+		dialBlockCounts: map[link]int{},
 		delays:          map[link]time.Duration{},
 		poweredOffHosts: map[string]bool{},
 		latency:         defaultLatency,
@@ -70,6 +73,12 @@ func (n *Network) Partition(side, otherSide []string) (heal func()) {
 		unblockOutput()
 		unblockInput()
 	}
+}
+
+// BlockConnections holds both directions of the connections that the hosts in from open to those in to, as a firewall does.
+func (n *Network) BlockConnections(from, to []string) (unblock func()) {
+	n.updateLinks(from, to, func(l link) { n.dialBlockCounts[l]++ })
+	return sync.OnceFunc(func() { n.updateLinks(from, to, func(l link) { n.dialBlockCounts[l]-- }) })
 }
 
 // AddDelay adds delay to what the hosts in from send to those in to, until remove is called.

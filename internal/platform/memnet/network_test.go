@@ -79,6 +79,16 @@ func TestBlockHoldsOneDirectionAndDials(t *testing.T) {
 	})
 }
 
+func TestBlockedConnectionsDependOnWhoOpenedThem(t *testing.T) {
+	runConnected(t, func(f fixture) {
+		f.network.BlockConnections(serverHosts, clientHosts)
+		f.expectTransferTime(f.serverConn, f.clientConn, defaultLatency)
+		time.AfterFunc(time.Minute+time.Second, f.network.BlockConnections(clientHosts, serverHosts))
+		f.expectError(f.dialServer(), context.DeadlineExceeded)
+		f.expectTransferTime(f.serverConn, f.clientConn, time.Minute)
+	})
+}
+
 func TestOverlappingPartitionsEndWithTheLast(t *testing.T) {
 	runConnected(t, func(f fixture) {
 		time.AfterFunc(time.Second, f.network.Partition(clientHosts, serverHosts))
@@ -117,6 +127,17 @@ func TestFrozenProcessAcceptsDialsButNoData(t *testing.T) {
 		f.expectError(f.dialServer(), nil)
 		time.AfterFunc(time.Minute, f.server.Thaw)
 		f.expectTransferTime(f.clientConn, f.serverConn, time.Minute)
+	})
+}
+
+func TestEndlessOutputWaitsForItsReader(t *testing.T) {
+	runConnected(t, func(f fixture) {
+		time.AfterFunc(time.Minute, f.client.Kill)
+		var err error
+		for block := make([]byte, 1<<20); err == nil; {
+			_, err = f.serverConn.Write(block)
+		}
+		f.expectError(err, syscall.EPIPE)
 	})
 }
 

@@ -125,6 +125,8 @@ func (p *Process) Dial(ctx context.Context, _, destination string) (net.Conn, er
 	server := newConn(l.process, remote)
 	client.peer = server
 	server.peer = client
+	client.dialLink = link{p.host, host}
+	server.dialLink = client.dialLink
 	l.backlog = append(l.backlog, server)
 	notify(l.signal)
 	return client, nil
@@ -141,7 +143,7 @@ func (p *Process) awaitRoundTrip(ctx context.Context, host string) error {
 			n.waitForChange(ctx.Done(), replyTime)
 		case p.isKilled:
 			return net.ErrClosed
-		case p.isFrozen, n.isBlocked(p.host, host), n.isBlocked(host, p.host):
+		case p.isFrozen, n.isBlocked(p.host, host), n.isBlocked(host, p.host), n.dialBlockCounts[link{p.host, host}] > 0:
 			n.waitForChange(ctx.Done(), time.Time{})
 		default:
 			return nil

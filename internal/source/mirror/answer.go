@@ -131,7 +131,7 @@ func (f *fetch) finishTransfer(t *transfer, err error) {
 		if f.object != nil && f.object.IsDue(m.name) {
 			m.recordRejection(protocol.RejectedFile{Path: t.request.path, Reason: reason})
 		} else if f.object == nil && !f.IsUnproven && answer.kind != protocol.AnswerMissing && f.path != archive.RootStatePath {
-			f.pool.recordMissingFile(m, f.File, reason)
+			f.pool.recordMissingFile(t.ctx, m, f.File, reason)
 		}
 	case protocol.AnswerInvalid:
 		m.consecutiveFailures = 0

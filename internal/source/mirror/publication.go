@@ -37,7 +37,7 @@ func (p *publication) recordServed(checkpoint chain.Sequence) {
 }
 
 // recordMissingFile holds a 404 against m if m has published past the file. It requires Pool.mutex.
-func (p *Pool) recordMissingFile(m *mirror, file archive.File, reason string) {
+func (p *Pool) recordMissingFile(ctx context.Context, m *mirror, file archive.File, reason string) {
 	missing := missingFile{file.Checkpoint, protocol.RejectedFile{Path: file.Path(), Reason: reason}}
 	if file.Category == archive.CategoryBucket { // It belongs to a verified state file.
 		missing.checkpoint = p.highestVerified
@@ -51,12 +51,16 @@ func (p *Pool) recordMissingFile(m *mirror, file archive.File, reason string) {
 		state.undecided = append(state.undecided, missing)
 	case time.Since(state.lastRootRead) >= rootReadInterval:
 		state.isReadingRoot, state.undecided = true, []missingFile{missing}
-		go p.decideMissingFiles(m)
+		go p.decideMissingFiles(ctx, m)
 	}
 }
 
-func (p *Pool) decideMissingFiles(m *mirror) {
-	_, err := p.readRootState(p.lifetime, m, true)
+// decideMissingFiles takes the values of ctx, and runs until the pool closes.
+func (p *Pool) decideMissingFiles(ctx context.Context, m *mirror) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(p.lifetime, cancel)()
+	_, err := p.readRootState(ctx, m, true)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state := &m.publication

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -20,6 +19,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/platform/wait"
 )
 
 const (
@@ -41,7 +41,7 @@ type s3Clients struct {
 
 // s3Connection holds the clients of one or more prefixes of a bucket.
 type s3Connection struct {
-	mutex   sync.Mutex
+	mutex   wait.Mutex
 	clients *s3Clients // nil before the first request
 }
 
@@ -71,6 +71,7 @@ func (s *S3) getClients(ctx context.Context) (*s3Clients, error) {
 func (s *S3) loadSettings(ctx context.Context) (aws.Config, error) {
 	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		template := httpclient.NewTransport()
+		transport.DialContext = template.DialContext
 		transport.Protocols, transport.DisableCompression = template.Protocols, true
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = 0, template.MaxIdleConnsPerHost, 0
 	})

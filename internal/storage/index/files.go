@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/vfs"
 )
@@ -29,7 +29,7 @@ type run struct {
 	segments []SegmentID
 	span     chain.Range // contains every segment
 
-	parityMutex sync.Mutex // held to write the parity file
+	parityMutex wait.Mutex // held to write the parity file
 
 	referenceCount atomic.Int64
 	liveCount      int // segments that Index.segments maps to this run; guarded by Index.mutex

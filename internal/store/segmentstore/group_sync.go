@@ -1,11 +1,15 @@
 package segmentstore
 
-import "sync"
+import (
+	"sync"
+
+	"ledgersync/internal/platform/wait"
+)
 
 // groupSync lets concurrent writers share one sync of a directory.
 type groupSync struct {
 	syncDirectory func() error
-	syncMutex     sync.Mutex // held during a sync
+	syncMutex     wait.Mutex // held during a sync
 	mutex         sync.Mutex
 	next          *syncGroup // the group whose sync has not started
 }

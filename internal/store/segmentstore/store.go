@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/index"
@@ -83,7 +84,7 @@ type entry struct {
 	// isStitched marks a segment that clients may read.
 	isStitched atomic.Bool
 	// checksumMutex lets concurrent reads share one proof of the page checksums.
-	checksumMutex sync.Mutex
+	checksumMutex wait.Mutex
 }
 
 func (e *entry) getName() string {
@@ -118,10 +119,10 @@ type Store struct {
 	openErrors sync.Map
 	// directoryMutex is held to create or rename a file. The kernel serializes
 	// these too, but its waiters spin.
-	directoryMutex sync.Mutex
+	directoryMutex wait.Mutex
 	temporaryCount atomic.Uint64
 	// rangeMutexes serializes the additions and removals within an aligned range.
-	rangeMutexes  [1024]sync.Mutex
+	rangeMutexes  [1024]wait.Mutex
 	handles       *handleCache
 	space         spaceState
 	suspects      suspects
@@ -436,7 +437,7 @@ func sortEntries(entries []*entry) {
 
 func (s *Store) getPath(held *entry) string { return filepath.Join(s.segmentDirectory, held.getName()) }
 
-func (s *Store) getRangeMutex(ledgers chain.Range) *sync.Mutex {
+func (s *Store) getRangeMutex(ledgers chain.Range) *wait.Mutex {
 	return &s.rangeMutexes[s.options.Identity.SegmentSize.Index(ledgers.First)%len(s.rangeMutexes)]
 }
 

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,12 @@ type inode struct {
 // FS implements vfs.FS. Directories are durable once created; directory entries
 // and file contents are durable only once synced.
 type FS struct {
+	*disk
+	fault atomic.Pointer[func(operation, path string) error]
+}
+
+// disk is the state that the views of an FS share.
+type disk struct {
 	mutex         sync.Mutex
 	directories   map[string]bool
 	files         map[string]*inode
@@ -41,16 +48,39 @@ type FS struct {
 	writeLimit    int // negative: unlimited
 	powerLost     bool
 	openFileCount int
-	fault         atomic.Pointer[func(operation, path string) error]
 }
 
 // New returns an empty file system.
 func New() *FS {
-	return &FS{
+	return &FS{disk: &disk{
 		directories: map[string]bool{"/": true, ".": true},
 		files:       map[string]*inode{}, durableFiles: map[string]*inode{}, locks: map[string]bool{},
 		capacityBytes: defaultCapacityBytes, writeLimit: -1,
+	}}
+}
+
+// NewView returns an FS with the same files and a fault of its own.
+func (m *FS) NewView() *FS { return &FS{disk: m.disk} }
+
+// Copy returns a file system with the present content of directory at newDirectory, all of it durable.
+func (m *FS) Copy(directory, newDirectory string) *FS {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next := New()
+	_ = next.MkdirAll(newDirectory) // It has no fault.
+	for path := range m.directories {
+		if suffix, isWithin := strings.CutPrefix(path, directory+"/"); isWithin {
+			next.directories[filepath.Join(newDirectory, suffix)] = true
+		}
 	}
+	for path, node := range m.files {
+		if suffix, isWithin := strings.CutPrefix(path, directory+"/"); isWithin {
+			content := slices.Clone(node.content)
+			next.files[filepath.Join(newDirectory, suffix)] = &inode{content: content, durableContent: content, isShared: true}
+		}
+	}
+	next.durableFiles = maps.Clone(next.files)
+	return next
 }
 
 // SetCapacity makes writes fail with ENOSPC once the files total capacityBytes.
