@@ -33,7 +33,7 @@ var groupImports = map[string]string{
 	"store":       `stellar|source|storage|wire|` + memberGroups,
 	"query":       `stellar|engine|storage|wire|store/reader`,
 	"command":     `stellar|engine|source|storage|wire|store|query|` + memberGroups,
-	"sim":         `stellar|engine|source|storage|wire|coordinator/scheduler|store|query|command|` + memberGroups,
+	"sim":         `stellar|engine|source|storage|wire|coordinator|store|worker|query|command|` + memberGroups,
 	"testutil":    `stellar`,
 }
 
@@ -47,7 +47,8 @@ var importRules = []struct{ reason, importer, exempt, imported string }{
 	{"only package consensus uses raft", `.*`, `consensus`, `go\.etcd\.io/raft`},
 	{"only a migration reads the database of an earlier release", `.*`, `migration`, `go\.etcd\.io/(bbolt|etcd)`},
 	{"these packages of the SDK link cloud clients", `.*`, ``, `github\.com/stellar/go-stellar-sdk/(historyarchive|ingest)`},
-	{"test support stays out of the binary", `.*`, `testutil|.*test$|storage/vfs/memfs`, `testing|testutil|storage/vfs/memfs|[^.]*test$`},
+	{"test support stays out of the binary", `.*`, `testutil|.*test$|storage/vfs/memfs|sim/simulator`,
+		`testing|testutil|sim/simulator|storage/vfs/memfs|[^.]*test$`},
 }
 
 func matchPackage(pattern, path string) bool {

@@ -1,24 +1,17 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ledgersync/internal/sim/campaign"
-	"ledgersync/internal/sim/scenario"
 )
 
 func init() { simCommands = append(simCommands, newSimCampaignCommand) }
-
-const maxCampaignSeeds = 100_000
 
 func newSimCampaignCommand() *cobra.Command {
 	var options campaign.Options
@@ -35,7 +28,7 @@ It exits 0 only if every run passed.`,
 		Example: `  ledgersync sim campaign --seeds 1-200 --parallel 16 --output campaign
   ledgersync sim campaign scenarios/faults/*.json`,
 		RunE: func(command *cobra.Command, paths []string) (err error) {
-			if options.Scenarios, err = collectScenarios(seeds, kinds, paths); err != nil {
+			if options.Scenarios, err = campaign.CollectScenarios(seeds, kinds, paths, campaign.DrawScenarioOfKind); err != nil {
 				return newUsageError("%w", err)
 			}
 			return runSimCampaign(command, options)
@@ -47,49 +40,6 @@ It exits 0 only if every run passed.`,
 	flags.IntVar(&options.Parallelism, "parallel", max(1, runtime.GOMAXPROCS(0)/2), "`count` of scenarios that run at once")
 	flags.StringVar(&options.Directory, "output", "", "new or empty `directory` for each run's scenario and report, and the logs of failed runs (default: a temporary one, kept only after a failure)")
 	return command
-}
-
-func collectScenarios(seeds string, kinds, paths []string) ([]*scenario.Scenario, error) {
-	var scenarios []*scenario.Scenario
-	for _, path := range paths {
-		description, err := scenario.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		description.Name = filepath.Base(strings.TrimSuffix(path, ".json"))
-		scenarios = append(scenarios, description)
-	}
-	for text := range strings.FieldsFuncSeq(seeds, func(character rune) bool { return character == ',' }) {
-		firstText, lastText, isRange := strings.Cut(text, "-")
-		if !isRange {
-			lastText = firstText
-		}
-		first, firstError := strconv.ParseUint(firstText, 10, 32)
-		last, lastError := strconv.ParseUint(lastText, 10, 32)
-		if firstError != nil || lastError != nil || first > last || last-first+uint64(len(scenarios)) >= maxCampaignSeeds {
-			return nil, fmt.Errorf("--seeds has %.60q, expected N or A-B with A <= B, and at most %d seeds in all", text, maxCampaignSeeds)
-		}
-		for seed := first; seed <= last; seed++ {
-			for _, kind := range kinds {
-				description, err := campaign.DrawScenarioOfKind(kind, uint32(seed))
-				if err != nil {
-					return nil, fmt.Errorf("--kinds: %w", err)
-				}
-				scenarios = append(scenarios, description)
-			}
-		}
-	}
-	names := map[string]bool{}
-	for _, description := range scenarios {
-		if names[description.Name] || slices.Contains([]string{".", ".."}, description.Name) {
-			return nil, fmt.Errorf("scenario name %q is repeated or cannot name a directory", description.Name)
-		}
-		names[description.Name] = true
-	}
-	if len(scenarios) == 0 {
-		return nil, errors.New("nothing to run: give --seeds or scenario files")
-	}
-	return scenarios, nil
 }
 
 func runSimCampaign(command *cobra.Command, options campaign.Options) (err error) {

@@ -182,7 +182,7 @@ func TestCheckCatchesAWrongClaimOfEverySubject(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	recorder := checker.NewRecorder(endpoints)
+	recorder := checker.NewRecorder(endpoints, false)
 	ctx, stopClients := context.WithCancel(t.Context())
 	go func() {
 		for len(recorder.GetHistory()) < 400 && wait.Sleep(ctx, 10*time.Millisecond) {

@@ -25,6 +25,11 @@ type drawer struct {
 // docs/guarantees.md, and every file but those of no_good_copy has a good copy.
 func DrawScenario(seed uint32) *scenario.Scenario {
 	d := newDrawer("seed-"+strconv.FormatUint(uint64(seed), 10), seed, 0x6c65646765727379)
+	d.drawMixedFaults()
+	return &d.Scenario
+}
+
+func (d *drawer) drawMixedFaults() {
 	if d.drawChance(0.12) {
 		d.drawHalt()
 	}
@@ -33,7 +38,6 @@ func DrawScenario(seed uint32) *scenario.Scenario {
 	// These come last, so that the rest of a seed's scenario does not depend on them.
 	d.drawLake()
 	d.drawRemoteLevel()
-	return &d.Scenario
 }
 
 // choose returns one of choices. A value that is listed twice is drawn twice as often.

@@ -71,7 +71,8 @@ type BenchmarkReport struct {
 // then sends each distinct request again, compares that reply with the
 // reference, and requires every earlier reply to have had the same hash.
 func RunBenchmark(ctx context.Context, options BenchmarkOptions) (*BenchmarkReport, error) {
-	f := &finalCheck{Options: Options{Reference: options.Reference}, clients: newClients(options.Endpoints, time.Minute)}
+	f := &finalCheck{Options: Options{Reference: options.Reference}}
+	f.clients = newClients(options.Endpoints, time.Minute, options.Reference.HasNoMeta)
 	defer f.clients[0].http.CloseIdleConnections()
 	var err error
 	if f.watermark, err = readWatermark(ctx, f.clients[0]); err != nil {

@@ -67,7 +67,7 @@ type finalCheck struct {
 // the watermark from the node, and compares them and every recorded reply with
 // the reference. It returns an error only if it cannot read the reference or ctx ends.
 func Check(ctx context.Context, options Options) (*Result, error) {
-	f := &finalCheck{Options: options, clients: newClients(options.Endpoints, 5*time.Minute)}
+	f := &finalCheck{Options: options, clients: newClients(options.Endpoints, 5*time.Minute, options.Reference.HasNoMeta)}
 	defer f.clients[0].http.CloseIdleConnections()
 	result := &Result{}
 	last, err := f.requestUntilAnswered(ctx, 0, func(c client, ctx context.Context) (operation *Operation) {
@@ -105,7 +105,7 @@ func CheckHistory(history []*Operation) []Violation {
 
 // ReadContentDigest returns the content digest as of a ledger from the first of endpoints that answers.
 func ReadContentDigest(ctx context.Context, endpoints []string, ledger chain.Sequence) (chain.Hash, error) {
-	f := &finalCheck{clients: newClients(endpoints, requestTimeout)}
+	f := &finalCheck{clients: newClients(endpoints, requestTimeout, false)}
 	defer f.clients[0].http.CloseIdleConnections()
 	var reply ledgerReply
 	operation, err := f.readLedger(ctx, 0, ledger, &reply)

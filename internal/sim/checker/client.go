@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -42,13 +43,17 @@ var (
 type client struct {
 	endpoint string // base URL
 	http     *http.Client
+	// acceptsClearedMerges is true for the engine none; see pendingOutputPattern.
+	acceptsClearedMerges bool
 }
 
-func newClients(endpoints []string, timeout time.Duration) []client {
-	httpClient := &http.Client{Timeout: timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true, ReadBufferSize: 64 << 10}}
+func newClients(endpoints []string, timeout time.Duration, hasNoMeta bool) []client {
+	transport := httpclient.NewTransport()
+	transport.ReadBufferSize = 64 << 10
+	httpClient := &http.Client{Timeout: timeout, Transport: transport}
 	clients := make([]client, len(endpoints))
 	for index, endpoint := range endpoints {
-		clients[index] = client{strings.TrimSuffix(endpoint, "/"), httpClient}
+		clients[index] = client{strings.TrimSuffix(endpoint, "/"), httpClient, hasNoMeta}
 	}
 	return clients
 }
@@ -76,7 +81,9 @@ func (c client) send(ctx context.Context, kind, path string, body []byte, consum
 	var response *http.Response
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
-		request.Header.Set("Ledgersync-Accept-Cleared-Merges", "true") // see pendingOutputPattern
+		if c.acceptsClearedMerges {
+			request.Header.Set("Ledgersync-Accept-Cleared-Merges", "true")
+		}
 		response, err = c.http.Do(request)
 	}
 	if err == nil {

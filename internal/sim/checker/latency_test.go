@@ -23,7 +23,7 @@ func TestSummarizeQueriesCoversAnswersOnly(t *testing.T) {
 func TestSummarizeQueriesCountsReadinessApartFromData(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
 	defer server.Close()
-	c, ctx := newClients([]string{server.URL}, time.Minute)[0], t.Context()
+	c, ctx := newClients([]string{server.URL}, time.Minute, false)[0], t.Context()
 	history := []*Operation{c.callGetHealth(ctx), c.getProbe(ctx, "/readyz"), c.getProbe(ctx, "/metrics"), requestStatus(c, ctx), c.getLedger(ctx, 1)}
 	actual := map[string]int{}
 	for group, stats := range SummarizeQueries(history) {

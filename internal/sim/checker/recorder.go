@@ -28,9 +28,9 @@ type Recorder struct {
 	status    *protocol.Status
 }
 
-// NewRecorder returns a recorder for the query endpoints at the given base URLs.
-func NewRecorder(endpoints []string) *Recorder {
-	return &Recorder{clients: newClients(endpoints, requestTimeout)}
+// NewRecorder returns a recorder for the query endpoints at the given base URLs. hasNoMeta is as in Reference.
+func NewRecorder(endpoints []string, hasNoMeta bool) *Recorder {
+	return &Recorder{clients: newClients(endpoints, requestTimeout, hasNoMeta)}
 }
 
 func (r *Recorder) record(operation *Operation) {

@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"net/http"
 	"slices"
 	"strconv"
 
@@ -19,6 +20,7 @@ import (
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
 	"github.com/stellar/go-stellar-sdk/xdr"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
 )
 
@@ -214,11 +216,23 @@ func (r *Reference) visitLedgers(ctx context.Context, checkpoint chain.Sequence,
 	return []Claim{headers.getFileClaim(checkpoint), transactions.getFileClaim(checkpoint), results.getFileClaim(checkpoint)}, nil
 }
 
+// contextTransport gives ctx to the requests of the SDK's client, which have none.
+type contextTransport struct {
+	*http.Transport
+	ctx context.Context
+}
+
+func (t contextTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t.Transport.RoundTrip(request.WithContext(t.ctx))
+}
+
 func (r *Reference) visitUnpublishedLedgers(ctx context.Context, within chain.Range, visit func(*ledgerRecords) error) error {
 	if r.NetworkURL == "" {
 		return nil
 	}
-	client := rpcclient.NewClient(r.NetworkURL, nil)
+	transport := contextTransport{httpclient.NewTransport(), ctx}
+	defer transport.CloseIdleConnections()
+	client := rpcclient.NewClient(r.NetworkURL, &http.Client{Transport: transport})
 	defer client.Close()
 	latest, err := client.GetLatestLedger(ctx)
 	if err != nil {

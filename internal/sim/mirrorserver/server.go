@@ -54,7 +54,7 @@ type Options struct {
 
 // NewOptions returns the options of mirror index of a scenario.
 func NewOptions(description *scenario.Scenario, index int, directories ...string) Options {
-	options := Options{Directories: directories, Seed: description.Chain.Seed, Index: index, Mirror: description.Mirrors[index]}
+	options := Options{Directories: directories, Seed: description.GetRunSeed(), Index: index, Mirror: description.Mirrors[index]}
 	for _, file := range description.NoGoodCopy {
 		switch checkpoint := description.GetNoGoodCopyCheckpoint(file); file.Category {
 		case scenario.CategoryDeepBucket:

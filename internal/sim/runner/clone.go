@@ -1,33 +1,30 @@
 package runner
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io/fs"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/config"
-	"ledgersync/internal/platform/endpoint"
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/sim/checker"
-	"ledgersync/internal/sim/generator"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/source/backup"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/source/objectstore"
-	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/nodeclient"
 	"ledgersync/internal/wire/protocol"
@@ -39,13 +36,14 @@ const backupBucketName = "backup"
 type cloneSource struct {
 	*scenario.Clone
 	ctx      context.Context
-	node     *cluster.Cluster
+	backend  Backend
+	node     Cluster
 	status   *protocol.Status // at the end of its sync
 	settings config.Clone
 	stop     func()
 
-	transferMutex sync.Mutex // held while a segment passes the link
-	mutex         sync.Mutex
+	transferMutex wait.Mutex // held while a segment passes the link
+	mutex         wait.Mutex
 	sentCount     int
 	isFired       []bool       // for each fault
 	cutCount      atomic.Int32 // of the partitions that are active
@@ -58,25 +56,11 @@ func (r *run) startCloneSource(ctx context.Context) (_ *cloneSource, err error) 
 	if r.Scenario.Clone == nil {
 		return nil, nil
 	}
-	spec, err := r.newSpec()
-	if err != nil {
-		return nil, err
+	s := &cloneSource{Clone: r.Scenario.Clone, backend: r.Backend, isFired: make([]bool, len(r.Scenario.Clone.Faults))}
+	if s.node, s.status, err = r.syncOtherNode(ctx, "source", 1, max(s.Stores, 1)); err != nil {
+		return nil, fmt.Errorf("prepare the clone's source: %w", err)
 	}
-	archiveDirectory := r.environment.reference.ArchiveDirectory
-	spec.Coordinators, spec.WorkerCommand, spec.Node.Stores, spec.Node.Replicas = 1, nil, max(r.Scenario.Clone.Stores, 1), 0
-	spec.Node.Mirrors, spec.Node.NetworkURLs = []string{archiveDirectory}, nil
-	spec.Anchors, err = archive.LoadAnchors(generator.GetTrustedHashesPath(filepath.Dir(archiveDirectory)), nil)
-	if err = cmp.Or(err, spec.Node.ResolveCounts()); err != nil {
-		return nil, err
-	}
-	directory, err := cluster.OpenDirectory(filepath.Join(r.WorkDirectory, "source"))
-	if err != nil {
-		return nil, err
-	}
-	s := &cloneSource{Clone: r.Scenario.Clone, isFired: make([]bool, len(r.Scenario.Clone.Faults))}
-	if s.node, err = cluster.New(directory, spec); err != nil {
-		return nil, cmp.Or(err, directory.Close())
-	}
+	killProcesses(selectRole(s.node, cluster.RoleWorker), scenario.ActionKill) // so that it cannot repair the damage
 	ctx, cancel := context.WithCancel(ctx)
 	s.ctx, s.stop = ctx, sync.OnceFunc(func() {
 		cancel()
@@ -84,14 +68,8 @@ func (r *run) startCloneSource(ctx context.Context) (_ *cloneSource, err error) 
 		s.repairs.Wait()
 		s.mutex.Unlock()
 		s.node.Stop()
-		_ = directory.Close()
 	})
-	fmt.Fprintf(r.Diagnostics, "Syncing the clone's source, with %d stores.\n", spec.Node.Stores)
-	s.node.Start()
-	if err = s.waitUntilSynced(r.StallTimeout); err == nil {
-		err = s.prepare(filepath.Join(r.WorkDirectory, "backup"), directory.Path)
-	}
-	if err != nil {
+	if err := s.prepare(filepath.Join(r.WorkDirectory, "backup")); err != nil {
 		s.stop()
 		return nil, fmt.Errorf("prepare the clone's source: %w", err)
 	}
@@ -99,34 +77,10 @@ func (r *run) startCloneSource(ctx context.Context) (_ *cloneSource, err error) 
 	return s, nil
 }
 
-func (s *cloneSource) waitUntilSynced(stallTimeout time.Duration) error {
-	ctx, cancel := context.WithCancel(s.ctx)
-	defer cancel()
-	stalled, observations := time.NewTimer(stallTimeout), s.node.WatchStatus(ctx)
-	defer stalled.Stop()
-	for s.status == nil || s.status.State != protocol.StateSynced {
-		select {
-		case observation := <-observations:
-			if s.status == nil || observation.Progress.LedgersCommitted > s.status.Progress.LedgersCommitted {
-				stalled.Reset(stallTimeout)
-			}
-			s.status = observation.Status
-		case exit := <-s.node.Exits:
-			return fmt.Errorf("%s ended: %w", exit.Name, exit.Err)
-		case <-stalled.C:
-			return fmt.Errorf("it has stalled: %s", describeStatus(s.status))
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	cluster.StopProcesses(s.node.ListProcesses(cluster.RoleWorker), 0) // so that it cannot repair the damage
-	return nil
-}
-
 // prepare writes the backup or opens the link, and applies the damage.
-func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
+func (s *cloneSource) prepare(backupDirectory string) error {
 	s.settings.ContentDigest = fmt.Sprintf("%d:%s", s.status.Watermark, s.status.ContentDigest)
-	stores := s.node.ListProcesses(cluster.RoleStore)
+	stores := selectRole(s.node, cluster.RoleStore)
 	if s.From != scenario.CloneFromNode {
 		client, err := nodeclient.New("http://"+stores[0].QueryAddress, "")
 		if err != nil {
@@ -137,7 +91,7 @@ func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
 		if _, err := backup.Run(s.ctx, client, backup.Options{Output: &objectstore.Directory{Path: backupDirectory}}); err != nil {
 			return err
 		}
-		cluster.StopProcesses(s.node.Processes, 0)
+		killProcesses(s.node.ListProcesses(), scenario.ActionKill)
 		if s.From == scenario.CloneFromS3 {
 			linkURL, err := s.serveLink(s.newBucketHandler(backupDirectory))
 			if err != nil {
@@ -145,7 +99,7 @@ func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
 			}
 			s.settings.Sources = []string{"s3://" + backupBucketName + "?anonymous=true&region=us-east-1&endpoint=" + linkURL}
 		}
-		return s.damageSegments(backupDirectory)
+		return s.damageSegments(existingFiles{}, backupDirectory)
 	}
 	for _, store := range stores {
 		linkURL, err := s.serveLink(s.newStoreProxy(store.QueryAddress))
@@ -153,8 +107,11 @@ func (s *cloneSource) prepare(backupDirectory, nodeDirectory string) error {
 			return err
 		}
 		s.settings.Sources = append(s.settings.Sources, linkURL)
+		if err := s.damageSegments(store.GetFS(), store.Directory); err != nil {
+			return err
+		}
 	}
-	return s.damageSegments(nodeDirectory)
+	return nil
 }
 
 func (s *cloneSource) getDamagedRange(fault scenario.SourceFault) chain.Range {
@@ -162,24 +119,40 @@ func (s *cloneSource) getDamagedRange(fault scenario.SourceFault) chain.Range {
 	return size.Range(size.Index(chain.Sequence(fault.At * float64(s.status.Watermark))))
 }
 
-func (s *cloneSource) damageSegments(directory string) error {
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+// damageSegments damages the copies in and below directory.
+func (s *cloneSource) damageSegments(files vfs.FS, directory string) error {
+	for path := range computeChecksums(files, directory) {
 		for index, fault := range s.Faults {
-			if isMatch, _ := filepath.Match(fmt.Sprintf("%010d-*%s", s.getDamagedRange(fault).First, segmentstore.FileSuffix), filepath.Base(path)); isMatch && fault.Action == scenario.ActionDamage {
-				var content []byte
-				if content, err = os.ReadFile(path); err == nil {
-					content[len(content)/2]++
-					s.isFired[index], err = true, os.WriteFile(path, content, 0o600)
-				}
+			isMatch, _ := filepath.Match(fmt.Sprintf("%010d-*%s", s.getDamagedRange(fault).First, segmentstore.FileSuffix), filepath.Base(path))
+			if !isMatch || fault.Action != scenario.ActionDamage {
+				continue
+			}
+			s.isFired[index] = true
+			if err := damageMiddleByte(files, path); err != nil {
+				return err
 			}
 		}
-		return err
-	})
+	}
+	return nil
 }
 
-// serveLink serves source on a loopback port, one segment at a time and nothing during a partition. It returns the URL.
+// damageMiddleByte changes the file in place, so that its owner's open descriptor reads the damage.
+func damageMiddleByte(files vfs.FS, path string) error {
+	content, err := vfs.ReadFile(files, path)
+	if err != nil {
+		return err
+	}
+	file, err := files.OpenReadWrite(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{content[len(content)/2] + 1}, int64(len(content)/2))
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// serveLink serves source, one segment at a time and nothing during a partition. It returns the URL.
 func (s *cloneSource) serveLink(source http.Handler) (string, error) {
-	listener, err := endpoint.Listen("127.0.0.1:0")
+	listener, err := s.backend.Listen(fmt.Sprint("link-", len(s.settings.Sources)))
 	if err != nil {
 		return "", err
 	}
@@ -192,7 +165,10 @@ func (s *cloneSource) serveLink(source http.Handler) (string, error) {
 		}
 		source.ServeHTTP(writer, request)
 	})
-	go endpoint.Serve(s.ctx, listener, nil, link) //nolint:errcheck // a failure fails the clone
+	// The requests inherit the dialer of s.ctx, which the proxy needs.
+	server := &http.Server{Handler: link, ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return s.ctx }}
+	context.AfterFunc(s.ctx, func() { _ = server.Close() })
+	go server.Serve(listener) //nolint:errcheck // a failure fails the clone
 	return "http://" + listener.Addr().String(), nil
 }
 
@@ -203,6 +179,7 @@ func isSegmentRequest(request *http.Request) bool {
 // newStoreProxy returns a proxy of the source store at address.
 func (s *cloneSource) newStoreProxy(address string) http.Handler {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy.Transport = httpclient.NewTransport()
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.StatusCode == http.StatusOK {
@@ -259,30 +236,34 @@ func (s *cloneSource) countSegments(count int) {
 			continue
 		}
 		s.isFired[index] = true
-		s.setFault(fault.Action, true)
+		stop := s.startFault(fault.Action)
 		if fault.DurationMilliseconds != nil {
 			s.repairs.Go(func() {
 				if wait.Sleep(s.ctx, time.Duration(*fault.DurationMilliseconds)*time.Millisecond) {
-					s.setFault(fault.Action, false)
+					stop()
 				}
 			})
 		}
 	}
 }
 
-func (s *cloneSource) setFault(action string, isActive bool) {
+func (s *cloneSource) startFault(action string) (stop func()) {
 	if counter := map[string]*atomic.Int32{scenario.ActionPartition: &s.cutCount, scenario.ActionThrottle: &s.throttleCount}[action]; counter != nil {
-		counter.Add(map[bool]int32{true: 1, false: -1}[isActive])
-		return
+		counter.Add(1)
+		return func() { counter.Add(-1) }
 	}
-	for _, store := range s.node.ListProcesses(cluster.RoleStore) {
-		switch {
-		case action == scenario.ActionPause:
-			_ = store.SendSignal(map[bool]os.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[isActive]) // another fault may have killed it
-		case isActive:
-			store.Stop(0)
-		default:
-			store.Start()
+	var stops []func()
+	for _, store := range selectRole(s.node, cluster.RoleStore) {
+		if action == scenario.ActionKill {
+			store.Kill(action)
+			stops = append(stops, store.Start)
+		} else if resume, err := store.StartFault(&scenario.ProcessFault{Action: action}); err == nil { // Another fault may have killed it.
+			stops = append(stops, resume)
+		}
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
 		}
 	}
 }

@@ -1,8 +1,8 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -15,6 +15,7 @@ import (
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store"
 	"ledgersync/internal/wire/protocol"
 )
@@ -22,95 +23,23 @@ import (
 const (
 	// blameTimeout allows for several passes of the background scrub.
 	blameTimeout = 70 * time.Second
-	// smallDiskBytes is the size of each file system that scenario.ActionFillDisk fills.
-	smallDiskBytes = 256 << 20
-	fillerFileName = "filler"
-	sectorBytes    = 512
+	sectorBytes  = 512
 	// damagedRecordMark differs by one bit from 0x80, the first byte of every bucket.
 	damagedRecordMark = 0x81
 )
 
-// listDiskDirectories returns the directories that a process writes to.
-func listDiskDirectories(process *cluster.Process) []string {
-	if process.Role == cluster.RoleWorker {
-		return []string{process.Directory, getBucketDirectory(process)}
-	}
-	return []string{process.Directory}
-}
-
-func getBucketDirectory(worker *cluster.Process) string {
-	return filepath.Join(filepath.Dir(worker.Directory), cluster.BucketDirectoryName)
-}
-
-func getCacheDirectory(store *cluster.Process) string {
-	return filepath.Join(store.Directory, "bucket-cache")
-}
-
-// mountSmallDisks gives each directory that a fault may fill a file system of its own. unmount is never nil.
-func mountSmallDisks(processes *cluster.Cluster, faults []scenario.ProcessFault) (unmount func(), err error) {
-	var mounted []string
-	unmount = func() {
-		for _, directory := range mounted {
-			unmountDisk(directory)
-		}
-	}
-	for _, process := range processes.Processes {
-		if !slices.ContainsFunc(faults, func(fault scenario.ProcessFault) bool {
-			return fault.Action == scenario.ActionFillDisk && fault.Role == process.Role
-		}) {
-			continue
-		}
-		for _, directory := range listDiskDirectories(process) {
-			if slices.Contains(mounted, directory) {
-				continue
-			}
-			if err = os.MkdirAll(directory, 0o700); err == nil {
-				err = mountDisk(directory, smallDiskBytes)
-			}
-			if err != nil {
-				return unmount, fmt.Errorf("%s needs Linux and the privilege to mount a tmpfs on %s: %w", scenario.ActionFillDisk, directory, err)
-			}
-			mounted = append(mounted, directory)
-		}
-	}
-	return unmount, nil
-}
-
-// fillDisks takes all free space of a process that mountSmallDisks has prepared.
-func fillDisks(process *cluster.Process) error {
-	for _, directory := range listDiskDirectories(process) {
-		file, err := os.OpenFile(filepath.Join(directory, fillerFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		if err != nil {
-			return err
-		}
-		block := make([]byte, 64<<10)
-		for writtenBytes := 0; err == nil && writtenBytes <= smallDiskBytes; writtenBytes += len(block) {
-			_, err = file.Write(block)
-		}
-		if _ = file.Close(); !errors.Is(err, syscall.ENOSPC) {
-			return fmt.Errorf("fill %s: expected ENOSPC within %d bytes, actual %w", directory, smallDiskBytes, err)
-		}
-	}
-	return nil
-}
-
-func freeDisks(process *cluster.Process) {
-	for _, directory := range listDiskDirectories(process) {
-		_ = os.Remove(filepath.Join(directory, fillerFileName)) // workers share one
-	}
-}
+var stateFileNames = map[string]string{scenario.FileIdentity: "identity.json", scenario.FileRecord: "record"}
 
 // selectFiles returns the files of process that fault damages, or nil if there are none yet.
-func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol.Status) []string {
+func selectFiles(fault *plannedFault, process *Process, status *protocol.Status) []string {
 	if fault.File == scenario.FileCache {
-		directory := getBucketDirectory(process)
-		if fault.IsStoreCacheFault() {
-			directory = getCacheDirectory(process)
-		}
-		paths, _ := filepath.Glob(filepath.Join(directory, "*.bucket"))
-		return paths
+		return listFiles(vfs.OS{}, process.BucketDirectory, ".bucket")
 	}
-	paths, _ := filepath.Glob(filepath.Join(process.Directory, "index", "*.run"))
+	if fault.IsStateFileFault() {
+		path := filepath.Join(process.Directory, stateFileNames[fault.File])
+		return slices.DeleteFunc([]string{path}, func(path string) bool { return isFileAbsent(process.GetFS(), path) })
+	}
+	paths := listFiles(process.GetFS(), filepath.Join(process.Directory, "index"), ".run")
 	if fault.File == scenario.FileSegment {
 		paths = listFullSegments(process, status, protocol.RangeStitched)
 	}
@@ -121,23 +50,23 @@ func selectFiles(fault *plannedFault, process *cluster.Process, status *protocol
 }
 
 // damageFile deletes the file at path, or flips a bit in each regionBytes of it at an offset that seed determines.
-// After a flip it returns the attributes of the damaged file, which its owner may already have replaced at path.
-func damageFile(action, path string, seed uint64, regionBytes int64) (fs.FileInfo, error) {
+// After a flip in a real file it returns the attributes of the damaged file, which its owner may already have replaced at path.
+func damageFile(files vfs.FS, action, path string, seed uint64, regionBytes int64) (fs.FileInfo, error) {
 	if action == scenario.ActionDeleteFile {
-		return nil, os.Remove(path)
+		return nil, files.Remove(path)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	file, err := files.OpenReadWrite(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	sizeBytes, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
 	random, content := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1)
-	for start := int64(0); start < info.Size() && err == nil; start += regionBytes {
-		offset := start + random.Int64N(min(regionBytes, info.Size()-start))
+	for start := int64(0); start < sizeBytes && err == nil; start += regionBytes {
+		offset := start + random.Int64N(min(regionBytes, sizeBytes-start))
 		if _, err = file.ReadAt(content, offset); err == nil {
 			_, err = file.WriteAt([]byte{content[0] ^ 1<<random.IntN(8)}, offset)
 		}
@@ -146,14 +75,18 @@ func damageFile(action, path string, seed uint64, regionBytes int64) (fs.FileInf
 	if err == nil && regionBytes == sectorBytes {
 		_, err = file.WriteAt([]byte{damagedRecordMark}, 0)
 	}
-	if err != nil {
-		return nil, err
+	if realFile, isReal := file.(existingFile); isReal && err == nil {
+		return realFile.Stat()
 	}
-	return file.Stat()
+	return nil, cmp.Or(err, file.Sync()) // The damage must survive a power loss.
 }
 
 // damageFiles applies fault to target. A worker's cache file need not be read again, so it need not be blamed.
-func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Status) error {
+func (f *plannedFault) damageFiles(target *Process, status *protocol.Status) error {
+	files := target.GetFS()
+	if f.File == scenario.FileCache {
+		files = existingFiles{}
+	}
 	regionBytes := int64(math.MaxInt64)
 	if f.IsStoreCacheFault() { // A lookup reads only a few records.
 		regionBytes = sectorBytes
@@ -162,7 +95,8 @@ func (f *plannedFault) damageFiles(target *cluster.Process, status *protocol.Sta
 		f.flippedBuckets = map[string]fs.FileInfo{}
 	}
 	for index, path := range selectFiles(f, target, status) {
-		switch info, err := damageFile(f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
+		switch info, err := damageFile(files, f.Action, path, uint64(f.AtProgress*1e6)+uint64(index), regionBytes); {
+		case err == nil && f.IsStateFileFault(): // A member restores it at its start, before it can report to a leader.
 		case err == nil:
 			if f.File != scenario.FileCache || f.IsStoreCacheFault() && !slices.Contains(f.unblamedNames, target.Name) {
 				f.unblamedNames = append(f.unblamedNames, target.Name)
@@ -236,8 +170,8 @@ func (f *plannedFault) isBlameMissing() bool {
 func (i *injector) listFlippedBuckets(fault *plannedFault) []string {
 	var paths []string
 	for path, flipped := range fault.flippedBuckets {
-		isStoreDown := slices.ContainsFunc(fault.targets, func(store *cluster.Process) bool {
-			return i.affected[store] != nil && filepath.Dir(path) == getCacheDirectory(store)
+		isStoreDown := slices.ContainsFunc(fault.targets, func(store *Process) bool {
+			return i.affected[store] != nil && filepath.Dir(path) == store.BucketDirectory
 		})
 		if info, err := os.Stat(path); err == nil && !isStoreDown && os.SameFile(info, flipped) && info.ModTime().Equal(flipped.ModTime()) {
 			paths = append(paths, path)

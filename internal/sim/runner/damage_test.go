@@ -29,9 +29,9 @@ func TestBlameMustNameTheFlippedSegment(t *testing.T) {
 }
 
 func TestFlippedBucketIsListedUntilItsStoreDiscardsIt(t *testing.T) {
-	store := &cluster.Process{Name: "store-0", Role: cluster.RoleStore, Directory: t.TempDir()}
+	store := &Process{Name: "store-0", Role: cluster.RoleStore, BucketDirectory: t.TempDir(), Controller: &localController{}}
 	writeBucket := func(name string) string {
-		path := filepath.Join(getCacheDirectory(store), name+".bucket")
+		path := filepath.Join(store.BucketDirectory, name+".bucket")
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, make([]byte, 2*sectorBytes), 0o600)); err != nil {
 			t.Fatal(err)
 		}
@@ -40,12 +40,12 @@ func TestFlippedBucketIsListedUntilItsStoreDiscardsIt(t *testing.T) {
 	keptPath, deletedPath, replacedPath := writeBucket("kept"), writeBucket("deleted"), writeBucket("replaced")
 	fault := &plannedFault{
 		ProcessFault: scenario.ProcessFault{Action: scenario.ActionFlipBit, Role: scenario.RoleStore, File: scenario.FileCache},
-		targets:      []*cluster.Process{store},
+		targets:      []*Process{store},
 	}
 	if err := errors.Join(fault.damageFiles(store, nil), os.Rename(writeBucket("intact"), replacedPath), os.Remove(deletedPath)); err != nil {
 		t.Fatal(err)
 	}
-	injector := &injector{affected: map[*cluster.Process]*plannedFault{}}
+	injector := &injector{affected: map[*Process]*plannedFault{}}
 	if actual := injector.listFlippedBuckets(fault); !slices.Equal(actual, []string{keptPath}) {
 		t.Errorf("buckets of a running store: expected only %s, actual %v", keptPath, actual)
 	}
@@ -60,7 +60,7 @@ func TestFlipsAlwaysChangeTheContentOfASmallBucket(t *testing.T) {
 	original, path := append([]byte{0x80}, make([]byte, fileBytes-1)...), filepath.Join(t.TempDir(), "small.bucket")
 	for seed := range uint64(20) {
 		writeError := os.WriteFile(path, original, 0o600)
-		_, damageError := damageFile(scenario.ActionFlipBit, path, seed, sectorBytes)
+		_, damageError := damageFile(existingFiles{}, scenario.ActionFlipBit, path, seed, sectorBytes)
 		damaged, readError := os.ReadFile(path)
 		if err := errors.Join(writeError, damageError, readError); err != nil {
 			t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 
 	"ledgersync/internal/engine"
 	"ledgersync/internal/platform/wait"
-	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 )
@@ -24,20 +24,31 @@ import (
 // timeSlice is how long an emulated delay runs before another has its turn.
 const timeSlice = 50 * time.Millisecond
 
-// Emulation stands in for a slower engine in one worker process. Its delays
-// take turns, like threads on one core.
-type Emulation struct {
+// EmulationSettings is how the engine of each worker differs from the real one.
+type EmulationSettings struct {
 	PerTransaction time.Duration
 	// PerLedger applies to a chain without transactions.
 	PerLedger time.Duration
-
 	// FailureFraction is the share of ledgers whose input is corrupted, so that execution fails there as by a defect.
 	FailureFraction float64
+}
+
+func (s EmulationSettings) formatCommand() []string {
+	return []string{
+		"sim", "worker", "--delay-per-transaction", s.PerTransaction.String(), "--delay-per-ledger", s.PerLedger.String(),
+		"--failure-fraction", strconv.FormatFloat(s.FailureFraction, 'g', -1, 64),
+	}
+}
+
+// Emulation stands in for a slower engine in one worker process. Its delays
+// take turns, like threads on one core.
+type Emulation struct {
+	EmulationSettings
 	// Directory is the worker's data directory, in which failedWriteFileName is created.
 	Directory string
 
-	// hasIOError makes every chunk fail with errInjectedIO.
-	hasIOError atomic.Bool
+	// errno, unless it is 0, makes every chunk fail.
+	errno atomic.Uintptr
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -49,7 +60,8 @@ const (
 	stopChunkErrorsSignal  = syscall.SIGUSR2
 )
 
-var errInjectedIO = &fs.PathError{Op: "read", Path: scenario.ActionFailChunks, Err: syscall.EIO}
+// SetError makes every chunk fail with errno, as by its disk. 0 ends that.
+func (e *Emulation) SetError(errno syscall.Errno) { e.errno.Store(uintptr(errno)) }
 
 // HandleSignals makes this process react to the signals of scenario.ActionFailChunks until it ends.
 func (e *Emulation) HandleSignals() {
@@ -57,7 +69,7 @@ func (e *Emulation) HandleSignals() {
 	signal.Notify(signals, startChunkErrorsSignal, stopChunkErrorsSignal)
 	go func() {
 		for received := range signals {
-			e.hasIOError.Store(received == startChunkErrorsSignal)
+			e.SetError(map[os.Signal]syscall.Errno{startChunkErrorsSignal: syscall.EIO}[received])
 		}
 	}()
 }
@@ -135,8 +147,9 @@ type emulatedSession struct {
 // Advance counts the real replay as part of the delay.
 func (s *emulatedSession) Advance(ctx context.Context, input []chain.Ledger, horizon chain.Sequence) (chain.Batch, error) {
 	start, emulation := time.Now(), s.owner.emulation
-	if emulation.hasIOError.Load() {
-		return chain.Batch{}, errInjectedIO
+	if errno := syscall.Errno(emulation.errno.Load()); errno != 0 {
+		emulation.recordFailedWrite(errno)
+		return chain.Batch{}, &fs.PathError{Op: "access", Path: emulation.Directory, Err: errno}
 	}
 	batch, err := s.Session.Advance(ctx, emulation.injectFailures(input), horizon)
 	emulation.recordFailedWrite(err)

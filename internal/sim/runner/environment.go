@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
-	"strconv"
 	"time"
 
 	"ledgersync/internal/command/progress"
@@ -26,13 +25,14 @@ type environment struct {
 	anchors   []chain.Anchor
 	reference *checker.Reference
 
-	mirrors mirrorProcesses
+	mirrors     mirrorSet
+	stopMirrors func() // nil until they start
 	// network is nil if the archive holds the whole chain and the chain does not grow.
 	network     *network.Network
 	stopServing context.CancelFunc // of the network
 }
 
-// startEnvironment generates the chain unless options names one, and serves it on loopback ports.
+// startEnvironment generates the chain unless options names one, and serves it.
 func startEnvironment(ctx context.Context, options *Options) (*environment, error) {
 	e := &environment{}
 	if err := e.start(ctx, options); err != nil {
@@ -72,7 +72,7 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		if e.network, err = network.Open(ctx, networkOptions); err != nil {
 			return err
 		}
-		listener, err := endpoint.Listen("127.0.0.1:0")
+		listener, err := options.Backend.Listen("network")
 		if err != nil {
 			return err
 		}
@@ -81,23 +81,35 @@ func (e *environment) start(ctx context.Context, options *Options) error {
 		go endpoint.Serve(serveContext, listener, nil, e.network) //nolint:errcheck // a failure stalls the run
 		e.reference.NetworkURL = "http://" + listener.Addr().String()
 	}
-	overlays := make([]string, len(description.Mirrors))
-	forks := map[float64]string{}
-	for index, mirror := range description.Mirrors {
-		overlays[index] = liveDirectory
-		if fraction := mirror.ForkFrom; fraction != nil {
-			if forks[*fraction] == "" {
-				forks[*fraction] = filepath.Join(options.WorkDirectory, "fork-"+strconv.Itoa(index))
-				reporter := progress.Start(options.Diagnostics, "fork", "ledgers")
-				err := generator.GenerateFork(ctx, directory, *fraction, forks[*fraction], generator.ForwardProgress(reporter))
-				if reporter.Finish(); err != nil {
-					return err
-				}
-			}
-			overlays[index] = forks[*fraction]
-		}
+	return e.startMirrors(ctx, options, directory, liveDirectory)
+}
+
+func (e *environment) startMirrors(ctx context.Context, options *Options, chainDirectory, liveDirectory string) (err error) {
+	spec := MirrorSpec{
+		Scenario: options.Scenario, WorkDirectory: options.WorkDirectory,
+		ArchiveDirectory: e.reference.ArchiveDirectory, LakeDirectory: e.mirrors.lakeDirectory,
 	}
-	return e.mirrors.start(*description, options.WorkDirectory, archiveDirectory, overlays)
+	forks := map[float64]string{}
+	for _, mirror := range options.Scenario.Mirrors {
+		if mirror.ForkFrom == nil {
+			spec.Overlays = append(spec.Overlays, liveDirectory)
+			continue
+		}
+		fraction := *mirror.ForkFrom
+		if forks[fraction] == "" {
+			forks[fraction], err = options.generateOnce(fmt.Sprint("fork-", fraction), e.manifest.Chain, func(directory string) error {
+				reporter := progress.Start(options.Diagnostics, "fork", "ledgers")
+				defer reporter.Finish()
+				return generator.GenerateFork(ctx, chainDirectory, fraction, directory, generator.ForwardProgress(reporter))
+			})
+		}
+		if err != nil {
+			return err
+		}
+		spec.Overlays = append(spec.Overlays, forks[fraction])
+	}
+	e.mirrors.urls, e.stopMirrors, err = options.Backend.StartMirrors(ctx, spec)
+	return err
 }
 
 // ErrWrongChain reports an Options.ChainDirectory that does not hold the scenario's chain.
@@ -117,14 +129,20 @@ func (e *environment) prepareChain(ctx context.Context, options *Options) (direc
 		}
 		return directory, nil
 	}
-	directory = filepath.Join(options.WorkDirectory, "chain")
-	start, reporter := time.Now(), progress.Start(options.Diagnostics, "generate", "ledgers")
-	defer reporter.Finish()
-	if e.manifest, err = generator.Generate(ctx, options.Scenario.Chain, directory, generator.ForwardProgress(reporter)); err != nil {
-		return "", err
+	directory, err = options.generateOnce("chain", options.Scenario.Chain, func(directory string) error {
+		start, reporter := time.Now(), progress.Start(options.Diagnostics, "generate", "ledgers")
+		defer reporter.Finish()
+		manifest, err := generator.Generate(ctx, options.Scenario.Chain, directory, generator.ForwardProgress(reporter))
+		if err == nil {
+			reporter.Printf("Generated %d ledgers with %d transactions in %.1fs.",
+				manifest.Tip, manifest.TransactionCount, time.Since(start).Seconds())
+		}
+		return err
+	})
+	if err == nil {
+		e.manifest, err = generator.ReadManifest(directory)
 	}
-	reporter.Printf("Generated %d ledgers with %d transactions in %.1fs.", e.manifest.Tip, e.manifest.TransactionCount, time.Since(start).Seconds())
-	return directory, nil
+	return directory, err
 }
 
 // getTip returns the newest ledger of the chain.
@@ -152,7 +170,9 @@ func (e *environment) computeBytesNeeded(ctx context.Context, workerCount int) (
 }
 
 func (e *environment) close() {
-	e.mirrors.stop()
+	if e.stopMirrors != nil {
+		e.stopMirrors()
+	}
 	if e.stopServing != nil {
 		e.stopServing()
 	}

@@ -8,16 +8,15 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/mirrorserver"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/protocol"
 )
 
 func TestBlameIsRequiredOnceAWorkerHasFailedAWrite(t *testing.T) {
-	worker := &cluster.Process{Name: "worker-0", Directory: t.TempDir()}
+	worker := &Process{Name: "worker-0", Directory: t.TempDir()}
 	fault := planFaults([]scenario.ProcessFault{{Action: scenario.ActionFailWrites, Role: scenario.RoleWorker}})[0]
-	fault.workersWithoutWrites, fault.report.ProcessFaultResult = []*cluster.Process{worker}, &ProcessFaultResult{}
+	fault.workersWithoutWrites, fault.report.ProcessFaultResult = []*Process{worker}, &ProcessFaultResult{}
 	requireMissingBlame := func(expected bool, problems ...protocol.Problem) {
 		t.Helper()
 		if fault.observeBlame(&protocol.Status{Errors: problems}); fault.isBlameMissing() != expected {

@@ -2,17 +2,13 @@ package runner
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"syscall"
 	"time"
 
 	"ledgersync/internal/command/cluster"
-	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -21,14 +17,21 @@ import (
 // plannedFault is a process fault of the scenario and its state.
 type plannedFault struct {
 	scenario.ProcessFault
-	// oldDisks holds a directory for each process of the role, once the copies for restore_old_disk exist.
-	oldDisks string
+	// previous is the fault from which AfterMilliseconds counts, or nil.
+	previous *plannedFault
+	// oldDisks holds a copy for each process of the role, once those for restore_old_disk exist.
+	oldDisks map[*Process]Disk
+	// foreignDisks holds the targets of scenario.ActionForeignDisk, by name.
+	foreignDisks map[string]*foreignDisk
 	// cloneWorkers maps the range of each clone lease seen while a fault of scenario.StageCommit is due to its last worker.
 	cloneWorkers map[chain.Range]string
 
-	targets []*cluster.Process // nil until it fires
+	targets []*Process // nil until it fires
 	firedAt time.Time
-	before  *protocol.Status // the status that made it fire
+	// completedAt is firedAt, or the end of a drain.
+	completedAt time.Time
+	isDraining  bool
+	before      *protocol.Status // the status that made it fire
 	// returnedAt is zero until the targets are back.
 	returnedAt       time.Time
 	hasLeaderResumed bool
@@ -42,14 +45,14 @@ type plannedFault struct {
 	flippedBuckets map[string]fs.FileInfo
 	// lookupCounts holds the lookups that each store had answered at the last status, and
 	// earlierRetryCount those that the workers had repeated when a fault of scenario.StageLookup fired.
-	lookupCounts      map[*cluster.Process]int64
+	lookupCounts      map[*Process]int64
 	earlierRetryCount int64
-	ioErrorStops      []func() // one for each target that startIOErrors has affected
+	stops             []func() // from Controller.StartFault
 	report            FiredFault
 	// workersWithoutWrites holds the targets of scenario.ActionFailWrites whose engine has not attempted a write.
-	workersWithoutWrites []*cluster.Process
+	workersWithoutWrites []*Process
 	// storesWithoutIdentity holds the targets of scenario.ActionFailWrites that had no identity file when it fired.
-	storesWithoutIdentity []*cluster.Process
+	storesWithoutIdentity []*Process
 }
 
 // injector fires the process faults as the sync progresses. One goroutine uses it.
@@ -57,19 +60,21 @@ type injector struct {
 	// arrivals is nil unless an earlier status is applied again.
 	arrivals *segmentArrivals
 
-	cluster       *cluster.Cluster
-	partitioner   *partitioner // nil if no fault is a partition
-	source        *cloneSource // nil unless the scenario is a clone
-	workDirectory string
-	start         time.Time
-	printf        func(format string, arguments ...any)
+	cluster     Cluster
+	foreignNode Cluster // nil unless a fault needs it
+	gate        *StageGate
+	report      *Report
+	source      *cloneSource // nil unless the scenario is a clone
+	start       time.Time
+	printf      func(format string, arguments ...any)
 
 	faults   []*plannedFault // by ascending AtProgress
 	progress float64         // the highest so far
 	// affected maps each process that has not returned from a fault to that fault.
-	affected map[*cluster.Process]*plannedFault
-	// outages holds the coordinators that may not yet vote again after a fault.
-	outages map[*cluster.Process]coordinatorOutage
+	affected map[*Process]*plannedFault
+	// outages holds the voters that may not yet vote again after a fault. voterCount is that of the last fault.
+	outages    map[*Process]voterOutage
+	voterCount int
 	// lastEventAt is when a fault last fired or ended.
 	lastEventAt time.Time
 }
@@ -77,7 +82,15 @@ type injector struct {
 func planFaults(faults []scenario.ProcessFault) []*plannedFault {
 	var planned []*plannedFault
 	for _, fault := range faults {
-		planned = append(planned, &plannedFault{ProcessFault: fault})
+		next := &plannedFault{ProcessFault: fault, foreignDisks: map[string]*foreignDisk{}}
+		if fault.AfterMilliseconds != nil {
+			next.previous = planned[len(planned)-1]
+			next.AtProgress = next.previous.AtProgress
+		}
+		if fault.Indexes != nil {
+			next.Count = len(fault.Indexes)
+		}
+		planned = append(planned, next)
 	}
 	slices.SortStableFunc(planned, func(a, b *plannedFault) int { return cmp.Compare(a.AtProgress, b.AtProgress) })
 	return planned
@@ -86,39 +99,61 @@ func planFaults(faults []scenario.ProcessFault) []*plannedFault {
 // applyStatus fires the faults that are due. If a fast sync passes several
 // points between two statuses, the later faults wait for a fresh status, which
 // shows the present leader and busy workers.
-func (i *injector) applyStatus(observation cluster.Observation) error {
+func (i *injector) applyStatus(ctx context.Context, observation cluster.Observation) error {
 	if observation.Invoked.Before(i.lastEventAt) || observation.State == protocol.StateStarting {
 		return nil
 	}
-	i.endOutages(observation.Coordinators, observation.Invoked)
+	i.endOutages(observation.Status, observation.Invoked)
 	i.progress = max(i.progress, observation.Progress.Fraction)
 	if observation.State == protocol.StateSynced {
 		i.progress = 1
 	}
 	firedProgress := -1.0
-	for index, fault := range i.faults {
+	for _, fault := range i.faults {
 		switch {
+		case fault.isDraining:
+			i.advanceDrain(ctx, fault, observation.Status)
 		case fault.targets != nil:
 			fault.measureRecovery(observation.Status)
 			fault.observeBlame(observation.Status)
-		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == "":
+		case fault.Action == scenario.ActionRestoreOldDisk && fault.oldDisks == nil:
 			if i.progress >= fault.AtProgress/2 {
-				fault.oldDisks = filepath.Join(i.workDirectory, "old-disks-"+strconv.Itoa(index))
 				if err := i.copyDisks(fault); err != nil {
 					return fmt.Errorf("copy the disks of role %s: %w", fault.Role, err)
 				}
 				i.lastEventAt = time.Now()
 			}
+		case fault.previous != nil: // fireTimedFaults fires it.
 		case i.isDue(fault) && (firedProgress < 0 || firedProgress == fault.AtProgress):
 			if targets := i.selectTargets(fault, observation.Status); targets != nil && i.awaitStage(fault, targets, observation.Status) {
 				firedProgress = fault.AtProgress
 				if err := i.fire(fault, targets, observation.Status); err != nil {
-					return fmt.Errorf("inject %s into role %s: %w", fault.Action, fault.Role, err)
+					return err
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// fireTimedFaults fires the faults whose AfterMilliseconds have passed. status is the latest, which may be old.
+func (i *injector) fireTimedFaults(status *protocol.Status) error {
+	for _, fault := range i.faults {
+		if !fault.isScheduled() || time.Since(fault.previous.completedAt) < time.Duration(*fault.AfterMilliseconds)*time.Millisecond {
+			continue
+		}
+		if targets := i.selectTargets(fault, status); targets != nil {
+			if err := i.fire(fault, targets, status); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isScheduled reports whether f waits only for its AfterMilliseconds and its targets.
+func (f *plannedFault) isScheduled() bool {
+	return f.targets == nil && f.previous != nil && !f.previous.completedAt.IsZero()
 }
 
 // isDue reports whether the run has reached fault.AtProgress. A clone may upload all its segments before
@@ -128,21 +163,19 @@ func (i *injector) isDue(fault *plannedFault) bool {
 	return i.progress >= fault.AtProgress || isUploadStage && i.source != nil && i.source.getSentFraction() >= fault.AtProgress
 }
 
-func (i *injector) listProcesses(role string) []*cluster.Process {
+func (i *injector) listProcesses(role string) []*Process {
 	if role == scenario.RoleAll {
-		return slices.Clone(i.cluster.Processes)
+		return slices.Clone(i.cluster.ListProcesses())
 	}
 	if role == scenario.RoleFollower {
 		role = cluster.RoleWorker
 	}
-	return i.cluster.ListProcesses(role)
+	return selectRole(i.cluster, role)
 }
 
-// selectTargets returns nil while too few processes are available, or while a
-// fault of workers would hit only idle ones although work remains.
-func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) []*cluster.Process {
-	priorities := map[string]int{status.Leader: 1}
-	var followerName string
+// rankProcesses returns, by name, how much a process would lose by fault, and the worker with a follow lease.
+func (i *injector) rankProcesses(fault *plannedFault, status *protocol.Status) (priorities map[string]int, followerName string) {
+	priorities = map[string]int{status.Leader: 1}
 	for _, worker := range status.Workers {
 		for _, lease := range worker.Leases {
 			priorities[worker.Name]++
@@ -163,15 +196,22 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 			priorities[name] += int(status.Target)
 		}
 	}
+	return priorities, followerName
+}
+
+// selectTargets returns nil while too few processes are available, or while a
+// fault of workers would hit only idle ones although work remains.
+func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) []*Process {
+	priorities, followerName := i.rankProcesses(fault, status)
 	isTemporary := false
-	candidates := slices.DeleteFunc(i.listProcesses(fault.Role), func(process *cluster.Process) bool {
-		pid, _ := process.GetUsage()
+	candidates := slices.DeleteFunc(i.listProcesses(fault.Role), func(process *Process) bool {
 		other := i.affected[process]
 		isTemporary = isTemporary || other != nil && other.DurationMilliseconds != nil
-		return pid == 0 || other != nil || fault.Role == scenario.RoleFollower && process.Name != followerName ||
+		return !process.IsRunning() || other != nil || !fault.allowsTarget(process) ||
+			fault.Role == scenario.RoleFollower && process.Name != followerName ||
 			fault.File != "" && selectFiles(fault, process, status) == nil
 	})
-	slices.SortStableFunc(candidates, func(a, b *cluster.Process) int { return cmp.Compare(priorities[b.Name], priorities[a.Name]) })
+	slices.SortStableFunc(candidates, func(a, b *Process) int { return cmp.Compare(priorities[b.Name], priorities[a.Name]) })
 	if fault.Stage == scenario.StageLookup {
 		candidates = fault.selectLookupStores(candidates)
 	}
@@ -184,33 +224,37 @@ func (i *injector) selectTargets(fault *plannedFault, status *protocol.Status) [
 		return candidates
 	case len(candidates) < fault.Count:
 		return nil
+	case fault.previous != nil:
 	case fault.Role == scenario.RoleWorker && priorities[candidates[0].Name] == 0 && i.progress < 1 && status.Halt == nil:
 		return nil
 	}
 	return candidates[:fault.Count]
 }
 
-// copyDisks copies the directory of every process that the fault may hit, each while it is paused.
-func (i *injector) copyDisks(fault *plannedFault) error {
+func (f *plannedFault) allowsTarget(process *Process) bool {
+	return f.Indexes == nil || slices.ContainsFunc(f.Indexes, func(index int) bool { return process.Name == fmt.Sprint(f.Role, "-", index) })
+}
+
+// copyDisks copies the directory of every process that the fault may hit.
+func (i *injector) copyDisks(fault *plannedFault) (err error) {
+	fault.oldDisks = map[*Process]Disk{}
 	for _, process := range i.listProcesses(fault.Role) {
-		other := i.affected[process]
-		mustResume := (other == nil || other.Action != scenario.ActionPause) && pauseProcess(process) == nil
-		err := copyDirectory(process.Directory, filepath.Join(fault.oldDisks, process.Name))
-		if mustResume {
-			_ = process.SendSignal(syscall.SIGCONT) // fails only if the process has ended
-		}
-		if err != nil {
+		if fault.oldDisks[process], err = process.CopyDisk(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status *protocol.Status) error {
+func (i *injector) fire(fault *plannedFault, targets []*Process, status *protocol.Status) error {
 	if fault.Stage == scenario.StageLookup {
 		fault.earlierRetryCount = i.countLookups().Retries
 	}
 	fault.targets, fault.before, fault.firedAt = targets, status, time.Now()
+	fault.isDraining = fault.Action == scenario.ActionDrain
+	if !fault.isDraining {
+		fault.completedAt = fault.firedAt
+	}
 	fault.report = FiredFault{
 		Action: fault.Action, Role: fault.Role, Count: int64(len(targets)),
 		ProcessFaultResult: &ProcessFaultResult{PlannedProgress: fault.AtProgress, Progress: i.progress, Seconds: time.Since(i.start).Seconds()},
@@ -223,12 +267,12 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 		}
 	}
 	if fault.IsKilling() {
-		cluster.StopProcesses(targets, 0)
+		killProcesses(targets, fault.Action)
 	} else if fault.File != "" {
 		fault.returnedAt = fault.firedAt // the process keeps running
 	}
 	if fault.Stage != "" {
-		defer i.partitioner.releaseStage()
+		defer i.gate.release()
 	}
 	for _, target := range targets {
 		if fault.returnedAt.IsZero() {
@@ -236,64 +280,73 @@ func (i *injector) fire(fault *plannedFault, targets []*cluster.Process, status 
 		}
 		fault.report.Targets = append(fault.report.Targets, target.Name)
 		i.cancelExpectedBlame(fault, target.Name)
-		var err error
-		switch fault.Action {
-		case scenario.ActionPause:
-			err = target.SendSignal(syscall.SIGSTOP)
-		case scenario.ActionPartition:
-			i.partitioner.setDirection(target, cmp.Or(fault.Direction, scenario.DirectionBoth))
-		case scenario.ActionFillDisk:
-			fault.unblamedNames, err = append(fault.unblamedNames, target.Name), fillDisks(target)
-		case scenario.ActionFailWrites, scenario.ActionFailReads, scenario.ActionFailChunks:
-			err = fault.startIOErrors(target)
-		case scenario.ActionFlipBit, scenario.ActionDeleteFile:
-			err = fault.damageFiles(target, status)
-		case scenario.ActionWipeDisk:
-			err = os.RemoveAll(target.Directory)
-		case scenario.ActionRestoreOldDisk:
-			if err = os.RemoveAll(target.Directory); err == nil {
-				err = os.Rename(filepath.Join(fault.oldDisks, target.Name), target.Directory)
-			}
-		}
-		if err != nil {
-			return err
+		if err := i.applyAction(fault, target); err != nil {
+			return fmt.Errorf("inject %s into %s: %w", fault.Action, target.Name, err)
 		}
 	}
-	i.recordOutages(fault, i.cluster.ListProcesses(cluster.RoleCoordinator))
+	i.recordOutages(fault)
 	i.lastEventAt = time.Now()
 	i.printf("%5.1fs  %s %v at %.0f%%", fault.report.Seconds, fault.Action, fault.report.Targets, 100*i.progress)
 	return nil
 }
 
-// endExpiredFaults brings back the processes whose fault has lasted its duration.
-func (i *injector) endExpiredFaults() {
-	for process, fault := range i.affected {
-		if fault.Action == scenario.ActionFillDisk {
-			_ = fillDisks(process) // takes what the process has freed; fire has shown that it works
-		}
+// applyAction requires that target has been killed if fault.IsKilling.
+func (i *injector) applyAction(fault *plannedFault, target *Process) error {
+	switch fault.Action {
+	case scenario.ActionKill, scenario.ActionCutPower, scenario.ActionDrain:
+		return nil
+	case scenario.ActionFlipBit, scenario.ActionDeleteFile:
+		return fault.damageFiles(target, fault.before)
+	case scenario.ActionWipeDisk:
+		return target.ReplaceDisk(nil)
+	case scenario.ActionRestoreOldDisk:
+		return target.ReplaceDisk(fault.oldDisks[target])
+	case scenario.ActionForeignDisk:
+		return i.insertForeignDisk(fault, target)
 	}
+	stop, err := target.StartFault(&fault.ProcessFault)
+	if err != nil {
+		return err
+	}
+	fault.stops = append(fault.stops, stop)
+	if fault.Action == scenario.ActionFillDisk {
+		fault.unblamedNames = append(fault.unblamedNames, target.Name)
+	} else if fault.IsIOError() {
+		fault.expectBlameForIOErrors(target)
+	}
+	return nil
+}
+
+func (f *plannedFault) stopEffects() {
+	for _, stop := range f.stops {
+		stop()
+	}
+	f.stops = nil
+}
+
+// endExpiredFaults brings back the processes whose fault has lasted its duration.
+func (i *injector) endExpiredFaults() error {
 	for _, fault := range i.faults {
 		if !fault.isTemporarilyActive() || time.Since(fault.firedAt) < time.Duration(*fault.DurationMilliseconds)*time.Millisecond {
 			continue
 		}
+		fault.stopEffects()
 		for _, target := range fault.targets {
 			delete(i.affected, target)
-			switch fault.Action {
-			case scenario.ActionPause:
-				_ = target.SendSignal(syscall.SIGCONT) // an unplanned exit is reported by itself
-			case scenario.ActionPartition:
-				i.partitioner.setDirection(target, "")
-			case scenario.ActionFillDisk:
-				freeDisks(target)
-			case scenario.ActionFailWrites, scenario.ActionFailReads, scenario.ActionFailChunks:
-				fault.stopIOErrors()
-			default:
+			if fault.Action == scenario.ActionForeignDisk {
+				if err := i.removeForeignDisk(fault, target); err != nil {
+					return err
+				}
+			}
+			if fault.IsKilling() {
 				target.Start()
 			}
 		}
-		fault.returnedAt, i.lastEventAt = time.Now(), time.Now()
+		fault.returnedAt = time.Now()
+		i.lastEventAt = fault.returnedAt
 		i.printf("%5.1fs  %v returned", time.Since(i.start).Seconds(), fault.report.Targets)
 	}
+	return nil
 }
 
 func (f *plannedFault) isTemporarilyActive() bool {
@@ -310,88 +363,16 @@ func (f *plannedFault) isRecovering() bool {
 }
 
 // isExpectedToServe reports whether process must be connected and, if it is a store, serve its segments.
-func (i *injector) isExpectedToServe(process *cluster.Process) bool {
+func (i *injector) isExpectedToServe(process *Process) bool {
 	fault := i.affected[process]
-	return fault == nil || fault.Action == scenario.ActionFailWrites
+	return fault == nil || slices.Contains([]string{scenario.ActionFailWrites, scenario.ActionDelay, scenario.ActionSlowDisk}, fault.Action)
 }
 
-// isQuietSince reports whether no fault has fired or ended since moment, and none will end.
+// isQuietSince reports whether no fault has fired or ended since moment, and none will fire or end by itself.
 func (i *injector) isQuietSince(moment time.Time) bool {
-	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, (*plannedFault).isTemporarilyActive)
-}
-
-// measureRecovery records when status first shows a new leadership, and when
-// it first shows the targets' unfinished ranges as committed or leased to a connected worker.
-func (f *plannedFault) measureRecovery(status *protocol.Status) {
-	result, seconds := f.report.ProcessFaultResult, time.Since(f.firedAt).Seconds()
-	// A leader that returns and goes on is not replaced because of this fault.
-	isResumed := !f.returnedAt.IsZero() && status.Epoch == f.before.Epoch && time.Since(f.returnedAt) > time.Second
-	if f.hasLeaderResumed = f.hasLeaderResumed || isResumed; !f.hasLeaderResumed && result.FailoverSeconds == 0 && slices.Contains(f.report.Targets, f.before.Leader) && status.Epoch > f.before.Epoch {
-		result.FailoverSeconds = seconds
-	}
-	lost := listReplayLeases(f.before, f.report.Targets)
-	if result.ReassignmentSeconds > 0 || f.haveWorkersResumed || len(lost) == 0 || f.File != "" || f.Action == scenario.ActionFillDisk {
-		return
-	}
-	isRevoked := status.Progress.LeasesLost > f.before.Progress.LeasesLost || status.Epoch > f.before.Epoch
-	for _, lease := range lost {
-		isHeld := slices.ContainsFunc(listReplayLeases(status, f.report.Targets), func(held protocol.LeaseStatus) bool { return held.Range.First == lease.Range.First })
-		if isHeld && !isRevoked {
-			// The end of a lease that its worker has kept is no reassignment.
-			f.haveWorkersResumed = isResumed
-			return
-		}
-		for ledger := lease.Uploaded + 1; ledger <= lease.Range.Last; ledger += chain.Sequence(status.Identity.SegmentSize) {
-			if !isCommittedOrLeased(status, ledger) {
-				return
-			}
-		}
-	}
-	result.ReassignmentSeconds = seconds
-}
-
-// isCommittedOrLeased does not rely on the state running, which a range keeps for a moment after its worker has disconnected.
-func isCommittedOrLeased(status *protocol.Status, ledger chain.Sequence) bool {
-	ledgers := chain.Range{First: ledger, Last: ledger}
-	return hasRange(status, protocol.RangeStitched, ledgers) || hasRange(status, protocol.RangeCommitted, ledgers) ||
-		slices.ContainsFunc(status.Workers, func(worker protocol.WorkerStatus) bool {
-			return slices.ContainsFunc(worker.Leases, func(lease protocol.LeaseStatus) bool {
-				return isChunk(lease) && lease.Range.Contains(ledger)
-			})
-		})
-}
-
-// countDataQueries fills in the query counts of the first fault of a store, if it hit only one, up to the next such fault.
-// After that an earlier target may still lack its data.
-func (i *injector) countDataQueries(history []*checker.Operation) {
-	faults := slices.DeleteFunc(slices.Clone(i.faults), func(fault *plannedFault) bool {
-		return !slices.ContainsFunc(fault.targets, func(target *cluster.Process) bool { return target.Role == cluster.RoleStore })
+	return i.lastEventAt.Before(moment) && !slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
+		// A scheduled fault whose target never returns does not prolong the run.
+		isPending := fault.isScheduled() && moment.Sub(fault.previous.completedAt) <= time.Duration(*fault.AfterMilliseconds)*time.Millisecond
+		return isPending || fault.isTemporarilyActive()
 	})
-	slices.SortFunc(faults, func(a, b *plannedFault) int { return a.firedAt.Compare(b.firedAt) })
-	if len(faults) == 0 || len(faults[0].targets) > 1 {
-		return
-	}
-	fault := faults[0]
-	end := cmp.Or(fault.returnedAt, time.Now())
-	if len(faults) > 1 && faults[1].firedAt.Before(end) {
-		end = faults[1].firedAt
-	}
-	fault.report.DataQueries, fault.report.FailedDataQueries = checker.CountDataQueries(history, fault.firedAt, end, []string{"http://" + fault.targets[0].QueryAddress})
-}
-
-// isChunk reports whether lease produces the segments of a bounded range, by replay or from a clone source.
-func isChunk(lease protocol.LeaseStatus) bool {
-	return lease.Kind == protocol.LeaseReplay || lease.Kind == protocol.LeaseClone
-}
-
-func listReplayLeases(status *protocol.Status, workerNames []string) []protocol.LeaseStatus {
-	var leases []protocol.LeaseStatus
-	for _, worker := range status.Workers {
-		for _, lease := range worker.Leases {
-			if isChunk(lease) && slices.Contains(workerNames, worker.Name) {
-				leases = append(leases, lease)
-			}
-		}
-	}
-	return leases
 }

@@ -1,40 +1,19 @@
 package runner
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
-	"syscall"
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/nodeclient"
 )
 
-// startIOErrors makes the writes, reads or chunks of the running target fail until stopIOErrors.
-func (f *plannedFault) startIOErrors(target *cluster.Process) error {
-	inject := map[string]func(pid int) (stop func(), err error){
-		scenario.ActionFailWrites: injectWriteErrors, scenario.ActionFailReads: injectReadErrors, scenario.ActionFailChunks: injectChunkErrors,
-	}[f.Action]
-	pid, _ := target.GetUsage()
-	if pid == 0 {
-		return fmt.Errorf("%s is not running", target.Name)
-	}
-	stop, err := inject(pid)
-	if err != nil {
-		return err
-	}
-	f.ioErrorStops = append(f.ioErrorStops, stop)
+// expectBlameForIOErrors notes what status must say about target, whose writes, reads or chunks have begun to fail.
+func (f *plannedFault) expectBlameForIOErrors(target *Process) {
 	if f.Role == scenario.RoleStore && f.Action == scenario.ActionFailWrites && isIdentityAbsent(target) {
 		f.storesWithoutIdentity = append(f.storesWithoutIdentity, target)
 	}
@@ -43,12 +22,11 @@ func (f *plannedFault) startIOErrors(target *cluster.Process) error {
 	} else {
 		f.unblamedNames = append(f.unblamedNames, target.Name)
 	}
-	return nil
 }
 
 // expectBlameForFailedWrites moves each worker whose engine has failed a write to f.unblamedNames.
 func (f *plannedFault) expectBlameForFailedWrites() {
-	f.workersWithoutWrites = slices.DeleteFunc(f.workersWithoutWrites, func(worker *cluster.Process) bool {
+	f.workersWithoutWrites = slices.DeleteFunc(f.workersWithoutWrites, func(worker *Process) bool {
 		_, err := os.Stat(filepath.Join(worker.Directory, failedWriteFileName))
 		if err == nil {
 			f.unblamedNames = append(f.unblamedNames, worker.Name)
@@ -57,20 +35,12 @@ func (f *plannedFault) expectBlameForFailedWrites() {
 	})
 }
 
-func (f *plannedFault) stopIOErrors() {
-	for _, stop := range f.ioErrorStops {
-		stop()
-	}
-	f.ioErrorStops = nil
-}
-
-func isIdentityAbsent(store *cluster.Process) bool {
-	_, err := os.Stat(filepath.Join(store.Directory, "identity.json"))
-	return errors.Is(err, fs.ErrNotExist)
+func isIdentityAbsent(store *Process) bool {
+	return isFileAbsent(store.GetFS(), filepath.Join(store.Directory, stateFileNames[scenario.FileIdentity]))
 }
 
 // hasPreventedIdentity reports whether store had no identity file when its writes began to fail, and still has none.
-func (f *plannedFault) hasPreventedIdentity(store *cluster.Process) bool {
+func (f *plannedFault) hasPreventedIdentity(store *Process) bool {
 	return slices.Contains(f.storesWithoutIdentity, store) && isIdentityAbsent(store)
 }
 
@@ -79,12 +49,12 @@ func (f *plannedFault) hasPreventedIdentity(store *cluster.Process) bool {
 func (r *run) initializeUnwritableStores(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.StallTimeout)
 	defer cancel()
-	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
+	for _, store := range selectRole(r.cluster, cluster.RoleStore) {
 		fault := r.injector.affected[store]
 		if fault == nil || !fault.hasPreventedIdentity(store) {
 			continue
 		}
-		fault.stopIOErrors()
+		fault.stopEffects()
 		client, err := nodeclient.New("http://"+store.QueryAddress, "")
 		if err != nil {
 			return err
@@ -96,35 +66,4 @@ func (r *run) initializeUnwritableStores(ctx context.Context) error {
 		fmt.Fprintf(r.Diagnostics, "Ended the write errors of %s, which had no identity, for verify.\n", store.Name)
 	}
 	return nil
-}
-
-// injectChunkErrors makes the engine of process pid, a "sim worker", fail until stop is called.
-func injectChunkErrors(pid int) (stop func(), err error) {
-	process, err := os.FindProcess(pid)
-	if err != nil {
-		return nil, err
-	}
-	return func() { _ = process.Signal(stopChunkErrorsSignal) }, process.Signal(startChunkErrorsSignal) // stop fails only if the process has ended
-}
-
-// injectReadErrors makes each pread(2) of process pid fail with EIO until stop is called. Sockets and mapped files are not affected.
-func injectReadErrors(pid int) (stop func(), err error) {
-	command := exec.Command("strace", "-f", "-p", strconv.Itoa(pid), "-o", "/dev/null", "-e", "trace=pread64", "-e", "inject=pread64:error=EIO")
-	diagnostics, err := command.StderrPipe()
-	if err == nil {
-		err = command.Start()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s needs strace: %w", scenario.ActionFailReads, err)
-	}
-	stop = sync.OnceFunc(func() {
-		_ = command.Process.Signal(syscall.SIGTERM) // strace detaches; it has already ended if pid has
-		_, _ = io.Copy(io.Discard, diagnostics)
-		_ = command.Wait()
-	})
-	if line, _ := bufio.NewReader(diagnostics).ReadString('\n'); !strings.Contains(line, " attached") {
-		stop()
-		return nil, fmt.Errorf("%s needs the permission to trace process %d: %s", scenario.ActionFailReads, pid, strings.TrimSpace(line))
-	}
-	return stop, nil
 }

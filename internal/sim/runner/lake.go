@@ -4,10 +4,8 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/command/progress"
 	"ledgersync/internal/sim/checker"
 	"ledgersync/internal/sim/lake"
@@ -26,10 +24,12 @@ func (e *environment) prepareLake(ctx context.Context, options *Options, chainDi
 	if kept := lake.GetDirectory(chainDirectory); lake.IsComplete(kept, lake.NewConfig(e.manifest.Passphrase, ledgersPerBatch)) {
 		return kept, nil
 	}
-	directory, reporter := filepath.Join(options.WorkDirectory, "lake"), progress.Start(options.Diagnostics, "lake", "ledgers")
-	defer reporter.Finish()
-	return directory, lake.Generate(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
-		reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
+	return options.generateOnce("lake", []any{e.manifest.Chain, ledgersPerBatch}, func(directory string) error {
+		reporter := progress.Start(options.Diagnostics, "lake", "ledgers")
+		defer reporter.Finish()
+		return lake.Generate(ctx, e.manifest, directory, ledgersPerBatch, func(ledger chain.Sequence) {
+			reporter.Update(progress.State{Done: uint64(ledger), Total: uint64(e.manifest.Tip)})
+		})
 	})
 }
 
@@ -51,19 +51,14 @@ func getLakeURL(mirrorURL string) string {
 }
 
 // addMetaSources gives the node the lake of each mirror, and the workers the scenario's engine failures.
-func (r *run) addMetaSources(spec *cluster.Spec) {
+func (r *run) addMetaSources(spec *ClusterSpec) {
 	if r.Scenario.GetLakeBatchSize() == 0 {
 		return
 	}
 	for _, url := range r.environment.mirrors.urls {
 		spec.Node.MetaSources = append(spec.Node.MetaSources, getLakeURL(url))
 	}
-	if fraction := r.Scenario.Cluster.EngineFailureFraction; fraction > 0 {
-		if spec.WorkerCommand == nil {
-			spec.WorkerCommand = []string{"sim", "worker"}
-		}
-		spec.WorkerCommand = append(spec.WorkerCommand, "--failure-fraction", strconv.FormatFloat(fraction, 'g', -1, 64))
-	}
+	spec.Emulation.FailureFraction = r.Scenario.Cluster.EngineFailureFraction
 }
 
 // checkEngineFailures reports scenario failures that no ledger of status shows.

@@ -24,7 +24,7 @@ func TestMirrorServesLiveLedgersFromItsLake(t *testing.T) {
 	}
 	generated := generatortest.Generate(t, generatedTip, 1)
 	for _, ledgersPerBatch := range []int{1, 64} {
-		e := &environment{manifest: generated.Manifest, mirrors: mirrorProcesses{lakeDirectory: t.TempDir()}}
+		e := &environment{manifest: generated.Manifest, mirrors: mirrorSet{lakeDirectory: t.TempDir()}}
 		requireNoError(lake.Generate(t.Context(), e.manifest, e.mirrors.lakeDirectory, ledgersPerBatch, nil))
 		options := network.Options{Directory: generated.Directory, PublishDirectory: t.TempDir()}
 		requireNoError(e.addLiveLake(&options, ledgersPerBatch))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -85,20 +86,22 @@ func (m *liveMeter) applyStatus(status *protocol.Status, isSynced bool, endpoint
 
 // pollLedgers requests each ledger from its close until endpoint returns it, and ends with m.ctx.
 func (m *liveMeter) pollLedgers(endpoint string) (latencies []time.Duration) {
+	client := &http.Client{Transport: httpclient.NewTransport()}
+	defer client.CloseIdleConnections()
 	for next := m.network.GetTip().Sequence + 1; m.ctx.Err() == nil; time.Sleep(livePollInterval) {
-		if closed, isClosed := m.network.GetClose(next); isClosed && isServed(m.ctx, fmt.Sprintf("%s/v1/ledgers/%d", endpoint, next)) {
+		if closed, isClosed := m.network.GetClose(next); isClosed && isServed(m.ctx, client, fmt.Sprintf("%s/v1/ledgers/%d", endpoint, next)) {
 			latencies, next = append(latencies, time.Since(closed.ClosedAt)), next+1
 		}
 	}
 	return latencies
 }
 
-func isServed(ctx context.Context, url string) bool {
+func isServed(ctx context.Context, client *http.Client, url string) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return false
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return false
 	}

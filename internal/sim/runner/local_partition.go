@@ -19,15 +19,15 @@ import (
 // closes that travel to or from it, as TCP does when packets are dropped. The
 // process still reaches the mirrors and the network, and clients still reach it.
 type partitioner struct {
-	ctx context.Context // its end closes every proxy and connection
+	ctx  context.Context // its end closes every proxy and connection
+	gate *StageGate
 
 	mutex sync.Mutex
 	// directions maps each partitioned process to a scenario direction. It is replaced, never modified.
 	directions map[*cluster.Process]string
 	changed    chan struct{} // closed when directions is replaced
 	changedAt  time.Time
-	// stage is what is held to keep the sync in one stage, or nil.
-	stage *stageHold
+	processes  []*cluster.Process
 }
 
 // link is one connection through a proxy.
@@ -40,7 +40,7 @@ type link struct {
 	scannedAt time.Time
 }
 
-func newPartitioner(ctx context.Context) (*partitioner, error) {
+func newPartitioner(ctx context.Context, gate *StageGate) (*partitioner, error) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
@@ -49,7 +49,18 @@ func newPartitioner(ctx context.Context) (*partitioner, error) {
 	if socket, err := findSocket(portPair{local: listener.Addr().(*net.TCPAddr).Port}); !slices.Contains(listDescriptors(os.Getpid()), socket) {
 		return nil, errors.Join(errors.New("a partition needs /proc and the socket diagnostics of Linux"), err)
 	}
-	return &partitioner{ctx: ctx, changed: make(chan struct{})}, nil
+	return &partitioner{ctx: ctx, gate: gate, changed: make(chan struct{})}, nil
+}
+
+func needsProxies(fault scenario.ProcessFault) bool {
+	return fault.Action == scenario.ActionPartition || fault.Stage == scenario.StageUpload || fault.Stage == scenario.StageCommit
+}
+
+// setProcesses names the processes among which the callers of held connections are searched.
+func (p *partitioner) setProcesses(processes []*cluster.Process) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.processes = processes
 }
 
 // startProxy implements cluster.Spec.Advertise.
@@ -81,11 +92,6 @@ func (p *partitioner) setDirection(process *cluster.Process, direction string) {
 		delete(directions, process)
 	}
 	p.directions = directions
-	p.announceChange()
-}
-
-// announceChange requires p.mutex.
-func (p *partitioner) announceChange() {
 	close(p.changed)
 	p.changed, p.changedAt = make(chan struct{}), time.Now()
 }
@@ -123,6 +129,29 @@ func (p *partitioner) forward(l *link, destination, source net.Conn, towardOwner
 			return
 		}
 	}
+}
+
+// holdForStage waits while a hold applies to content, which travels to the owner of l. It returns the part that is still to be sent.
+func (p *partitioner) holdForStage(l *link, destination net.Conn, content []byte) []byte {
+	hold := p.gate.getHold()
+	if hold == nil || l.owner.Role != hold.receiverRole {
+		return content
+	}
+	caller := p.identifyCaller(l, hold.startedAt)
+	if caller == nil {
+		return content
+	}
+	waitForRelease := p.gate.Match(caller.Name, l.owner.Name, len(content))
+	if waitForRelease == nil {
+		return content
+	}
+	if hold.stage == scenario.StageUpload {
+		sentCount, _ := destination.Write(content[:len(content)-1]) // the next write fails too
+		content = content[sentCount:]
+	}
+	waitForRelease(p.ctx)
+	p.waitUntilOpen(l, true)
+	return content
 }
 
 // waitUntilOpen waits while one direction of l is partitioned. It returns false if the proxy was closed.
@@ -164,8 +193,10 @@ func (p *partitioner) identifyCaller(l *link, changedAt time.Time) *cluster.Proc
 	}
 	p.mutex.Lock()
 	processes := slices.Collect(maps.Keys(p.directions))
-	if p.stage != nil {
-		processes = append(processes, p.stage.senders...)
+	if hold := p.gate.getHold(); hold != nil {
+		processes = append(processes, slices.DeleteFunc(slices.Clone(p.processes), func(process *cluster.Process) bool {
+			return process.Role != hold.senderRole
+		})...)
 	}
 	l.scannedAt = time.Now()
 	p.mutex.Unlock()

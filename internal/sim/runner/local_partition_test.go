@@ -19,7 +19,7 @@ func TestPartitionHoldsTheBytesOfItsDirection(t *testing.T) {
 		scenario.DirectionOutbound: {towardOwner: true},
 	} {
 		t.Run(direction, func(t *testing.T) {
-			p, err := newPartitioner(t.Context())
+			p, err := newPartitioner(t.Context(), &StageGate{})
 			if err != nil {
 				t.Skip(err)
 			}

@@ -2,12 +2,11 @@ package runner
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/checker"
@@ -25,16 +24,9 @@ type LookupReport struct {
 	Fallbacks int64 `json:"fallbacks"`
 }
 
-var metricsClient = &http.Client{Timeout: 5 * time.Second}
-
 // addCounters adds the integer series of process to counters, by their names with labels. A process that does not answer adds none.
-func addCounters(counters map[string]int64, process *cluster.Process) {
-	response, err := metricsClient.Get("http://" + process.AdminAddress + "/metrics")
-	if err != nil {
-		return
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+func addCounters(counters map[string]int64, process *Process) {
+	for lines := bufio.NewScanner(bytes.NewReader(process.ReadMetrics())); lines.Scan(); {
 		series, text, _ := strings.Cut(lines.Text(), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
 			counters[series] += int64(value)
@@ -46,7 +38,7 @@ func addCounters(counters map[string]int64, process *cluster.Process) {
 func (i *injector) countLookups() *LookupReport {
 	const prefix = "ledgersync_worker_"
 	counters := map[string]int64{}
-	for _, worker := range i.cluster.ListProcesses(cluster.RoleWorker) {
+	for _, worker := range selectRole(i.cluster, cluster.RoleWorker) {
 		if i.affected[worker] == nil {
 			addCounters(counters, worker)
 		}
@@ -59,9 +51,9 @@ func (i *injector) countLookups() *LookupReport {
 }
 
 // selectLookupStores returns those of stores that have answered lookups since its last call for f, the busiest first.
-func (f *plannedFault) selectLookupStores(stores []*cluster.Process) []*cluster.Process {
-	previous, growth := f.lookupCounts, map[*cluster.Process]int64{}
-	f.lookupCounts = map[*cluster.Process]int64{}
+func (f *plannedFault) selectLookupStores(stores []*Process) []*Process {
+	previous, growth := f.lookupCounts, map[*Process]int64{}
+	f.lookupCounts = map[*Process]int64{}
 	for _, store := range stores {
 		counters := map[string]int64{}
 		addCounters(counters, store)
@@ -70,8 +62,8 @@ func (f *plannedFault) selectLookupStores(stores []*cluster.Process) []*cluster.
 			growth[store] = f.lookupCounts[store] - before
 		}
 	}
-	slices.SortStableFunc(stores, func(a, b *cluster.Process) int { return cmp.Compare(growth[b], growth[a]) })
-	return slices.DeleteFunc(stores, func(store *cluster.Process) bool { return growth[store] <= 0 })
+	slices.SortStableFunc(stores, func(a, b *Process) int { return cmp.Compare(growth[b], growth[a]) })
+	return slices.DeleteFunc(stores, func(store *Process) bool { return growth[store] <= 0 })
 }
 
 // checkLookups fills in the counts of lookups, and reports the faults that were meant for them and have hit none.
@@ -107,7 +99,7 @@ func (r *run) checkLookups(status *protocol.Status, allCounters []mirrorserver.C
 		if !slices.ContainsFunc(status.Mirrors, func(mirror protocol.MirrorStatus) bool {
 			return slices.ContainsFunc(mirror.RejectedFiles, func(file protocol.RejectedFile) bool { return file.Path == path })
 		}) {
-			r.report.addViolation(checker.ViolationWrongBlame, "status does not name %s, which has no good copy", path)
+			r.report.addSourceBlame("status does not name %s, which has no good copy", path)
 		}
 	}
 }

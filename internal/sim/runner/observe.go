@@ -68,7 +68,7 @@ func Observe(ctx context.Context, options ObserveOptions) (*ObserveReport, error
 		}
 	}
 	options.Start = cmp.Or(options.Start, time.Now())
-	recorder := checker.NewRecorder(options.Endpoints)
+	recorder := checker.NewRecorder(options.Endpoints, reference.HasNoMeta)
 	clientContext, stopClients := context.WithCancel(ctx)
 	defer stopClients()
 	report := &ObserveReport{Outcome: OutcomeStalled, Violations: []checker.Violation{}}

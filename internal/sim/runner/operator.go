@@ -2,8 +2,8 @@ package runner
 
 import (
 	"context"
-	"os"
-	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,72 +13,106 @@ import (
 )
 
 const (
-	// drainTimeout bounds one attempt of a drain, during which no fault ends.
-	drainTimeout = 500 * time.Millisecond
-	// rejoinDuration is how long a coordinator may take to vote again after status lists it as connected.
+	// commandTimeout bounds one attempt of an operator's command, during which no fault ends.
+	commandTimeout = 500 * time.Millisecond
+	// rejoinDuration is how long a member may take to vote again after status lists it as connected.
 	rejoinDuration = 3 * time.Second
 )
 
-// coordinatorOutage lasts from a fault of a coordinator until it votes again.
-type coordinatorOutage struct {
+// voterOutage lasts from a fault of a voter until it votes again or another member has its vote.
+type voterOutage struct {
 	isRestart   bool
-	connectedAt time.Time // zero until status lists the coordinator as connected after the fault
+	connectedAt time.Time // zero until status lists the member as connected after the fault
 }
 
-// recordOutages starts an outage for each coordinator that fault has hit, and for each that is still copying the catalog.
-func (i *injector) recordOutages(fault *plannedFault, coordinators []*cluster.Process) {
-	for _, coordinator := range coordinators {
-		_, err := os.Stat(filepath.Join(coordinator.Directory, "etcd", "learner"))
-		if isLearner := err == nil; isLearner || i.affected[coordinator] == fault {
-			isRestart := isLearner || fault.IsKilling() || fault.Action == scenario.ActionFillDisk
-			i.outages[coordinator] = coordinatorOutage{isRestart: isRestart || i.outages[coordinator].isRestart}
+func isVoter(status *protocol.Status, member *Process) bool {
+	return slices.Contains(status.Voters, member.Role+" "+member.Name)
+}
+
+// recordOutages starts an outage for each voter that fault has hit. If its status may be old, any member may be a voter.
+func (i *injector) recordOutages(fault *plannedFault) {
+	i.voterCount = len(fault.before.Voters)
+	for _, target := range fault.targets {
+		mayVote := isVoter(fault.before, target) || fault.previous != nil
+		if target.Role != cluster.RoleWorker && mayVote && i.affected[target] == fault {
+			i.outages[target] = voterOutage{isRestart: fault.IsKilling() || i.outages[target].isRestart}
 		}
 	}
 }
 
-// endOutages removes the outages of the coordinators that have been connected for rejoinDuration.
-func (i *injector) endOutages(statuses []protocol.CoordinatorStatus, now time.Time) {
+// endOutages removes the outages of the members that have no vote, or have been connected for rejoinDuration.
+func (i *injector) endOutages(status *protocol.Status, now time.Time) {
 	isConnected := map[string]bool{}
-	for _, status := range statuses {
-		isConnected[status.Name] = status.Connected
+	for _, coordinator := range status.Coordinators {
+		isConnected[coordinator.Name] = coordinator.Connected
 	}
-	for coordinator, outage := range i.outages {
+	for _, store := range status.Stores {
+		isConnected[store.Name] = store.Connected
+	}
+	for member, outage := range i.outages {
 		switch {
-		case i.affected[coordinator] != nil || !isConnected[coordinator.Name]:
+		case !isVoter(status, member):
+			delete(i.outages, member)
+		case i.affected[member] != nil, !isConnected[member.Name]:
 		case outage.connectedAt.IsZero():
 			outage.connectedAt = now
-			i.outages[coordinator] = outage
+			i.outages[member] = outage
 		case now.Sub(outage.connectedAt) >= rejoinDuration:
-			delete(i.outages, coordinator)
+			delete(i.outages, member)
 		}
 	}
 }
 
 // isColdStartAllowed reports whether docs/guarantees.md lets the present outages cause
-// a cold start: they include a restart, and leave no majority of the coordinators.
-func (i *injector) isColdStartAllowed(coordinatorCount int) bool {
+// a cold start: they include a restart, and leave no majority of the voters.
+func (i *injector) isColdStartAllowed() bool {
 	for _, outage := range i.outages {
 		if outage.isRestart {
-			return 2*len(i.outages) > coordinatorCount
+			return 2*len(i.outages) >= i.voterCount
 		}
 	}
 	return false
 }
 
-// drainLostStores does what an operator must when a cold start waits for a store that never returns. cause is why
-// status is withheld. It drains nothing after other faults, so that a needless cold start stalls the run.
-func (i *injector) drainLostStores(ctx context.Context, cause string) {
-	if !strings.HasPrefix(cause, "waiting for stores:") || !i.isColdStartAllowed(len(i.cluster.ListProcesses(cluster.RoleCoordinator))) {
+var memberNamePattern = regexp.MustCompile(`\b(store|coordinator)-\d+\b`)
+
+// removeLostMembers does what an operator must when a cold start waits for a member that never returns. cause is why
+// status is withheld. It removes nothing after other faults, so that a needless cold start stalls the run.
+func (i *injector) removeLostMembers(ctx context.Context, cause string) {
+	if !strings.Contains(cause, "member remove --lost") || !i.isColdStartAllowed() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	for _, store := range i.cluster.ListProcesses(cluster.RoleStore) {
-		fault := i.affected[store]
-		isLost := fault != nil && fault.DurationMilliseconds == nil && fault.IsDisconnecting()
-		if isLost && strings.Contains(cause, store.Name) && i.cluster.DrainStore(ctx, store.Name) == nil {
-			fault.report.DrainedStores = append(fault.report.DrainedStores, store.Name)
-			i.printf("drained %s, for which a cold start waited", store.Name)
+	absentNames := memberNamePattern.FindAllString(cause, -1)
+	for member, fault := range i.affected {
+		isLost := fault.DurationMilliseconds == nil && fault.IsDisconnecting()
+		if !isLost || !slices.Contains(absentNames, member.Name) {
+			continue
 		}
+		commandContext, cancel := context.WithTimeout(ctx, commandTimeout)
+		err := i.cluster.RemoveLostMember(commandContext, member.Name, false)
+		cancel()
+		if err == nil && !slices.Contains(fault.report.RemovedMembers, member.Name) {
+			fault.report.RemovedMembers = append(fault.report.RemovedMembers, member.Name)
+			i.printf("removed %s as lost, since a cold start waited for it", member.Name)
+		}
+	}
+}
+
+// advanceDrain requests the drain of the fault's store until status shows it, and kills the store once it is no member.
+func (i *injector) advanceDrain(ctx context.Context, fault *plannedFault, status *protocol.Status) {
+	target := fault.targets[0]
+	index := slices.IndexFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Name == target.Name })
+	if index < 0 || status.Stores[index].Waiting {
+		target.Kill(scenario.ActionKill)
+		fault.isDraining = false
+		fault.completedAt = time.Now()
+		i.lastEventAt = fault.completedAt
+		i.printf("%5.1fs  %s is drained and stopped", time.Since(i.start).Seconds(), target.Name)
+		return
+	}
+	if !status.Stores[index].Draining {
+		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+		_ = i.cluster.DrainStore(ctx, target.Name) // The next status shows whether it must be repeated.
 	}
 }

@@ -1,53 +1,62 @@
 package runner
 
 import (
-	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"ledgersync/internal/command/cluster"
 	"ledgersync/internal/sim/scenario"
 	"ledgersync/internal/wire/protocol"
 )
 
-func TestOnlyARestartWithoutAMajorityAllowsAColdStart(t *testing.T) {
-	const kill, pause, partition = scenario.ActionKill, scenario.ActionPause, scenario.ActionPartition
-	for name, test := range map[string]struct {
-		coordinatorCount int
-		// actions hit the coordinators in turn. Status then lists each as connected for connectedDuration.
-		actions           []string
+func TestOnlyARestartWithoutAMajorityOfTheVotersAllowsAColdStart(t *testing.T) {
+	const kill, pause = scenario.ActionKill, scenario.ActionPause
+	const stores, mixed = "store-0 store-1 store-2", "store-1 store-2 coordinator-0"
+	// step is a status with the given voters, which shows every member as connected for connectedDuration, and then a fault.
+	type step struct {
+		voters            string
 		connectedDuration time.Duration
-		expected          bool
+		action, targets   string
+	}
+	for name, test := range map[string]struct {
+		steps    []step
+		expected bool
 	}{
-		"no fault":                          {3, nil, 0, false},
-		"restart of the only coordinator":   {1, []string{kill}, 0, true},
-		"full disk of the only coordinator": {1, []string{scenario.ActionFillDisk}, 0, true},
-		"pause of the only coordinator":     {1, []string{pause}, 0, false},
-		"pause during a restart":            {1, []string{kill, pause}, 0, true},
-		"pause after a restart":             {1, []string{kill, pause}, rejoinDuration, false},
-		"failover":                          {3, []string{kill}, 0, false},
-		"failover after a lost disk":        {3, []string{scenario.ActionWipeDisk}, 0, false},
-		"two faults without a restart":      {3, []string{pause, partition}, 0, false},
-		"second fault during a restart":     {3, []string{kill, pause}, 0, true},
-		"rolling restart":                   {3, []string{kill, kill, kill}, rejoinDuration, false},
+		"no fault":                            {nil, false},
+		"one voter restarts":                  {[]step{{stores, 0, kill, "store-0"}}, false},
+		"one of two voters restarts":          {[]step{{"store-0 coordinator-0", 0, kill, "store-0"}}, true},
+		"two voters restart":                  {[]step{{stores, 0, kill, "store-0 store-1"}}, true},
+		"two voters pause":                    {[]step{{stores, 0, pause, "store-0 store-1"}}, false},
+		"pause during a restart":              {[]step{{stores, 0, kill, "store-0"}, {stores, 0, pause, "store-1"}}, true},
+		"rolling restart":                     {[]step{{stores, 0, kill, "store-0"}, {stores, rejoinDuration, kill, "store-1"}}, false},
+		"restart after the vote has moved":    {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "store-1"}}, false},
+		"coordinators beside a dead voter":    {[]step{{stores, 0, kill, "store-0"}, {stores, 0, kill, "coordinator-0 coordinator-1"}}, false},
+		"coordinators after a vote has moved": {[]step{{stores, 0, kill, "store-0"}, {mixed, 0, kill, "coordinator-0 coordinator-1"}}, false},
 	} {
-		i := &injector{outages: map[*cluster.Process]coordinatorOutage{}}
-		var coordinators []*cluster.Process
-		var statuses []protocol.CoordinatorStatus
-		for index := range test.coordinatorCount {
-			coordinators = append(coordinators, &cluster.Process{Name: strconv.Itoa(index), Directory: t.TempDir()})
-			statuses = append(statuses, protocol.CoordinatorStatus{Name: strconv.Itoa(index), Connected: true})
+		members, status := map[string]*Process{}, &protocol.Status{}
+		for _, memberName := range strings.Fields(stores + " coordinator-0 coordinator-1") {
+			role, _, _ := strings.Cut(memberName, "-")
+			members[memberName] = &Process{Name: memberName, Role: role}
+			status.Stores = append(status.Stores, protocol.StoreStatus{Name: memberName, Connected: true})
 		}
-		for index, action := range test.actions {
+		i := &injector{outages: map[*Process]voterOutage{}}
+		for _, step := range test.steps {
+			status.Voters = nil
+			for _, voterName := range strings.Fields(step.voters) {
+				status.Voters = append(status.Voters, members[voterName].Role+" "+voterName)
+			}
+			i.affected = map[*Process]*plannedFault{}
 			now := time.Now()
-			i.affected = nil
-			i.endOutages(statuses, now)
-			i.endOutages(statuses, now.Add(test.connectedDuration))
-			fault := &plannedFault{ProcessFault: scenario.ProcessFault{Action: action}}
-			i.affected = map[*cluster.Process]*plannedFault{coordinators[index%len(coordinators)]: fault}
-			i.recordOutages(fault, coordinators)
+			i.endOutages(status, now)
+			i.endOutages(status, now.Add(step.connectedDuration))
+			fault := &plannedFault{ProcessFault: scenario.ProcessFault{Action: step.action}, before: status}
+			for _, targetName := range strings.Fields(step.targets) {
+				fault.targets = append(fault.targets, members[targetName])
+				i.affected[members[targetName]] = fault
+			}
+			i.recordOutages(fault)
 		}
-		if actual := i.isColdStartAllowed(test.coordinatorCount); actual != test.expected {
+		if actual := i.isColdStartAllowed(); actual != test.expected {
 			t.Errorf("%s allows a cold start: expected %t, actual %t", name, test.expected, actual)
 		}
 	}

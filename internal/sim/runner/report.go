@@ -58,7 +58,9 @@ type Report struct {
 	// the requests that their mirror received, to count as planned.
 	MirrorFaultsNotDrawn []string `json:"mirror_faults_not_drawn,omitempty"`
 	QueryReport
-	Violations []checker.Violation `json:"violations"`
+	// UnavailableSeconds is the value that expected.max_unavailable_ms bounds.
+	UnavailableSeconds float64             `json:"unavailable_seconds"`
+	Violations         []checker.Violation `json:"violations"`
 }
 
 // FiredFault is a process fault, or one kind of fault of one mirror.
@@ -85,8 +87,8 @@ type ProcessFaultResult struct {
 	FailoverSeconds float64 `json:"failover_seconds,omitempty"`
 	// BlameSeconds is the time until status blamed the local disk for a full or failing disk or a damaged file.
 	BlameSeconds float64 `json:"blame_seconds,omitempty"`
-	// DrainedStores lists the targets that were drained because a cold start waited for them.
-	DrainedStores []string `json:"drained_stores,omitempty"`
+	// RemovedMembers lists the targets that were removed as lost because a cold start waited for them.
+	RemovedMembers []string `json:"removed_members,omitempty"`
 	// LookupRetries counts the lookups that workers repeated after a fault of the stage lookup, up to the next one.
 	LookupRetries int64 `json:"lookup_retries,omitempty"`
 	// DataQueries counts the queries of stitched data that other stores received while one
@@ -97,6 +99,12 @@ type ProcessFaultResult struct {
 
 func (r *Report) addViolation(kind checker.ViolationKind, format string, arguments ...any) {
 	r.Violations = append(r.Violations, checker.NewViolation(kind, format, arguments...))
+}
+
+// addSourceBlame adds a wrong or missing blame of a source.
+func (r *Report) addSourceBlame(format string, arguments ...any) {
+	r.addViolation(checker.ViolationWrongBlame, format, arguments...)
+	r.Violations[len(r.Violations)-1].ConcernsSource = true
 }
 
 // WriteText writes the report for a terminal.

@@ -1,6 +1,6 @@
 // Package runner runs a scenario: it serves the chain from faulty mirrors, starts
-// a cluster of real processes, injects the process faults while clients query,
-// and has package checker judge the result. The children are this executable.
+// a cluster on a Backend, injects the process faults while clients query,
+// and has package checker judge the result.
 package runner
 
 import (
@@ -32,6 +32,12 @@ type Options struct {
 	WorkDirectory string
 	// ChainDirectory, if set, holds the generated chain and is not modified.
 	ChainDirectory string
+	// CacheDirectory, if set, exists and keeps chains, forks, lakes and the digests of clean runs for other runs of this build.
+	CacheDirectory string
+	// Backend defaults to children of this executable.
+	Backend Backend
+	// Timeout, unless it is 0, ends a run as stalled that has no outcome this long and StallTimeout after its last fault, despite progress.
+	Timeout time.Duration
 	// Node supplies the segment size, replica count and timeouts. The scenario determines the rest.
 	Node config.Node
 	// FollowLedgers is how many live ledgers the node must follow after the faults.
@@ -58,7 +64,7 @@ type run struct {
 	report      *Report
 	environment *environment
 	workload    *checker.Workload // nil without queries
-	cluster     *cluster.Cluster
+	cluster     Cluster
 	injector    *injector
 	source      *cloneSource // nil unless the scenario is a clone
 	// redoneCount is that of the last status. It falls when the catalog is lost.
@@ -66,6 +72,8 @@ type run struct {
 	// waitCause is why the leader has withheld its status since the last one, or "".
 	waitCause  string
 	repairedAt time.Time // zero until a mirror is repaired
+	// wronglyBlamed holds the parties that checkHealthyParties has reported.
+	wronglyBlamed map[protocol.Party]bool
 }
 
 // Run runs a scenario. The run passed if the report has no violations. An
@@ -73,7 +81,14 @@ type run struct {
 func Run(ctx context.Context, options Options) (*Report, error) {
 	description := options.Scenario
 	options.StallTimeout = cmp.Or(options.StallTimeout, computeStallTimeout(&options))
-	r := &run{Options: &options, report: &Report{
+	if options.Backend == nil {
+		index := slices.IndexFunc(description.ProcessFaults, func(fault scenario.ProcessFault) bool { return fault.NeedsSimulator() })
+		if index >= 0 {
+			return nil, fmt.Errorf("process_faults[%d].action=%q %w", index, description.ProcessFaults[index].Action, ErrNeedsSimulator)
+		}
+		options.Backend = localBackend{}
+	}
+	r := &run{Options: &options, wronglyBlamed: map[protocol.Party]bool{}, report: &Report{
 		Name: description.Name, Cluster: description.Cluster, Figures: "measured",
 		PeakAnonymousBytes: map[string]int64{}, FaultsFired: []FiredFault{}, Violations: []checker.Violation{},
 	}}
@@ -89,7 +104,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if queries := description.Queries; queries != nil {
-		if r.workload, err = checker.NewWorkload(ctx, r.environment.reference, description.Chain.Ledgers.LastCheckpoint(), queries.Zipf, description.Chain.Seed); err != nil {
+		lastCheckpoint := description.Chain.Ledgers.LastCheckpoint()
+		r.workload, err = checker.NewWorkload(ctx, r.environment.reference, lastCheckpoint, queries.Zipf, description.GetRunSeed())
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -123,9 +140,12 @@ func computeStallTimeout(options *Options) time.Duration {
 	return DefaultStallTimeout + longestWait
 }
 
-func (r *run) newSpec() (cluster.Spec, error) {
+func (r *run) newSpec() (ClusterSpec, error) {
 	counts := r.Scenario.Cluster
-	spec := cluster.Spec{Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors, WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment}
+	spec := ClusterSpec{Directory: filepath.Join(r.WorkDirectory, nodeDirectoryName), Spec: cluster.Spec{
+		Coordinators: counts.Coordinators, Node: r.Node, Anchors: r.environment.anchors,
+		WorkerMemoryMB: counts.WorkerMemoryMB, Environment: r.Environment,
+	}}
 	spec.Node.Stores, spec.Node.Workers = counts.Stores, counts.Workers
 	spec.Node.Engine, spec.Node.SegmentLedgers = cmp.Or(r.Node.Engine, counts.Engine), cmp.Or(r.Node.SegmentLedgers, counts.SegmentLedgers)
 	spec.Node.StoreTimeout = cmp.Or(r.Node.StoreTimeout, time.Duration(counts.StoreTimeoutMilliseconds)*time.Millisecond)
@@ -138,15 +158,12 @@ func (r *run) newSpec() (cluster.Spec, error) {
 	if networkURL := r.environment.reference.NetworkURL; networkURL != "" {
 		spec.Node.NetworkURLs = []string{networkURL}
 	}
-	if slices.ContainsFunc(r.Scenario.ProcessFaults, func(fault scenario.ProcessFault) bool { return fault.Action == scenario.ActionFailChunks }) {
-		spec.WorkerCommand = []string{"sim", "worker"}
-	}
 	if perLedger := time.Duration(counts.EmulatedReplayMillisecondsPerLedger * float64(time.Millisecond)); perLedger > 0 {
 		r.report.Figures = "emulated"
-		spec.WorkerCommand = []string{"sim", "worker", "--delay-per-ledger", perLedger.String()}
+		spec.Emulation = EmulationSettings{PerLedger: perLedger}
 		if manifest := r.environment.manifest; manifest.TransactionCount > 0 {
 			perTransaction := time.Duration(float64(perLedger) * float64(manifest.Tip) / float64(manifest.TransactionCount))
-			spec.WorkerCommand = []string{"sim", "worker", "--delay-per-transaction", perTransaction.String()}
+			spec.Emulation = EmulationSettings{PerTransaction: perTransaction}
 		}
 	}
 	r.addMetaSources(&spec)
@@ -161,36 +178,27 @@ func (r *run) runCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	spec.Faults = r.Scenario.ProcessFaults
+	spec.StageGate = &StageGate{}
 	r.injector = &injector{
-		workDirectory: r.WorkDirectory, faults: planFaults(r.Scenario.ProcessFaults), source: r.source,
-		affected: map[*cluster.Process]*plannedFault{}, outages: map[*cluster.Process]coordinatorOutage{},
+		faults: planFaults(spec.Faults), source: r.source, gate: spec.StageGate, report: r.report,
+		affected: map[*Process]*plannedFault{}, outages: map[*Process]voterOutage{},
 	}
-	if slices.ContainsFunc(r.Scenario.ProcessFaults, needsProxies) {
-		if r.injector.partitioner, err = newPartitioner(ctx); err != nil {
-			return err
-		}
-		spec.Advertise = r.injector.partitioner.startProxy
+	if r.injector.foreignNode, err = r.syncForeignNode(ctx); err != nil {
+		return err
+	} else if r.injector.foreignNode != nil {
+		defer r.injector.foreignNode.Stop()
 	}
-	directory, err := cluster.OpenDirectory(filepath.Join(r.WorkDirectory, nodeDirectoryName))
-	if err != nil {
+	if r.cluster, err = r.Backend.NewCluster(ctx, spec); err != nil {
 		return err
 	}
-	defer directory.Close()
-	if r.cluster, err = cluster.New(directory, spec); err != nil {
-		return err
-	}
-	unmount, err := mountSmallDisks(r.cluster, r.Scenario.ProcessFaults)
-	defer unmount()
 	defer r.cluster.Stop()
 	for _, fault := range r.injector.faults {
-		defer fault.stopIOErrors()
-	}
-	if err != nil {
-		return err
+		defer fault.stopEffects()
 	}
 	fmt.Fprintf(r.Diagnostics, "Starting %d coordinators, %d stores and %d workers with %d mirrors; query endpoint %s\n",
 		spec.Coordinators, spec.Node.Stores, spec.Node.Workers, len(spec.Node.Mirrors), r.listEndpoints()[0])
-	recorder := checker.NewRecorder(r.listEndpoints())
+	recorder := checker.NewRecorder(r.listEndpoints(), r.environment.reference.HasNoMeta)
 	r.injector.cluster, r.injector.start = r.cluster, time.Now()
 	r.cluster.Start()
 
@@ -198,7 +206,7 @@ func (r *run) runCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.judgeOutcome(outcome, status); err != nil {
+	if err := r.judgeOutcome(ctx, outcome, status); err != nil {
 		return err
 	}
 	if r.RepairAfterHalt && outcome == scenario.OutcomeHalted {
@@ -209,6 +217,7 @@ func (r *run) runCluster(ctx context.Context) error {
 	history := recorder.GetHistory()
 	r.report.QueryReport = newQueryReport(history, r.injector.start)
 	r.injector.countDataQueries(history)
+	r.checkAvailability(history)
 	if outcome == OutcomeStalled {
 		r.report.Violations = append(r.report.Violations, checker.CheckHistory(history)...)
 	} else if err := r.checkData(ctx, status, history); err != nil {
@@ -226,7 +235,7 @@ func (r *run) runCluster(ctx context.Context) error {
 // listEndpoints returns the query URLs of the stores that must serve their data.
 func (r *run) listEndpoints() []string {
 	var endpoints []string
-	for _, store := range r.cluster.ListProcesses(cluster.RoleStore) {
+	for _, store := range selectRole(r.cluster, cluster.RoleStore) {
 		if r.injector.isExpectedToServe(store) {
 			endpoints = append(endpoints, "http://"+store.QueryAddress)
 		}
@@ -235,12 +244,12 @@ func (r *run) listEndpoints() []string {
 }
 
 // judgeOutcome fills the report from the last status, which is nil if there never was one.
-func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
-	counters, err := r.environment.mirrors.readCounters()
+func (r *run) judgeOutcome(ctx context.Context, outcome string, status *protocol.Status) error {
+	counters, err := r.environment.mirrors.readCounters(ctx)
 	report := r.report
 	report.Outcome = outcome
 	if err == nil && report.CoreSecondsByRole == nil {
-		err = r.recordCosts()
+		err = r.recordCosts(ctx)
 	}
 	if err != nil {
 		return err
@@ -260,6 +269,7 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 		}
 	}
 	r.checkMirrorFaults(counters)
+	r.checkOwnSegments()
 	r.source.checkClone(report, status)
 	if status != nil {
 		report.Watermark, report.StateHash, report.ContentDigest = status.Watermark, status.StateHash, status.ContentDigest
@@ -274,9 +284,15 @@ func (r *run) judgeOutcome(outcome string, status *protocol.Status) error {
 		if r.waitCause != "" {
 			description = "status is withheld: " + r.waitCause + "; " + description
 		}
-		report.addViolation(checker.ViolationWrongOutcome, "outcome: expected %s, actual %s; %s", expected, outcome, description)
+		r.addWrongOutcome(status, "outcome: expected %s, actual %s; %s", expected, outcome, description)
 	}
 	return nil
+}
+
+func (r *run) addWrongOutcome(status *protocol.Status, format string, arguments ...any) {
+	violation := checker.NewViolation(checker.ViolationWrongOutcome, format, arguments...)
+	violation.ConcernsSource = r.waitCause == "" && r.Scenario.HasSourceFaults() && isWaitingForSource(status)
+	r.report.Violations = append(r.report.Violations, violation)
 }
 
 func describeStatus(status *protocol.Status) string {
@@ -294,12 +310,12 @@ func (r *run) repairMirror(ctx context.Context, recorder *checker.Recorder) (str
 	}
 	fmt.Fprintf(r.Diagnostics, "Repairing mirror-%d.\n", index)
 	r.repairedAt = time.Now()
-	if err := r.environment.mirrors.repair(index); err != nil {
+	if err := r.environment.mirrors.repair(ctx, index); err != nil {
 		return "", nil, err
 	}
 	outcome, status, err := r.watchCluster(ctx, recorder)
 	if err == nil && outcome != scenario.OutcomeSynced {
-		r.report.addViolation(checker.ViolationWrongOutcome, "the sync did not resume after the repair of mirror-%d; %s", index, describeStatus(status))
+		r.addWrongOutcome(status, "the sync did not resume after the repair of mirror-%d; %s", index, describeStatus(status))
 	}
 	return outcome, status, err
 }

@@ -14,12 +14,12 @@ import (
 
 // Withheld reports keep a node behind a live tip, so the run would never end.
 func TestCommitHoldForAWorkerEndsWithTheLastChunk(t *testing.T) {
-	i := &injector{cluster: &cluster.Cluster{}, partitioner: &partitioner{changed: make(chan struct{})}}
+	i := &injector{cluster: &localCluster{}, gate: &StageGate{}}
 	fault := &plannedFault{ProcessFault: scenario.ProcessFault{Role: scenario.RoleWorker, Stage: scenario.StageCommit}}
 	for _, kind := range []protocol.LeaseKind{protocol.LeaseReplay, protocol.LeaseFollow, protocol.LeaseReplay} {
 		status := &protocol.Status{State: protocol.StateSyncing, Workers: []protocol.WorkerStatus{{Name: "worker-0", Leases: []protocol.LeaseStatus{{Kind: kind}}}}}
-		i.awaitStage(fault, []*cluster.Process{{Name: "worker-0"}}, status)
-		if actual, expected := i.partitioner.stage != nil, kind == protocol.LeaseReplay; actual != expected {
+		i.awaitStage(fault, []*Process{{Name: "worker-0"}}, status)
+		if actual, expected := i.gate.getHold() != nil, kind == protocol.LeaseReplay; actual != expected {
 			t.Errorf("reports withheld during a %v lease: expected %t, actual %t", kind, expected, actual)
 		}
 	}
@@ -39,7 +39,7 @@ func TestUploadStageOfACloneIsDueBeforeAnyProgress(t *testing.T) {
 }
 
 func TestCommitStageOutlastsACloneLease(t *testing.T) {
-	store := &cluster.Process{Role: cluster.RoleStore, Directory: t.TempDir()}
+	store := &Process{Role: cluster.RoleStore, Directory: t.TempDir(), Controller: &localController{}}
 	path := filepath.Join(store.Directory, "segments", "0000000064-0000000127-00.segment")
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
 		t.Fatal(err)
@@ -47,7 +47,7 @@ func TestCommitStageOutlastsACloneLease(t *testing.T) {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	i, fault := &injector{cluster: &cluster.Cluster{Processes: []*cluster.Process{store}}}, &plannedFault{}
+	i, fault := &injector{cluster: &localCluster{processes: []*Process{store}}}, &plannedFault{}
 	fault.recordCloneLeases(&protocol.Status{Workers: []protocol.WorkerStatus{
 		{Name: "worker-0", Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseClone, Range: chain.Range{First: 1, Last: 63}}}},
 		{Name: "worker-1", Leases: []protocol.LeaseStatus{{Kind: protocol.LeaseClone, Range: chain.Range{First: 64, Last: 127}}}},

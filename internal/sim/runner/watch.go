@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 // watch is the part of a run in which the cluster works, faults fire and clients query.
 type watch struct {
 	*run
-	recorder *checker.Recorder
+	recorder  *checker.Recorder
+	startedAt time.Time
 	// stopNetwork stops the closing of ledgers and waits for it. It is idempotent.
 	stopNetwork func() error
 
@@ -51,7 +53,7 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 		perSecond = r.Scenario.Queries.PerSecond
 	}
 	clients.Go(func() { recorder.Run(ctx, r.workload, perSecond) })
-	w := &watch{run: r, recorder: recorder, stopNetwork: r.startNetwork(ctx), activeAt: time.Now()}
+	w := &watch{run: r, recorder: recorder, stopNetwork: r.startNetwork(ctx), startedAt: time.Now(), activeAt: time.Now()}
 	defer w.stopNetwork() //nolint:errcheck // an outcome has seen its error
 	if r.Scenario.Live != nil {
 		w.liveMeter = &liveMeter{ctx: ctx, network: r.environment.network}
@@ -71,20 +73,19 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 		case <-ctx.Done():
 			return "", nil, ctx.Err()
 		case <-faultTicks:
-			r.injector.endExpiredFaults()
-			if err := w.reapplyHeldStatus(); err != nil {
+			if err := w.applyTick(ctx); err != nil {
 				return "", w.latest, err
 			}
 		case r.waitCause = <-r.cluster.Waits():
-			r.injector.drainLostStores(ctx, r.waitCause)
+			r.injector.removeLostMembers(ctx, r.waitCause)
 		case <-memoryTicks:
 			r.sampleMemory()
-			if idleSince := time.Now().Add(-r.StallTimeout); w.activeAt.Before(idleSince) && r.injector.isQuietSince(idleSince) {
+			if w.isStalled() {
 				return OutcomeStalled, w.latest, w.stopNetwork()
 			}
-		case exit := <-r.cluster.Exits:
+		case exit := <-r.cluster.GetExits():
 			reporter.Printf("%s ended: %v", exit.Name, exit.Err)
-			if r.injector.acceptExit(exit) {
+			if r.injector.acceptRefusal(exit) || r.injector.acceptExit(exit) {
 				continue
 			}
 			if r.report.addViolation(checker.ViolationCrash, "%s ended by itself: %v", exit.Name, exit.Err); exit.Permanent {
@@ -92,11 +93,30 @@ func (r *run) watchCluster(ctx context.Context, recorder *checker.Recorder) (str
 			}
 		case observation := <-observations:
 			reporter.Update(statustext.GetProgress(observation.Status))
-			if outcome, err := w.applyStatus(observation); outcome != "" || err != nil {
+			if outcome, err := w.applyStatus(ctx, observation); outcome != "" || err != nil {
 				return outcome, w.latest, err
 			}
 		}
 	}
+}
+
+func (w *watch) applyTick(ctx context.Context) error {
+	if err := w.injector.endExpiredFaults(); err != nil {
+		return err
+	}
+	if err := w.injector.fireTimedFaults(w.latest); err != nil {
+		return err
+	}
+	return w.reapplyHeldStatus(ctx)
+}
+
+func (w *watch) isStalled() bool {
+	quietSince := time.Now().Add(-w.StallTimeout - w.Timeout)
+	if w.Timeout > 0 && w.startedAt.Before(quietSince) && w.injector.isQuietSince(quietSince) {
+		return true
+	}
+	idleSince := time.Now().Add(-w.StallTimeout)
+	return w.activeAt.Before(idleSince) && w.injector.isQuietSince(idleSince)
 }
 
 func (r *run) startNetwork(ctx context.Context) (stop func() error) {
@@ -128,29 +148,23 @@ func (r *run) startNetwork(ctx context.Context) (stop func() error) {
 
 // reapplyHeldStatus gives the injector the latest status again while the stores' reports are withheld.
 // The stores confirm each status, so that hold also delays the next one.
-func (w *watch) reapplyHeldStatus() error {
-	p := w.injector.partitioner
-	if p == nil {
-		return nil
-	}
-	p.mutex.Lock()
-	isHeld := p.stage != nil && p.stage.stage == scenario.StageCommit
-	p.mutex.Unlock()
-	if !isHeld {
+func (w *watch) reapplyHeldStatus(ctx context.Context) error {
+	if hold := w.injector.gate.getHold(); hold == nil || hold.stage != scenario.StageCommit {
 		w.arrivals = segmentArrivals{}
 		return nil
 	}
-	w.arrivals.recordListing(w.injector.cluster.ListProcesses(cluster.RoleStore), w.latest)
+	w.arrivals.recordListing(selectRole(w.injector.cluster, cluster.RoleStore), w.latest)
 	w.injector.arrivals = &w.arrivals
 	defer func() { w.injector.arrivals = nil }()
-	return w.injector.applyStatus(cluster.Observation{Status: w.latest, Invoked: w.latestInvoked})
+	return w.injector.applyStatus(ctx, cluster.Observation{Status: w.latest, Invoked: w.latestInvoked})
 }
 
 // applyStatus returns the outcome, or "" while the run continues.
-func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
+func (w *watch) applyStatus(ctx context.Context, observation cluster.Observation) (string, error) {
 	status := observation.Status
 	w.latest, w.latestInvoked, w.waitCause = status, observation.Invoked, ""
 	w.recorder.RecordLeaderStatus(observation.Invoked, status)
+	w.checkHealthyParties(status)
 	w.report.SegmentsRedone += max(0, status.Progress.SegmentsRedone-w.redoneCount)
 	w.redoneCount = status.Progress.SegmentsRedone
 	if activity := describeActivity(status); activity != w.activity {
@@ -159,10 +173,10 @@ func (w *watch) applyStatus(observation cluster.Observation) (string, error) {
 	isSynced := status.State == protocol.StateSynced && status.Watermark >= w.environment.getReachable(w.environment.manifest.Tip)
 	isHalted := status.Halt != nil && status.Halt.Settled && w.repairedAt.IsZero()
 	w.liveMeter.applyStatus(status, isSynced, w.listEndpoints())
-	if err := w.recordFirstOutcome(isSynced, isHalted); err != nil {
+	if err := w.recordFirstOutcome(ctx, isSynced, isHalted); err != nil {
 		return "", err
 	}
-	if err := w.injector.applyStatus(observation); err != nil || !w.injector.isQuietSince(observation.Invoked) {
+	if err := w.injector.applyStatus(ctx, observation); err != nil || !w.injector.isQuietSince(observation.Invoked) {
 		return "", err
 	}
 	if !w.areProcessesRestored(status) || w.injector.isAwaitingBlame() {
@@ -215,8 +229,11 @@ func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 	for _, worker := range status.Workers {
 		connected[worker.Name] = true
 	}
+	if slices.ContainsFunc(w.injector.faults, func(fault *plannedFault) bool { return fault.isDraining }) {
+		return false
+	}
 	isStoreLost := false
-	for _, process := range w.cluster.Processes {
+	for _, process := range w.cluster.ListProcesses() {
 		if !w.injector.isExpectedToServe(process) {
 			isStoreLost = isStoreLost || process.Role == cluster.RoleStore
 		} else if process.Role != cluster.RoleCoordinator && !connected[process.Name] {
@@ -226,7 +243,7 @@ func (w *watch) areProcessesRestored(status *protocol.Status) bool {
 	return isStoreLost || status.Progress.SegmentsUnderReplicated == 0
 }
 
-func (w *watch) recordFirstOutcome(isSynced, isHalted bool) error {
+func (w *watch) recordFirstOutcome(ctx context.Context, isSynced, isHalted bool) error {
 	report, seconds := w.report, time.Since(w.injector.start).Seconds()
 	switch {
 	case !w.repairedAt.IsZero():
@@ -235,24 +252,23 @@ func (w *watch) recordFirstOutcome(isSynced, isHalted bool) error {
 		}
 	case isSynced && report.SecondsToSynced == nil:
 		report.SecondsToSynced = &seconds
-		return w.recordCosts()
+		return w.recordCosts(ctx)
 	case isHalted && report.SecondsToHalted == 0:
 		report.SecondsToHalted = seconds
-		return w.recordCosts()
+		return w.recordCosts(ctx)
 	}
 	return nil
 }
 
-func (r *run) recordCosts() error {
+func (r *run) recordCosts(ctx context.Context) error {
 	r.report.CoreSeconds, r.report.CoreSecondsByRole = 0, map[string]float64{}
-	for _, process := range r.cluster.Processes {
-		pid, finishedTime := process.GetUsage()
-		_, runningTime := readProcessState(pid)
-		r.report.CoreSecondsByRole[process.Role] += (finishedTime + runningTime).Seconds()
-		r.report.CoreSeconds += (finishedTime + runningTime).Seconds()
+	for _, process := range r.cluster.ListProcesses() {
+		cpuTime, _ := process.GetUsage()
+		r.report.CoreSecondsByRole[process.Role] += cpuTime.Seconds()
+		r.report.CoreSeconds += cpuTime.Seconds()
 	}
 	r.sampleMemory()
-	counters, err := r.environment.mirrors.readCounters()
+	counters, err := r.environment.mirrors.readCounters(ctx)
 	r.report.MirrorBytesFetched = 0
 	for _, mirror := range counters {
 		r.report.MirrorBytesFetched += mirror.BodyBytes
@@ -261,8 +277,8 @@ func (r *run) recordCosts() error {
 }
 
 func (r *run) sampleMemory() {
-	for _, process := range r.cluster.Processes {
-		pid, _ := process.GetUsage()
-		r.report.PeakAnonymousBytes[process.Role] = max(r.report.PeakAnonymousBytes[process.Role], readAnonymousBytes(pid))
+	for _, process := range r.cluster.ListProcesses() {
+		_, anonymousBytes := process.GetUsage()
+		r.report.PeakAnonymousBytes[process.Role] = max(r.report.PeakAnonymousBytes[process.Role], anonymousBytes)
 	}
 }

@@ -1,5 +1,7 @@
 package scenario
 
+import "reflect"
+
 // Mirror describes one archive server. The zero value is a fast, correct mirror.
 type Mirror struct {
 	MegabitsPerSecond   float64 `json:"mbit_s,omitempty"` // shared by all responses; 0: unlimited
@@ -25,6 +27,16 @@ type Mirror struct {
 	// MissingShard, if set, is [index, count]: the mirror lacks every file whose path
 	// hashes to index modulo count. Mirrors with different indexes complement each other.
 	MissingShard []int `json:"missing_shard,omitempty"`
+}
+
+// maxHealthyLatencyMilliseconds is the highest latency that is no fault.
+const maxHealthyLatencyMilliseconds = 100
+
+func (m Mirror) hasFaults() bool {
+	if len(m.Faults) > 0 || m.LatencyMilliseconds > maxHealthyLatencyMilliseconds {
+		return true
+	}
+	return !reflect.DeepEqual(m, Mirror{LatencyMilliseconds: m.LatencyMilliseconds, Faults: m.Faults})
 }
 
 // Values of Mirror.RootState.

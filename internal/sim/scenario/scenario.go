@@ -5,6 +5,7 @@ package scenario
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"ledgersync/internal/stellar/chain"
@@ -13,6 +14,7 @@ import (
 // Scenario is a parsed scenario file. It marshals back to an equivalent file.
 type Scenario struct {
 	Name          string         `json:"name,omitempty"`
+	Seed          int64          `json:"seed,omitempty"` // varies the faults and the queries of runs that share a chain
 	Chain         Chain          `json:"chain"`
 	Live          *Live          `json:"live"`            // nil: the chain does not grow
 	Trust         string         `json:"trust,omitempty"` // empty means TrustCheckpoints
@@ -24,6 +26,15 @@ type Scenario struct {
 	ProcessFaults []ProcessFault `json:"process_faults,omitempty"`
 	Queries       *Queries       `json:"queries"` // nil: no query load
 	Expected      Expected       `json:"expected"`
+}
+
+// GetRunSeed returns the seed of the mirrors' faults and of the queries.
+func (s *Scenario) GetRunSeed() int64 { return s.Chain.Seed + s.Seed }
+
+// HasSourceFaults reports whether a mirror, a lake or the clone's source is anything but fast and correct.
+func (s *Scenario) HasSourceFaults() bool {
+	hasCloneFaults := s.Clone != nil && len(s.Clone.Faults) > 0
+	return hasCloneFaults || len(s.NoGoodCopy) > 0 || slices.ContainsFunc(s.Mirrors, Mirror.hasFaults)
 }
 
 // Values of Scenario.Trust: the trusted hashes that the node gets, beside the network if there is one.
@@ -147,24 +158,32 @@ type NoGoodCopy struct {
 
 // Values of ProcessFault.Action.
 const (
-	ActionKill           = "kill"
-	ActionPause          = "pause"
-	ActionPartition      = "partition"
-	ActionWipeDisk       = "wipe_disk"
-	ActionRestoreOldDisk = "restore_old_disk"
-	ActionFillDisk       = "fill_disk"
-	ActionFailWrites     = "fail_writes"
-	ActionFailReads      = "fail_reads"
-	ActionFailChunks     = "fail_chunks"
-	ActionFlipBit        = "flip_bit"
-	ActionDeleteFile     = "delete_file"
+	ActionKill             = "kill"
+	ActionPause            = "pause"
+	ActionPartition        = "partition"
+	ActionWipeDisk         = "wipe_disk"
+	ActionRestoreOldDisk   = "restore_old_disk"
+	ActionFillDisk         = "fill_disk"
+	ActionFailWrites       = "fail_writes"
+	ActionFailReads        = "fail_reads"
+	ActionFailChunks       = "fail_chunks"
+	ActionFlipBit          = "flip_bit"
+	ActionDeleteFile       = "delete_file"
+	ActionForeignDisk      = "foreign_disk"
+	ActionDrain            = "drain"
+	ActionCutPower         = "cut_power"
+	ActionDelay            = "delay"
+	ActionSlowDisk         = "slow_disk"
+	ActionResetConnections = "reset_connections"
 )
 
 // Values of ProcessFault.File.
 const (
-	FileSegment = "segment" // a stitched segment of a store
-	FileIndex   = "index"   // a merged index file of a store
-	FileCache   = "cache"   // every bucket file of the workers, or of a store
+	FileSegment  = "segment"  // a stitched segment of a store
+	FileIndex    = "index"    // a merged index file of a store
+	FileCache    = "cache"    // every bucket file of the workers, or of a store
+	FileIdentity = "identity" // of a store or coordinator
+	FileRecord   = "record"   // of a store or coordinator
 )
 
 // Values of ProcessFault.Stage.
@@ -197,10 +216,16 @@ const (
 // ProcessFault is a fault of Count processes of one role.
 type ProcessFault struct {
 	AtProgress float64 `json:"at_progress"`
-	Action     string  `json:"action"`
-	Role       string  `json:"role"`
-	Count      int     `json:"count"`
-	Direction  string  `json:"direction,omitempty"` // of a partition; empty means DirectionBoth
+	// AfterMilliseconds, if set, replaces AtProgress: the fault fires that long after the previous one of the list, even without a status.
+	AfterMilliseconds *int   `json:"after_ms,omitempty"`
+	Action            string `json:"action"`
+	Role              string `json:"role"`
+	Count             int    `json:"count"`
+	// Indexes, if set, replaces Count, and selects the processes of Role by their index.
+	Indexes []int `json:"indexes,omitempty"`
+	// DelayMilliseconds is what ActionDelay adds to each direction, and ActionSlowDisk to each sync.
+	DelayMilliseconds int    `json:"delay_ms,omitempty"`
+	Direction         string `json:"direction,omitempty"` // of a partition; empty means DirectionBoth
 	// Stage, if set, delays the fault from AtProgress until the sync is in that stage.
 	Stage string `json:"stage,omitempty"`
 	File  string `json:"file,omitempty"` // of ActionFlipBit and ActionDeleteFile
@@ -226,7 +251,21 @@ func (f *ProcessFault) IsKilling() bool {
 	if f.File != "" {
 		return f.DurationMilliseconds != nil && *f.DurationMilliseconds > 0
 	}
-	return f.Action == ActionKill || f.Action == ActionWipeDisk || f.Action == ActionRestoreOldDisk
+	return slices.Contains([]string{ActionKill, ActionCutPower, ActionWipeDisk, ActionRestoreOldDisk, ActionForeignDisk}, f.Action)
+}
+
+// AffectsDisk reports whether a process may blame its disk after f. A paused process cannot tell why its write took long.
+func (f *ProcessFault) AffectsDisk() bool {
+	actions := []string{ActionFillDisk, ActionSlowDisk, ActionWipeDisk, ActionRestoreOldDisk, ActionPause}
+	return f.File != "" || f.IsIOError() || slices.Contains(actions, f.Action)
+}
+
+// IsStateFileFault reports whether f damages a file that a member reads only at its start.
+func (f *ProcessFault) IsStateFileFault() bool { return f.File == FileIdentity || f.File == FileRecord }
+
+// NeedsSimulator reports whether real processes cannot be given f.
+func (f *ProcessFault) NeedsSimulator() bool {
+	return slices.Contains([]string{ActionCutPower, ActionDelay, ActionSlowDisk, ActionResetConnections}, f.Action)
 }
 
 // IsDisconnecting reports whether f ends the session of a store or worker with the leader.
@@ -250,6 +289,8 @@ const (
 type Expected struct {
 	Outcome string `json:"outcome"`
 	// Fallbacks, if set, is whether any chunk starts again from a whole snapshot.
-	Fallbacks *bool  `json:"fallbacks,omitempty"`
-	Notes     string `json:"notes,omitempty"`
+	Fallbacks *bool `json:"fallbacks,omitempty"`
+	// MaxUnavailableMilliseconds, if set, is how long after the start or end of a fault a store that has none may fail a query.
+	MaxUnavailableMilliseconds *int   `json:"max_unavailable_ms,omitempty"`
+	Notes                      string `json:"notes,omitempty"`
 }

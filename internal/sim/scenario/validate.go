@@ -82,6 +82,12 @@ func (s *Scenario) Validate() error {
 	for index := range s.ProcessFaults {
 		s.ProcessFaults[index].validate(v, fmt.Sprintf("process_faults[%d].", index), &s.Cluster)
 	}
+	if len(s.ProcessFaults) > 0 && s.ProcessFaults[0].AfterMilliseconds != nil {
+		v.fail("process_faults[0].after_ms has no previous fault, expected at_progress")
+	}
+	if bound := s.Expected.MaxUnavailableMilliseconds; bound != nil {
+		checkRange(v, "expected.max_unavailable_ms", *bound, 1, MaxMilliseconds)
+	}
 	s.validateDeepLevels(v)
 	if s.Queries != nil {
 		checkRange(v, "queries.per_second", s.Queries.PerSecond, 0.001, 1_000_000)
@@ -116,7 +122,9 @@ func (c *Chain) Validate() error {
 
 func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	checkRange(v, prefix+"at_progress", f.AtProgress, 0, 1)
-	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk, ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile)
+	checkChoice(v, prefix+"action", f.Action, ActionKill, ActionPause, ActionPartition, ActionWipeDisk, ActionRestoreOldDisk,
+		ActionFillDisk, ActionFailWrites, ActionFailReads, ActionFailChunks, ActionFlipBit, ActionDeleteFile,
+		ActionForeignDisk, ActionDrain, ActionCutPower, ActionDelay, ActionSlowDisk, ActionResetConnections)
 	checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker, RoleFollower, RoleAll)
 	if f.Direction != "" {
 		checkChoice(v, prefix+"direction", f.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionAccepted, DirectionDialed, DirectionStores)
@@ -127,28 +135,69 @@ func (f *ProcessFault) validate(v *validator, prefix string, counts *Cluster) {
 	if f.Stage != "" {
 		checkChoice(v, prefix+"stage", f.Stage, StageUpload, StageCommit, StageHandOff, StageLookup)
 	}
-	isFileAction := f.Action == ActionFlipBit || f.Action == ActionDeleteFile
+	f.validateRole(v, prefix)
+	f.validateFile(v, prefix)
+	checkRange(v, prefix+"count", f.Count, 1, counts.CountProcesses(f.Role))
+	for position, index := range f.Indexes {
+		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker)
+		checkRange(v, prefix+"indexes", index, 0, counts.CountProcesses(f.Role)-1)
+		if slices.Contains(f.Indexes[:position], index) {
+			v.fail("%sindexes has %d twice", prefix, index)
+		}
+	}
+	f.validateTimes(v, prefix)
+}
+
+func (f *ProcessFault) isFileAction() bool {
+	return f.Action == ActionFlipBit || f.Action == ActionDeleteFile
+}
+
+func (f *ProcessFault) validateRole(v *validator, prefix string) {
 	switch {
-	case isFileAction, f.Action == ActionFailWrites:
+	case f.IsStateFileFault(), f.Action == ActionForeignDisk:
+		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore)
+	case f.isFileAction(), f.Action == ActionFailWrites:
 		checkChoice(v, prefix+"role", f.Role, RoleStore, RoleWorker)
-	case f.Action == ActionFailReads:
+	case f.Action == ActionFailReads, f.Action == ActionDrain:
 		checkChoice(v, prefix+"role", f.Role, RoleStore)
 	case f.Action == ActionFailChunks:
 		checkChoice(v, prefix+"role", f.Role, RoleWorker)
 	case f.Action == ActionFillDisk:
 		checkChoice(v, prefix+"role", f.Role, RoleCoordinator, RoleStore, RoleWorker)
 	}
+	if f.Action == ActionDrain && (max(f.Count, len(f.Indexes)) > 1 || f.DurationMilliseconds != nil) {
+		v.fail("%saction=%q expects one store and a duration_ms of null", prefix, ActionDrain)
+	}
+}
+
+func (f *ProcessFault) validateFile(v *validator, prefix string) {
 	switch {
-	case isFileAction && f.Role == RoleStore:
-		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex, FileCache)
-	case isFileAction:
+	case f.isFileAction() && f.Role == RoleStore:
+		checkChoice(v, prefix+"file", f.File, FileSegment, FileIndex, FileCache, FileIdentity, FileRecord)
+	case f.isFileAction() && f.Role == RoleCoordinator:
+		checkChoice(v, prefix+"file", f.File, FileIdentity, FileRecord)
+	case f.isFileAction():
 		checkChoice(v, prefix+"file", f.File, FileCache)
 	case f.File != "":
 		v.fail("%sfile=%.60q applies only to the actions %q and %q, not to %q", prefix, f.File, ActionFlipBit, ActionDeleteFile, f.Action)
 	}
-	checkRange(v, prefix+"count", f.Count, 1, counts.CountProcesses(f.Role))
+}
+
+func (f *ProcessFault) validateTimes(v *validator, prefix string) {
 	if f.DurationMilliseconds != nil {
 		checkRange(v, prefix+"duration_ms", *f.DurationMilliseconds, 0, MaxMilliseconds)
+	}
+	if f.Action == ActionDelay || f.Action == ActionSlowDisk {
+		checkRange(v, prefix+"delay_ms", f.DelayMilliseconds, 1, MaxMilliseconds)
+	} else if f.DelayMilliseconds != 0 {
+		v.fail("%sdelay_ms applies only to the actions %q and %q, not to %q", prefix, ActionDelay, ActionSlowDisk, f.Action)
+	}
+	if f.AfterMilliseconds == nil {
+		return
+	}
+	checkRange(v, prefix+"after_ms", *f.AfterMilliseconds, 0, MaxMilliseconds)
+	if f.AtProgress != 0 || f.Stage != "" {
+		v.fail("%safter_ms excludes at_progress and stage, which are %v and %q", prefix, f.AtProgress, f.Stage)
 	}
 }
 

@@ -1,0 +1,93 @@
+package runner
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgersync/internal/command/cluster"
+	"ledgersync/internal/sim/checker"
+	"ledgersync/internal/sim/scenario"
+	"ledgersync/internal/wire/protocol"
+)
+
+// checkHealthyParties reports the first error of each party in status that no fault of the scenario explains.
+func (r *run) checkHealthyParties(status *protocol.Status) {
+	for _, problem := range status.Errors {
+		if r.wronglyBlamed[problem.Party] || r.mayBeBlamed(problem) {
+			continue
+		}
+		r.wronglyBlamed[problem.Party] = true
+		violation := checker.NewViolation(checker.ViolationWrongBlame, "status blames the healthy party %s (source %q) after %.1fs: %s",
+			problem.Party, problem.Source, time.Since(r.injector.start).Seconds(), problem.Message)
+		violation.ConcernsSource = problem.Party != protocol.PartyLocalDisk
+		r.report.Violations = append(r.report.Violations, violation)
+	}
+}
+
+func (r *run) mayBeBlamed(problem protocol.Problem) bool {
+	switch problem.Party {
+	case protocol.PartyLocalDisk:
+		return r.injector.hasHadDiskFault(problem.Source)
+	case protocol.PartyMirror:
+		return r.Scenario.HasSourceFaults()
+	case protocol.PartyCloneSource:
+		return r.source != nil && len(r.source.Faults) > 0
+	case protocol.PartyReplay:
+		return r.Scenario.Cluster.EngineFailureFraction > 0
+	case protocol.PartyTrust:
+		return false
+	}
+	return true
+}
+
+// hasHadDiskFault reports whether a fault has damaged, slowed or stopped the disk of the process name, or of any if name is empty.
+func (i *injector) hasHadDiskFault(name string) bool {
+	return slices.ContainsFunc(i.faults, func(fault *plannedFault) bool {
+		if fault.targets == nil || !fault.AffectsDisk() {
+			return false
+		}
+		isSharedCache := fault.Role == scenario.RoleWorker && strings.HasPrefix(name, scenario.RoleWorker)
+		return name == "" || isSharedCache || slices.Contains(fault.report.Targets, name)
+	})
+}
+
+// checkOwnSegments reports a store that has moved a segment aside as that of another node. It has had only its own.
+func (r *run) checkOwnSegments() {
+	for _, store := range selectRole(r.cluster, cluster.RoleStore) {
+		if moved := computeChecksums(store.GetFS(), filepath.Join(store.Directory, "foreign")); len(moved) > 0 {
+			r.report.addViolation(checker.ViolationWrongBlame, "%s has moved %d of its own files to foreign/", store.Name, len(moved))
+		}
+	}
+}
+
+// isWaitingForSource reports whether status attributes its lack of progress to a mirror, a lake or a clone source.
+func isWaitingForSource(status *protocol.Status) bool {
+	return status != nil &&
+		(status.Halt != nil && status.Halt.File != nil || slices.ContainsFunc(status.Errors, func(problem protocol.Problem) bool {
+			return problem.Party == protocol.PartyMirror || problem.Party == protocol.PartyCloneSource
+		}))
+}
+
+// checkAvailability measures how long queries failed after each fault, and compares that with the scenario's bound.
+func (r *run) checkAvailability(history []*checker.Operation) {
+	var disturbances []checker.Disturbance
+	for _, fault := range r.injector.faults {
+		if fault.targets == nil {
+			continue
+		}
+		disturbance := checker.Disturbance{Start: fault.firedAt, End: fault.returnedAt}
+		for _, target := range fault.targets {
+			disturbance.Endpoints = append(disturbance.Endpoints, "http://"+target.QueryAddress)
+		}
+		disturbances = append(disturbances, disturbance)
+	}
+	duration, operation := checker.MeasureUnavailability(history, disturbances)
+	r.report.UnavailableSeconds = duration.Seconds()
+	bound := r.Scenario.Expected.MaxUnavailableMilliseconds
+	if bound != nil && duration > time.Duration(*bound)*time.Millisecond {
+		r.report.addViolation(checker.ViolationUnavailable, "queries were unavailable for %v after a fault, expected at most %d ms: %s: %s",
+			duration.Round(time.Millisecond), *bound, operation, operation.Detail)
+	}
+}

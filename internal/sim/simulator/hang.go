@@ -1,0 +1,107 @@
+package simulator
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	progressInterval = 100 * time.Millisecond // of virtual time
+	sampleInterval   = 2 * time.Second        // of real time
+	spinTimeout      = 40 * time.Second       // of CPU time, which the load of the machine does not consume
+
+	hangExitCode = 3
+)
+
+var (
+	activePattern  = regexp.MustCompile(`^goroutine \d+ \[(running|runnable|syscall|preempted|semacquire|GC )`)
+	durablePattern = regexp.MustCompile(`^goroutine \d+ \[[^,\]]*\(durable\)`)
+)
+
+// hangDetector ends the process if virtual time stops. That happens if a goroutine waits for a
+// sync.Mutex whose holder waits for virtual time, or if a goroutine loops without ever blocking.
+type hangDetector struct {
+	scenarioName string
+	tickCount    atomic.Int64
+}
+
+// startHangDetector must be called outside the bubble.
+func startHangDetector(scenarioName string) *hangDetector {
+	d := &hangDetector{scenarioName: scenarioName}
+	go d.sampleProgress()
+	return d
+}
+
+// reportProgress must run inside the bubble.
+func (d *hangDetector) reportProgress() {
+	for range time.Tick(progressInterval) {
+		d.tickCount.Add(1)
+	}
+}
+
+func (d *hangDetector) sampleProgress() {
+	lastCount, progressTime, idleSampleCount := int64(-1), getCPUTime(), 0
+	for range time.Tick(sampleInterval) {
+		if count := d.tickCount.Load(); count != lastCount {
+			lastCount = count
+			progressTime = getCPUTime()
+			idleSampleCount = 0
+			continue
+		}
+		active, blocked := classifyGoroutines(dumpStacks())
+		if len(active) > 0 {
+			idleSampleCount = 0
+		} else {
+			idleSampleCount++
+		}
+		// The load of the machine cannot cause the first case, since a starved goroutine is runnable.
+		if idleSampleCount >= 2 {
+			exitWithStacks(d.scenarioName, "virtual time has stopped, because these goroutines wait for a sync.Mutex or for "+
+				"something outside the bubble; a lock that is held across I/O must be a wait.Mutex", blocked)
+		}
+		if getCPUTime()-progressTime > spinTimeout {
+			exitWithStacks(
+				d.scenarioName,
+				fmt.Sprintf("virtual time has stopped for %v of CPU time, while these goroutines run", spinTimeout),
+				active,
+			)
+		}
+	}
+}
+
+// classifyGoroutines returns the stacks of the goroutines in the bubble that keep its time from advancing.
+func classifyGoroutines(stacks []byte) (active, blocked []byte) {
+	for stack := range bytes.SplitAfterSeq(stacks, []byte("\n\n")) {
+		header, _, _ := bytes.Cut(stack, []byte("\n"))
+		switch {
+		case !bytes.Contains(header, []byte("synctest bubble")), durablePattern.Match(header):
+		case activePattern.Match(header):
+			active = append(active, stack...)
+		default:
+			blocked = append(blocked, stack...)
+		}
+	}
+	return active, blocked
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Its arguments are valid.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func dumpStacks() []byte {
+	buffer := make([]byte, 64<<20)
+	return buffer[:runtime.Stack(buffer, true)]
+}
+
+func exitWithStacks(scenarioName, cause string, suspects []byte) {
+	fmt.Fprintf(os.Stderr, "hang: %s: %s\n\n%s\nAll goroutines:\n\n%s", scenarioName, cause, suspects, dumpStacks())
+	os.Exit(hangExitCode)
+}
