@@ -36,7 +36,8 @@ type replicatedCluster struct {
 
 func newReplicatedCluster(t *testing.T, initArguments ...string) *replicatedCluster {
 	c := &replicatedCluster{t, t.TempDir(), listFreeAddresses(t, 3)}
-	startCommand(t, append([]string{"init", "--output", c.directory, "--coordinator-addresses", strings.Join(c.addresses, ",")}, initArguments...)...).requireExit(t, exitSuccess)
+	startCommand(t, append([]string{"init", "--output", c.directory, "--coordinator-addresses", strings.Join(c.addresses, ",")},
+		initArguments...)...).requireExit(t, exitSuccess)
 	return c
 }
 

@@ -200,7 +200,8 @@ func TestLostMajorityIsRemovedOnlyAsUnsafe(t *testing.T) {
 	c := newMemberCluster(t, generatortest.Generate(t, 1023, 2), 3)
 	c.start("coordinator-0", "coordinator-1", "coordinator-2", "store-0", "worker-0")
 	c.waitForStatus("every coordinator", func(status *protocol.Status) bool {
-		return len(status.Coordinators) == 3 && status.Coordinators[0].Connected && status.Coordinators[1].Connected && status.Coordinators[2].Connected
+		return len(status.Coordinators) == 3 && status.Coordinators[0].Connected &&
+			status.Coordinators[1].Connected && status.Coordinators[2].Connected
 	})
 	expected := c.waitUntilSynced(3)
 	// The store and two coordinators vote. Those two are lost.

@@ -49,7 +49,11 @@ func TestMonitoringFilesMatchTheMetricsOfACluster(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 1023, 1)
 	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory)
-	processes := map[string]*commandProcess{"coordinator": cluster.coordinator, "store": cluster.startStore("store-0"), "worker": cluster.startWorker("worker")}
+	processes := map[string]*commandProcess{
+		"coordinator": cluster.coordinator,
+		"store":       cluster.startStore("store-0"),
+		"worker":      cluster.startWorker("worker"),
+	}
 	cluster.requireSynced(source)
 	urls := map[string]string{"query": cluster.url}
 	for role, process := range processes {

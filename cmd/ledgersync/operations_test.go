@@ -180,7 +180,8 @@ func startContinuousReads(t *testing.T, cluster *testCluster, last chain.Sequenc
 func TestStoresAreAddedDrainedAndReplacedWithoutDowntime(t *testing.T) {
 	t.Parallel()
 	source := generatortest.Generate(t, 2047, 1)
-	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64", "--store-names", "kept,drained,replaced")
+	cluster := startCluster(t, source, "--mirror", source.ArchiveDirectory, "--segment-ledgers", "64",
+		"--store-names", "kept,drained,replaced")
 	cluster.startStore("kept")
 	removeStore := func(name string, process *commandProcess) {
 		cluster.administer("store", "drain", name)

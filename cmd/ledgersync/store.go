@@ -51,7 +51,8 @@ func newStoreCommand() *cobra.Command {
 	options.query.AddFlags(flags)
 	flags.StringVar(&options.name, "name", "",
 		"`name` of this store among the members (default: the only one of --store-names, or the one that is HOSTNAME or HOSTNAME:PORT)")
-	flags.StringSliceVar(&options.storeNames, "store-names", nil, "`NAME` of each store, separated by commas, from which --name takes its default")
+	flags.StringSliceVar(&options.storeNames, "store-names", nil,
+		"`NAME` of each store, separated by commas, from which --name takes its default")
 	config.AddNodeIDFlag(flags, &options.nodeID)
 	flags.StringVar(&options.internalListen, "internal-listen", "", fmt.Sprintf(
 		"`HOST:PORT` to bind for workers and other stores (default: port %d on every interface, or on loopback if the coordinators are there)", config.DefaultStorePort))

@@ -205,7 +205,8 @@ func TestRolesRunFromTheFilesThatInitWrites(t *testing.T) {
 	}
 	defer socket.Close()
 	source, directory := generatortest.Generate(t, 1023, 2), t.TempDir()
-	startCommand(t, "init", "--output", directory, "--coordinator-addresses", listener.Addr().String(), "--store-names", "drained,kept", "--replicas", "1",
+	startCommand(t, "init", "--output", directory, "--coordinator-addresses", listener.Addr().String(),
+		"--store-names", "drained,kept", "--replicas", "1",
 		"--mirror", source.ArchiveDirectory+"/", "--trusted-hashes", source.TrustedHashesPath).requireExit(t, exitSuccess)
 	shared := []string{"--config", filepath.Join(directory, "ledgersync.toml"), "--admin-listen", "127.0.0.1:0"}
 	startCommandWithFile(t, socket, append([]string{"coordinator", "--data", t.TempDir(), "--internal-listen", "fd://3"}, shared...)...)

@@ -18,7 +18,8 @@ func TestRemovedSettingsNameTheUpgradeStep(t *testing.T) {
 	requireRefusal := func(arguments, expected string) {
 		var stdout, stderr strings.Builder
 		code := runCommandLine(t.Context(), strings.Fields(arguments), &stdout, &stderr)
-		if actual := stderr.String(); code != exitUsage || !strings.Contains(actual, expected) || !strings.Contains(actual, "ledgersync upgrade") {
+		if actual := stderr.String(); code != exitUsage || !strings.Contains(actual, expected) ||
+			!strings.Contains(actual, "ledgersync upgrade") {
 			t.Errorf("%s: expected exit code 2, %q and the upgrade step, actual %d and %q", arguments, expected, code, actual)
 		}
 	}

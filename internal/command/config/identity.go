@@ -41,7 +41,8 @@ func CheckNodeID(nodeID string) error {
 func CheckName(subject, name string) error {
 	isSeparator := func(character rune) bool { return character == ',' || !unicode.IsPrint(character) }
 	if name == "" || len(name) > maxNameBytes || strings.ContainsFunc(name, isSeparator) || name != strings.TrimSpace(name) {
-		return fmt.Errorf("%s is %.80q, expected 1 to %d printable characters, without a comma or surrounding spaces", subject, name, maxNameBytes)
+		return fmt.Errorf("%s is %.80q, expected 1 to %d printable characters, without a comma or surrounding spaces",
+			subject, name, maxNameBytes)
 	}
 	return nil
 }

@@ -12,10 +12,13 @@ func TestUpgradeChangesOnlyTheKeysOfMembership(t *testing.T) {
 	for content, expected := range map[string]string{
 		"stores = 2 # count\r\n[sync]\nstores = 3\n": heading + stored.Format() + "\n# stores = 2 # count\r\n[sync]\nstores = 3\n",
 		"\ufeffstore_names = ['x']\n":                heading + "node_id = \"node\"\n\nstore_names = ['x']\n",
-		"[coordinator]\nstore_names = ['x']\n":       heading + "node_id = \"node\"\nstore_names = [\"x\"]\n\n[coordinator]\nstore_names = ['x']\n",
+		"[coordinator]\nstore_names = ['x']\n": heading + "node_id = \"node\"\nstore_names = [\"x\"]\n\n" +
+			"[coordinator]\nstore_names = ['x']\n",
 
-		"node_id = 'n'\nstore_names = ['x']\n[coordinator]\npeer_addresses = [\n  '[::1]:1', # [a\n]\nindex = 0\n[store]\n admission_directory='a'": "" +
-			"node_id = 'n'\nstore_names = ['x']\n[coordinator]\n# peer_addresses = [\n#   '[::1]:1', # [a\n# ]\nindex = 0\n[store]\n#  admission_directory='a'",
+		"node_id = 'n'\nstore_names = ['x']\n[coordinator]\npeer_addresses = [\n  '[::1]:1', # [a\n]\nindex = 0\n" +
+			"[store]\n admission_directory='a'": "" +
+			"node_id = 'n'\nstore_names = ['x']\n[coordinator]\n# peer_addresses = [\n#   '[::1]:1', # [a\n# ]\nindex = 0\n" +
+			"[store]\n#  admission_directory='a'",
 	} {
 		actual, identity, err := Upgrade([]byte(content), stored)
 		if err != nil || string(actual) != expected {
