@@ -42,7 +42,7 @@ func (l *leader) administer(ctx context.Context, request *protocol.AdminRequest)
 func (l *leader) planChange(request *protocol.AdminRequest) (recordChange, error) {
 	switch {
 	case request.AddStore != "":
-		return planAddition(request.AddStore)
+		return planAddition(request.AddStore), nil
 	case request.DrainStore != "":
 		return l.stores.planDrain(request.DrainStore, l.nodeSettings.Replicas, request.DiscardsLastCopies)
 	case request.CancelDrain != "":

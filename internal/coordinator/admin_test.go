@@ -1,28 +1,58 @@
 package coordinator
 
 import (
-	"context"
-	"strings"
 	"testing"
 
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/transport"
 )
 
 func TestUncommittedReplicaCountDeletesNoCopy(t *testing.T) {
-	n, stores := newTestNode(t, 2)
-	upload(listReceipts(0, 3), stores...)
-	n.waitForWatermark(255)
-	countCopies := func() int { return stores[0].countSegments() + stores[1].countSegments() }
-	stores[1].update(func() { stores[1].isRecordStuck = true })
-	request := &protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 1}}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	reply, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, n.client, protocol.AdministerProcedure, request)
-	if requireNoError(t, err); !strings.Contains(reply.Pending, "to write their record") || countCopies() != 8 {
-		t.Fatalf("expected a pending change and 8 copies, actual %+v and %d", reply, countCopies())
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		upload(listReceipts(0, 3), stores...)
+		n.waitForWatermark(255)
+		countCopies := func() int { return stores[0].countSegments() + stores[1].countSegments() }
+		setRecordsStuck(true, stores...)
+		change := protocol.SettingsChange{Replicas: 1}
+		if err := n.administer(protocol.AdminRequest{ChangeSettings: &change}); err == nil || countCopies() != 8 {
+			t.Fatalf("expected an error and 8 copies, actual %v and %d", err, countCopies())
+		}
+		setRecordsStuck(false, stores...)
+		n.waitForWatermark(255)
+		n.changeSettings(change)
+		testutil.WaitUntil(t, "the surplus copies are deleted", func() bool { return countCopies() == 4 })
+	})
+}
+
+func setRecordsStuck(isStuck bool, stores ...*fakeStore) {
+	for _, store := range stores {
+		store.update(func() { store.isRecordStuck = isStuck })
 	}
-	stores[1].update(func() { stores[1].isRecordStuck = false })
-	testutil.WaitUntil(t, "the surplus copies are deleted", func() bool { return countCopies() == 4 })
+}
+
+func TestSettingIsRefusedWithoutAQuorum(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		stopStores(stores...)
+		requireErrorText(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir()}}), "store-a")
+	})
+}
+
+func TestConcurrentChangesOfTheSettingsAreAllApplied(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const changeCount = 8
+		n, _ := newTestNode(t, 3)
+		results := make(chan error)
+		for range changeCount {
+			request := protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir()}}
+			go func() { results <- n.administer(request) }()
+		}
+		for range changeCount {
+			requireNoError(t, <-results)
+		}
+		if actual := len(n.waitForWatermark(0).Mirrors); actual != changeCount+1 {
+			t.Fatalf("mirrors: expected %d, actual %d", changeCount+1, actual)
+		}
+	})
 }

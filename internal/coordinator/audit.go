@@ -58,11 +58,13 @@ func (l *leader) getAudit(ctx context.Context, _ *protocol.Empty) (*protocol.Aud
 	return audit, nil
 }
 
+func compareAnchorLedger(anchor chain.Anchor, ledger chain.Sequence) int {
+	return cmp.Compare(anchor.Ledger, ledger)
+}
+
 func (l *leader) listTrustedHashes(_ context.Context, within *chain.Range) (*protocol.Page[chain.Anchor], error) {
 	anchors := l.options.TrustedHashes
-	start, _ := slices.BinarySearchFunc(anchors, within.First, func(anchor chain.Anchor, ledger chain.Sequence) int {
-		return cmp.Compare(anchor.Ledger, ledger)
-	})
+	start, _ := slices.BinarySearchFunc(anchors, within.First, compareAnchorLedger)
 	end := start
 	for end < min(len(anchors), start+protocol.MaxBatchItems) && anchors[end].Ledger <= within.Last {
 		end++

@@ -1,11 +1,9 @@
 package coordinator
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,46 +17,32 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
-	"ledgersync/internal/wire/transport"
 )
-
-// startWithoutInventory is start for a store that is paused before it lists its segments.
-func (s *fakeStore) startWithoutInventory() {
-	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
-		return transport.RunSessions(ctx, s.node.client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
-			s.update(func() {
-				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address}, Record: new(s.record)}
-			})
-			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: func(ctx context.Context, command *protocol.StoreCommand) error {
-				command.Inventory = nil
-				return s.applyCommand(ctx, command)
-			}}
-		})
-	})
-}
 
 // The inventory of a new store follows its found segments, which replay would make useless.
 func TestReplayWaitsForTheFirstInventoryOfEveryStore(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	for _, store := range stores {
-		store.wipeDisk()
-	}
-	n.restart(t.TempDir())
-	startTime, worker := time.Now(), n.startWorker("worker", nil)
-	stores[0].start()
-	stores[1].start()
-	stores[2].startWithoutInventory()
-	testutil.WaitUntil(t, "the third store is a member", func() bool { return stores[2].getRecord().Epoch > 0 })
-	_ = stores[2].stop() // Its error is the cancellation.
-	n.waitForStatus("the start of the sync", func(status *protocol.Status) bool {
-		return status.State == protocol.StateSyncing && len(status.Workers) == 1
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		for _, store := range stores {
+			store.wipeDisk()
+		}
+		n.restartEmpty()
+		startTime, worker := time.Now(), n.startWorker("worker", nil)
+		stores[2].isInventoryStuck = true
+		startStores(stores...)
+		testutil.WaitUntil(t, "the third store is a member", func() bool { return stores[2].getRecord().Epoch > 0 })
+		stopStores(stores[2])
+		stores[2].isInventoryStuck = false
+		n.waitForStatus("the start of the sync", func(status *protocol.Status) bool {
+			return status.State == protocol.StateSyncing && len(status.Workers) == 1
+		})
+		n.requireWatermark(0)
+		if leases := worker.listLeases(); len(leases) > 0 && time.Since(startTime) < cloning.SourceTimeout {
+			t.Fatalf("expected no lease before the inventory or the timeout, actual %+v", leases)
+		}
+		stores[2].start()
+		testutil.WaitUntil(t, "the start of replay", func() bool { return len(worker.listLeases()) > 0 })
 	})
-	n.requireWatermark(0)
-	if leases := worker.listLeases(); len(leases) > 0 && time.Since(startTime) < cloning.SourceTimeout {
-		t.Fatalf("expected no lease before the inventory or the timeout, actual %+v", leases)
-	}
-	stores[2].start()
-	testutil.WaitUntil(t, "the start of replay", func() bool { return len(worker.listLeases()) > 0 })
 }
 
 // followingClone is a restarted node at watermark 511, with the tip at 560 and one worker.
@@ -68,13 +52,18 @@ type followingClone struct {
 	follower protocol.LeaseProgress
 }
 
-func startFollowingClone(t *testing.T, sourceURL string, contentDigest chain.Anchor) *followingClone {
+// startFollowingClone clones the node that handler serves, or if that is nil, the backup in directory.
+func startFollowingClone(t *testing.T, handler http.HandlerFunc, directory string, contentDigest chain.Anchor) *followingClone {
 	n, stores := newTestNode(t, 1)
+	sourceURL := "file://" + directory
+	if handler != nil {
+		sourceURL = n.startServer(handler)
+	}
 	upload(listReceipts(0, testSegmentCount-1), stores...)
 	n.waitForWatermark(511)
-	url, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(560))
+	url, _ := n.startTipServer(testIdentity.Passphrase, newTrueAnchor(560))
 	n.options.NetworkURLs, n.options.CloneSources, n.options.ContentDigest = []string{url}, []string{sourceURL}, contentDigest
-	n.restart("")
+	n.restart()
 	n.waitForWatermark(511)
 	c := &followingClone{testNode: n, worker: n.startWorker("worker", nil)}
 	testutil.WaitUntil(t, "the worker follows", c.hasNewFollower)
@@ -110,31 +99,30 @@ func writeManifest(t *testing.T, backup string, end chain.Sequence) {
 
 // Within a segment of the tip, a new leader polls its clone sources only after the follower has failed.
 func TestBlockedFollowerIsRetriedOnceACloneSourceHasItsLedgers(t *testing.T) {
-	// Without news of a source, the scheduler retries an unsupported ledger after a minute.
-	const retryTimeout = 45 * time.Second
-	backup := t.TempDir()
-	c := startFollowingClone(t, "file://"+backup, chain.Anchor{})
-	// The leader may have polled the source before the store's inventory arrived, so the manifest appears only now.
-	writeManifest(t, backup, 550)
-	c.failFollower()
-	testutil.WaitUntilWithin(t, retryTimeout, "the worker follows again", c.hasNewFollower)
-	if status := c.requireWatermark(511); status.Halt != nil {
-		t.Fatalf("expected no halt during the retry, actual %+v", status.Halt)
-	}
-	c.failFollower()
-	c.waitForHalt()
+	runInBubble(t, func(t *testing.T) {
+		// Without news of a source, the scheduler retries an unsupported ledger after a minute.
+		const retryTimeout = 45 * time.Second
+		backup := t.TempDir()
+		c := startFollowingClone(t, nil, backup, chain.Anchor{})
+		// The leader may have polled the source before the store's inventory arrived, so the manifest appears only now.
+		writeManifest(t, backup, 550)
+		c.failFollower()
+		testutil.WaitUntilWithin(t, retryTimeout, "the worker follows again", c.hasNewFollower)
+		if status := c.requireWatermark(511); status.Halt != nil {
+			t.Fatalf("expected no halt during the retry, actual %+v", status.Halt)
+		}
+		c.failFollower()
+		c.waitForHalt()
+	})
 }
 
 func TestHaltIsReportedOnceTheCloneSourceHasFailed(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		response.WriteHeader(http.StatusBadGateway)
-	}))
-	t.Cleanup(server.Close)
+	serveOutage := func(response http.ResponseWriter, _ *http.Request) { response.WriteHeader(http.StatusBadGateway) }
 	backup := t.TempDir()
 	writeManifest(t, backup, 511)
-	for name, url := range map[string]string{"outage": server.URL, "short backup": "file://" + backup} {
-		t.Run(name, func(t *testing.T) {
-			c := startFollowingClone(t, url, chain.Anchor{})
+	for name, handler := range map[string]http.HandlerFunc{"outage": serveOutage, "short backup": nil} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			c := startFollowingClone(t, handler, backup, chain.Anchor{})
 			c.failFollower()
 			c.waitForStatus("a settled halt", func(status *protocol.Status) bool { return status.Halt != nil && status.Halt.Settled })
 		})
@@ -152,18 +140,19 @@ func TestLeaderAwaitsTheFirstAnswerOfItsCloneSources(t *testing.T) {
 }
 
 func TestCloneSourceIsPolledBelowTheContentDigestWithinASegmentOfTheTip(t *testing.T) {
-	var requestCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == clonesource.ManifestPath {
-			requestCount.Add(1)
+	runInBubble(t, func(t *testing.T) {
+		var requestCount atomic.Int64
+		handler := func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == clonesource.ManifestPath {
+				requestCount.Add(1)
+			}
+			response.WriteHeader(http.StatusNotFound)
 		}
-		response.WriteHeader(http.StatusNotFound)
-	}))
-	t.Cleanup(server.Close)
-	startFollowingClone(t, server.URL, chain.Anchor{Ledger: 550, Hash: chain.Hash{1}})
-	// One request of a monitor that has stopped may still arrive.
-	expected := requestCount.Load() + 2
-	testutil.WaitUntil(t, "further requests for the manifest", func() bool { return requestCount.Load() >= expected })
+		startFollowingClone(t, handler, "", chain.Anchor{Ledger: 550, Hash: chain.Hash{1}})
+		// One request of a monitor that has stopped may still arrive.
+		expected := requestCount.Load() + 2
+		testutil.WaitUntil(t, "further requests for the manifest", func() bool { return requestCount.Load() >= expected })
+	})
 }
 
 // A backup never publishes the missing file, so PublishGrace must not delay the polling of the clone sources.

@@ -1,219 +1,243 @@
 package coordinator
 
 import (
-	"os"
-	"path/filepath"
-	"reflect"
-	"strings"
 	"testing"
 	"time"
 
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
 
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("expected an error with %q, actual %v", expected, err)
-	}
+// removeLost is member remove --lost on the first coordinator.
+func (n *testNode) removeLost(name string, isUnsafe bool) (*protocol.RemoveLostReply, error) {
+	process := n.network.StartProcess("operator")
+	defer process.Kill()
+	client := transport.NewCallClient(n.credentials.WithDialer(process.Dial))
+	request := &protocol.RemoveLostRequest{Name: name, IsUnsafe: isUnsafe}
+	return transport.Call[protocol.RemoveLostRequest, protocol.RemoveLostReply](
+		n.Context(), client, getAddress(n.name), protocol.RemoveLostProcedure, request)
 }
 
-func TestNewStoreDoesNotCountInPlaceOfAMember(t *testing.T) {
-	for name, configure := range map[string]func(*testNode){
-		"store_names":  func(n *testNode) { n.options.StoreNames = []string{"store-a"} },
-		"members file": func(n *testNode) { n.options.MembersPath = filepath.Join(n.TempDir(), "members") },
-		"only a count": nil,
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, stores := newTestNode(t, 1)
-			if configure != nil {
-				configure(n)
-				n.restart("")
-			}
-			upload(listReceipts(0, 1), stores[0])
-			n.waitForWatermark(127)
-			stopStores(stores[0])
-			n.wipeCatalog()
-			stranger := n.startStore("store-b")
-			if configure != nil {
-				n.requireUnavailable(0, "not [store-a]")
-				stores[0].start()
-				n.requireWatermark(127)
-				return
-			}
-			n.waitForWatermark(0)
-			stores[0].start()
-			n.waitForProblem(protocol.PartyCluster, "restart the coordinators on empty directories")
-			stopStores(stranger)
-			n.wipeCatalog()
-			if status := n.requireWatermark(127); len(status.Stores) != 1 || status.Stores[0].Segments != 2 {
-				t.Fatalf("expected only the store with 2 segments, actual %+v", status.Stores)
-			}
-			t.Skip("expected failure: watermark 0 was reported after 127, since the leader's inputs were those of a first start")
-		})
-	}
+func TestOtherStoreDoesNotCountInPlaceOfAMember(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		upload(listReceipts(0, 1), stores[0])
+		n.waitForWatermark(127)
+		stopStores(stores[0])
+		n.restartEmpty()
+		n.startStore("store-b")
+		n.requireUnavailable(lateDuration, "store-a")
+		stores[0].start()
+		n.requireWatermark(127)
+	})
 }
 
-// newForeignStore returns a stopped store whose record is ahead of the test node's in every part.
-func (n *testNode) newForeignStore(name, nodeID string) *fakeStore {
-	store := n.newStore(name)
-	store.address = "other:1"
-	store.record = protocol.Record{
-		NodeID: nodeID, Epoch: 9, Members: []protocol.Member{{Name: name}}, MembershipVersion: 9, Settings: protocol.NodeSettings{Revision: 9, Replicas: 1},
-	}
-	store.record.Watermark.Ledger = 500
-	upload(listReceipts(0, 3), store)
-	return store
-}
-
-func TestRecordOfAnotherNodeIsNotMerged(t *testing.T) {
+func TestStoreOfAnotherNodeChangesNothing(t *testing.T) {
 	for description, test := range map[string]struct{ name, nodeID string }{
-		"name of a member": {"store-a", "other"}, "its own name": {"stranger", "other"}, "earlier release": {"store-a", ""},
+		"name of a member": {"store-a", "other"}, "its own name": {"stranger", "other"}, "reused node_id": {"store-a", "node"},
 	} {
-		t.Run(description, func(t *testing.T) {
+		runSubtestInBubble(t, description, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
 			upload(listReceipts(0, 1), stores[1], stores[2])
 			n.waitForWatermark(127)
-			stopStores(stores[0])
-			foreign := n.newForeignStore(test.name, test.nodeID)
-			expected := foreign.record
+			n.stopStoresInTurn(stores[0])
+			foreign := n.newStore(test.name)
+			foreign.host, foreign.nodeID, foreign.state = "other", test.nodeID, stores[0].state
+			foreign.state.Position.Generation += 9
+			foreign.state.Record.InstanceID = "other"
+			foreign.state.Record.Watermark.Ledger = 500
+			upload(listReceipts(0, 3), foreign)
 			foreign.start()
-			n.waitForProblem(protocol.PartyCluster, "has the directory of another node")
-			if status := n.requireWatermark(127); status.Replicas != 2 || len(status.Stores) != 3 || status.Stores[0].Connected {
-				t.Fatalf("expected 2 replicas and a disconnected store-a, actual %d and %+v", status.Replicas, status.Stores)
+			testutil.WaitUntil(t, "the foreign store exits", func() bool { return isClosed(foreign.done) })
+			if status := n.requireWatermark(127); len(status.Stores) != 3 || status.Stores[0].Connected {
+				t.Fatalf("expected a disconnected store-a, actual %+v", status.Stores)
 			}
-
-			stopStores(stores...)
-			n.wipeCatalog()
-			n.requireUnavailable(0, "1 of 3 have connected")
-			startStores(stores[1:]...)
-			n.requireUnavailable(0, "stores of one node")
-			stopStores(foreign)
-			stores[0].start()
-			if status := n.requireWatermark(127); status.Replicas != 2 || !reflect.DeepEqual(foreign.record, expected) || foreign.countSegments() != 4 {
-				t.Fatalf("expected 2 replicas and an unchanged foreign disk, actual %d, %+v and %d segments", status.Replicas, foreign.record, foreign.countSegments())
+			if record := foreign.getRecord(); record.InstanceID != "other" || record.Watermark.Ledger != 500 || foreign.countSegments() != 4 {
+				t.Fatalf("expected an unchanged foreign disk, actual %+v and %d segments", record, foreign.countSegments())
 			}
 		})
 	}
 }
 
-func TestFirstStoreDoesNotDecideThePassphrase(t *testing.T) {
-	n, stores := newTestNode(t, 2)
-	upload(listReceipts(0, 0), stores...)
-	n.waitForWatermark(63)
-	stopStores(stores...)
-	n.options.Passphrase = ""
-	n.wipeCatalog()
-	foreign := n.newStore("stranger")
-	foreign.hello.Identity, stores[0].hello.Identity, stores[1].hello.Identity = new(testIdentity), &testIdentity, &testIdentity
-	foreign.hello.Identity.Passphrase = "other"
-	foreign.start()
-	n.requireUnavailable(0, "1 of 2 have connected")
-	startStores(stores...)
-	n.requireUnavailable(0, `stranger of "other"`)
-	stopStores(foreign)
-	if status := n.requireWatermark(63); status.Identity != testIdentity {
-		t.Fatalf("identity: expected %+v, actual %+v", testIdentity, status.Identity)
-	}
+func TestCoordinatorRefusesTheDirectoryOfAnotherNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		requireNoError(t, n.stop())
+		writeCount := n.disk.GetWriteCount()
+		n.options.NodeID = "other"
+		n.start()
+		requireRefusal(t, n.done, n.stop, "its node_id is")
+		if actual := n.disk.GetWriteCount() - writeCount; actual > 1 { // MkdirAll of the existing directory counts.
+			t.Fatalf("writes: expected none, actual %d", actual)
+		}
+	})
 }
 
-func TestDrainOfTheLastCopiesNeedsTheOperatorsConsent(t *testing.T) {
-	for _, name := range []string{"running", "cold start"} {
-		t.Run(name, func(t *testing.T) {
+func TestStoreThatIsNoMemberDoesNotDecideThePassphrase(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		for _, store := range stores {
+			store.wipeDisk()
+			store.hello.Identity = &testIdentity
+		}
+		n.options.Passphrase = ""
+		n.restartEmpty()
+		foreign := n.newStore("stranger")
+		foreign.hello.Identity = new(testIdentity)
+		foreign.hello.Identity.Passphrase = "other"
+		foreign.start()
+		n.requireUnavailable(0, "store-a")
+		startStores(stores...)
+		if status := n.requireWatermark(0); status.Identity != testIdentity {
+			t.Fatalf("identity: expected %+v, actual %+v", testIdentity, status.Identity)
+		}
+	})
+}
+
+func TestCoordinatorWithoutAQuorumNamesTheAbsentStoresAndTheHalt(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, testSegmentCount-2), stores...)
+		n.waitForWatermark(447)
+		worker := n.startWorker("worker", nil)
+		worker.waitForLease(t, testSegmentSize.Range(testSegmentCount-1))
+		worker.mutex.Lock()
+		worker.results = []protocol.LeaseResult{
+			{LeaseProgress: worker.leases[0], Outcome: protocol.OutcomeUnsupported, Message: "protocol 99", Ledger: 448},
+		}
+		worker.mutex.Unlock()
+		halt := n.waitForStatus("the sync halts", func(status *protocol.Status) bool { return status.State == protocol.StateHalted }).Halt
+		time.Sleep(quietDuration)
+		stopStores(stores[1:]...)
+		for range 2 { // as the leader, and after a restart
+			for _, text := range []string{"store-b", "store-c", "halted before: " + halt.Message} {
+				n.requireUnavailable(0, text)
+			}
+			n.restart()
+		}
+	})
+}
+
+// Only store-b holds the watermark 127 after the fault.
+func TestColdStartWaitsForTheNewestStore(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"empty disks": true, "old disks": false} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
-			upload(listReceipts(0, 1), stores[0], stores[1])
+			upload(listReceipts(0, 0), stores...)
+			n.waitForWatermark(63)
+			coordinatorDisk, storeDisk := copyDisk(t, n.disk), stores[0].copyDisk()
+			if isEmpty {
+				coordinatorDisk, storeDisk = memfs.New(), newStoreDisk(t)
+			}
+			n.stopStoresInTurn(stores[2])
+			upload(listReceipts(1, 1), stores[0], stores[1])
 			n.waitForWatermark(127)
-			if stopStores(stores[:2]...); name == "cold start" {
-				n.restart("")
-				n.requireUnavailable(0, "not [store-a store-b]")
-			} else {
-				n.waitForProblem(protocol.PartyCluster, "1 stores are connected")
-			}
-			for _, store := range stores[:2] {
-				requireErrorText(t, n.drainStore(store.hello.Name), "last copies of 127 ledgers")
-				requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
-			}
+			stores[1].waitForWatermark(127)
+
+			stopStores(stores[0], stores[1])
+			stores[0].storeDisk = storeDisk
+			n.options.StoreTimeout, n.options.ReplacesSettings = time.Second, true
+			n.restartOn(coordinatorDisk)
+			startStores(stores[0], stores[2])
+			n.requireUnavailable(lateDuration, "store-b")
+			stores[1].start()
 			n.requireWatermark(127)
-			reply, err := transport.CallLeader[protocol.Empty, protocol.WatermarkReply](t.Context(), n.client, protocol.GetWatermarkProcedure, &protocol.Empty{})
-			if requireNoError(t, err); !strings.Contains(reply.NotCurrent, "no connected store has ledgers 1..127") {
-				t.Fatalf("expected the missing ledgers in NotCurrent, actual %q", reply.NotCurrent)
-			}
 		})
 	}
 }
 
-func TestSettingIsRefusedWithoutAMajorityOfTheStores(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	stopStores(stores...)
-	n.waitForProblem(protocol.PartyCluster, "store store-a at")
-	requireErrorText(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir()}}), "cannot be persisted")
+func TestOldCoordinatorLearnsTheStoresThatWereAddedSince(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		oldDisk := copyDisk(t, n.disk)
+		stores = append(stores, n.startStore("store-b"), n.startStore("store-c"))
+		n.addStore("store-b")
+		n.addStore("store-c")
+		n.waitForMembers("store-a", "store-b", "store-c")
+		n.stopStoresInTurn(stores[0])
+		upload(listReceipts(0, 1), stores[1])
+		n.waitForWatermark(127)
+		stopStores(stores[1:]...)
+		n.restartOn(oldDisk)
+		stores[0].start()
+		n.requireUnavailable(lateDuration, "store-b")
+		startStores(stores[1:]...)
+		n.requireWatermark(127)
+	})
+}
+
+func TestDrainedStoresThatReturnFirstDoNotDecideTheWatermark(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 1), stores[0], stores[2])
+		n.waitForWatermark(127)
+		n.stopStoresInTurn(stores[0], stores[1])
+		added := []*fakeStore{n.startStore("store-d"), n.startStore("store-e")}
+		n.addStore("store-d")
+		n.addStore("store-e")
+		requireNoError(t, n.drainStore("store-a"))
+		requireNoError(t, n.drainStore("store-b"))
+		n.waitForMembers("store-c", "store-d", "store-e")
+		upload(listReceipts(2, 4), added...)
+		n.waitForWatermark(319)
+
+		stopStores(stores[2], added[0], added[1])
+		n.restartEmpty()
+		startStores(stores[0], stores[1])
+		n.requireUnavailable(lateDuration, "store-c")
+		stores[2].start()
+		n.requireUnavailable(0, "store-d")
+		startStores(added...)
+		n.requireWatermark(319)
+		n.waitForMembers("store-c", "store-d", "store-e")
+	})
+}
+
+func TestColdStartContinuesOnceTheDeadStoreIsDeclaredLost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload([]*chain.Receipt{newReceipt(1, 10)}, stores[0], stores[2])
+		n.waitForWatermark(10)
+		if reply, err := n.removeLost("store-c", false); err != nil || !reply.HasQuorum || !reply.IsStore {
+			t.Fatalf("in a running node: expected a reply with a quorum and a store, actual %+v and %v", reply, err)
+		}
+		stopStores(stores...)
+		n.restart()
+		startStores(stores[:2]...)
+		upload(append([]*chain.Receipt{newReceipt(11, 63)}, listReceipts(1, testSegmentCount-1)...), stores[0], stores[1])
+		worker := n.startWorker("worker", nil)
+		if n.requireUnavailable(lateDuration, "member remove --lost"); len(worker.listLeases()) > 0 {
+			t.Fatalf("expected no lease during the cold start, actual %+v", worker.listLeases())
+		}
+		_, err := n.removeLost("store-c", false)
+		requireNoError(t, err)
+		n.waitForWatermark(511)
+		n.waitForMembers("store-a", "store-b")
+	})
 }
 
 // The absent majority may have reported a higher watermark than the remaining store knows.
-func TestDrainOfAnUnheardMajorityNeedsTheOperatorsConsent(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, 1), stores[0], stores[1])
-	n.waitForWatermark(127)
-	_, _ = stores[1].stop(), stores[2].stop()
-	n.restart("")
-	n.requireUnavailable(0, "not [store-b store-c]")
-	if err := n.drainStore("store-c"); err == nil || !strings.Contains(err.Error(), "--discard-last-copies") {
-		t.Fatalf("expected a refusal, actual %v", err)
-	}
-}
-
-// Two stores move to a coordinator that replaces the test node's, which keeps running with the third.
-func TestReplacedSingleCoordinatorIsFencedByTheStores(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	n.options.IsSupervised = false
-	n.restart("")
-	upload(listReceipts(0, 0), stores...)
-	n.waitForWatermark(63)
-	stopStores(stores[0])
-	n.requireWatermark(63)
-	stopStores(stores[1])
-	n.requireUnavailable(0, "[store-a store-b] are not connected")
-	stores[1].start()
-	n.waitForWatermark(63)
-}
-
-func TestDeletionOfTheMembersFileStartsANewNode(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	n.options.MembersPath = filepath.Join(t.TempDir(), "members")
-	n.restart("")
-	n.waitForWatermark(0)
-	stopStores(stores...)
-	n.wipeCatalog()
-	n.startStore("store-b")
-	n.requireUnavailable(0, n.options.MembersPath+" on coordinator lists the members [store-a]")
-	requireNoError(t, os.Remove(n.options.MembersPath))
-	n.waitForWatermark(0)
-}
-
-func TestColdStartNamesTheHaltWhileItWaits(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, testSegmentCount-2), stores...)
-	n.waitForWatermark(447)
-	worker := n.startWorker("worker", nil)
-	worker.waitForLease(t, testSegmentSize.Range(testSegmentCount-1))
-	worker.mutex.Lock()
-	worker.results = []protocol.LeaseResult{{LeaseProgress: worker.leases[0], Outcome: protocol.OutcomeUnsupported, Message: "protocol 99", Ledger: 448}}
-	worker.mutex.Unlock()
-	halt := n.waitForStatus("the sync halts", func(status *protocol.Status) bool { return status.State == protocol.StateHalted }).Halt
-	// The command returns after a save of the catalog.
-	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
-	stopStores(stores[2])
-	n.restart("")
-	n.requireUnavailable(0, "halted before this cold start: "+halt.Message)
-}
-
-func TestHalfOfTheStoresDoNotConfirmASingleCoordinator(t *testing.T) {
-	n, stores := newTestNode(t, 2)
-	n.options.IsSupervised = false
-	n.restart("")
-	n.waitForWatermark(0)
-	stopStores(stores[1])
-	n.requireUnavailable(0, "[store-b] are not connected")
-	n.requireUnavailable(0, "Progress: 0.0%")
+func TestLossOfAMajorityNeedsTheOperatorsConsent(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 1), stores...)
+		n.waitForWatermark(127)
+		time.Sleep(lateDuration)
+		stopStores(stores...)
+		n.restart()
+		stores[0].start()
+		n.requireUnavailable(lateDuration, "store-b")
+		_, _ = n.removeLost("store-b", false) // One of three may be accepted.
+		_, err := n.removeLost("store-c", false)
+		requireErrorText(t, err, "--unsafe")
+		n.requireUnavailable(lateDuration, "store-c")
+		for _, name := range []string{"store-b", "store-c"} {
+			_, err = n.removeLost(name, true)
+			requireNoError(t, err)
+		}
+		n.requireWatermark(127)
+	})
 }

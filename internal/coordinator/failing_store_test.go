@@ -11,30 +11,34 @@ import (
 )
 
 func TestUnstitchedSegmentOfAnAbsentStoreIsReplayed(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
-	for _, store := range stores {
-		store.update(func() { store.ignoresCopies = true })
-	}
-	upload(listReceipts(0, 0), stores[0])
-	upload(listReceipts(1, testSegmentCount-1), stores[1:]...)
-	n.waitForStatus("the leader knows every segment", func(status *protocol.Status) bool {
-		return !slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Segments == 0 })
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+		for _, store := range stores {
+			store.update(func() { store.ignoresCopies = true })
+		}
+		upload(listReceipts(0, 0), stores[0])
+		upload(listReceipts(1, testSegmentCount-1), stores[1:]...)
+		n.waitForStatus("the leader knows every segment", func(status *protocol.Status) bool {
+			return !slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return store.Segments == 0 })
+		})
+		stopStores(stores[0])
+		n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
+		upload(listReceipts(0, 0), stores[1:]...)
+		n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
 	})
-	stopStores(stores[0])
-	n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
-	upload(listReceipts(0, 0), stores[1:]...)
-	n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
 }
 
 func TestStoreWithoutAnInventoryIsLostAfterTheTimeout(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, 0), stores[0], stores[1])
-	n.waitForWatermark(63)
-	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
-	stores[0].update(func() { stores[0].isInventoryStuck = true })
-	n.restart("")
-	testutil.WaitUntil(t, "the segment is copied", func() bool { return stores[2].countSegments() == 1 })
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 0), stores[0], stores[1])
+		n.waitForWatermark(63)
+		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
+		stores[0].update(func() { stores[0].isInventoryStuck = true })
+		n.restart()
+		testutil.WaitUntil(t, "the segment is copied", func() bool { return stores[2].countSegments() == 1 })
+	})
 }
 
 func TestChangesThatWouldStopTheWatermarkAreRefused(t *testing.T) {
@@ -42,7 +46,7 @@ func TestChangesThatWouldStopTheWatermarkAreRefused(t *testing.T) {
 		"full disk":      func(store *fakeStore) { store.isDiskFull = true },
 		"failing writes": func(store *fakeStore) { store.hasWriteFailure = true },
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
 			stores[2].update(func() { setFault(stores[2]) })
 			upload(listReceipts(0, 0), stores[1:]...) // The report with the segment also has the fault.
@@ -61,51 +65,51 @@ func TestChangesThatWouldStopTheWatermarkAreRefused(t *testing.T) {
 }
 
 func TestLastCopyOnAStoreWithoutAnInventoryIsReplayedAfterTheTimeout(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, 0), stores[0], stores[1])
-	upload(listReceipts(1, testSegmentCount-1), stores[1], stores[2])
-	n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
-	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
-	stopStores(stores...)
-	stores[0].isInventoryStuck = true
-	delete(stores[1].receipts, testSegmentSize.Range(0))
-	delete(stores[2].receipts, testSegmentSize.Range(0))
-	n.restart("")
-	startStores(stores...)
-	n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 0), stores[0], stores[1])
+		upload(listReceipts(1, testSegmentCount-1), stores[1], stores[2])
+		n.waitForWatermark(testSegmentSize.Range(testSegmentCount - 1).Last)
+		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: 3 * time.Second}}))
+		stopStores(stores...)
+		stores[0].isInventoryStuck = true
+		delete(stores[1].receipts, testSegmentSize.Range(0))
+		delete(stores[2].receipts, testSegmentSize.Range(0))
+		n.restart()
+		startStores(stores...)
+		n.startWorker("worker", nil).waitForLease(t, testSegmentSize.Range(0))
+	})
 }
 
 func TestLeaderDoesNotAwaitTheInventoryOfAnUninitializedStore(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, 0), stores[0], stores[1])
-	n.waitForWatermark(63)
-	requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
-	stopStores(stores...)
-	stores[0].isInventoryStuck, stores[0].hasInitializationFailure = true, true
-	delete(stores[1].receipts, testSegmentSize.Range(0))
-	delete(stores[2].receipts, testSegmentSize.Range(0))
-	n.restart("")
-	startStores(stores...)
-	n.waitForStatus("the leader has started", func(status *protocol.Status) bool {
-		return status.State != protocol.StateStarting && status.Watermark == 63
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 0), stores[0], stores[1])
+		n.waitForWatermark(63)
+		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{StoreTimeout: time.Hour}}))
+		stopStores(stores...)
+		stores[0].isInventoryStuck, stores[0].hasInitializationFailure = true, true
+		delete(stores[1].receipts, testSegmentSize.Range(0))
+		delete(stores[2].receipts, testSegmentSize.Range(0))
+		n.restart()
+		startStores(stores...)
+		n.waitForStatus("the leader has started", func(status *protocol.Status) bool {
+			return status.State != protocol.StateStarting && status.Watermark == 63
+		})
 	})
 }
 
 func TestAddedStoreThatCannotWriteIsNamedAndStopsNothing(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	n.options.Stores = 2
-	n.restart("")
-	n.waitForWatermark(0)
-	added := n.newStore("store-b")
-	added.isRecordStuck = true
-	added.start()
-	n.waitForProblem(protocol.PartyCluster, "store store-b cannot join until it has written its record")
-	upload(listReceipts(0, 0), stores[0])
-	n.waitForWatermark(63)
-	added.update(func() { added.isRecordStuck = false })
-	n.waitForMembers(stores[0], "store-a", "store-b")
-
-	added.update(func() { added.isRecordStuck = true })
-	n.restart("")
-	n.requireUnavailable(0, "store store-b cannot write its record")
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		added := n.newStore("store-b")
+		added.isRecordStuck = true
+		added.start()
+		n.addStore("store-b")
+		n.waitForProblem(protocol.PartyLocalDisk, "store-b cannot write")
+		upload(listReceipts(0, 0), stores[0])
+		n.waitForWatermark(63)
+		added.update(func() { added.isRecordStuck = false })
+		added.waitForWatermark(63)
+	})
 }

@@ -4,20 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"ledgersync/internal/coordinator/catalog"
+	"github.com/prometheus/client_golang/prometheus"
+
 	"ledgersync/internal/engine"
+	"ledgersync/internal/platform/dial"
+	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
@@ -30,12 +36,19 @@ const (
 	testTimeout = time.Minute
 	// quietDuration is how long a test watches for something that must not happen.
 	quietDuration = 500 * time.Millisecond
+	// lateDuration outlasts every grace period of a leader.
+	lateDuration = unknownStoreGrace + time.Second
+
+	testPort      = 1
+	testDirectory = "/data"
 )
 
 var testIdentity = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: engine.NameReplay, Passphrase: "test", SegmentSize: testSegmentSize}
 
 func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
+	if os.Getenv("LEDGERSYNC_TEST_LOG") == "" {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
 	os.Exit(m.Run())
 }
 
@@ -103,78 +116,183 @@ func startTask(t *testing.T, task func(context.Context) error) (stop func() erro
 	return stop, finished
 }
 
-// testNode is one real coordinator, which fake stores and workers reach over TLS.
-type testNode struct {
-	*testing.T
-	options Options
-	// listener keeps the port across restarts.
-	listener  *net.TCPListener
-	client    *transport.LeaderClient
-	addresses []string
-	stop      func() error
-	done      <-chan struct{}
-	// replicas holds the coordinators of newReplicatedNode.
-	replicas []*testNode
+// runInBubble runs body in virtual time, so that a busy machine makes no timer expire.
+func runInBubble(t *testing.T, body func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // Goroutines that still sleep must end before the test does.
+		body(t)
+	})
 }
 
-// newTestNode starts a node with two replicas, or one on a single store, and that many connected stores.
+// runSubtestInBubble is t.Run and runInBubble.
+func runSubtestInBubble(t *testing.T, name string, body func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { runInBubble(t, body) })
+}
+
+// testProcess is one start of a program on the in-memory network.
+type testProcess struct {
+	process *memnet.Process
+	// stop kills the process, and returns its error.
+	stop func() error
+	done <-chan struct{}
+}
+
+// startProcess runs task on host until it is stopped or the test ends.
+func (n *testNode) startProcess(host string, task func(context.Context, net.Listener, *transport.Credentials) error) testProcess {
+	process := n.network.StartProcess(host)
+	listener, err := process.Listen(testPort)
+	requireNoError(n.T, err)
+	credentials := n.credentials.WithDialer(process.Dial)
+	stop, done := startTask(n.T, func(ctx context.Context) error {
+		defer process.Kill()
+		defer context.AfterFunc(ctx, process.Kill)()
+		return task(dial.WithFunc(ctx, process.Dial), listener, credentials)
+	})
+	return testProcess{process: process, stop: stop, done: done}
+}
+
+func getAddress(host string) string { return fmt.Sprintf("%s:%d", host, testPort) }
+
+// testNode is real coordinators, and fake stores and workers with real members of the consensus. It needs a bubble.
+type testNode struct {
+	*testing.T
+	network     *memnet.Network
+	credentials *transport.Credentials
+	// options is for the next start of any coordinator.
+	options Options
+	client  *transport.LeaderClient
+	// The first of coordinators is embedded.
+	*testCoordinator
+	coordinators []*testCoordinator
+	serverCount  int
+}
+
+type testCoordinator struct {
+	testProcess
+	node     *testNode
+	name     string
+	disk     *memfs.FS
+	registry *prometheus.Registry
+}
+
+// newTestNode starts a node with one coordinator and storeCount stores. It has two replicas, or one on a single store.
 func newTestNode(t *testing.T, storeCount int) (*testNode, []*fakeStore) {
-	t.Parallel()
+	return startTestNode(t, 1, storeCount)
+}
+
+func startTestNode(t *testing.T, coordinatorCount, storeCount int) (n *testNode, stores []*fakeStore) {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	requireNoError(t, err)
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireNoError(t, err)
-	n := &testNode{T: t, listener: listener, addresses: []string{listener.Addr().String()}, client: transport.NewLeaderClient(credentials, []string{listener.Addr().String()})}
-	t.Cleanup(func() { n.client.Close(); _ = listener.Close() })
-	n.options = Options{
-		Name: "coordinator", Credentials: credentials, Engine: testIdentity.Engine, Passphrase: testIdentity.Passphrase,
-		IsSupervised: true, SegmentSize: testSegmentSize, Stores: storeCount, Mirrors: []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}},
-		Catalog: catalog.Options{Name: "coordinator", Directory: filepath.Join(t.TempDir(), "catalog"), Credentials: credentials},
-	}
+	n = &testNode{T: t, network: memnet.New(), credentials: credentials, options: Options{
+		NodeID: "node", Directory: testDirectory, Engine: testIdentity.Engine, Passphrase: testIdentity.Passphrase,
+		SegmentSize: testSegmentSize, Mirrors: []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}},
+	}}
 	for _, receipt := range listReceipts(0, testSegmentCount-1) {
-		n.options.TrustedHashes = append(n.options.TrustedHashes, chain.Anchor{Ledger: receipt.Range.Last, Hash: receipt.End.HeaderHash})
+		n.options.TrustedHashes = append(n.options.TrustedHashes, newTrueAnchor(receipt.Range.Last))
 	}
-	n.start()
-	var stores []*fakeStore
+	for index := range coordinatorCount {
+		c := &testCoordinator{node: n, name: fmt.Sprint("coordinator-", index), disk: memfs.New()}
+		n.coordinators = append(n.coordinators, c)
+		n.options.Coordinators = append(n.options.Coordinators, getAddress(c.name))
+	}
 	for index := range storeCount {
-		stores = append(stores, n.startStore("store-"+string(rune('a'+index))))
+		stores = append(stores, n.newStore("store-"+string(rune('a'+index))))
+		n.options.StoreNames = append(n.options.StoreNames, stores[index].hello.Name)
 	}
-	n.waitForWatermark(0)
+	n.connectClient()
+	n.testCoordinator = n.coordinators[0]
+	for _, c := range n.coordinators {
+		c.start()
+	}
+	startStores(stores...)
+	n.waitForStatus("every store is connected", func(status *protocol.Status) bool {
+		return !slices.ContainsFunc(status.Stores, func(store protocol.StoreStatus) bool { return !store.Connected })
+	})
 	return n, stores
 }
 
-func (n *testNode) start() {
-	file, err := n.listener.File()
-	requireNoError(n.T, err)
-	defer file.Close()
-	options := n.options
-	options.Listener, err = net.FileListener(file)
-	requireNoError(n.T, err)
-	n.stop, n.done = startTask(n.T, func(ctx context.Context) error { return Run(ctx, options) })
+func (n *testNode) connectClient() {
+	process := n.network.StartProcess("client")
+	n.client = transport.NewLeaderClient(n.credentials.WithDialer(process.Dial), n.options.Coordinators)
+	n.Cleanup(process.Kill)
 }
 
-// restart stops the coordinator and starts it from directory, or from its own if that is empty.
-func (n *testNode) restart(directory string) {
-	requireNoError(n.T, n.stop())
-	if directory != "" {
-		n.options.Catalog.Directory = directory
-	}
-	n.start()
+func (c *testCoordinator) start() {
+	c.registry = prometheus.NewRegistry()
+	options := c.node.options
+	options.Name = c.name
+	options.Address = getAddress(c.name)
+	options.FS = c.disk
+	options.Registerer = c.registry
+	c.testProcess = c.node.startProcess(c.name, func(ctx context.Context, listener net.Listener, credentials *transport.Credentials) error {
+		options.Listener = listener
+		options.Credentials = credentials
+		return Run(ctx, options)
+	})
 }
 
-// copyCatalog returns a copy of the directory of the idle catalog.
-func (n *testNode) copyCatalog() string {
-	time.Sleep(quietDuration) // etcd commits its database in batches
-	copyFiles := func() (directory string, err error) {
-		directory = filepath.Join(n.TempDir(), "copy")
-		return directory, os.CopyFS(directory, os.DirFS(n.options.Catalog.Directory))
+func (c *testCoordinator) restart() { c.restartOn(c.disk) }
+
+func (c *testCoordinator) restartEmpty() { c.restartOn(memfs.New()) }
+
+func (c *testCoordinator) restartOn(disk *memfs.FS) {
+	requireNoError(c.node.T, c.stop())
+	c.disk = disk
+	c.start()
+}
+
+// copyDisk returns a copy of the directory of an idle process.
+func copyDisk(t *testing.T, disk *memfs.FS) *memfs.FS {
+	time.Sleep(quietDuration)
+	names, err := disk.List(testDirectory)
+	requireNoError(t, err)
+	duplicate := memfs.New()
+	requireNoError(t, duplicate.MkdirAll(testDirectory))
+	for _, name := range names {
+		content, err := vfs.ReadFile(disk, filepath.Join(testDirectory, name))
+		requireNoError(t, errors.Join(err, vfs.WriteFile(duplicate, filepath.Join(testDirectory, name), content)))
 	}
-	directory, err := copyFiles()
-	if errors.Is(err, os.ErrNotExist) { // the catalog removes its count of unfinished starts once, soon after a start
-		directory, err = copyFiles()
+	return duplicate
+}
+
+// replaceWithNewNode restarts every process on an empty disk.
+func (n *testNode) replaceWithNewNode(stores ...*fakeStore) {
+	for _, store := range stores {
+		store.wipeDisk()
 	}
+	n.restartEmpty()
+	startStores(stores...)
+}
+
+// startServer serves handler on the in-memory network, and returns its URL. No proxy applies to its host, and no real socket has its port.
+func (n *testNode) startServer(handler http.HandlerFunc) string {
+	process := n.network.StartProcess("127.0.0.1")
+	n.serverCount++
+	listener, err := process.Listen(100_000 + n.serverCount)
 	requireNoError(n.T, err)
-	return directory
+	n.Cleanup(process.Kill)
+	go func() { _ = http.Serve(listener, handler) }()
+	return "http://" + listener.Addr().String()
+}
+
+func (n *testNode) administer(request protocol.AdminRequest) error {
+	ctx, cancel := context.WithTimeout(n.Context(), testTimeout)
+	defer cancel()
+	_, err := transport.CallLeader[protocol.AdminRequest, protocol.AdminReply](ctx, n.client, protocol.AdministerProcedure, &request)
+	return err
+}
+
+func (n *testNode) changeSettings(change protocol.SettingsChange) {
+	n.Helper()
+	requireNoError(n.T, n.administer(protocol.AdminRequest{ChangeSettings: &change}))
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("expected an error with %q, actual %v", expected, err)
+	}
 }
 
 func (n *testNode) getStatus(timeout time.Duration) (*protocol.Status, error) {
@@ -185,8 +303,13 @@ func (n *testNode) getStatus(timeout time.Duration) (*protocol.Status, error) {
 
 func (n *testNode) waitForStatus(description string, condition func(*protocol.Status) bool) (status *protocol.Status) {
 	n.Helper()
+	var err error
+	defer func() {
+		if n.Failed() {
+			n.Logf("last status %+v, error %v", status, err)
+		}
+	}()
 	testutil.WaitUntil(n.T, description, func() bool {
-		var err error
 		status, err = n.getStatus(testTimeout)
 		if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting {
 			return false
@@ -247,262 +370,4 @@ func requireRefusal(t *testing.T, done <-chan struct{}, stop func() error, text 
 	if refusal, ok := errors.AsType[*transport.RefusedError](stop()); !ok || !strings.Contains(refusal.Reason, text) {
 		t.Fatalf("expected a refusal with %q, actual %v", text, stop())
 	}
-}
-
-// fakeStore speaks the store's side of the protocol. Its disk is record and receipts.
-type fakeStore struct {
-	node    *testNode
-	hello   protocol.Hello
-	address string
-	stop    func() error
-	done    <-chan struct{}
-
-	mutex    sync.Mutex
-	record   protocol.Record
-	receipts map[chain.Range]*chain.Receipt
-	marks    map[chain.SegmentID]bool
-	digests  []chain.Hash
-	foreign  []chain.Range
-	peers    *protocol.PeerReport
-	// isRecordStuck makes the store acknowledge no record, as with a failing disk.
-	isRecordStuck     bool
-	hasAcceptedRecord bool // since the last start
-	wasAdmitted       bool // likewise
-	isDrained         bool
-	ignoresCopies     bool
-	copyFailure       string // if not empty, every copy fails with it
-	unpublished       *protocol.Record
-	pending           protocol.StoreReport
-
-	isDiskFull, hasWriteFailure, isInventoryStuck bool
-	hasInitializationFailure                      bool
-}
-
-func (n *testNode) newStore(name string) *fakeStore {
-	return &fakeStore{node: n, address: name + ":1", hello: protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name},
-		marks: map[chain.SegmentID]bool{}, receipts: map[chain.Range]*chain.Receipt{}}
-}
-
-func (n *testNode) startStore(name string) *fakeStore {
-	s := n.newStore(name)
-	s.start()
-	return s
-}
-
-func (s *fakeStore) start() {
-	s.update(func() { s.hasAcceptedRecord, s.wasAdmitted = false, false })
-	credentials, addresses := s.node.options.Credentials, s.node.addresses
-	s.stop, s.done = startTask(s.node.T, func(ctx context.Context) error {
-		client := transport.NewLeaderClient(credentials, addresses)
-		client.ClientName = s.hello.Name
-		defer client.Close()
-		var confirmations sync.WaitGroup
-		defer confirmations.Wait()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		confirmations.Go(func() { _ = transport.RunSessions(ctx, client, protocol.ConfirmSessionProcedure, s.newConfirmSession) })
-		return transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, func() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
-			s.update(func() {
-				s.pending = protocol.StoreReport{Hello: &protocol.StoreHello{Hello: s.hello, Address: s.address, HasAcceptedRecord: s.hasAcceptedRecord}, Record: new(s.record), DigestChecksum: chain.ComputeDigestChecksum(s.digests)}
-				s.pending.Hello.Digests, s.pending.Hello.WasAdmitted = protocol.NewDigestSample(s.digests), s.wasAdmitted
-				for ledgers := range s.receipts {
-					s.pending.Hello.Ledgers = append(s.pending.Hello.Ledgers, ledgers)
-				}
-			})
-			return transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand]{SendReports: s.sendReports, ApplyCommand: s.applyCommand}
-		})
-	})
-}
-
-func (s *fakeStore) newConfirmSession() transport.SessionHandler[protocol.ConfirmReport, protocol.ConfirmCommand] {
-	var sequence uint64
-	return transport.SessionHandler[protocol.ConfirmReport, protocol.ConfirmCommand]{
-		SendReports: func(ctx context.Context, send func(*protocol.ConfirmReport) error) (err error) {
-			for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				report := &protocol.ConfirmReport{Name: s.hello.Name}
-				s.update(func() { report.Sequence, report.Persisted = sequence, s.record.GetLeadership() })
-				err = send(report)
-			}
-			return err
-		},
-		ApplyCommand: func(_ context.Context, command *protocol.ConfirmCommand) error {
-			s.update(func() { sequence = command.Sequence })
-			return nil
-		},
-	}
-}
-
-func (s *fakeStore) update(change func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	change()
-}
-
-func (s *fakeStore) sendReports(ctx context.Context, send func(*protocol.StoreReport) error) (err error) {
-	for ; err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		var report protocol.StoreReport
-		s.update(func() {
-			report, s.pending = s.pending, protocol.StoreReport{}
-			report.DigestCount, report.DiskFull, report.HasWriteFailure = len(s.digests), s.isDiskFull, s.hasWriteFailure
-			report.Peers, report.HasRecordFailure = s.peers, s.unpublished != nil
-			report.InventoryComplete = report.InventoryComplete && !s.isInventoryStuck
-			report.HasInitializationFailure = s.hasInitializationFailure
-		})
-		err = send(&report)
-	}
-	return err
-}
-
-func (s *fakeStore) applyCommand(_ context.Context, command *protocol.StoreCommand) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if command.Epoch != 0 && command.Epoch < s.record.Epoch {
-		return errors.New("stale epoch")
-	}
-	s.wasAdmitted = s.wasAdmitted || command.Settings != nil
-	if command.Inventory != nil {
-		s.pending.Changes, s.pending.InventoryComplete = nil, true
-		for _, receipt := range s.receipts {
-			if id := receipt.GetSegmentID(); s.marks[id] && testSegmentSize.IsFull(id.Range) && id.Range.Last < command.Inventory.ReceiptsFrom {
-				s.pending.Held = append(s.pending.Held, protocol.HeldRun{First: id.Range.First, Digests: []uint64{id.Digest}})
-			} else {
-				s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt, IsMarked: s.marks[id]})
-			}
-		}
-		s.pending.Digests = s.digests[min(command.Inventory.DigestsFrom, len(s.digests)):]
-	}
-	s.applySegmentChecks(command)
-	if s.unpublished = cmp.Or(command.Publish, s.unpublished); s.unpublished != nil && !s.isRecordStuck {
-		if s.unpublished.Watermark.Ledger < s.record.Watermark.Ledger {
-			s.unpublished.Watermark = s.record.Watermark
-		}
-		s.record, s.pending.Record, s.unpublished = *s.unpublished, s.unpublished, nil
-		s.hasAcceptedRecord = true
-	}
-	for _, request := range command.Copy {
-		if s.copyFailure != "" {
-			s.pending.Copied = append(s.pending.Copied, protocol.CopyResult{Range: request.Range, Failure: s.copyFailure})
-		} else if !s.ignoresCopies {
-			s.addReceipts(newReceipt(request.Range.First, request.Range.Last))
-		}
-	}
-	for _, ledgers := range slices.Concat(command.Delete, command.SetAside, command.Foreign) {
-		delete(s.receipts, ledgers)
-		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Removed: ledgers})
-	}
-	s.isDrained = command.Drained
-	return nil
-}
-
-// applySegmentChecks requires the mutex.
-func (s *fakeStore) applySegmentChecks(command *protocol.StoreCommand) {
-	if len(command.Digests) > 0 {
-		s.digests = slices.Concat(s.digests[:command.DigestStart], command.Digests)
-	}
-	for _, id := range command.Stitched {
-		s.marks[id] = true
-	}
-	s.foreign = append(s.foreign, command.Foreign...)
-	for _, query := range command.ReadLedgers {
-		if receipt := s.receipts[query.Segment.Range]; receipt != nil && receipt.GetSegmentID() == query.Segment {
-			last := receipt.GetRunningDigest()
-			s.pending.Ledgers = append(s.pending.Ledgers, protocol.LedgerHashes{
-				Query: query, HeaderHash: newBoundary(query.Ledger).HeaderHash, RunningDigest: newRunningDigest(query.Ledger, chain.Sequence(last[3])|chain.Sequence(last[4])<<8),
-			})
-		}
-	}
-	for _, ledgers := range command.Verify {
-		s.pending.Verified = append(s.pending.Verified, protocol.Verification{Range: ledgers, IsIntact: s.receipts[ledgers] != nil})
-	}
-}
-
-// addReceipts requires the mutex.
-func (s *fakeStore) addReceipts(receipts ...*chain.Receipt) {
-	for _, receipt := range receipts {
-		s.receipts[receipt.Range] = receipt
-		s.pending.Changes = append(s.pending.Changes, protocol.SegmentChange{Receipt: receipt})
-	}
-}
-
-func upload(receipts []*chain.Receipt, stores ...*fakeStore) {
-	for _, s := range stores {
-		s.update(func() { s.addReceipts(receipts...) })
-	}
-}
-
-func (s *fakeStore) getRecord() (record protocol.Record) {
-	s.update(func() { record = s.record })
-	return record
-}
-
-func (s *fakeStore) countSegments() (count int) {
-	s.update(func() { count = len(s.receipts) })
-	return count
-}
-
-func (s *fakeStore) wipeDisk() {
-	_ = s.stop()
-	s.record, s.unpublished, s.receipts = protocol.Record{}, nil, map[chain.Range]*chain.Receipt{}
-	s.marks, s.digests = map[chain.SegmentID]bool{}, nil
-}
-
-// fakeWorker accepts leases and makes no progress, but shows activity.
-type fakeWorker struct {
-	stop func() error
-	done <-chan struct{}
-
-	mutex   sync.Mutex
-	leases  []protocol.LeaseProgress
-	mirrors []protocol.MirrorStats
-	results []protocol.LeaseResult // for the next report
-}
-
-func (n *testNode) startWorker(name string, identity *protocol.Identity) *fakeWorker {
-	w := &fakeWorker{}
-	handler := transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand]{
-		SendReports: func(ctx context.Context, send func(*protocol.WorkerReport) error) (err error) {
-			hello := &protocol.Hello{Version: protocol.Version, FormatVersion: protocol.FormatVersion, Name: name, Identity: identity}
-			for activity := uint64(0); err == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				leases := w.listLeases()
-				for index := range leases {
-					activity++
-					leases[index].Activity = activity
-				}
-				w.mutex.Lock()
-				report := &protocol.WorkerReport{Hello: hello, Leases: leases, Mirrors: w.mirrors, Results: w.results}
-				w.results = nil
-				w.mutex.Unlock()
-				err, hello = send(report), nil
-			}
-			return err
-		},
-		ApplyCommand: func(_ context.Context, command *protocol.WorkerCommand) error {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.leases = slices.DeleteFunc(w.leases, func(held protocol.LeaseProgress) bool {
-				return slices.Contains(command.Cancel, held.ID) || slices.ContainsFunc(command.Leases, func(lease protocol.Lease) bool { return lease.ID == held.ID })
-			})
-			for _, lease := range command.Leases {
-				w.leases = append(w.leases, protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: lease.Range.First - 1, Uploaded: lease.Range.First - 1})
-			}
-			return nil
-		},
-	}
-	w.stop, w.done = startTask(n.T, func(ctx context.Context) error {
-		return transport.RunSessions(ctx, n.client, protocol.WorkerSessionProcedure, func() transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand] { return handler })
-	})
-	return w
-}
-
-func (w *fakeWorker) listLeases() []protocol.LeaseProgress {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return slices.Clone(w.leases)
-}
-
-func (w *fakeWorker) waitForLease(t *testing.T, expected chain.Range) {
-	t.Helper()
-	testutil.WaitUntil(t, "a worker has the lease of "+expected.String(), func() bool {
-		return slices.ContainsFunc(w.listLeases(), func(lease protocol.LeaseProgress) bool { return lease.Range == expected })
-	})
 }

@@ -1,21 +1,20 @@
 package coordinator
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/coordinator/inventory"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
 )
 
-// These limits keep the stores within their share of the record.
-const (
-	maxStoreNameBytes = 63
-	maxListedStores   = 128
-)
+// maxStoreListBytes is the share of the record that the list of stores may use, which suffices for over 100.
+const maxStoreListBytes = consensus.MaxRecordBytes - maxSettingsBytes - recordMarginBytes
 
 func countActiveStores(record *protocol.Record) (count int) {
 	for _, store := range record.Stores {
@@ -36,21 +35,19 @@ func listMemberNames(record *protocol.Record) (names []string) {
 }
 
 // planAddition returns the change that makes name an active member.
-func planAddition(name string) (recordChange, error) {
-	if len(name) > maxStoreNameBytes {
-		return nil, newRefusal("the store's name has %d bytes, and the limit is %d", len(name), maxStoreNameBytes)
-	}
+func planAddition(name string) recordChange {
 	return func(record *protocol.Record) error {
 		if store := record.FindStore(name); store != nil {
 			store.State = protocol.MemberActive
 			return nil
 		}
-		if len(record.Stores) >= maxListedStores {
-			return newRefusal("the node has had %d stores, which is the limit; reuse the name of a drained one", len(record.Stores))
-		}
 		record.Stores = append(record.Stores, protocol.StoreMember{Member: protocol.Member{Name: name}, State: protocol.MemberActive})
+		if encoded, _ := json.Marshal(record.Stores); len(encoded) > maxStoreListBytes {
+			return newRefusal("the list of the node's stores would take %d bytes, and the limit is %d; reuse the name of a drained one",
+				len(encoded), maxStoreListBytes)
+		}
 		return nil
-	}, nil
+	}
 }
 
 // planCancellation returns the change that makes a draining or drained store active again.
@@ -58,7 +55,7 @@ func (s *storeSet) planCancellation(name string) (recordChange, error) {
 	if s.record.FindStore(name) == nil {
 		return nil, newRefusal("store %q is neither a member nor drained; the members are %v", name, listMemberNames(s.record))
 	}
-	return planAddition(name)
+	return planAddition(name), nil
 }
 
 // planDrain returns the change that starts to move the segments of a connected member. It
@@ -146,16 +143,20 @@ func (s *storeSet) updateDrains() {
 	for _, store := range s.members {
 		// The ledgers that are not stitched again yet may be in the inventory that is on the way.
 		awaitsInventory := store.Condition == inventory.Unknown && p.stitcher.GetWatermark().Ledger < p.floor.Ledger
-		store.isLeaving = store.Draining && !awaitsInventory && p.unavailable.IsEmpty() && p.table.IsDispensable(store.Store)
-		p.table.SetLeaving(store.Store, store.isLeaving)
+		store.isDispensable = store.Draining && !awaitsInventory && p.unavailable.IsEmpty() && p.table.IsDispensable(store.Store)
 	}
 }
 
-func (s *storeSet) listLeaving() (names []string) {
+// startRemovals returns the dispensable stores, for the next commit. Until the next call, which follows
+// that commit, their copies do not count: a late upload to one of them must not advance the watermark.
+func (s *storeSet) startRemovals() (names []string) {
 	for name, store := range s.members {
-		if store.isLeaving && s.record.FindStore(name).State == protocol.MemberDraining {
+		state := s.record.FindStore(name).State
+		isDue := store.isDispensable && state == protocol.MemberDraining
+		if isDue {
 			names = append(names, name)
 		}
+		s.prefix.table.SetLeaving(store.Store, isDue || state == protocol.MemberRemoved)
 	}
 	return names
 }

@@ -11,7 +11,7 @@ import (
 
 func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
-		options := Options{Stores: 1, Mirrors: []protocol.MirrorConfig{{URL: url}}}
+		options := Options{Mirrors: []protocol.MirrorConfig{{URL: url}}}
 		request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: getMirrorName(url) + "/", MaxConcurrency: 8}}
 		settings, err := changeSettings(mergeSettings(protocol.NodeSettings{}, options, 1), request, 1)
 		requireNoError(t, err)
@@ -20,7 +20,7 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 		}
 		for expectedCount, configured := range []string{url, "https://user:rotated@a.example/archive"} {
 			options.Mirrors = []protocol.MirrorConfig{{URL: configured}}
-			if messages := listIgnoredKeys(&settings, &options, 1); len(messages) != expectedCount {
+			if messages := listIgnoredKeys(&settings, &options); len(messages) != expectedCount {
 				t.Errorf("configured URL %s: expected %d messages, actual %q", configured, expectedCount, messages)
 			}
 		}
@@ -28,15 +28,17 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 }
 
 func TestFlagsReplaceAChangedMirrorAtTheNextStart(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
-		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
-	}
-	n.options.ReplacesSettings = true
-	n.restart("")
-	if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 2 || mirrors[0].MaxConcurrency != 0 || mirrors[1].MaxConcurrency != 8 {
-		t.Fatalf("expected the flag's mirror without a cap and the added one with it, actual %+v", mirrors)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
+			requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
+		}
+		n.options.ReplacesSettings = true
+		n.restart()
+		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 2 || mirrors[0].MaxConcurrency != 0 || mirrors[1].MaxConcurrency != 8 {
+			t.Fatalf("expected the flag's mirror without a cap and the added one with it, actual %+v", mirrors)
+		}
+	})
 }
 
 func TestCapsOfAMetaSourceAreNotSilentlyIgnored(t *testing.T) {
@@ -56,16 +58,16 @@ func TestLastArchiveBesideABackupIsNotRemoved(t *testing.T) {
 }
 
 func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	stores[0].wipeDisk()
-	n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}, {URL: "file://" + t.TempDir()}}
-	n.wipeCatalog()
-	stores[0].start()
-	n.waitForWatermark(0)
-	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
-	if err := n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL}); err == nil || !strings.Contains(err.Error(), "only meta source") {
-		t.Fatalf("expected a refusal for the only meta source, actual %v", err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}, {URL: "file://" + t.TempDir()}}
+		n.replaceWithNewNode(stores...)
+		n.waitForWatermark(0)
+		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+		if err := n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL}); err == nil || !strings.Contains(err.Error(), "only meta source") {
+			t.Fatalf("expected a refusal for the only meta source, actual %v", err)
+		}
+	})
 }
 
 func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
@@ -132,15 +134,6 @@ func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
 		if expected := settings.MetaSources[1:]; !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
 		}
-	}
-}
-
-func TestCountersOfAnEarlierVersionContinueUnderTheHiddenName(t *testing.T) {
-	const url = "https://a.example/keyofletters"
-	var use mirrorUse
-	use.restoreStats([]protocol.MirrorStats{{URL: url, Requests: 7}}, nil)
-	if actual := use.listStatus([]protocol.MirrorConfig{{URL: url}})[0]; actual.Requests != 7 || actual.URL == url {
-		t.Errorf("expected 7 requests under a hidden name, actual %+v", actual)
 	}
 }
 

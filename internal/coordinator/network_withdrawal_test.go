@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,21 +17,23 @@ import (
 )
 
 func TestWithdrawnTipIsNoLongerTheTarget(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	url, latest := startTipServer(t, testIdentity.Passphrase, newFalseAnchor(1<<20-1))
-	n.setNetwork(url)
-	n.waitForTarget(1<<20 - 1)
-	ledger := chain.Sequence(511)
-	hasTrueTarget := func(status *protocol.Status) bool {
-		ledger += chain.CheckpointLedgers
-		latest.Store(new(newTrueAnchor(ledger)))
-		return status.Target > 511 && status.Target < 1<<20-1
-	}
-	n.waitForStatus("the target is of the true chain", hasTrueTarget)
-	n.restart("")
-	if status := n.requireWatermark(0); status.Target > ledger {
-		t.Errorf("target after a restart: expected at most %d, actual %d", ledger, status.Target)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		url, latest := n.startTipServer(testIdentity.Passphrase, newFalseAnchor(1<<20-1))
+		n.setNetwork(url)
+		n.waitForTarget(1<<20 - 1)
+		ledger := chain.Sequence(511)
+		hasTrueTarget := func(status *protocol.Status) bool {
+			ledger += chain.CheckpointLedgers
+			latest.Store(new(newTrueAnchor(ledger)))
+			return status.Target > 511 && status.Target < 1<<20-1
+		}
+		n.waitForStatus("the target is of the true chain", hasTrueTarget)
+		n.restart()
+		if status := n.requireWatermark(0); status.Target > ledger {
+			t.Errorf("target after a restart: expected at most %d, actual %d", ledger, status.Target)
+		}
+	})
 }
 
 func TestOnlyAHealthyAdvancingEndpointWithdrawsATip(t *testing.T) {
@@ -81,8 +84,11 @@ func TestFailingEndpointKeepsItsLastAnswer(t *testing.T) {
 		fmt.Fprintf(writer, `{"result":{"passphrase":%q,"id":"%s","sequence":639}}`, testIdentity.Passphrase, newTrueAnchor(639).Hash)
 	}))
 	defer current.Close()
-	laggingURL, _ := startTipServer(t, testIdentity.Passphrase, newTrueAnchor(511))
-	client, err := tip.NewClient(current.URL, laggingURL)
+	var latest atomic.Pointer[chain.Anchor]
+	latest.Store(new(newTrueAnchor(511)))
+	lagging := httptest.NewServer(newTipHandler(testIdentity.Passphrase, &latest))
+	defer lagging.Close()
+	client, err := tip.NewClient(current.URL, lagging.URL)
 	requireNoError(t, err)
 	monitor, view := &networkMonitor{client: client}, tipView{}
 	testutil.WaitUntil(t, "the current endpoint has answered", func() bool {

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -15,22 +14,24 @@ import (
 )
 
 func TestAbsenceOfEveryWorkerIsAnErrorUntilOneConnects(t *testing.T) {
-	node, _ := newTestNode(t, 1)
-	worker := node.startWorker("worker", nil)
-	node.waitForStatus("the worker is connected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
-	_ = worker.stop()
-	if progress := node.waitForProblem(protocol.PartyCluster, "no worker is connected").Progress; progress.Limit != "" || progress.SecondsLeft != 0 {
-		t.Errorf("expected no limit and no time left, actual %+v", progress)
-	}
-	node.startWorker("worker", nil)
-	node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+	runInBubble(t, func(t *testing.T) {
+		node, _ := newTestNode(t, 1)
+		worker := node.startWorker("worker", nil)
+		node.waitForStatus("the worker is connected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
+		_ = worker.stop()
+		if progress := node.waitForProblem(protocol.PartyCluster, "no worker is connected").Progress; progress.Limit != "" || progress.SecondsLeft != 0 {
+			t.Errorf("expected no limit and no time left, actual %+v", progress)
+		}
+		node.startWorker("worker", nil)
+		node.waitForStatus("the error ends", func(status *protocol.Status) bool { return len(status.Errors) == 0 })
+	})
 }
 
 func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	for _, file := range []protocol.FileFailure{
 		{Path: archive.GetCheckpointPath(archive.CategoryLedger, 127), Range: chain.Range{First: 64, Last: 127}}, {Path: archive.GetBucketPath(chain.Hash{1})},
 	} {
-		workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
+		workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
 		(&workerSession{workers: workers}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
 		now = now.Add(minProblemDuration)
@@ -52,14 +53,16 @@ func hasErrorBesidesWorkerAbsence(status *protocol.Status) bool {
 }
 
 func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
-	node, stores := newTestNode(t, 3)
-	stopStores(stores[2])
-	node.waitForProblem(protocol.PartyCluster, "is not connected")
-	startStores(stores[2])
-	status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return !hasErrorBesidesWorkerAbsence(status) })
-	if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
-		t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
-	}
+	runInBubble(t, func(t *testing.T) {
+		node, stores := newTestNode(t, 3)
+		stopStores(stores[2])
+		node.waitForProblem(protocol.PartyCluster, "is not connected")
+		startStores(stores[2])
+		status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return !hasErrorBesidesWorkerAbsence(status) })
+		if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
+			t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
+		}
+	})
 }
 
 // requireUnresolvedError lets setReason change the text of an error that persists, and fails if the first text is then listed as resolved.
@@ -76,30 +79,32 @@ func (n *testNode) requireUnresolvedError(party protocol.Party, setReason func(r
 }
 
 func TestUnhealthyEndpointWithAChangingMessageIsNotResolved(t *testing.T) {
-	node, _ := newTestNode(t, 1)
-	endpoint := new(fakeEndpoint)
-	setReason := func(reason string) {
-		endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"error":{"code":-32603,"message":"`+reason+`"}}`))
-	}
-	setReason("initial reason")
-	endpoint.latest.Store(63)
-	server := httptest.NewServer(endpoint)
-	t.Cleanup(server.Close)
-	node.options.NetworkURLs = []string{server.URL}
-	node.wipeCatalog()
-	node.requireUnresolvedError(protocol.PartyTrust, setReason)
+	runInBubble(t, func(t *testing.T) {
+		node, _ := newTestNode(t, 1)
+		endpoint := new(fakeEndpoint)
+		setReason := func(reason string) {
+			endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"error":{"code":-32603,"message":"`+reason+`"}}`))
+		}
+		setReason("initial reason")
+		endpoint.latest.Store(63)
+		node.options.NetworkURLs = []string{node.startServer(endpoint.ServeHTTP)}
+		node.restartEmpty()
+		node.requireUnresolvedError(protocol.PartyTrust, setReason)
+	})
 }
 
 func TestFailingCopyWithAChangingMessageIsNotResolved(t *testing.T) {
-	node, stores := newTestNode(t, 2)
-	setReason := func(reason string) { stores[1].update(func() { stores[1].copyFailure = reason }) }
-	setReason("first reason")
-	upload(listReceipts(0, 0), stores[0])
-	node.requireUnresolvedError(protocol.PartyCluster, setReason)
+	runInBubble(t, func(t *testing.T) {
+		node, stores := newTestNode(t, 2)
+		setReason := func(reason string) { stores[1].update(func() { stores[1].copyFailure = reason }) }
+		setReason("first reason")
+		upload(listReceipts(0, 0), stores[0])
+		node.requireUnresolvedError(protocol.PartyCluster, setReason)
+	})
 }
 
 func TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker(t *testing.T) {
-	workers, now := newWorkerSet(newHub(testIdentity), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
+	workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 	workers.logger = slog.Default()
 	failLease := func(name string) {
 		(&workerSession{workers: workers, name: name}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: name + now.String()})

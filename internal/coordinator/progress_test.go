@@ -225,7 +225,7 @@ func TestErrorIsResolvedOnceItsCauseIsGone(t *testing.T) {
 }
 
 func TestDefaultStoreTimeoutIsTheTimeOfACopy(t *testing.T) {
-	stores := newStoreSet(newHub(testIdentity), nil, newPrefix(testSegmentSize, nil))
+	stores := newStoreSet(newHub(testIdentity, new(protocol.Record)), "", newPrefix(testSegmentSize, nil))
 	store := &member{Store: stores.prefix.table.AddStore(protocol.Member{Name: "a"})}
 	for storedBytes, expected := range map[uint64]time.Duration{1e9: time.Minute, 60e9: 10 * time.Minute, 4e12: time.Hour} {
 		store.StoredBytes = storedBytes

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -9,8 +8,8 @@ import (
 )
 
 func TestProvenanceReachesTheWatermarkDuringARepair(t *testing.T) {
-	for name, isCatalogLost := range map[string]bool{"unfinished segment": false, "catalog and full segment": true} {
-		t.Run(name, func(t *testing.T) {
+	for name, areReceiptsLost := range map[string]bool{"unfinished segment": false, "receipts and full segment": true} {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 1)
 			receipts := append(listReceipts(0, 2), newReceipt(192, 200), newReceipt(201, 210))
 			var expected []chain.Provenance
@@ -20,14 +19,16 @@ func TestProvenanceReachesTheWatermarkDuringARepair(t *testing.T) {
 			}
 			upload(receipts, stores...)
 			n.waitForWatermark(210)
-			lostRange, catalogDirectory := receipts[4].Range, ""
-			if isCatalogLost {
-				lostRange, catalogDirectory, expected = receipts[1].Range, filepath.Join(t.TempDir(), "empty"), slices.Delete(expected, 1, 2)
+			lostRange := receipts[4].Range
+			if stopStores(stores...); areReceiptsLost {
+				lostRange, expected = receipts[1].Range, slices.Delete(expected, 1, 2)
+				stores[0].wipeReplica()
+				n.restartEmpty()
 			}
-			for range 2 { // The second leader reads the catalog that the first has saved during the repair.
-				_ = stores[0].stop()
+			for range 2 { // The second leader reads what the first has saved during the repair.
+				stopStores(stores...)
 				delete(stores[0].receipts, lostRange)
-				n.restart(catalogDirectory)
+				n.restart()
 				stores[0].start()
 				status, audit := n.waitForWatermark(210), n.getAudit()
 				if !slices.Equal(status.Provenance, expected) || !slices.Equal(audit.Provenance, expected) {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -11,8 +12,12 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// maxTailProvenance keeps the record small. The segments have the complete list.
-const maxTailProvenance = 16
+const (
+	// maxTailProvenance keeps the record small. The segments have the complete list.
+	maxTailProvenance = 16
+	// recordMarginBytes is left for the changes that follow that of the tail.
+	recordMarginBytes = 4 << 10
+)
 
 // proposal is the changes of the record that are due. Each field is nil or empty if it changes nothing.
 //
@@ -32,7 +37,7 @@ type proposal struct {
 
 // buildProposal returns nil if the record is up to date.
 func (l *leader) buildProposal() *proposal {
-	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark(), drainedStores: l.stores.listLeaving()}
+	p := &proposal{settings: l.unsavedSettings, watermark: l.stores.findPreparedWatermark(), drainedStores: l.stores.startRemovals()}
 	if l.isWorking && l.isIdentityFound() && !l.hasIdentity() {
 		p.identity = new(l.identity)
 	}
@@ -57,6 +62,10 @@ func (p *proposal) applyTo(record *protocol.Record) error {
 	if p.stitched != nil && p.stitched.Ledger > record.Stitched.Ledger {
 		record.Stitched = *p.stitched
 		record.Tail = p.tail
+		// The tail only helps a repair, so it must not keep a record with large settings from being committed.
+		if encoded, _ := json.Marshal(record); len(encoded) > consensus.MaxRecordBytes-recordMarginBytes {
+			record.Tail = protocol.Tail{}
+		}
 	}
 	if p.watermark != nil && p.watermark.Ledger > record.Watermark.Ledger {
 		record.Watermark = *p.watermark

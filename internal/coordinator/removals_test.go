@@ -10,20 +10,22 @@ import (
 )
 
 func TestRemovedMirrorsNeverFillTheSettings(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	keptURL := "file://" + t.TempDir()
-	requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: keptURL}}))
-	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
-	for index := range 20 {
-		url := fmt.Sprintf("file:///absent/%d%s", index, strings.Repeat("/archive", 300))
-		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url}}))
-		for range 2 { // A client repeats the command after a lost reply.
-			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: url}))
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		keptURL := "file://" + t.TempDir()
+		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: keptURL}}))
+		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
+		for index := range 20 {
+			url := fmt.Sprintf("file:///absent/%d%s", index, strings.Repeat("/archive", 300))
+			requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url}}))
+			for range 2 { // A client repeats the command after a lost reply.
+				requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: url}))
+			}
 		}
-	}
-	if actual := n.waitForWatermark(0).Mirrors; len(actual) != 1 || actual[0].URL != getMirrorName(keptURL) {
-		t.Fatalf("mirrors: expected only %s, actual %+v", keptURL, actual)
-	}
+		if actual := n.waitForWatermark(0).Mirrors; len(actual) != 1 || actual[0].URL != getMirrorName(keptURL) {
+			t.Fatalf("mirrors: expected only %s, actual %+v", keptURL, actual)
+		}
+	})
 }
 
 func TestRemovalsOfConfiguredSourcesAreNeverPruned(t *testing.T) {

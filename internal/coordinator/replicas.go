@@ -10,6 +10,7 @@ import (
 	"ledgersync/internal/coordinator/stitcher"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/replication"
+	"ledgersync/internal/source/trust"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/transport"
 )
@@ -198,11 +199,26 @@ func (l *leader) LacksReceipts() bool {
 
 // RestoreReceipts implements replication.Restorer.
 func (l *leader) RestoreReceipts(receipts []*chain.Receipt) {
+	// Otherwise a mistyped trusted hash would have the node discard the segments that it contradicts.
+	if err := checkReceiptsAreTrusted(receipts, l.options.TrustedHashes); err != nil {
+		l.end(newMismatchError(err))
+		return
+	}
 	if err := l.extendReceipts(receipts); err != nil {
 		l.logger.Warn("a member's receipts contradict the node's, and are replaced", "error", err)
 	}
 	l.updateReplicas()
 	l.wakeStep.Notify()
+}
+
+func checkReceiptsAreTrusted(receipts []*chain.Receipt, trusted []chain.Anchor) error {
+	for _, receipt := range receipts {
+		index, isTrusted := slices.BinarySearchFunc(trusted, receipt.Range.Last, compareAnchorLedger)
+		if isTrusted && trusted[index].Hash != receipt.End.HeaderHash {
+			return &trust.ConflictError{Ledger: receipt.Range.Last, Known: receipt.End.HeaderHash, New: trusted[index].Hash}
+		}
+	}
+	return nil
 }
 
 // extendReceipts stitches those of receipts, which is in ascending order, that the record has settled and the prefix lacks.

@@ -5,61 +5,61 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"ledgersync/internal/coordinator/recovery"
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/source/clonesource"
 	"ledgersync/internal/wire/protocol"
 )
 
-func TestInheritedSegmentSizeOutlastsTheSourceAndTheCatalog(t *testing.T) {
-	n, stores := newTestNode(t, 2)
-	upload(listReceipts(0, 1), stores...)
-	n.waitForWatermark(127)
-	requireSize := func(status *protocol.Status) {
-		if status.Identity.SegmentSize != testSegmentSize {
-			t.Fatalf("segment size: expected %d, actual %d", testSegmentSize, status.Identity.SegmentSize)
+func TestInheritedSegmentSizeOutlastsTheSourceAndEveryRecord(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 2)
+		upload(listReceipts(0, 1), stores...)
+		n.waitForWatermark(127)
+		requireSize := func(status *protocol.Status) {
+			if status.Identity.SegmentSize != testSegmentSize {
+				t.Fatalf("segment size: expected %d, actual %d", testSegmentSize, status.Identity.SegmentSize)
+			}
 		}
-	}
-	n.options.SegmentSize, n.options.SourceSegmentSize = 0, 2*testSegmentSize
-	n.restart("")
-	requireSize(n.waitForWatermark(127))
+		n.options.SegmentSize, n.options.SourceSegmentSize = 0, 2*testSegmentSize
+		n.restart()
+		requireSize(n.waitForWatermark(127))
 
-	// The empty store connects first.
-	stores[0].wipeDisk()
-	_ = stores[1].stop() // Its error is the cancellation.
-	stores[1].hello.Identity, n.options.SourceSegmentSize = new(testIdentity), 0
-	n.restart(t.TempDir())
-	stores[0].start()
-	n.requireUnavailable(quietDuration, "1 of 2")
-	stores[1].start()
-	requireSize(n.waitForWatermark(127))
+		// Only the identity file of the last store to connect remains.
+		stores[0].wipeDisk()
+		stopStores(stores[1])
+		stores[1].state = consensus.State{}
+		stores[1].hello.Identity = new(testIdentity)
+		n.options.SourceSegmentSize = 0
+		n.restartEmpty()
+		stores[0].start()
+		n.requireUnavailable(quietDuration, "store-b")
+		stores[1].start()
+		requireSize(n.waitForWatermark(127))
+	})
 }
 
 func TestRestoreWaitsForTheRepairOfItsManifest(t *testing.T) {
 	for name, hasStoppedNode := range map[string]bool{"alone": false, "beside a stopped node": true} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 1)
 			backup := t.TempDir()
 			manifestPath := filepath.Join(backup, clonesource.ManifestKey)
 			requireNoError(t, os.WriteFile(manifestPath, []byte("damaged"), 0o600))
 			n.options.SegmentSize, n.options.Mirrors, n.options.CloneSources = 0, nil, []string{"file://" + backup}
 			if hasStoppedNode {
-				node := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-				t.Cleanup(node.Close)
-				n.options.CloneSources = append(n.options.CloneSources, node.URL)
+				url := n.startServer(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+				n.options.CloneSources = append(n.options.CloneSources, url)
 			}
 			for _, url := range n.options.CloneSources {
 				n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: url, IsCloneSource: true})
 			}
 			n.options.TransientTimeout = quietDuration
-			stores[0].wipeDisk()
-			n.restart(t.TempDir())
-			stores[0].start()
+			n.replaceWithNewNode(stores...)
 			halt := n.waitForStatus("the sync halts", func(status *protocol.Status) bool { return status.Halt != nil && status.Halt.Settled }).Halt
 			if halt.File.Path != clonesource.ManifestKey || len(halt.File.Answers) != len(n.options.CloneSources) {
 				t.Fatalf("expected a halt at %s with the answer of each source, actual %+v", clonesource.ManifestKey, halt.File)
@@ -95,14 +95,14 @@ func TestContradictedSegmentSizeIsNeverConfirmed(t *testing.T) {
 		"a store with the assumed size": func(l *leader) { _ = l.confirmSegmentSize(testSegmentSize) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := &leader{server: new(server), hub: newHub(testIdentity), machine: recovery.New(recovery.State{}, recovery.Config{StoreCount: 1}, false)}
+			l := &leader{server: new(server), hub: newHub(testIdentity, new(protocol.Record))}
 			l.ctx, l.end = context.WithCancelCause(t.Context())
 			l.isSegmentSizeAssumed = true
 			if err := l.confirmSegmentSize(2 * testSegmentSize); err == nil {
 				t.Fatal("another segment size: expected an error, actual none")
 			}
 			applyEvent(l)
-			if l.hasIdentity() || l.getCatalogIdentity().Passphrase != "" {
+			if l.isIdentityFound() {
 				t.Fatalf("expected no identity to distribute or save, actual %+v", l.identity)
 			}
 		})

@@ -14,7 +14,7 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// maxSettingsBytes leaves half of the record for the stores and the tail.
+// maxSettingsBytes leaves a third of the record for the stores and the tail.
 const maxSettingsBytes = 32 << 10
 
 // mergeSettings returns stored with what options may change. A configuration fills the values that the node

@@ -22,14 +22,16 @@ func TestMirrorIsRemovedFromOversizedSettings(t *testing.T) {
 }
 
 func TestConfigurationThatOverflowsTheRecordIsRefused(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	mirrors := n.options.Mirrors
-	n.options.Mirrors = listSignedMirrors(40)
-	n.restart("")
-	requireRefusal(t, n.done, n.stop, "and the limit is")
-	n.options.Mirrors = mirrors
-	n.start()
-	if status := n.waitForWatermark(0); len(status.Mirrors) != len(mirrors) {
-		t.Fatalf("mirrors: expected %d, actual %d", len(mirrors), len(status.Mirrors))
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		mirrors := n.options.Mirrors
+		n.options.Mirrors = listSignedMirrors(40)
+		n.restart()
+		requireRefusal(t, n.done, n.stop, "and the limit is")
+		n.options.Mirrors = mirrors
+		n.start()
+		if status := n.waitForWatermark(0); len(status.Mirrors) != len(mirrors) {
+			t.Fatalf("mirrors: expected %d, actual %d", len(mirrors), len(status.Mirrors))
+		}
+	})
 }

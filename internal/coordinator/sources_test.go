@@ -8,29 +8,31 @@ import (
 )
 
 func TestFlagsRestoreARemovedSourceAtTheNextStart(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	n.options.ReplacesSettings = true
-	n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
-	n.options.MetaSources = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
-	for range 2 {
-		n.restart("")
-		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 3 {
-			t.Fatalf("after a start: expected 3 sources, actual %+v", mirrors)
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		n.options.ReplacesSettings = true
+		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
+		n.options.MetaSources = []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}}
+		for range 2 {
+			n.restart()
+			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 3 {
+				t.Fatalf("after a start: expected 3 sources, actual %+v", mirrors)
+			}
+			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
+			requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+			if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
+				t.Fatalf("after the removals: expected 1 source, actual %+v", mirrors)
+			}
 		}
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
-		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
-		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
-			t.Fatalf("after the removals: expected 1 source, actual %+v", mirrors)
-		}
-	}
+	})
 }
 
 func TestAddingARemovedMetaSourceRestoresIt(t *testing.T) {
 	lake := protocol.MirrorConfig{URL: "https://lake.example"}
-	options := Options{Stores: 1, Mirrors: []protocol.MirrorConfig{{URL: "https://archive.example"}}, MetaSources: []protocol.MirrorConfig{lake}}
+	options := Options{Mirrors: []protocol.MirrorConfig{{URL: "https://archive.example"}}, MetaSources: []protocol.MirrorConfig{lake}}
 	settings, err := changeSettings(mergeSettings(protocol.NodeSettings{}, options, 1), &protocol.AdminRequest{RemoveMirror: lake.URL}, 1)
 	requireNoError(t, err)
-	if messages := listIgnoredKeys(&settings, &options, 1); len(messages) != 1 {
+	if messages := listIgnoredKeys(&settings, &options); len(messages) != 1 {
 		t.Errorf("expected a message about the removed source, actual %q", messages)
 	}
 	settings, err = changeSettings(settings, &protocol.AdminRequest{SetMirror: &lake}, 1)
@@ -56,13 +58,15 @@ func TestPredictedHaltEndsWhenTheWatermarkPassesIt(t *testing.T) {
 }
 
 func TestRestartWithinARunKeepsTheMirrorCommands(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	n.options.ReplacesSettings, n.options.RunID = true, "run"
-	n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
-	n.restart("")
-	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))
-	n.restart("")
-	if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
-		t.Fatalf("expected 1 source, actual %+v", mirrors)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		n.options.ReplacesSettings, n.options.RunID = true, "run"
+		n.options.Mirrors = append(n.options.Mirrors, protocol.MirrorConfig{URL: "file://" + t.TempDir()})
+		n.restart()
+		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.requireWatermark(0).Mirrors[0].URL}))
+		n.restart()
+		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 1 {
+			t.Fatalf("expected 1 source, actual %+v", mirrors)
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -47,7 +46,7 @@ func TestOtherMetaNeverReplacesStitchedShortSegments(t *testing.T) {
 		"ends below it":          {newForkedReceipt(1, 19, 15)},
 		"continues another path": {newForkedReceipt(21, 21, 15), newForkedReceipt(22, 22, 15)},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 1)
 			stitched := []*chain.Receipt{newReceipt(1, 10), newReceipt(11, 19), newReceipt(20, 20)}
 			upload(stitched, stores...)
@@ -66,44 +65,49 @@ func TestOtherMetaNeverReplacesStitchedShortSegments(t *testing.T) {
 }
 
 func TestNewLeaderKeepsTheContentOfLostShortSegments(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	upload([]*chain.Receipt{newReceipt(1, 20)}, stores...)
-	n.waitForWatermark(20)
-	_ = stores[0].stop()
-	clear(stores[0].receipts)
-	n.restart("")
-	stores[0].start()
-	n.waitForWatermark(20)
-	for _, other := range []*chain.Receipt{newForkedReceipt(1, 30, 15), newForkedReceipt(1, 20, 15)} {
-		upload([]*chain.Receipt{other}, stores...)
-		stores[0].waitForStitched()
-		stores[0].requireUnmarked(other)
-	}
-	upload([]*chain.Receipt{newReceipt(1, 25)}, stores...)
-	n.waitForWatermark(25)
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		upload([]*chain.Receipt{newReceipt(1, 20)}, stores...)
+		n.waitForWatermark(20)
+		_ = stores[0].stop()
+		clear(stores[0].receipts)
+		n.restart()
+		stores[0].start()
+		n.waitForWatermark(20)
+		for _, other := range []*chain.Receipt{newForkedReceipt(1, 30, 15), newForkedReceipt(1, 20, 15)} {
+			upload([]*chain.Receipt{other}, stores...)
+			stores[0].waitForStitched()
+			stores[0].requireUnmarked(other)
+		}
+		upload([]*chain.Receipt{newReceipt(1, 25)}, stores...)
+		n.waitForWatermark(25)
+	})
 }
 
-func TestRebuiltCatalogChecksARepairWithTheStoresDigests(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	stitched := listReceipts(0, 3)
-	upload(stitched, stores...)
-	n.waitForWatermark(255)
-	_ = stores[0].stop()
-	delete(stores[0].receipts, stitched[1].Range)
-	n.restart(filepath.Join(t.TempDir(), "empty"))
-	stores[0].start()
-	n.waitForWatermark(255)
-	other := newForkedReceipt(64, 127, 100)
-	upload([]*chain.Receipt{other}, stores...)
-	stores[0].waitForStitched(stitched[0], stitched[2], stitched[3])
-	stores[0].requireUnmarked(other)
-	upload(listReceipts(1, 4), stores...)
-	n.waitForWatermark(319)
+func TestLeaderWithoutReceiptsChecksARepairWithTheStoresDigests(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		stitched := listReceipts(0, 3)
+		upload(stitched, stores...)
+		n.waitForWatermark(255)
+		_ = stores[0].stop()
+		delete(stores[0].receipts, stitched[1].Range)
+		stores[0].wipeReplica()
+		n.restartEmpty()
+		stores[0].start()
+		n.waitForWatermark(255)
+		other := newForkedReceipt(64, 127, 100)
+		upload([]*chain.Receipt{other}, stores...)
+		stores[0].waitForStitched(stitched[0], stitched[2], stitched[3])
+		stores[0].requireUnmarked(other)
+		upload(listReceipts(1, 4), stores...)
+		n.waitForWatermark(319)
+	})
 }
 
 func TestSegmentsOfAnotherChainAreNoReplicas(t *testing.T) {
 	for name, isMarked := range map[string]bool{"copied files": false, "with their marks": true} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 2)
 			stitched := listReceipts(0, 2)
 			upload(stitched, stores...)
@@ -124,27 +128,29 @@ func TestSegmentsOfAnotherChainAreNoReplicas(t *testing.T) {
 }
 
 func TestDigestsOfAnotherNodeAreReplaced(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	upload(listReceipts(0, 2), stores...)
-	n.waitForWatermark(191)
-	for _, count := range []int{2, 3, 5} {
-		_ = stores[0].stop()
-		expected := stores[0].digests
-		stores[0].digests = slices.Repeat([]chain.Hash{{9}}, count)
-		stores[0].start()
-		testutil.WaitUntil(t, "the store has the stitched digests", func() (isEqual bool) {
-			stores[0].update(func() { isEqual = len(expected) == 3 && slices.Equal(stores[0].digests, expected) })
-			return isEqual
-		})
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		upload(listReceipts(0, 2), stores...)
+		n.waitForWatermark(191)
+		for _, count := range []int{2, 3, 5} {
+			_ = stores[0].stop()
+			expected := stores[0].digests
+			stores[0].digests = slices.Repeat([]chain.Hash{{9}}, count)
+			stores[0].start()
+			testutil.WaitUntil(t, "the store has the stitched digests", func() (isEqual bool) {
+				stores[0].update(func() { isEqual = len(expected) == 3 && slices.Equal(stores[0].digests, expected) })
+				return isEqual
+			})
+		}
+	})
 }
 
 func TestNewSegmentIsComparedWithATrustedHashWithinIt(t *testing.T) {
 	for _, ledger := range []chain.Sequence{100, 110} {
-		t.Run(fmt.Sprint("ledger ", ledger), func(t *testing.T) {
+		runSubtestInBubble(t, fmt.Sprint("ledger ", ledger), func(t *testing.T) {
 			n, stores := newTestNode(t, 1)
 			n.options.TrustedHashes = []chain.Anchor{newTrueAnchor(30), newFalseAnchor(ledger), newTrueAnchor(511)}
-			n.restart("")
+			n.restart()
 			first, contradicting := newReceipt(1, 63), newReceipt(64, 110)
 			upload([]*chain.Receipt{first, contradicting}, stores...)
 			n.waitForProblem(protocol.PartyReplay, "different chains")
@@ -192,33 +198,37 @@ func TestTrustedHashesOfASegmentAreReadInBoundedBatches(t *testing.T) {
 }
 
 func TestNewLeaderComparesASingleTrustedHashBelowManyCheckpoints(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	receipts := listReceipts(0, maxAnchorReads+1)
-	n.options.TrustedHashes = nil
-	for _, receipt := range receipts {
-		n.options.TrustedHashes = append(n.options.TrustedHashes, newTrueAnchor(receipt.Range.Last))
-	}
-	n.restart("")
-	upload(receipts, stores...)
-	n.waitForWatermark(receipts[len(receipts)-1].Range.Last)
-	n.options.TrustedHashes = append([]chain.Anchor{newFalseAnchor(30)}, n.options.TrustedHashes...)
-	n.restart("")
-	requireRefusal(t, n.done, n.stop, "their ledger 30 has the hash")
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		receipts := listReceipts(0, maxAnchorReads+1)
+		n.options.TrustedHashes = nil
+		for _, receipt := range receipts {
+			n.options.TrustedHashes = append(n.options.TrustedHashes, newTrueAnchor(receipt.Range.Last))
+		}
+		n.restart()
+		upload(receipts, stores...)
+		n.waitForWatermark(receipts[len(receipts)-1].Range.Last)
+		n.options.TrustedHashes = append([]chain.Anchor{newFalseAnchor(30)}, n.options.TrustedHashes...)
+		n.restart()
+		requireRefusal(t, n.done, n.stop, "their ledger 30 has the hash")
+	})
 }
 
 func TestTrustedHashOfAnotherChainWithinASegmentIsRefused(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	upload(listReceipts(0, 2), stores...)
-	n.waitForWatermark(191)
-	n.options.TrustedHashes = []chain.Anchor{{Ledger: 100, Hash: newBoundary(100).HeaderHash}}
-	n.restart("")
-	n.waitForWatermark(191)
-	n.options.TrustedHashes = []chain.Anchor{{Ledger: 101, Hash: chain.Hash{9}}}
-	n.restart("")
-	requireRefusal(t, n.done, n.stop, "their ledger 101 has the hash")
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		upload(listReceipts(0, 2), stores...)
+		n.waitForWatermark(191)
+		n.options.TrustedHashes = []chain.Anchor{{Ledger: 100, Hash: newBoundary(100).HeaderHash}}
+		n.restart()
+		n.waitForWatermark(191)
+		n.options.TrustedHashes = []chain.Anchor{{Ledger: 101, Hash: chain.Hash{9}}}
+		n.restart()
+		requireRefusal(t, n.done, n.stop, "their ledger 101 has the hash")
+	})
 }
 
-func TestNewLeaderDoesNotPassSegmentsThatOnlyTheCatalogHas(t *testing.T) {
+func TestNewLeaderDoesNotPassSegmentsThatOnlyTheReceiptsHave(t *testing.T) {
 	t.Parallel()
 	p := newTestPrefix()
 	for _, receipt := range listReceipts(0, 2) {
@@ -266,7 +276,7 @@ func (p *prefix) addSegments(t *testing.T, name string, changes ...protocol.Segm
 	store := p.table.AddStore(protocol.Member{Name: name})
 	p.table.SetCondition(store, inventory.Connected)
 	p.applyChanges(time.Now(), store, nil, changes)
-	requireNoError(t, p.stitchSegments(time.Now(), newWorkerSet(newHub(testIdentity), p, 0, 0).scheduler))
+	requireNoError(t, p.stitchSegments(time.Now(), newWorkerSet(newHub(testIdentity, new(protocol.Record)), p, 0, 0).scheduler))
 }
 
 func TestWrongRepairIsRejectedWithoutTheStoresDigests(t *testing.T) {

@@ -12,7 +12,7 @@ func TestUnreachableOrFailingStoreGivesUpTheSurplusCopies(t *testing.T) {
 		"unreachable":    func(healthy, _ *fakeStore) { healthy.update(func() { healthy.peers = new(protocol.PeerReport) }) },
 		"failing writes": func(_, faulty *fakeStore) { faulty.update(func() { faulty.hasWriteFailure = true }) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 2)
 			setFault(stores[1], stores[0])
 			upload(listReceipts(0, 3), stores...)
@@ -27,18 +27,21 @@ func TestUnreachableOrFailingStoreGivesUpTheSurplusCopies(t *testing.T) {
 }
 
 func TestOneOfTwoStoresIsReplacedAlthoughItCannotWriteItsRecord(t *testing.T) {
-	n, stores := newTestNode(t, 3)
-	upload(listReceipts(0, 0), stores[:2]...)
-	n.waitForWatermark(63)
-	requireNoError(t, n.drainStore("store-c"))
-	n.waitForStatus("store-c has left", func(status *protocol.Status) bool { return len(status.Stores) == 2 })
-	stores[1].update(func() { stores[1].isRecordStuck = true })
-	added := n.startStore("store-d")
-	n.waitForStatus("store-d is listed", func(status *protocol.Status) bool { return len(status.Stores) == 3 })
-	requireNoError(t, n.drainStore("store-b"))
-	upload(listReceipts(1, 1), stores[0], added)
-	n.waitForStatus("store-b has left", func(status *protocol.Status) bool { return status.Watermark == 127 && len(status.Stores) == 2 })
-	if actual := added.countSegments(); actual != 2 {
-		t.Fatalf("segments of store-d: expected 2, actual %d", actual)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 0), stores[:2]...)
+		n.waitForWatermark(63)
+		requireNoError(t, n.drainStore("store-c"))
+		n.waitForStatus("store-c has left", func(status *protocol.Status) bool { return len(status.Stores) == 2 })
+		stores[1].update(func() { stores[1].isRecordStuck = true })
+		added := n.startStore("store-d")
+		n.addStore("store-d")
+		n.waitForMembers("store-a", "store-b", "store-d")
+		requireNoError(t, n.drainStore("store-b"))
+		upload(listReceipts(1, 1), stores[0], added)
+		n.waitForStatus("store-b has left", func(status *protocol.Status) bool { return status.Watermark == 127 && len(status.Stores) == 2 })
+		if actual := added.countSegments(); actual != 2 {
+			t.Fatalf("segments of store-d: expected 2, actual %d", actual)
+		}
+	})
 }

@@ -27,11 +27,11 @@ type storeSession struct {
 	// pending collects the requests for the next command.
 	pending protocol.StoreCommand
 
-	waits                            protocol.StoreWaits  // as last reported
-	peers                            *protocol.PeerReport // likewise
-	hasBlockedRead, hasRecordFailure bool                 // likewise
-	hasInitializationFailure         bool                 // likewise
-	isInventoryRequested             bool
+	waits                    protocol.StoreWaits  // as last reported
+	peers                    *protocol.PeerReport // likewise
+	hasBlockedRead           bool                 // likewise
+	hasInitializationFailure bool                 // likewise
+	isInventoryRequested     bool
 	// recordedStart is the InventoryRequest.DigestsFrom of the session.
 	recordedStart int
 	// recorded, held and changes collect the inventory until it is complete.
@@ -156,7 +156,8 @@ func (s *storeSession) applyReport(now time.Time, report *protocol.StoreReport) 
 		set.limit.addStoreWaits(s.waits, report.Waits)
 	}
 	s.reportTime, s.waits, s.hasInitializationFailure = now, report.Waits, report.HasInitializationFailure
-	s.peers, s.hasBlockedRead, s.hasRecordFailure = cmp.Or(report.Peers, s.peers), report.HasBlockedRead, report.HasRecordFailure
+	s.peers = cmp.Or(report.Peers, s.peers)
+	s.hasBlockedRead = report.HasBlockedRead
 	s.prepared = max(s.prepared, report.Prepared)
 	if report.Prepared > 0 || report.InventoryComplete || len(report.Changes)+len(report.Ledgers)+len(report.Verified) > 0 {
 		set.wakeStep.Notify()

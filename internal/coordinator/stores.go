@@ -54,8 +54,8 @@ type member struct {
 	hasInventory bool
 	// hasWriteFailure is that of the store's last report.
 	hasWriteFailure bool
-	// isLeaving is true while the store is draining and no longer needed.
-	isLeaving bool
+	// isDispensable is true while the store is draining and no longer needed.
+	isDispensable bool
 	// copyFailure is the last failed copy to the store, or nil.
 	copyFailure *protocol.Problem
 }

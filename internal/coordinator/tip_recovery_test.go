@@ -4,13 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"ledgersync/internal/stellar/chain"
-	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -47,10 +45,10 @@ func TestNoEndpointEndsAColdStart(t *testing.T) {
 		"healthy and lagging":    newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":63}}`),
 		"healthy at a later one": newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`),
 	} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
 			upload(listReceipts(0, 1), stores...)
-			testutil.WaitUntil(t, "the last store has the watermark", func() bool { return stores[2].getRecord().Watermark.Ledger == 127 })
+			stores[2].waitForWatermark(127)
 			stopStores(stores[2])
 			stores[0].wipeDisk()
 			stores[1].wipeDisk()
@@ -58,18 +56,16 @@ func TestNoEndpointEndsAColdStart(t *testing.T) {
 			endpoint := new(fakeEndpoint)
 			endpoint.latest.Store(63)
 			endpoint.serveHealth.Store(serveHealth)
-			server := httptest.NewServer(endpoint)
-			t.Cleanup(server.Close)
-			n.options.NetworkURLs, n.options.TrustedHashes = []string{server.URL}, n.options.TrustedHashes[:1]
-			n.wipeCatalog()
+			n.options.NetworkURLs, n.options.TrustedHashes = []string{n.startServer(endpoint.ServeHTTP)}, n.options.TrustedHashes[:1]
+			n.restartEmpty()
 			upload(listReceipts(0, 0), stores[:2]...)
 			startStores(stores[:2]...)
-			n.requireUnavailable(lateDuration, "2 of 3 have connected")
+			n.requireUnavailable(lateDuration, "store-c")
 
 			endpoint.latest.Store(127)
 			endpoint.serveHealth.Store(newHealthHandler(http.StatusOK, `{"result":{"status":"healthy","latestLedger":127}}`))
 			upload(listReceipts(1, 1), stores[:2]...)
-			n.requireUnavailable(0, "2 of 3 have connected")
+			n.requireUnavailable(0, "store-c")
 			stores[2].start()
 			n.requireWatermark(127)
 		})
@@ -79,19 +75,19 @@ func TestNoEndpointEndsAColdStart(t *testing.T) {
 // The connected majority is at the highest trusted hash, which the absent stores have passed.
 func TestOutdatedStoresAtTheTargetDoNotEndAColdStart(t *testing.T) {
 	for _, name := range []string{"rolled back", "drained"} {
-		t.Run(name, func(t *testing.T) {
+		runSubtestInBubble(t, name, func(t *testing.T) {
 			n, stores := newTestNode(t, 3)
 			outdated := stores[:2]
 			upload(listReceipts(0, 0), stores...)
-			for _, store := range stores {
-				testutil.WaitUntil(t, "the store has the watermark", func() bool { return store.getRecord().Watermark.Ledger == 63 })
-			}
-			oldRecord := stores[0].getRecord()
+			n.waitForWatermark(63)
+			oldDisks := []storeDisk{stores[0].copyDisk(), stores[1].copyDisk()}
 			current := stores
 			if name == "drained" {
-				stopStores(outdated...)
 				current = []*fakeStore{stores[2], n.startStore("store-d"), n.startStore("store-e")}
-				n.waitForStatus("the new stores wait", func(status *protocol.Status) bool { return len(status.Stores) == 5 })
+				n.addStore("store-d")
+				n.addStore("store-e")
+				n.waitForMembers("store-a", "store-b", "store-c", "store-d", "store-e")
+				n.stopStoresInTurn(outdated...)
 				for _, store := range outdated { // The copy on store-c may have been deleted as a surplus one.
 					requireNoError(t, n.administer(protocol.AdminRequest{DrainStore: store.hello.Name, DiscardsLastCopies: true}))
 				}
@@ -100,15 +96,13 @@ func TestOutdatedStoresAtTheTargetDoNotEndAColdStart(t *testing.T) {
 			n.waitForWatermark(127)
 
 			stopStores(current...)
-			for _, store := range outdated {
-				store.wipeDisk()
-				store.record = oldRecord
+			for index, store := range outdated {
+				store.storeDisk = oldDisks[index]
 			}
-			upload(listReceipts(0, 0), outdated...)
 			n.options.TrustedHashes = n.options.TrustedHashes[:1]
-			n.wipeCatalog()
+			n.restartEmpty()
 			startStores(outdated...)
-			n.requireUnavailable(quietDuration, "2 of 3 have connected, not [store-c]")
+			n.requireUnavailable(quietDuration, "store-c")
 			startStores(slices.DeleteFunc(slices.Clone(current), func(store *fakeStore) bool { return slices.Contains(outdated, store) })...)
 			n.requireWatermark(127)
 		})

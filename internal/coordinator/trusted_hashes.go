@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +30,7 @@ func isSubsumed(anchors []chain.Anchor, index int) bool {
 // compareTrustedHashes returns the lowest conflict among the unstitched ledgers of segment. isKnown is false while that depends on a store's answer.
 func (p *prefix) compareTrustedHashes(segment *inventory.Segment) (conflict *trust.ConflictError, isKnown bool) {
 	findIndex := func(ledger chain.Sequence) int {
-		index, _ := slices.BinarySearchFunc(p.trustedHashes.anchors, ledger, func(anchor chain.Anchor, target chain.Sequence) int { return cmp.Compare(anchor.Ledger, target) })
+		index, _ := slices.BinarySearchFunc(p.trustedHashes.anchors, ledger, compareAnchorLedger)
 		return index
 	}
 	end := findIndex(segment.Range.Last + 1)

@@ -13,25 +13,24 @@ import (
 
 // The worker keeps reporting, so that the session cannot end for its silence.
 func TestCoordinatorEndsTheSessionOfALeavingWorker(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	n.restart(t.TempDir())
-	var hasCommand, hasEnded atomic.Bool
-	handler := transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand]{
-		SendReports: func(ctx context.Context, send func(*protocol.WorkerReport) error) error {
-			err := send(&protocol.WorkerReport{Hello: new(protocol.NewHello("worker"))})
-			for err == nil && wait.Sleep(ctx, protocol.HeartbeatInterval/10) {
-				err = send(&protocol.WorkerReport{Leaving: hasCommand.Load()})
-			}
-			hasEnded.Store(hasCommand.Load())
-			return err
-		},
-		ApplyCommand: func(context.Context, *protocol.WorkerCommand) error {
-			hasCommand.Store(true)
-			return nil
-		},
-	}
-	startTask(t, func(ctx context.Context) error {
-		return transport.RunSessions(ctx, n.client, protocol.WorkerSessionProcedure, func() transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand] { return handler })
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		var hasCommand, hasEnded atomic.Bool
+		handler := transport.SessionHandler[protocol.WorkerReport, protocol.WorkerCommand]{
+			SendReports: func(ctx context.Context, send func(*protocol.WorkerReport) error) error {
+				err := send(&protocol.WorkerReport{Hello: new(protocol.NewHello("worker"))})
+				for err == nil && wait.Sleep(ctx, protocol.HeartbeatInterval/10) {
+					err = send(&protocol.WorkerReport{Leaving: hasCommand.Load()})
+				}
+				hasEnded.Store(hasCommand.Load())
+				return err
+			},
+			ApplyCommand: func(context.Context, *protocol.WorkerCommand) error {
+				hasCommand.Store(true)
+				return nil
+			},
+		}
+		n.startWorkerSessions("worker", handler)
+		testutil.WaitUntil(t, "the coordinator ends the session", hasEnded.Load)
 	})
-	testutil.WaitUntil(t, "the coordinator ends the session", hasEnded.Load)
 }
