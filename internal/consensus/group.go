@@ -52,7 +52,7 @@ func (m *machine) hasQuorum() bool {
 		return false
 	}
 	if g.isEstablishedLeader() {
-		return g.leadership.term != g.applied.Position.Term || !g.leadership.isIsolated
+		return g.leadership.term != g.applied.Position.Term || !g.leadership.hasFailed(m.now)
 	}
 	return g.leaderID == g.BasicStatus().Lead && g.findNode(g.leaderID) != nil && m.now.Sub(g.leaderTime) < m.timeout
 }

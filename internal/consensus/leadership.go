@@ -22,8 +22,20 @@ type leadership struct {
 	presentTimes map[string]time.Time
 	// isIsolated is true while no quorum answers. Raft notices that only at its next timeout.
 	isIsolated bool
+	// progressTime is when the group last applied progressIndex, or had no reason to replace its voters for their disks.
+	progressTime  time.Time
+	progressIndex uint64
 	// isChanging is true from a change of the configuration until nothing is left to change.
 	isChanging bool
+}
+
+// stallTimeout is how long the voters' disks may block every commit while other members could write.
+const stallTimeout = 4 * FailureTimeout
+
+// hasFailed reports whether the group cannot repair itself, since a change of the voters needs a commit too. The leader
+// then tells the members that it has no quorum, so that a cold start selects other voters. It still confirms reads.
+func (l *leadership) hasFailed(now time.Time) bool {
+	return l.isIsolated || now.Sub(l.progressTime) > stallTimeout
 }
 
 func (l *leadership) recordActivity(raftID uint64, now time.Time) {
@@ -73,6 +85,7 @@ func (m *machine) reconcile() {
 	candidates := m.listCandidates()
 	isCandidate := func(voter Node) bool { return findCandidate(candidates, voter.RaftID) != nil }
 	g.leadership.isIsolated = !g.applied.isQuorum(isCandidate)
+	m.recordProgress(candidates)
 	// A leader that hears no quorum may itself be cut off, and must not judge the others.
 	if g.leadership.isIsolated {
 		return
@@ -96,6 +109,25 @@ func (m *machine) reconcile() {
 	}
 	m.forgetAbsentCoordinators(next)
 	m.proposeConfiguration(next)
+}
+
+func (m *machine) recordProgress(candidates []candidate) {
+	g := m.group
+	writable := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return !c.isWritable })
+	isStalled := g.leadership.progressIndex == g.applied.Position.Index && !canCommit(g.applied, candidates)
+	// Two writable members are a quorum of three voters. With fewer, a cold start would only end the reads as well.
+	if !isStalled || len(writable) < smallVoterCount/2+1 {
+		g.leadership.progressTime = m.now
+		g.leadership.progressIndex = g.applied.Position.Index
+	}
+}
+
+// canCommit reports whether a quorum of the voters of state answers and can write.
+func canCommit(state *State, candidates []candidate) bool {
+	return state.isQuorum(func(voter Node) bool {
+		c := findCandidate(candidates, voter.RaftID)
+		return c != nil && c.isWritable
+	})
 }
 
 // proposeConfiguration appends next if it differs from the last State.
@@ -218,10 +250,7 @@ func (m *machine) describeRefusal(p *peer) string {
 func (m *machine) findSuccessor(next *State, candidates []candidate) *candidate {
 	g := m.group
 	// A new leader answers no read until it has committed an entry.
-	if !g.last.isQuorum(func(voter Node) bool {
-		c := findCandidate(candidates, voter.RaftID)
-		return c != nil && c.isWritable
-	}) {
+	if !canCommit(g.last, candidates) {
 		return nil
 	}
 	ownClass := findCandidate(candidates, g.raftID).getClass(g.last)

@@ -31,6 +31,8 @@ type machine struct {
 	reads     reads
 	trigger   trigger // coordinators only
 
+	// quorumTime is the last tick with a quorum, or the start.
+	quorumTime time.Time
 	// helloCount selects the next store to greet.
 	helloCount int
 	// toldCause is the last message.Cause, of the time toldTime.
@@ -55,7 +57,7 @@ func (e *OtherNodeError) Error() string {
 }
 
 func newMachine(options Options, now time.Time) *machine {
-	m := &machine{options: options, startTime: now, now: now, peers: peerTable{}, timeout: FailureTimeout}
+	m := &machine{options: options, startTime: now, now: now, quorumTime: now, peers: peerTable{}, timeout: FailureTimeout}
 	m.self.Process = Process{memberKey{options.Role, options.Name}, options.Address, newID()}
 	m.disk = disk{stored: &options.State, savedPosition: options.State.Position}
 	m.trigger.roster = roster{storeNames: options.StoreNames, coordinatorAddresses: options.Coordinators}
@@ -82,6 +84,9 @@ func (m *machine) tick(now time.Time) {
 	}
 	if m.group != nil {
 		m.tickGroup()
+	}
+	if m.hasQuorum() {
+		m.quorumTime = now
 	}
 	if now.Sub(m.heartbeatTime) > protocol.HeartbeatInterval-tickInterval/2 {
 		m.heartbeatTime = now

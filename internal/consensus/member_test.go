@@ -260,6 +260,15 @@ func TestVoterWithFailingDiskLosesItsVoteAndStillReads(t *testing.T) {
 	}
 }
 
+func TestColdStartReplacesVotersWhoseDisksBlockEveryCommit(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		c.hosts["s1"].modify(func() { c.hosts["s1"].writeError = syscall.EIO })
+		c.restart("s2")
+		c.setWatermark("c0", 3)
+		c.waitForVoters("c0", "coordinator c0", "store s0", "store s2")
+	})
+}
+
 func TestWatermarkIsNotCommittedBeforeItIsDurable(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		c.waitForTerm(time.Second, "c0")

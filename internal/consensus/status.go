@@ -81,6 +81,10 @@ func (m *machine) describeCause() string {
 	if m.trigger.round != nil {
 		return "a cold start is in progress"
 	}
+	// Members with a quorum hear only the raft leader, so their silence means nothing yet.
+	if m.now.Sub(m.quorumTime) < 2*protocol.HeartbeatInterval {
+		return errElectionPending.Error()
+	}
 	live := m.peers.listLive(m.now)
 	isGroupWorking := slices.ContainsFunc(live, func(p *peer) bool { return p.header.hasQuorum() })
 	// A coordinator hears every member, so it knows better than another one's probe. Only the raft leader knows its refusal.
