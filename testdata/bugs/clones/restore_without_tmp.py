@@ -41,8 +41,8 @@ def check_bug():
     run_binary("init", "--output", directory / "config", "--coordinator-addresses", f"127.0.0.1:{allocate_port()}", "--clone-from", location,
                "--trusted-hash", f"{report['watermark']}:{report['header_hash']}", "--content-digest", f"{report['watermark']}:{report['content_digest']}", check=True)
     environment = {"GOMAXPROCS": "4", **({"TMPDIR": "/dev/null/tmp"} if HAS_TRIGGER else {})}
-    for role, flags in (("coordinator", ["--peer-listen", f"127.0.0.1:{allocate_port()}"]), ("worker", []),
-                        ("store", ["--internal-listen", f"127.0.0.1:{allocate_port()}", "--listen", f"127.0.0.1:{query_port}"])):
+    for role, flags in (("coordinator", []), ("worker", []),
+                        ("store", ["--name", "store-0", "--internal-listen", f"127.0.0.1:{allocate_port()}", "--listen", f"127.0.0.1:{query_port}"])):
         spawn_process([BINARY, role, "--config", directory / "config/ledgersync.toml", "--data", directory / role, "--admin-listen", f"127.0.0.1:{allocate_port()}", *flags],
                       directory / f"{role}.log", environment)
     status, deadline = {}, time.monotonic() + 60

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A drain during a cold start exits 0, and a restart of the coordinator with its catalog undoes it.
+"""The removal of a lost store during a cold start exits 0, and a restart of the coordinator with its disk undoes it.
 
-Two of five stores are gone, and the coordinator restarts between their drains. --no-trigger omits that restart.
+Two of five stores are gone, and the coordinator restarts between their removals. --no-trigger omits that restart.
 """
 from harness import *
 
@@ -12,13 +12,14 @@ def main() -> bool:
     cluster.require_synced()
     cluster.kill()
     cluster.start("c0", "s0", "s1", "s2", "w0")
-    if cluster.run_admin("store", "drain", "s3").returncode != 0:
-        return False
+    require(wait_until(lambda: cluster.remove_lost_member("s3"), 20, 1), "s3 is removed")
     if HAS_TRIGGER:
         cluster.kill("c0")
         cluster.start("c0")
-    require(cluster.run_admin("store", "drain", "s4").returncode == 0, "s4 is drained")
-    return not cluster.wait_for_status(lambda status: True, 10, "s0")
+    require(wait_until(lambda: cluster.remove_lost_member("s4"), 20, 1), "s4 is removed")
+    status = cluster.wait_for_status(lambda status: True, 10, "s0")
+    log(describe_status(status or cluster.query_store("s0", "/v1/status")))
+    return not status
 
 
 run_script(main)

@@ -18,8 +18,7 @@ def main():
     cluster.require_synced()
 
     def add_replacement():
-        cluster.stores.append("s3")
-        cluster.start("s3")
+        cluster.add_store("s3")
         require(cluster.wait_for_status(lambda status: len(status["stores"]) == 3, 20), "s3 joins")
         advance_watermark(cluster, 5)
 
@@ -28,8 +27,6 @@ def main():
     cluster.kill()
     cluster.save_disks("c0", "s1", "s2")
     cluster.start()
-    if HAS_TRIGGER:  # This start has the same inputs as the last one, so it waits for a third store until the drain is repeated.
-        drain_if_awaited(cluster, "s0", "s1")
     cluster.require_synced()
     if HAS_TRIGGER:
         add_replacement()

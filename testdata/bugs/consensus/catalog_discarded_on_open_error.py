@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""One transient error in opening an intact catalog makes the coordinator delete it.
+"""One transient error in opening an intact file makes the coordinator discard its state.
 
-One coordinator, one store. A mirror has a corrupt file, so the audit report has a rejected file, which only the catalog records.
-The coordinator restarts, and strace fails its first open of the database with EMFILE (or the name in $ERRNO).
-Expected: the start fails or is retried, and the catalog stays. With --no-trigger: the same restart without an error.
+One coordinator, one store. A mirror has a corrupt file, so the audit report has a rejected file. For each of its files in turn, the
+coordinator restarts, and strace fails its first open of that file with EMFILE (or the name in $ERRNO).
+Expected: the start fails or is retried, and the counters stay. With --no-trigger: the same restarts without an error.
 """
 from harness import *
 
@@ -23,18 +23,20 @@ def check():
     time.sleep(7)  # The counters are saved every 5 s.
     expected = get_counters(node)
     require(expected[1] > 0, "the audit report has no rejected file")
-    node.stop("coordinator-0")
-    database_path = next((node.directory / "coordinator-0").rglob("db"))
     injection = ["-e", f"inject=openat:error={os.environ.get('ERRNO', 'EMFILE')}:when=1"] if HAS_TRIGGER else []
-    tracer = start_process("traced", "-f", "-qq", "-o", "/dev/null", "-P", database_path, "-e", "trace=openat", *injection, BINARY,
+    paths = [path for path in (node.directory / "coordinator-0").rglob("*") if path.is_file()]
+    for path in require(paths, "the coordinator has files"):
+        node.stop("coordinator-0")
+        tracer = start_process("traced", "-f", "-qq", "-o", os.devnull, "-P", path, "-e", "trace=openat", *injection, BINARY,
                                *node.get_arguments("coordinator-0"), binary="strace")
-    wait_until(lambda: tracer.poll() is not None or node.get_status(), 10)
-    kill_process(tracer)
-    log([line[:300] for line in tracer.log_path.read_text().splitlines() if "discarding" in line][:1])
-    node.start("coordinator-0").require_synced()
-    actual = get_counters(node)
-    log(f"(counters_since, rejected files): expected {expected}, actual {actual}")
-    return actual[0] != expected[0] or actual[1] < expected[1]
+        wait_until(lambda: tracer.poll() is not None or node.get_status(), 10)
+        kill_process(tracer)
+        node.start("coordinator-0").require_synced()
+        actual = get_counters(node)
+        log(f"{path.name}: (counters_since, rejected files): expected {expected}, actual {actual}")
+        if actual[0] != expected[0] or actual[1] < expected[1]:
+            return True
+    return False
 
 
 run_script(check)

@@ -1,6 +1,6 @@
-"""K3 (B7, W1): without store_names, a new store resets the watermark to 0 once the catalog and the members file are lost.
+"""B7, W1: a new store resets the watermark to 0 once the coordinator's machine is lost, with all but the configuration file.
 
---no-trigger keeps the members file.
+--no-trigger keeps the coordinator's disk.
 """
 from harness import *
 
@@ -10,11 +10,10 @@ def main() -> bool:
     cluster.start()
     watermark = cluster.require_synced()["watermark"]
     cluster.kill()
-    cluster.wipe_disks("c0")
     if HAS_TRIGGER:
-        Path(f"{cluster.config_path}.members").unlink(missing_ok=True)
+        cluster.wipe_disks("c0")
     cluster.start("c0", "s1")
-    return check_watermark_fall(cluster, watermark, "s1")
+    return check_watermark_fall(cluster, watermark, "s1") or check_recovery(cluster, watermark, "s0")
 
 
 run_script(main)

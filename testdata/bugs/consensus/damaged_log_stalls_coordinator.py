@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""G3, guarantees.md ("A catalog is damaged"): one zeroed sector in etcd's log leaves the only coordinator without a term.
+"""G3: one zeroed sector in the files of the only coordinator leaves it without a term.
 
-The node follows the tip for 100 ledgers. The coordinator is killed, 512 bytes of its log are zeroed, and it restarts.
-It must discard the catalog and report a status within 30 s. --no-trigger leaves the log intact.
+The node follows the tip for 100 ledgers. The coordinator is killed, 512 bytes of each of its files are zeroed, and it restarts.
+It must report a status within 30 s. --no-trigger leaves the files intact.
 """
 from harness import *
 
@@ -14,9 +14,10 @@ def main() -> bool:
     advance_watermark(cluster, 100)
     cluster.kill("c0")
     if HAS_TRIGGER:
-        with open(require(next((cluster.directory / "c0").rglob("*.wal"), None), "the catalog has a log"), "r+b") as log_file:
-            log_file.seek(4096)
-            log_file.write(bytes(512))
+        for path in require([path for path in (cluster.directory / "c0").rglob("*") if path.is_file()], "the coordinator has files"):
+            with open(path, "r+b") as file:
+                file.seek(4096 if path.stat().st_size > 4096 and path.name != "record" else 0)
+                file.write(bytes(min(512, path.stat().st_size)))
 
     def restart_and_get_status() -> dict | None:
         cluster.start("c0")

@@ -26,8 +26,8 @@ class DelayingProxy(TcpProxy):
 
 
 def main() -> bool:
-    def count_handovers() -> int:
-        return sum((cluster.directory / f"{name}.log").read_text().count("that the missing stores reach") for name in cluster.coordinators)
+    def count_terms() -> int:
+        return sum(cluster.read_log(name).count("msg=leading") for name in cluster.coordinators)
 
     cluster = NetworkCluster(worker_count=1, close_interval="200ms")
     for name in cluster.coordinators:
@@ -38,12 +38,13 @@ def main() -> bool:
     for _ in range(FAILOVER_COUNT):
         DelayingProxy.delay_seconds = 0.0
         cluster.require_synced()
-        leader, earlier_count = cluster.get_leader(), count_handovers()
+        leader, earlier_count = cluster.get_leader(), count_terms()
+        require(earlier_count, "the logs name each term")
         DelayingProxy.delay_seconds = 1.0 if HAS_TRIGGER else 0.0
         cluster.kill(leader)
         cluster.start(leader)
-        is_rotating = wait_until(lambda: count_handovers() >= earlier_count + 4, 25)
-        log(f"{count_handovers() - earlier_count} handovers")
+        is_rotating = wait_until(lambda: count_terms() >= earlier_count + 5, 25)
+        log(f"{count_terms() - earlier_count} terms")
         if is_rotating:
             return True
     return False

@@ -1,6 +1,6 @@
 """K4, first case (B7, W1): drained stores return after the loss of the catalog, and the watermark later falls.
 
-s0 and s1 are drained while disconnected, and replaced by s3 and s4. After a loss of the catalog they start first
+s0 and s1 are removed as lost, and replaced by s3 and s4. After a loss of the catalog they start first
 and reach the tip. After a second loss, the three members report less. --no-trigger starts the members both times.
 """
 from harness import *
@@ -12,15 +12,13 @@ def main():
     cluster.require_synced()
     time.sleep(4)
     cluster.kill("s0", "s1")
-    members = cluster.stores = ["s2", "s3", "s4"]
-    cluster.start("s3", "s4")
-    time.sleep(2)
-    for name, exit_codes in (("s0", (0, 4)), ("s1", (0,))):  # Without a majority, the first drain is not durable before the second.
-        result = cluster.run_admin("store", "drain", name)
-        if result.returncode not in exit_codes and "--discard-last-copies" in result.stderr:
-            result = cluster.run_admin("store", "drain", "--discard-last-copies", name)
-        require(result.returncode in exit_codes, f"the drain of {name} succeeds")
-        time.sleep(1)
+    members = ["s2", "s3", "s4"]
+    for name in ("s0", "s1"):  # They were a majority of the voters.
+        require(wait_until(lambda: cluster.remove_lost_member(name, "--unsafe"), 20, 1), f"{name} is removed")
+    cluster.stores = ["s2"]
+    require(cluster.wait_for_status(lambda status: True, 30), "the node reports without s0 and s1")
+    for name in ("s3", "s4"):
+        cluster.add_store(name)
     cluster.require_synced()
     watermark = advance_watermark(cluster, 0)
     cluster.kill()

@@ -29,8 +29,6 @@ def main():
         cluster.send_signal(signal.SIGSTOP, "s4")
         require(cluster.run_admin(*command).returncode == 0, "the command succeeds")
         cluster.kill()
-        if command == ["store", "drain", "s4"]:  # The manual requires this after a removal.
-            cluster.extra_flags["c"] = ["--stores", 4]
         if HAS_TRIGGER:
             cluster.wipe_disks(*cluster.coordinators)
         cluster.start(*cluster.coordinators, "s4")

@@ -15,7 +15,7 @@ def main():
     cluster.kill(restarted)
     cluster.start(restarted)
     if HAS_TRIGGER:
-        wait_for_learner(cluster, restarted)
+        require(wait_until(lambda: send_request(cluster.get_url(restarted))[0], 20, 0.001), f"{restarted} listens")
     else:
         time.sleep(5)
     cluster.kill(leader)

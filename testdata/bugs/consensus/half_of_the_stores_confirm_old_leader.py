@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""W1, B7: with an even number of stores, the drained half confirms the leader that --reform has replaced.
+"""W1, B7: with an even number of stores, the removed half confirms the leader that another one has replaced.
 
-Two coordinators and half of the stores are paused. The third coordinator restarts with --reform, the paused stores are drained,
-and the watermark advances. The two sides then change places, as in a partition.
+Two coordinators and half of the stores are paused. The third coordinator restarts, and the operator tries to continue without the paused
+members. The two sides then change places, as in a partition.
 Two stores by default, and four with --four. --no-trigger runs three stores, and pauses one.
 """
 from harness import *
@@ -17,16 +17,14 @@ def main() -> bool:
     time.sleep(4)
     leader = cluster.get_leader()
     follower, survivor = [name for name in cluster.coordinators if name != leader]
+    watermark = advance_watermark(cluster, 0)
     cluster.send_signal(signal.SIGSTOP, leader, follower, *paused_stores)
     cluster.kill(survivor)
-    cluster.start(survivor, flags=["--reform"])
-    for name in paused_stores:
-        require(cluster.run_admin("store", "drain", name).returncode in (0, 4), f"the drain of {name} is complete or pending")
-    require(cluster.run_admin("settings", "set", f"replicas={len(running_stores)}").returncode == 0, "replicas is lowered")
-    watermark = advance_watermark(cluster, 20, "s0")
+    cluster.start(survivor)
+    watermark = continue_without(cluster, [*paused_stores, leader, follower], "s0", watermark)
     cluster.send_signal(signal.SIGSTOP, survivor, "w0", *running_stores)
     cluster.send_signal(signal.SIGCONT, leader, follower, *paused_stores)
-    return check_watermark_fall(cluster, watermark, paused_stores[0], 15)
+    return check_watermark_fall(cluster, watermark, paused_stores[0], 15) or check_recovery(cluster, watermark, "s0")
 
 
 run_script(main)

@@ -15,7 +15,7 @@ def main():
 
     if wait_until(is_halt_shown, 80):
         if HAS_TRIGGER:
-            require(cluster.run_admin("store", "drain", "s2").returncode == 0, "s2 is drained")
+            require(cluster.remove_lost_member("s2"), "s2 is removed")
         if check_watermark_fall(cluster, status["watermark"], "s0"):
             return True
         return not cluster.wait_for_status(lambda status: status["state"] == "halted", 60)

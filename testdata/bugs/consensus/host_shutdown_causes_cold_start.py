@@ -28,7 +28,7 @@ def is_stopped_by_shutdown(cluster: NetworkCluster, is_triggered: bool) -> bool:
     stop_time = time.time()
     time.sleep(DROP_DELAY_SECONDS)
     if is_triggered:
-        drop_packets([cluster.get_port(leader), cluster.get_port(leader) + 1, cluster.get_port("s2"), cluster.get_port("s2-query")])
+        drop_packets([cluster.get_port(leader), cluster.get_port("s2"), cluster.get_port("s2-query")])
     try:
         if cluster.wait_for_status(lambda status: status["watermark"] > watermark + 10, 20, "s0"):
             log(f"the watermark has advanced by 10 ledgers {time.time() - stop_time:.1f} s after the stop")
@@ -36,7 +36,7 @@ def is_stopped_by_shutdown(cluster: NetworkCluster, is_triggered: bool) -> bool:
             return False
         reply = cluster.query_store("s0", "/v1/status")
         log("after 20 s:", reply)
-        require(reply[0] == 503 and "not [s2]" in str(reply[1]), f"status is 503 and names s2, actual {reply}")
+        require(reply[0] == 503 and "s2" in str(reply[1]), f"status is 503 and names s2, actual {reply}")
         return True
     finally:
         if is_triggered:

@@ -1,7 +1,7 @@
 """W5, W9, B5: a leader that the stores and workers cannot reach is never replaced, and the node stops.
 
-The internal port of the leading coordinator stops forwarding, while its etcd port works. Expected: another
-coordinator leads within about 3 s. --no-trigger blocks both of its ports, and another one then leads.
+The port of the leading coordinator stops forwarding, while the connections that it opens still work. Expected: another
+coordinator leads within about 3 s. --no-trigger also pauses the leader, and another one then leads.
 """
 from harness import *
 
@@ -16,17 +16,17 @@ def main():
     time.sleep(4)  # every coordinator is a voter by then
     leader = cluster.get_leader()
     watermark = require(cluster.get_status(), "status before the fault")["watermark"]
-    for proxy in proxies[leader][:1 if HAS_TRIGGER else 2]:
-        proxy.is_blocked = True
+    proxies[leader].is_blocked = True
+    if not HAS_TRIGGER:
+        cluster.send_signal(signal.SIGSTOP, leader)
     start_time = time.time()
-    log(f"leader {leader}, watermark {watermark}; blocked: {'its internal port' if HAS_TRIGGER else 'both of its ports'}")
+    log(f"leader {leader}, watermark {watermark}")
     status = cluster.wait_for_status(lambda status: status["watermark"] > watermark + 10, OBSERVATION_SECONDS)
     if status:
         log(f"after {time.time() - start_time:.1f} s: leader {status['leader']}, watermark {status['watermark']}")
         return False
     log(f"after {time.time() - start_time:.1f} s:", cluster.query_store("s0", "/v1/status"))
-    for proxy in proxies[leader]:
-        proxy.is_blocked = False
+    proxies[leader].is_blocked = False
     status = require(cluster.wait_for_status(lambda status: True, 20), "status after the partition has ended")
     log(f"after the partition: leader {status['leader']}, epoch {status['epoch']}")
     return True

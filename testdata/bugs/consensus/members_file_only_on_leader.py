@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""K3 (B7): only a leader writes ledgersync.toml.members, so another coordinator takes a new store for the node.
+"""B7: only a leader knew the members, so another coordinator took a new store for the node.
 
-Each coordinator has its own copy of the configuration, as on separate machines. Every catalog is lost, the former leader's
-machine and the member are down, and a new store connects. --no-trigger gives the other coordinators the leader's file.
+Each coordinator has its own copy of the configuration, as on separate machines. Every coordinator's disk is lost, the former leader's
+machine and the member are down, and a new store connects. --no-trigger keeps the disks.
 """
 from harness import *
 
@@ -19,13 +19,11 @@ def main() -> bool:
     leader = cluster.get_leader()
     survivor = next(name for name in cluster.coordinators if name != leader)
     cluster.kill()
-    cluster.wipe_disks(*cluster.coordinators)
-    log("members files:", [path.name for path in cluster.config_path.parent.glob("*.members")])
-    if not HAS_TRIGGER:
-        shutil.copy(f"{config_paths[leader]}.members", f"{config_paths[survivor]}.members")
-    cluster.start(survivor, flags=["--reform"])
+    if HAS_TRIGGER:
+        cluster.wipe_disks(*cluster.coordinators)
+    cluster.start(survivor)
     cluster.start("s1")
-    return check_watermark_fall(cluster, watermark, "s1", 12)
+    return check_watermark_fall(cluster, watermark, "s1", 12) or check_recovery(cluster, watermark, "s0")
 
 
 run_script(main)

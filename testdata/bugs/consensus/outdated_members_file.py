@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""B7: after the loss of the catalog, a leader believes its outdated members file although the other coordinators have a current one.
+"""B7: after the loss of every coordinator's disk, a store that was replaced is taken for the node.
 
-While c0 is stopped, s1 replaces s0. Every catalog is then lost, and s0 connects first. --no-trigger keeps c0 running.
+While c0 is stopped, s1 replaces s0. Every coordinator's disk is then lost, and s0 connects first. --no-trigger keeps c0 running.
 """
 from harness import *
 
@@ -13,8 +13,11 @@ def main() -> bool:
     cluster.start()
     cluster.require_synced()
     time.sleep(4)  # Every coordinator is a voter by then.
-    cluster.kill("s0", *(["c0"] if HAS_TRIGGER else []))
-    cluster.start("s1")
+    if HAS_TRIGGER:
+        cluster.kill("c0")
+        time.sleep(4)  # Another member has taken its vote by then.
+    cluster.kill("s0")
+    cluster.add_store("s1")
     require(wait_until(lambda: cluster.run_admin("store", "drain", "--discard-last-copies", "s0").returncode == 0, 20, 1), "s0 is drained")
     watermark = advance_watermark(cluster, 20, "s1")
     cluster.kill()

@@ -1,6 +1,6 @@
-"""K5 (W1, B7): --reform while the other coordinators are paused makes two leaders, and one reports a stale watermark.
+"""W1, B7: a takeover while the other coordinators are paused makes two leaders, and one reports a stale watermark.
 
-The leader, one follower and s2 are paused. The third coordinator is restarted with --reform, and the watermark
+The leader, one follower and s2 are paused. The third coordinator is restarted, s2 is drained, and the watermark
 advances. The two sides then change places for 3 s, as in a partition.
 --no-trigger kills the two coordinators instead of pausing them.
 """
@@ -18,9 +18,8 @@ def main():
     if not HAS_TRIGGER:
         cluster.kill(leader, follower)
     cluster.kill(survivor)
-    cluster.start(survivor, flags=["--reform"])
-    drain_if_awaited(cluster, "s2", "s0")
-    watermark = advance_watermark(cluster, 20, "s0")
+    cluster.start(survivor)
+    watermark = require(continue_without(cluster, ["s2"], "s0", 0), "the node continues")
     cluster.send_signal(signal.SIGSTOP, survivor, "s0", "s1")
     cluster.send_signal(signal.SIGCONT, leader, follower, "s2")
     threading.Timer(3, cluster.send_signal, (signal.SIGCONT, survivor, "s0", "s1")).start()

@@ -1,4 +1,4 @@
-"""K6 (B1): the watermark is reported without end although ledgers below it have no copy.
+"""K6 (B1): a ledger is reported as synced without end although ledgers below it have no copy.
 
 Two of three stores lose their disks after the mirror has lost its transactions files. --no-trigger leaves the
 mirror intact, and the node then repairs itself.
@@ -26,7 +26,7 @@ def main():
     code, body = cluster.query_store("s2", f"/v1/ledgers/{ledger}")
     log(describe_status(status))
     log(f"GET /v1/ledgers/{ledger}: {code} {body}; getHealth: {call_rpc(get_local_url(cluster.get_port('s2-query'), '/rpc'), 'getHealth')}")
-    return status["watermark"] == watermark and code != 200
+    return status.get("synced_ledger", status["watermark"]) == watermark and code != 200
 
 
 run_script(main)

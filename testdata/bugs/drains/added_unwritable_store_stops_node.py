@@ -12,9 +12,6 @@ def main() -> bool:
     cluster = NetworkCluster(coordinator_count=1, store_count=1, worker_count=1, close_interval="500ms", init_flags=("--replicas", 1))
     cluster.start()
     cluster.require_synced()
-    cluster.kill("c0")
-    cluster.start("c0", flags=("--stores", 2))
-    cluster.require_synced()
     mount_point = cluster.directory / "s1"
     mount_point.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "ledgersync-test", mount_point], check=True)
@@ -22,7 +19,7 @@ def main() -> bool:
         if HAS_TRIGGER:
             with contextlib.suppress(OSError):
                 (mount_point / "filler").write_bytes(bytes(65 << 20))
-        cluster.start("s1")
+        cluster.add_store("s1")
         time.sleep(3)
         tip = cluster.get_tip()
         has_advanced = cluster.wait_for_status(lambda status: status["watermark"] > tip, 20, "s0")

@@ -7,7 +7,7 @@ from harness import *
 
 
 def check_status() -> tuple[bool, str]:
-    cluster = StorageCluster(generate_chain(ledger_count=1023), store_count=4, init_flags=["--store-names", "s0,s1,s2,s3"])
+    cluster = StorageCluster(generate_chain(ledger_count=1023), store_count=4)
     cluster.start()
     cluster.require_synced()
     require(cluster.run_admin("store", "drain", "s3").returncode == 0, "the drain is accepted")

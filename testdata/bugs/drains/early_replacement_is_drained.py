@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""G1: an empty store that starts while the drained store of its name still runs never joins, also after that one has stopped.
+"""G1: an empty store that starts while the drained store of its name still runs never joins, also after that one has stopped
+and the name is added again.
 
 With --no-trigger the drained store stops first, and the empty one joins.
 """
@@ -18,7 +19,8 @@ def check() -> bool:
     cluster.start("store-new")
     time.sleep(5)
     cluster.stop("store-2")
-    has_joined = cluster.wait_for_status(lambda status: len(status["stores"]) == 3, 20)
+    run_checked("store", "add", "--config", cluster.config_path, "store-2")
+    has_joined = cluster.wait_for_status(lambda status: sum(store["connected"] for store in status["stores"]) == 3, 20)
     log(describe_status(cluster.get_status()), get_last_lines(cluster.processes["store-new"].log_path.read_text(), 1))
     return not has_joined
 

@@ -16,7 +16,7 @@ def main() -> bool:
     try:
         cluster.start()
         cluster.require_synced()
-        # This leaves two members, and lets a third join without a restart of the coordinator.
+        # This leaves two members.
         run_binary("store", "drain", "s2", "--config", cluster.config_path, check=True)
         require(cluster.wait_for_status(lambda status: len(status["stores"]) == 2, 30), "s2 leaves")
         cluster.kill("s2")
@@ -27,7 +27,7 @@ def main() -> bool:
             with contextlib.suppress(OSError):
                 (mount_point / "filler").write_bytes(bytes(64 << 20))
         time.sleep(3)
-        cluster.start("s3")
+        cluster.add_store("s3")
         require(cluster.wait_for_status(lambda status: len(status["stores"]) == 3 and status["stores"][2]["segments"], 30), "s3 receives segments")
         cluster.run_admin("store", "drain", "s1")
         tip = cluster.get_tip()

@@ -15,7 +15,7 @@ def run_case(name, network, get_count):
         run_command("settings", "set", "--config", cluster.config_path, f"network={network.url}", binary=OLD)
     log(name, "before the upgrade:", describe_status(cluster.get_status()), cluster.processes["coordinator-0"].poll())
     cluster.kill()
-    cluster.binary = None
+    cluster.upgrade()
     cluster.start()
     time.sleep(4)
     log(name, "after the upgrade:", describe_status(cluster.get_status()))

@@ -12,11 +12,11 @@ def check():
     own_url, other_url = serve_network(generate_skewed_chain(), "1s"), serve_network(generate_skewed_chain(OTHER_LEDGER_COUNT, seed=2), "1s")
     directory, query_url = create_directory(), f"http://127.0.0.1:{allocate_port()}"
     config, processes = directory / "ledgersync.toml", {}
-    coordinator_address, peer_address = (f"127.0.0.1:{allocate_port()}" for _ in range(2))
+    coordinator_address = f"127.0.0.1:{allocate_port()}"
     run_checked("init", "--output", directory, "--coordinator-addresses", coordinator_address, "--mirror", own_url + "/archive", "--network", own_url)
     commands = {
-        "coordinator": ["coordinator", "--internal-listen", coordinator_address, "--peer-addresses", peer_address, "--peer-listen", peer_address],
-        "store": ["store", "--name", "store", "--listen", query_url[7:], "--internal-listen", f"127.0.0.1:{allocate_port()}"],
+        "coordinator": ["coordinator", "--internal-listen", coordinator_address],
+        "store": ["store", "--name", "store-0", "--listen", query_url[7:], "--internal-listen", f"127.0.0.1:{allocate_port()}"],
         "worker-0": ["worker"], "worker-1": ["worker"],
     }
 

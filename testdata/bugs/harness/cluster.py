@@ -9,7 +9,7 @@ from typing import Any, Iterable
 
 from .client import Endpoint, Status, get_json, send_json_request
 from .processes import get_default_binary, run_binary, run_checked, spawn_process, stop_process
-from .script import WORK_DIRECTORY, allocate_port, create_directory, log, require
+from .script import BINARY, WORK_DIRECTORY, allocate_port, create_directory, log, require
 
 LONG_NAMES = ("coordinator-{}", "store-{}", "worker-{}")
 SHORT_NAMES = ("c{}", "s{}", "w{}")
@@ -51,8 +51,17 @@ class Cluster(Endpoint):
 
     def run_init(self, *flags: object) -> None:
         addresses = ",".join(map(self.get_address, self.coordinators))
-        run_checked("init", "--output", self.config_path.parent, "--coordinator-addresses", addresses, "--stores", len(self.stores), *flags,
+        # Earlier releases get a count, as most of their nodes did.
+        has_node_id = "node_id" in run_checked("init", "--help", binary=self.binary)
+        store_flags = ["--store-names", ",".join(self.stores)] if has_node_id else ["--stores", len(self.stores)]
+        run_checked("init", "--output", self.config_path.parent, "--coordinator-addresses", addresses, *store_flags, *flags,
                     binary=self.binary)
+
+    def upgrade(self, *names: str) -> subprocess.CompletedProcess:
+        """Changes a stopped cluster to BINARY, with the command upgrade on the directories of the named members, or of all."""
+        self.binary = BINARY
+        directories = [self.directory / name for name in names or self.coordinators + self.stores]
+        return self.run_admin("upgrade", *(part for path in directories if path.exists() for part in ("--data", path)))
 
     def get_port(self, name: str, purpose: str = "internal") -> int:
         """Returns the same port for each call. The purposes of a role are internal, admin and query."""
@@ -148,6 +157,17 @@ class Cluster(Endpoint):
         result = run_binary(*arguments, "--config", self.config_path, timeout_seconds=timeout_seconds, binary=self.binary)
         log(*arguments, "-> exit", result.returncode, (result.stdout + result.stderr).strip()[-260:])
         return result
+
+    def add_store(self, name: str) -> None:
+        """Makes name a member, and starts it."""
+        require(self.run_admin("store", "add", name).returncode == 0, f"{name} is added")
+        self.stores.append(name)
+        self.start(name)
+
+    def remove_lost_member(self, name: str, *flags: str) -> bool:
+        """Returns whether `member remove --lost` has succeeded."""
+        member = self.get_address(name) if name[0] == "c" else name
+        return self.run_admin("member", "remove", "--lost", member, *flags).returncode == 0
 
     def query_store(self, name: str, path: str, body: Any = None, timeout_seconds: float = 6) -> tuple[int, Any]:
         return send_json_request(self.get_url(name, "query") + path, body, timeout_seconds)

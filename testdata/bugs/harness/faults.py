@@ -1,6 +1,7 @@
 """Faults of disks and links, and checks of the watermark."""
 import contextlib
 import os
+import signal
 import socket
 import subprocess
 import threading
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 from typing import Iterable
 
-from .client import Status
+from .client import Status, describe_status
 from .cluster import Cluster
 from .presets import NetworkCluster
 from .processes import spawn_process
@@ -98,13 +99,12 @@ class TcpProxy:
                 connection.shutdown(socket.SHUT_RDWR)
 
 
-def add_coordinator_proxies(cluster: Cluster) -> dict[str, tuple[TcpProxy, TcpProxy]]:
-    """Puts a TcpProxy at both advertised ports of each coordinator. Returns the internal and the etcd proxy by name."""
+def add_coordinator_proxies(cluster: Cluster) -> dict[str, TcpProxy]:
+    """Puts a TcpProxy at the configured address of each coordinator, and returns them by name."""
     proxies = {}
     for name in cluster.coordinators:
-        advertised_port, listen_port = cluster.get_port(name), cluster.get_port(name, "listen")
-        proxies[name] = (TcpProxy(advertised_port, listen_port), TcpProxy(advertised_port + 1, listen_port + 1))
-        cluster.extra_flags[name] = ["--internal-listen", f"127.0.0.1:{listen_port}", "--peer-listen", f"127.0.0.1:{listen_port + 1}"]
+        proxies[name] = TcpProxy(cluster.get_port(name), cluster.get_port(name, "listen"))
+        cluster.extra_flags[name] = ["--internal-listen", cluster.get_address(name, "listen")]
     return proxies
 
 
@@ -145,10 +145,32 @@ def find_lowest_watermark(cluster: Cluster, names: Iterable[str], seconds: float
     return min(require(watermarks, "a store reports a watermark"))
 
 
-def drain_if_awaited(cluster: Cluster, name: str, store_name: str) -> None:
-    """Drains the store name if store_name has no status, as an operator must after a cold start."""
+def continue_without(cluster: Cluster, absent_names: Iterable[str], store_name: str, watermark: int) -> int:
+    """Tries every command that an operator has, except --unsafe, to make the side of store_name continue without absent_names.
+
+    Returns the watermark after 20 more ledgers if that side reports one, and else the given watermark.
+    """
+    for name in absent_names:
+        if cluster.wait_for_status(lambda status: True, 12, store_name):
+            if name[0] == "s":
+                remaining_count = len(set(cluster.stores) - set(absent_names))
+                cluster.run_admin("settings", "set", f"replicas={min(2, remaining_count)}")
+                cluster.run_admin("store", "drain", "--discard-last-copies", name)
+        else:
+            cluster.remove_lost_member(name)
     if not cluster.wait_for_status(lambda status: True, 12, store_name):
-        cluster.run_admin("store", "drain", name)
+        log("the side does not continue:", cluster.query_store(store_name, "/v1/status"))
+        return watermark
+    return advance_watermark(cluster, 20, store_name)
+
+
+def check_recovery(cluster: Cluster, previous_watermark: int, store_name: str) -> bool:
+    """Resumes and starts every member. Returns True unless store_name then reports at least previous_watermark."""
+    cluster.send_signal(signal.SIGCONT, *cluster.list_nodes())
+    cluster.start()
+    status = cluster.wait_for_status(lambda status: True, 30, store_name)
+    log("with every member:", describe_status(status or cluster.query_store(store_name, "/v1/status")))
+    return not status or status["watermark"] < previous_watermark
 
 
 def restart_halted_cluster(omits_store: bool) -> tuple[NetworkCluster, Status]:
@@ -161,12 +183,3 @@ def restart_halted_cluster(omits_store: bool) -> tuple[NetworkCluster, Status]:
     cluster.kill()
     cluster.start(*[name for name in cluster.list_nodes() if name != "s2" or not omits_store])
     return cluster, status
-
-
-def wait_for_learner(cluster: Cluster, name: str) -> None:
-    """Waits until the restarted coordinator name has joined the catalog as a learner."""
-
-    def is_learner() -> bool:
-        return all(any((cluster.directory / name).glob(pattern)) for pattern in ("*/learner", "*/member/wal/*.wal"))
-
-    require(wait_until(is_learner, 20, 0.001), f"{name} joins as a learner")

@@ -87,6 +87,15 @@ class StorageCluster(Cluster):
         return "correct" if base64.b64decode(json.loads(body)["header_xdr"]) == expected else "wrong"
 
 
+def wait_for_answer_or_refusal(cluster: Cluster, name: str) -> None:
+    """Waits until the store name answers queries, or has refused its directory with exit code 2."""
+
+    def has_decided() -> bool:
+        return cluster.processes[name].poll() == 2 or cluster.query_store(name, "/v1/ledgers/2")[0] in (200, 503)
+
+    require_within(has_decided, f"{name} answers or exits 2")
+
+
 def sync_fork_node(chain: Path, parameters: dict[str, Any], last_ledger: int) -> StorageCluster:
     """Syncs a node of three stores to last_ledger of a fork of chain, which has the same passphrase, and returns it stopped."""
     directory = create_directory()

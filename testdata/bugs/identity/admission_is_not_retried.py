@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""W3, D2: a store that is upgraded on a full disk does not write its admission once there is space, and then serves nothing without a leader.
+"""W3, D2: a store that is upgraded on a full disk does not record its node once there is space, and then serves nothing without a leader.
 
 The environment variable LEDGERSYNC_PROTOCOL_3_BINARY is the path of the build of 3652da2. The script mounts a tmpfs in its own mount namespace.
 --no-trigger leaves the disk unfilled.
@@ -19,11 +19,11 @@ def check_store(cluster, directory):
     fill_path = directory / "fill"
     with contextlib.suppress(OSError):
         fill_path.write_bytes(bytes(40 << 20 if HAS_TRIGGER else 0))
-    cluster.binary = BINARY
+    cluster.upgrade()
     cluster.start().require_synced()
     time.sleep(2)
     fill_path.unlink()
-    wait_until((directory / "admission").exists, int(os.environ.get("WAIT_SECONDS", 30)))
+    wait_until(lambda: not cluster.get_status().get("errors", True), int(os.environ.get("WAIT_SECONDS", 30)))
     log(describe_status(cluster.get_status()), "| files:", sorted(os.listdir(directory)))
     cluster.stop()
     cluster.start("store-0")

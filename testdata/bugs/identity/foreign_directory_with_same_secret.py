@@ -6,7 +6,7 @@
 from harness import *
 
 
-def check_behavior(has_same_path: bool = False, has_external_admission: bool = True) -> bool:
+def check_behavior(has_same_path: bool = False) -> bool:
     chain = write_chain(MEDIUM_CHAIN)
     fork, node = sync_fork_node(chain, MEDIUM_CHAIN, 1023), StorageCluster(chain)
     for path in fork.config_path.parent.glob("*secret*"):
@@ -21,10 +21,8 @@ def check_behavior(has_same_path: bool = False, has_external_admission: bool = T
     node.kill("c0", "s0")
     own_directory = shutil.move(node.directory / "s0", node.directory / "s0.own")
     shutil.copytree(foreign_directory if HAS_TRIGGER else own_directory, node.directory / "s0")
-    if not has_external_admission:
-        (node.directory / ".s0.admission").unlink(missing_ok=True)
     node.start("s0")
-    require(wait_until(lambda: send_request(node.get_url("s0", "query") + "/v1/ledgers/2", timeout_seconds=12)[0] in (200, 503), 60), "s0 does not answer")
+    wait_for_answer_or_refusal(node, "s0")
     return any(node.check_ledger("s0", first + 10) == "wrong" for first in sorted(node.list_segments("s0"), reverse=True)[:3])
 
 

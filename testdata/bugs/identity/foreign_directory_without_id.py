@@ -21,11 +21,14 @@ def check_behavior() -> bool:
     node.kill()
     set_default_binary(BINARY)
     if not is_at_upgrade:
+        node.upgrade()
         node.start()
         node.require_synced()
         node.kill("s0")
     own_directory = shutil.move(node.directory / "s0", node.directory / "s0.own")
     shutil.copytree(fork.directory / "s0" if HAS_TRIGGER else own_directory, node.directory / "s0")
+    if is_at_upgrade:
+        node.upgrade()
     segment_paths = list(node.list_segments("s0").values())
     node.start(*(() if is_at_upgrade else ("s0",)))
     wrong_count = 0
@@ -41,6 +44,8 @@ def check_behavior() -> bool:
     node.kill()
     shutil.rmtree(node.directory / "s0")
     shutil.move(own_directory, node.directory / "s0")
+    if is_at_upgrade:
+        node.upgrade()
     node.start()
     status = node.wait_for_status(lambda status: status["state"] == "synced", 8, "s1") or node.get_status("s1")
     log("with its own directory again:", describe_status(status))

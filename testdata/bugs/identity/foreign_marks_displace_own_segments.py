@@ -20,6 +20,8 @@ def check() -> bool:
     node.kill()
     node.kill("mirror")
     set_default_binary(BINARY)
+    if "--released" in sys.argv:
+        node.upgrade()
     shutil.rmtree(node.directory / "c0")
     shutil.move(node.directory / "s0", node.directory / "own")
     shutil.copytree(other.directory / source if HAS_TRIGGER else node.directory / "own", node.directory / "s0")

@@ -24,6 +24,7 @@ def check_behavior() -> bool:
     if HAS_TRIGGER:
         shutil.rmtree(node.directory / "s0")
         shutil.copytree(fork.directory / "s0", node.directory / "s0")
+    node.upgrade()
     node.start()
     log(describe_status(node.wait_for_status(lambda status: status["state"] in ("synced", "halted"), 8)))
     result = node.check_ledger("s0", 900)

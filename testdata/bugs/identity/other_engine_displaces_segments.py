@@ -22,9 +22,8 @@ def check() -> bool:
     for path in other.list_segments("s0").values():
         if HAS_TRIGGER and not (node.directory / "s0/segments" / path.name).exists():
             shutil.copy(path, node.directory / "s0/segments")
-    node.extra_flags["c"] = ["--stores", 2]
-    node.stores.append("s1")
-    node.start()
+    node.start().require_synced()
+    node.add_store("s1")
     node.require_synced()
     require(node.run_admin("settings", "set", "replicas=2").returncode == 0, "settings set failed")
     is_replicated = wait_until(lambda: len(node.list_segments("s1")) == len(own_contents), 15)

@@ -25,7 +25,7 @@ def start_confined_store(node, root, text, mounts):
         commands += [["mount", "--bind", root / mount, root / mount], ["mount", "-o", "remount,bind,rw", root / mount]]
     commands.append(["exec", "setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups", "--no-new-privs", root / "ledgersync"])
     script = " && ".join(shlex.join(map(str, command)) for command in commands) + ' "$@"'  # BINARY is $0.
-    flags = [f"--{name}={root / path}" for name, path in re.findall(r"--(data|admission-directory)=/(\S+)", text)]
+    flags = [f"--{name}={root / path}" for name, path in re.findall(r"--(data)=/(\S+)", text)]
     node.start("s0", flags=flags, prefix=["unshare", "--mount", "sh", "-c", script])
 
 
@@ -42,13 +42,13 @@ def check_deployment(chain, text, mounts):
         cluster.start("c0", "s1", "s2", "w0")
         start_confined_store(cluster, root, text, mounts)
         status = cluster.require_synced()
-        require(not any("admission" in error["message"] for error in status["errors"]), describe_status(status))
+        require(not any(error["party"] == "local_disk" for error in status["errors"]), describe_status(status))
         require(wait_until(lambda: cluster.check_ledger("s0", 2) == "correct", 30), "s0 is not admitted")
         cluster.kill()
         volume.rename(root.parent / saved_name)
     shutil.copytree(root.parent / ("earlier" if HAS_TRIGGER else "own"), volume)
     start_confined_store(node, root, text, mounts)
-    require(wait_until(lambda: send_request(node.get_url("s0", "query") + "/v1/ledgers/2", timeout_seconds=12)[0] in (200, 503), 60), "s0 does not answer")
+    wait_for_answer_or_refusal(node, "s0")
     results = [node.check_ledger("s0", int(path.name[:10]) + 10) for path in sorted((root / data_path).glob("segments/*.segment"))[-3:]]
     log(mounts, results)
     require(HAS_TRIGGER or set(results) == {"correct"}, "s0 does not serve its own directory")

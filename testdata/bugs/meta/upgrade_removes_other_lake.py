@@ -32,7 +32,7 @@ def check_upgrade() -> bool:
     run_checked("mirror", "remove", "--config", cluster.config_path, f"{origin}/{removed_name}", binary=release)
     require(cluster.wait_for_status(lambda status: list_meta_sources(status) == [f"{origin}/ledgers"], 10), "the release does not list exactly the remaining lake")
     cluster.stop()
-    cluster.binary = None
+    cluster.upgrade()
     cluster.start("coordinator-0", flags=["--trusted-hash", get_trusted_hash(chain, 511)]).start("store-0", "worker-0")
     status = cluster.wait_for_status(lambda status: status["state"] == "halted" or status["watermark"] == 511, 30) or cluster.get_status()
     require(status, "the upgraded node has no status")

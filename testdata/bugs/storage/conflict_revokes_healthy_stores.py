@@ -20,8 +20,7 @@ def main() -> bool:
     require(wait_until(lambda: cluster.query_store("s0", "/v1/ledgers/5")[0] == 200, 20), "s0 serves ledger 5")
     if HAS_TRIGGER:
         cluster.start("s2")
-        require(wait_until(lambda: "stores of one node" in (cluster.directory / "s2.log").read_text(), 20), "the leader reports the conflict")
-        cluster.kill("s2")
+        require(wait_until(lambda: cluster.processes["s2"].poll() == 2, 20), "s2 exits 2")
     time.sleep(3)
     is_served = wait_until(lambda: cluster.query_store("s0", "/v1/ledgers/5")[0] == 200, 10)
     log(str(cluster.query_store("s0", "/v1/ledgers/5"))[:160], str(cluster.query_store("s0", "/v1/status"))[:200])

@@ -11,9 +11,8 @@ def main() -> bool:
     cluster = NetworkCluster(coordinator_count=1, store_count=1, worker_count=1, init_flags=["--segment-ledgers", 64, "--replicas", 1])
     cluster.start()
     cluster.require_synced()
-    cluster.kill("c0")
-    cluster.start("c0", flags=["--stores", 2])
-    cluster.start("s1", flags=["--advertise", cluster.get_address("closed" if HAS_TRIGGER else "s1")])
+    cluster.extra_flags["s1"] = ["--advertise", cluster.get_address("closed" if HAS_TRIGGER else "s1")]
+    cluster.add_store("s1")
     cluster.wait_for_status(lambda status: status["stores"][-1]["name"] == "s1" and status["stores"][-1]["segments"] >= 8, 15, "s0")
     time.sleep(5)
     status_codes = [cluster.query_store("s0", f"/v1/ledgers/{ledger}")[0] for ledger in range(5, 2048, 64)]
