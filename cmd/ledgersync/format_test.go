@@ -54,13 +54,19 @@ func extractStoredNode(t *testing.T, file, trustedHash string) (directory string
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	directory, mirror := filepath.Join(t.TempDir(), "node"), t.TempDir()
+	directory = filepath.Join(t.TempDir(), "node")
+	requireNoError(t, os.CopyFS(directory, reader))
+	arguments = []string{"sync", "--data", directory, "--mirror", createEmptyMirror(t), "--trusted-hash", trustedHash}
+	return directory, append(arguments, "--listen", "127.0.0.1:0", "--workers", "1")
+}
+
+// createEmptyMirror returns an archive directory with only a root state file.
+func createEmptyMirror(t *testing.T) string {
+	mirror := t.TempDir()
 	rootState := filepath.Join(mirror, archive.RootStatePath)
-	err = errors.Join(os.CopyFS(directory, reader), os.MkdirAll(filepath.Dir(rootState), 0o755), os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return directory, []string{"sync", "--data", directory, "--mirror", mirror, "--trusted-hash", trustedHash, "--listen", "127.0.0.1:0", "--workers", "1"}
+	requireNoError(t, os.MkdirAll(filepath.Dir(rootState), 0o755))
+	requireNoError(t, os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
+	return mirror
 }
 
 func TestStoredNodesOpenWithTheSameDigest(t *testing.T) {

@@ -197,7 +197,8 @@ func appendPage[Item any](items *[]Item, value []byte) error {
 	return err
 }
 
-// blockCatalog makes every earlier release fail at its start. None reads a coordinator's format version, but each first writes the file peer.key.
+// blockCatalog makes every earlier release fail at its start. None reads a coordinator's format version, but each first writes
+// the file peer.key.
 func (d *legacyDirectory) blockCatalog() error {
 	path := filepath.Join(d.path, "peer.key")
 	_ = d.fileSystem.Remove(path) // A killed process leaves the file. If it remains, MkdirAll fails.
@@ -220,7 +221,11 @@ func (d *legacyDirectory) importCatalog() error {
 		c.counters.Mirrors[i].URL = httpclient.GetDisplayName(c.counters.Mirrors[i].URL) // Some releases hid fewer path elements.
 	}
 	if d.record.Epoch > 0 {
-		contents.Summary = replication.Summary{Version: replication.Version{Epoch: d.record.Epoch, Sequence: 1}, Counters: c.counters, LastHalt: c.metadata.LastHalt}
+		contents.Summary = replication.Summary{
+			Version:  replication.Version{Epoch: d.record.Epoch, Sequence: 1},
+			Counters: c.counters,
+			LastHalt: c.metadata.LastHalt,
+		}
 	}
 	return replication.Import(replication.Options{FS: d.fileSystem, Directory: d.path, NodeID: d.owner.NodeID, IsCoordinator: true}, contents)
 }

@@ -149,9 +149,17 @@ func (d *legacyDirectory) convertState() consensus.State {
 		return consensus.State{}
 	}
 	// Each part grows within an epoch. A coordinator wins a tie, since format 1 kept drains and mirror commands only in the catalog.
-	position := consensus.Position{Term: old.Epoch, Index: 2 * (1 + old.MembershipVersion + old.Settings.Revision + uint64(old.Watermark.Ledger))}
+	position := consensus.Position{
+		Term:  old.Epoch,
+		Index: 2 * (1 + old.MembershipVersion + old.Settings.Revision + uint64(old.Watermark.Ledger)),
+	}
 	record := protocol.Record{
-		InstanceID: d.owner.NodeID, Epoch: old.Epoch, Watermark: old.Watermark, Stitched: old.Watermark, Stores: old.listStores(), Settings: old.Settings,
+		InstanceID: d.owner.NodeID,
+		Epoch:      old.Epoch,
+		Watermark:  old.Watermark,
+		Stitched:   old.Watermark,
+		Stores:     old.listStores(),
+		Settings:   old.Settings,
 	}
 	record.Anchors.NetworkURLs = old.Settings.NetworkURLs
 	if d.catalog != nil {

@@ -61,7 +61,7 @@ func InspectNode(fileSystem vfs.FS, paths []string) (Node, error) {
 			return Node{}, err
 		}
 		if err := merged.add(current); err != nil {
-			return Node{}, fmt.Errorf("%s: %w than the directories before it: %w", path, nodestate.ErrOtherNode, err)
+			return Node{}, fmt.Errorf("%s, compared with the directories before it: %w: %w", path, nodestate.ErrOtherNode, err)
 		}
 	}
 	node := Node{NodeID: merged.nodeID, Record: merged.newest.Record}
@@ -143,10 +143,10 @@ func computeChainFingerprint(digests digestList) string {
 	return fmt.Sprintf("%x", digests[0][:4])
 }
 
-// AdoptDirectory migrates the directory of a store or a coordinator at path, unless it is new or has the present format. Unlike OpenDirectory,
-// it gives nodeID to a directory without an ID, so it needs an operator's statement that the directory is that node's. It still fails with
-// nodestate.ErrOtherNode if the directory has another ID, another chain than the one for which nodeID was generated, or none of storeNames as a member.
-// Save nodeID in the configuration before the first call.
+// AdoptDirectory migrates the directory of a store or a coordinator at path, unless it is new or has the present format.
+// Unlike OpenDirectory, it gives nodeID to a directory without an ID, so it needs an operator's statement that the directory
+// is that node's. It still fails with nodestate.ErrOtherNode if the directory has another ID, another chain than the one for
+// which nodeID was generated, or none of storeNames as a member. Save nodeID in the configuration before the first call.
 func AdoptDirectory(fileSystem vfs.FS, path, nodeID string, storeNames []string) error {
 	current, err := describeDirectory(fileSystem, path)
 	if err != nil {
@@ -167,7 +167,12 @@ func AdoptDirectory(fileSystem vfs.FS, path, nodeID string, storeNames []string)
 func checkAdoption(legacy *legacyDirectory, nodeID string, storeNames []string) error {
 	_, expected, _ := strings.Cut(nodeID, chainSeparator)
 	if actual := computeChainFingerprint(legacy.readDigests()); expected != "" && actual != "" && actual != expected {
-		return fmt.Errorf("%w: the digest of its first checkpoint starts with %s, expected %s as in node_id", nodestate.ErrOtherNode, actual, expected)
+		return fmt.Errorf(
+			"%w: the digest of its first checkpoint starts with %s, expected %s as in node_id",
+			nodestate.ErrOtherNode,
+			actual,
+			expected,
+		)
 	}
 	var names []string
 	for _, store := range legacy.record.listStores() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nodes and backups of earlier builds must open with BINARY, with the same content digest and the same answers (G6).
+"""Nodes and backups of earlier builds must open with BINARY, with the same content digest and the same answers.
 
 Usage: upgrade_matrix.py BINARY [--no-trigger] [--engine-none] [--sigterm] [BUILD...]
 BUILD names the file ledgersync-BUILD in $OLD_BINARY_DIRECTORY.
@@ -9,7 +9,7 @@ BINARY synced from genesis, and with the generated archive.
 """
 from harness import *
 
-BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or ["b07d963", "3b8b471", "3652da2", "e56eedc"]
+BUILDS = [word for word in sys.argv[2:] if not word.startswith("--")] or ["b07d963", "3b8b471", "3652da2", "ad0d03ff"]
 OLD_BINARY_DIRECTORY = Path(os.environ["OLD_BINARY_DIRECTORY"]).absolute()
 HAS_META, IS_SIGNAL_SWAPPED = "--engine-none" not in sys.argv, "--sigterm" in sys.argv
 ENGINE_FLAGS = [] if HAS_META else ["--engine", "none"]
@@ -96,6 +96,57 @@ def check_restore(name, reference, backup_directory, backup_output):
     return violations + [f"verify --backup has exit code {exit_code}: {get_last_lines(output)}"] * (exit_code != 0)
 
 
+def list_store_names(node: Endpoint) -> list[str]:
+    return sorted(store["name"] for store in node.get_status().get("stores", []))
+
+
+def start_old_cluster(name: str, flags: list[object], old_binary: str) -> Cluster:
+    cluster = Cluster(name, *flags, store_count=3, binary=old_binary)
+    if HAS_TRIGGER:
+        peer_address = cluster.get_address("coordinator-0", "peer")
+        cluster.extra_flags["c"] = ["--peer-addresses", peer_address, "--peer-listen", peer_address]
+    return cluster.start()
+
+
+def list_old_commands(node: Node | Cluster, flags: list[object]) -> list[list[object]]:
+    """Returns the commands with which the earlier release opens the directories of node."""
+    if isinstance(node, Node):
+        return [["sync", "--data", node.directory, "--listen", node.address, *flags]]
+    old_config_path = shutil.copy(node.config_path, node.config_path.with_name("old.toml"))
+    return [[old_config_path if word == node.config_path else word for word in node.get_arguments(name)]
+            for name in ("coordinator-0", "store-0")]
+
+
+def upgrade_cluster(cluster: Cluster, build: str) -> list[str]:
+    """Follows the steps of the changelog, with one directory at a time as on separate machines. Returns the violations."""
+    cluster.binary, cluster.extra_flags["c"] = None, []
+    violations = []
+    run_checked("upgrade", "--config", cluster.config_path, "--data", cluster.directory / "store-0")
+    if HAS_TRIGGER and build != "ad0d03ff":  # Its directories have no node ID.
+        for name in cluster.coordinators + cluster.stores[1:]:
+            exit_code, output = run_command(*cluster.get_arguments(name), timeout_seconds=20)
+            if exit_code != 2 or "upgrade" not in output:
+                violations.append(f"{name} has exit code {exit_code} before its upgrade, expected 2: {get_last_lines(output)}")
+            run_checked("upgrade", "--config", cluster.config_path, "--data", cluster.directory / name)
+    return violations
+
+
+def check_rollback(node: Node | Cluster, commands: list[list[object]], old_binary: str) -> list[str]:
+    """The earlier release must refuse each migrated directory, and leave its data."""
+    def hash_files() -> dict[Path, bytes]:
+        paths = [path for role in ("store", "coordinator") for path in node.directory.glob(f"{role}-?/**/*") if path.is_file()]
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in paths if path.name not in ("peer.crt", "crash-output")}
+
+    violations, expected = [], hash_files()
+    for arguments in commands:
+        exit_code, output = run_command(*arguments, timeout_seconds=20, binary=old_binary)
+        log(f"rollback of {arguments[0]}: exit code {exit_code}: {get_last_lines(output, 1)}")
+        if exit_code not in (1, 2):
+            violations.append(f"{arguments[0]} of the earlier release has exit code {exit_code}, expected a refusal")
+    changed = {path for path, _ in expected.items() ^ hash_files().items()}
+    return violations + [f"the earlier release has changed {path}" for path in sorted(changed)]
+
+
 def check_upgrade(build, old_binary, reference, topology, phase):
     """Yields (column, violations) for one node, and for its backups."""
     name, is_released = f"{build}-{topology}-{phase}", threading.Event()
@@ -112,7 +163,7 @@ def check_upgrade(build, old_binary, reference, topology, phase):
         do_HEAD = do_GET
 
     flags = ["--mirror", start_server(MirrorHandler), *reference.flags]
-    node = Node(name, *flags, "--stores", 2, binary=old_binary) if topology == "sync" else Cluster(name, *flags, store_count=3, binary=old_binary).start()
+    node = Node(name, *flags, "--stores", 2, binary=old_binary) if topology == "sync" else start_old_cluster(name, flags, old_binary)
     status = node.require_synced() if phase == "synced" else node.wait_for_status(lambda status: status["watermark"] >= 511)
     require(status, f"{name} has not reached ledger 511")
     old_answers = fetch_answers(node.url, reference.paths, status["watermark"])
@@ -120,22 +171,33 @@ def check_upgrade(build, old_binary, reference, topology, phase):
     if has_backup:
         _, backup_output = run_command("backup", "--node", node.url, "--output", backup_directory, binary=old_binary)
         require((backup_directory / "backup.json").exists(), f"backup wrote no manifest: {backup_output[-300:]}")
-    old_watermark = node.get_status()["watermark"]
+    if topology == "cluster" and phase == "synced" and build != "b07d963":  # Its drain times out.
+        node.run_admin("store", "drain", "store-2")
+        require(node.wait_for_status(lambda status: len(status["stores"]) == 2), "store-2 is not drained")
+        node.stop(node.stores.pop())
+    old_watermark, old_stores = node.get_status()["watermark"], list_store_names(node)
     node.kill() if (phase == "mid-sync") != IS_SIGNAL_SWAPPED else node.stop()
     if phase == "synced":
         is_released.set()
-    node.binary = None
+    old_commands = list_old_commands(node, flags)
+    violations = [] if topology == "sync" else upgrade_cluster(node, build)
     node.start(*flags, "--stores", 2) if topology == "sync" else node.start()
     first_watermark = (node.wait_for_status(bool) or {}).get("watermark", -1)
     is_released.set()
     log(f"{name}: watermark {old_watermark} before the upgrade, {first_watermark} after it")
-    yield f"{topology} {phase}", [f"the first watermark is {first_watermark}, expected at least {old_watermark}"] * (first_watermark < old_watermark) + reference.list_violations(node, old_answers)
+    if first_watermark < old_watermark:
+        violations.append(f"the first watermark is {first_watermark}, expected at least {old_watermark}")
+    violations += reference.list_violations(node, old_answers)
+    new_stores = list_store_names(node)
+    if new_stores != old_stores:
+        violations.append(f"the stores are {new_stores}, expected {old_stores}")
     if has_backup and phase == "mid-sync":
         exit_code, backup_output = run_command("backup", "--node", node.url, "--output", backup_directory)
         if exit_code != 0:
             has_backup = False
             yield "extend and restore", [f"backup has exit code {exit_code}: {get_last_lines(backup_output)}"]
     node.kill()
+    yield f"{topology} {phase}", violations + (check_rollback(node, old_commands, old_binary) if HAS_TRIGGER else [])
     if has_backup:
         yield "restore" if phase == "synced" else "extend and restore", check_restore(f"{name}-restored", reference, backup_directory, backup_output)
 

@@ -1,0 +1,310 @@
+package migration
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/migration/migrationtest"
+	"ledgersync/internal/nodestate"
+	"ledgersync/internal/replication"
+	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/store/statefile"
+	"ledgersync/internal/wire/protocol"
+)
+
+var requireNoError = segmenttest.RequireNoError
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
+}
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, release migrationtest.Release, directory string)) {
+	t.Parallel()
+	for _, release := range migrationtest.Releases {
+		t.Run(release.Name, func(t *testing.T) {
+			t.Parallel()
+			test(t, release, release.Extract(t))
+		})
+	}
+}
+
+// listMemberDirectories returns the coordinator's directory, and then those of the stores.
+func listMemberDirectories(t *testing.T, directory string) []string {
+	stores, err := filepath.Glob(filepath.Join(directory, "store-*"))
+	requireNoError(t, err)
+	return append([]string{filepath.Join(directory, "coordinator-0")}, stores...)
+}
+
+func getOwner(nodeID, path string) nodestate.Owner {
+	role, _, _ := strings.Cut(filepath.Base(path), "-")
+	return nodestate.Owner{NodeID: nodeID, Role: consensus.Role(role)}
+}
+
+func openSnapshot(fileSystem vfs.FS, path, nodeID string) (nodestate.Snapshot, error) {
+	directory, lock, err := OpenDirectory(fileSystem, path, getOwner(nodeID, path))
+	if err != nil {
+		return nodestate.Snapshot{}, err
+	}
+	return directory.GetSnapshot(), errors.Join(lock.Close(), errors.Join(directory.ListDamage()...))
+}
+
+// readFiles returns the content of each file below directory, except for etcd's.
+func readFiles(t *testing.T, directory string) map[string]string {
+	files := map[string]string{}
+	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || strings.Contains(path, "/etcd/") {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+// copyToMemory returns a file system with the directory at path. It has an empty catalog, since that is read from the real path.
+func copyToMemory(t *testing.T, path string) *memfs.FS {
+	fileSystem, files := memfs.New(), readFiles(t, path)
+	if hasCatalog(vfs.OS{}, path) {
+		files[filepath.Join(path, catalogDirectory, catalogFileName)] = ""
+	}
+	for path, content := range files {
+		requireNoError(t, fileSystem.MkdirAll(filepath.Dir(path)))
+		requireNoError(t, vfs.WriteFile(fileSystem, path, []byte(content)))
+	}
+	return fileSystem
+}
+
+func inspectNode(t *testing.T, paths ...string) Node {
+	node, err := InspectNode(vfs.OS{}, paths)
+	requireNoError(t, err)
+	return node
+}
+
+func describeStores(record *protocol.Record) (text string) {
+	for _, store := range record.Stores {
+		text += fmt.Sprint(store.Name, " ", store.State, ";")
+	}
+	return text
+}
+
+func checkRecord(t *testing.T, release migrationtest.Release, record *protocol.Record) {
+	t.Helper()
+	expectedStores := "store-0 active;store-1 active;store-2 removed;"
+	if release.IsFormat1 {
+		expectedStores = "store-0 active;store-1 active;store-2 active;"
+	} else if record.Settings.Replicas != 2 || record.Settings.TransientTimeout != 7*time.Minute {
+		t.Errorf("expected 2 replicas and a transient_timeout of 7m, actual %+v", record.Settings)
+	}
+	if actual := describeStores(record); actual != expectedStores {
+		t.Errorf("stores: expected %s, actual %s", expectedStores, actual)
+	}
+	if added := record.Settings.SetMirrors; len(added) != 1 || !strings.HasSuffix(added[0].URL, "/added-mirror") {
+		t.Errorf("expected the added mirror, actual %+v", added)
+	}
+	if record.Watermark.Ledger != migrationtest.LastLedger || record.Watermark.ContentDigest.String() != migrationtest.ContentDigest {
+		t.Errorf("expected ledger %d with the digest %s, actual %+v", migrationtest.LastLedger, migrationtest.ContentDigest, record.Watermark)
+	}
+	if identity := record.Identity; identity.FormatVersion != protocol.FormatVersion || identity.SegmentSize != 64 ||
+		identity.Passphrase == "" {
+		t.Errorf("expected an identity with segments of 64 ledgers, actual %+v", identity)
+	}
+}
+
+func TestNodeOfEachReleaseKeepsItsState(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
+		paths := listMemberDirectories(t, filepath.Join(directory, "node"))
+		node := inspectNode(t, paths...)
+		if node.NodeID == "" || node.IsGenerated == release.HasNodeID {
+			t.Fatalf("expected a node ID that is generated only without a stored one, actual %+v", node)
+		}
+		checkRecord(t, release, &node.Record)
+		for _, path := range paths {
+			requireNoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
+			snapshot, err := openSnapshot(vfs.OS{}, path, node.NodeID)
+			if err != nil || snapshot.Consensus.Record.InstanceID != node.NodeID {
+				t.Fatalf("%s: expected the instance ID %s, actual %+v, error %v", path, node.NodeID, snapshot, err)
+			}
+		}
+		migrated := inspectNode(t, paths...)
+		if migrated.NodeID != node.NodeID || migrated.IsGenerated || !slices.Equal(migrated.StoreNames, node.StoreNames) {
+			t.Fatalf("node after the migration: expected %+v, actual %+v", node, migrated)
+		}
+		checkRecord(t, release, &migrated.Record)
+
+		contents := replication.Open(
+			replication.Options{FS: vfs.OS{}, Directory: paths[0], NodeID: node.NodeID, IsCoordinator: true},
+		).GetContents()
+		if len(contents.Receipts) != 3 || len(contents.Anchors) == 0 || contents.Summary.Counters.Since.IsZero() {
+			t.Errorf("expected 3 receipts, anchors and counters, actual %+v", contents)
+		}
+		for path := range readFiles(t, filepath.Join(directory, "node")) {
+			if strings.HasSuffix(path, "admission") {
+				t.Errorf("%s remains", path)
+			}
+		}
+	})
+}
+
+func TestUnstitchedSegmentsOfEachReleaseCountAsReceived(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
+		path := filepath.Join(directory, "cluster", "store-0")
+		node := inspectNode(t, path)
+		requireNoError(t, AdoptDirectory(vfs.OS{}, path, node.NodeID, node.StoreNames))
+		_, ids, err := statefile.OpenSegmentIDLog(vfs.OS{}, path, statefile.ReceivedFileName, node.NodeID)
+		if err != nil || len(ids) != 2 || node.Record.Watermark.Ledger != 127 {
+			t.Fatalf("expected 2 received segments at ledger 127, actual %v at %d, error %v", ids, node.Record.Watermark.Ledger, err)
+		}
+	})
+}
+
+func TestDirectoryOfAnotherNodeIsNeverMigrated(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release migrationtest.Release, directory string) {
+		paths, files := listMemberDirectories(t, filepath.Join(directory, "cluster")), readFiles(t, directory)
+		node, expected := inspectNode(t, paths...), ErrNoNodeID
+		if release.HasNodeID {
+			expected = nodestate.ErrOtherNode
+		}
+		for _, path := range paths {
+			if _, err := openSnapshot(vfs.OS{}, path, "other"); !errors.Is(err, expected) || !IsRefusal(err) {
+				t.Errorf("start on %s: expected %v, actual %v", path, expected, err)
+			}
+			if err := AdoptDirectory(vfs.OS{}, path, "other", []string{"other-store"}); !IsRefusal(err) {
+				t.Errorf("upgrade of %s with other stores: expected a refusal, actual %v", path, err)
+			}
+		}
+		if err := AdoptDirectory(vfs.OS{}, paths[1], "other"+chainSeparator+"00000000", node.StoreNames); !IsRefusal(err) {
+			t.Errorf("upgrade with the ID of another chain: expected a refusal, actual %v", err)
+		}
+		if _, _, err := OpenDirectory(vfs.OS{}, paths[1], getOwner(node.NodeID, paths[0])); !errors.Is(err, nodestate.ErrOtherNode) {
+			t.Errorf("coordinator on a store's directory: expected ErrOtherNode, actual %v", err)
+		}
+		if _, err := InspectNode(vfs.OS{}, append(paths, filepath.Join(directory, "node", "store-0"))); IsRefusal(err) != release.HasNodeID {
+			t.Errorf("two nodes of one chain: expected a refusal only with node IDs, actual %v", err)
+		}
+		if !maps.Equal(files, readFiles(t, directory)) {
+			t.Error("a refused directory has changed")
+		}
+	})
+}
+
+func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
+		paths := listMemberDirectories(t, filepath.Join(directory, "node"))
+		node := inspectNode(t, paths...)
+		for _, path := range paths[:2] {
+			migrate := func(fileSystem vfs.FS) (result []any, _ error) {
+				if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); err != nil {
+					return nil, err
+				}
+				snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
+				_, receivedIDs, _ := statefile.OpenSegmentIDLog(fileSystem, path, statefile.ReceivedFileName, node.NodeID)
+				replica := replication.Open(replication.Options{FS: fileSystem, Directory: path, NodeID: node.NodeID, IsCoordinator: true})
+				return []any{snapshot, receivedIDs, replica.GetContents()}, err
+			}
+			expected, err := migrate(copyToMemory(t, path))
+			requireNoError(t, err)
+			for writeCount, isComplete := 0, false; !isComplete; writeCount++ {
+				fileSystem := copyToMemory(t, path)
+				fileSystem.CutPowerAfter(writeCount)
+				_, err := migrate(fileSystem)
+				isComplete = err == nil
+				for _, random := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, uint64(writeCount))), rand.New(rand.NewPCG(2, uint64(writeCount)))} {
+					rebooted := fileSystem.Reboot(random)
+					requireNoMixedFormats(t, rebooted, path)
+					if actual, err := migrate(rebooted); err != nil || !reflect.DeepEqual(actual, expected) {
+						t.Fatalf("%s after %d writes: expected %+v, actual %+v, error %v", path, writeCount, expected, actual, err)
+					}
+				}
+			}
+		}
+	})
+}
+
+// requireNoMixedFormats fails if an earlier release would open a record of the present format.
+func requireNoMixedFormats(t *testing.T, fileSystem vfs.FS, path string) {
+	t.Helper()
+	legacy, err := readLegacyDirectory(fileSystem, path)
+	requireNoError(t, err)
+	if legacy == nil {
+		_, err := nodestate.ReadIdentity(fileSystem, path)
+		requireNoError(t, err)
+	}
+}
+
+// The identity of earlier releases had no checksum, and a wrong one made every segment foreign.
+func TestNoFlippedBitOfAnEarlierIdentityIsMigrated(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(migrationtest.Releases[3].Extract(t), "node", "store-0")
+	node, fileSystem := inspectNode(t, path), copyToMemory(t, path)
+	identityPath := filepath.Join(path, nodestate.IdentityFileName)
+	intact, err := vfs.ReadFile(fileSystem, identityPath)
+	requireNoError(t, err)
+	for bit := range 8 * len(intact) {
+		flipped := slices.Clone(intact)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		requireNoError(t, vfs.WriteFile(fileSystem, identityPath, flipped))
+		legacy, err := readLegacyDirectory(fileSystem, path)
+		if err == nil && *legacy.chain != node.Record.Identity || err != nil && !strings.Contains(err.Error(), identityPath) {
+			t.Fatalf("bit %d: expected the intact identity or an error that names the file, actual %+v, error %v", bit, legacy, err)
+		}
+	}
+	// The remedy of the message.
+	requireNoError(t, fileSystem.Remove(identityPath))
+	snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
+	if err != nil || snapshot.Chain != nil || snapshot.Consensus.Record.Watermark != node.Record.Watermark {
+		t.Fatalf("without the file: expected the watermark and no identity, actual %+v, error %v", snapshot, err)
+	}
+}
+
+func TestDamagedCatalogCountsAsEmpty(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(migrationtest.Releases[3].Extract(t), "node", "coordinator-0")
+	expected, databasePath := inspectNode(t, path), filepath.Join(path, catalogDirectory, catalogFileName)
+	intact, err := os.ReadFile(databasePath)
+	requireNoError(t, err)
+	const pageBytes = 4096
+	intact = intact[:64*pageBytes] // The rest is preallocated.
+	emptyCount := 0
+	for offset := 0; offset < len(intact)/4; offset += 61 {
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 0x10
+		requireNoError(t, os.WriteFile(databasePath, damaged, 0o600))
+		// A damaged meta page selects the previous transaction, and a damaged key may hide an entry.
+		actual := inspectNode(t, path)
+		if actual.NodeID == "" {
+			emptyCount++
+		} else if actual.NodeID != expected.NodeID || actual.Record.Watermark.Ledger > expected.Record.Watermark.Ledger {
+			t.Fatalf("offset %d: expected %+v or nothing, actual %+v", offset, expected, actual)
+		}
+	}
+	if emptyCount == 0 {
+		t.Fatal("no damage was detected")
+	}
+}
+
+func TestMembersOfAnUnfinishedChangeAreAllKept(t *testing.T) {
+	record := legacyRecord{
+		Members: []protocol.Member{{Name: "a"}, {Name: "new"}}, PreviousMembers: []protocol.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Draining: []string{"b", "excluded"}, Drained: []string{"d"},
+	}
+	const expected = "a active;b draining;c active;d removed;excluded draining;new active;"
+	if actual := describeStores(&protocol.Record{Stores: record.listStores()}); actual != expected {
+		t.Fatalf("expected %s, actual %s", expected, actual)
+	}
+}
