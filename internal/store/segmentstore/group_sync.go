@@ -6,12 +6,12 @@ import (
 	"ledgersync/internal/platform/wait"
 )
 
-// groupSync lets concurrent writers share one sync of a directory.
+// groupSync lets concurrent writers share one sync.
 type groupSync struct {
-	syncDirectory func() error
-	syncMutex     wait.Mutex // held during a sync
-	mutex         sync.Mutex
-	next          *syncGroup // the group whose sync has not started
+	runSync   func() error
+	syncMutex wait.Mutex // held during a sync
+	mutex     sync.Mutex
+	next      *syncGroup // the group whose sync has not started
 }
 
 type syncGroup struct {
@@ -19,8 +19,8 @@ type syncGroup struct {
 	err  error
 }
 
-func newGroupSync(syncDirectory func() error) *groupSync {
-	return &groupSync{syncDirectory: syncDirectory}
+func newGroupSync(runSync func() error) *groupSync {
+	return &groupSync{runSync: runSync}
 }
 
 // wait returns the result of a sync that starts after the call.
@@ -40,7 +40,7 @@ func (g *groupSync) wait() error {
 	g.mutex.Lock()
 	g.next = nil
 	g.mutex.Unlock()
-	group.err = g.syncDirectory()
+	group.err = g.runSync()
 	close(group.done)
 	return group.err
 }

@@ -45,8 +45,8 @@ func (w diskWriter) Write(data []byte) (int, error) {
 // and searchable. It is idempotent. sizeHintBytes is the expected size, or at
 // most zero if that is unknown. Errors match those of package storeclient.
 //
-// Order: write a temporary file while validating, sync it, rename it, sync the
-// directory, add it to the index, report it.
+// Order: write a temporary file while validating, sync it and its entry in the log of received IDs,
+// rename it, sync the directory, add it to the index, report it.
 func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	space, err := s.reserveSpace(sizeHintBytes)
 	if err != nil {
@@ -58,9 +58,6 @@ func (s *Store) Put(source io.Reader, sizeHintBytes int64) error {
 	receipt, added, run, err := s.receive(temporaryPath, source, io.MultiWriter(space, &checksums))
 	var isPublished bool
 	if err == nil {
-		if held := s.findExact(receipt.Range); held == nil || !held.isStitched.Load() {
-			s.received.add(added.id)
-		}
 		isPublished, err = s.publish(temporaryPath, receipt, added, run, checksums)
 	}
 	if !isPublished {
@@ -118,7 +115,7 @@ func (s *Store) receive(path string, source io.Reader, observer io.Writer) (rece
 		return nil, nil, nil, err
 	}
 	if err == nil {
-		err = file.Sync()
+		err = s.syncReceived(file, info.Receipt.GetSegmentID())
 	}
 	if err != nil {
 		return nil, nil, nil, diskError{err}

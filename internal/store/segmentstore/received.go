@@ -8,20 +8,23 @@ import (
 	"sync"
 
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/store/statefile"
 )
 
 // receivedSet holds the IDs of the unstitched segments that came from the node's own workers or stores. Stitching
 // compares only boundaries, so a file that has appeared in the directory in another way must not extend the prefix.
 type receivedSet struct {
-	log   *statefile.SegmentIDLog
-	mutex sync.Mutex
-	ids   map[chain.SegmentID]bool
+	log     *statefile.SegmentIDLog
+	logSync *groupSync
+	mutex   sync.Mutex
+	ids     map[chain.SegmentID]bool
 }
 
 // loadReceived reads the log.
 func (s *Store) loadReceived() {
 	r := &s.received
+	r.logSync = newGroupSync(func() error { return errors.Join(r.flush(), r.log.Sync()) })
 	var err error
 	r.log, r.ids, err = statefile.OpenSegmentIDLog(s.options.FS, s.options.Directory, statefile.ReceivedFileName, s.options.NodeID)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -32,6 +35,17 @@ func (s *Store) loadReceived() {
 	}
 	maps.DeleteFunc(r.ids, func(id chain.SegmentID, _ bool) bool { return id.Range.Last <= s.options.Watermark.Ledger })
 	_ = r.flush() // FlushMarks tries again and reports the error.
+}
+
+// syncReceived makes file durable, and at the same time the fact that its segment came from the node.
+func (s *Store) syncReceived(file vfs.File, id chain.SegmentID) error {
+	if held := s.findExact(id.Range); held != nil && held.isStitched.Load() {
+		return file.Sync()
+	}
+	s.received.add(id)
+	logResult := make(chan error, 1)
+	go func() { logResult <- s.received.logSync.wait() }()
+	return errors.Join(file.Sync(), <-logResult)
 }
 
 // WasReceived reports whether the unstitched segment of id is known to come from the node's own processes.
@@ -48,7 +62,6 @@ func (r *receivedSet) add(ids ...chain.SegmentID) {
 	}
 	r.mutex.Unlock()
 	r.log.Add(ids...)
-	_ = r.flush() // FlushMarks tries again and reports the error.
 }
 
 func (r *receivedSet) remove(id chain.SegmentID) {

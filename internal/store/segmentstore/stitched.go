@@ -82,6 +82,7 @@ func (s *Store) loadMarks(files []*entry) {
 	watermark := max(s.options.Watermark.Ledger, s.options.Committed)
 	if revoked := slices.DeleteFunc(slices.Collect(maps.Keys(ids)), func(id chain.SegmentID) bool { return id.Range.Last <= watermark }); len(revoked) > 0 {
 		s.received.add(revoked...)
+		_ = s.received.logSync.wait() // before the marks are replaced; FlushMarks tries again and reports the error
 		log.Invalidate()
 	}
 	var marked, unmarked []*entry

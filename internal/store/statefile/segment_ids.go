@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
@@ -37,6 +38,8 @@ type SegmentIDLog struct {
 	entryCount int
 	unsaved    []chain.SegmentID
 	isInvalid  bool
+	// isEntrySynced is true once this process has synced the directory entry of the file.
+	isEntrySynced atomic.Bool
 }
 
 // OpenSegmentIDLog returns the log with name and its intact entries, if they were written with nodeID. It modifies nothing.
@@ -100,6 +103,7 @@ func (l *SegmentIDLog) Flush(maxCount int, listIDs func() []chain.SegmentID) err
 			err = errors.Join(err, file.Close())
 		}
 		if err != nil {
+			l.isInvalid = !vfs.IsDiskFull(err) // A bad sector fails every write in place.
 			return fmt.Errorf("write segment IDs: %w", err)
 		}
 		l.entryCount += len(l.unsaved)
@@ -113,5 +117,22 @@ func (l *SegmentIDLog) Flush(maxCount int, listIDs func() []chain.SegmentID) err
 		return err
 	}
 	l.entryCount, l.isInvalid = len(ids), false
+	return nil
+}
+
+// Sync makes the flushed IDs durable. It does not delay other calls.
+func (l *SegmentIDLog) Sync() error {
+	file, err := l.fileSystem.OpenReadWrite(l.path)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if err == nil && !l.isEntrySynced.Load() {
+		err = l.fileSystem.SyncDirectory(filepath.Dir(l.path))
+	}
+	if err != nil {
+		l.Invalidate() // A failed sync marks the pages clean, so they must be written again.
+		return fmt.Errorf("sync segment IDs: %w", err)
+	}
+	l.isEntrySynced.Store(true)
 	return nil
 }
