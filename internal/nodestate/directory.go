@@ -23,7 +23,7 @@ const FormatVersion = 3
 
 var (
 	// ErrOtherNode reports a directory of another node or role. The process must exit with code 2.
-	ErrOtherNode = errors.New("the directory belongs to another process")
+	ErrOtherNode = errors.New("the directory belongs to another node or role")
 	// ErrUnknownVersion reports a directory of a format version that this build cannot open.
 	ErrUnknownVersion = errors.New("unknown format version")
 	// ErrDamaged reports a file that fails its checksum.
@@ -41,7 +41,8 @@ type Owner struct {
 // CheckMatch returns ErrOtherNode if stored, the owner of a directory, is not o.
 func (o Owner) CheckMatch(stored Owner) error {
 	if stored.NodeID != o.NodeID {
-		return fmt.Errorf("%w: its node_id is %q, expected %q; correct node_id, or give an empty directory", ErrOtherNode, stored.NodeID, o.NodeID)
+		return fmt.Errorf("%w: its node_id is %q, expected %q; correct node_id, or give an empty directory",
+			ErrOtherNode, stored.NodeID, o.NodeID)
 	}
 	if stored.Role != o.Role {
 		return fmt.Errorf("%w: it is that of a %s, expected that of a %s", ErrOtherNode, stored.Role, o.Role)
@@ -96,7 +97,7 @@ func Read(fileSystem vfs.FS, path string) (snapshot Snapshot, damage []error, _ 
 	case identityError != nil && hasRecord:
 		damage = append(damage, fmt.Errorf("%w; it is restored from the file %s", identityError, RecordFileName))
 	case identityError != nil:
-		return Snapshot{}, nil, fmt.Errorf("%w, and so the node of the directory is unknown; if it is this node's, delete that file", identityError)
+		return Snapshot{}, nil, fmt.Errorf("%w, so the directory's node is unknown; if it is this one, delete that file", identityError)
 	case !hasRecord:
 		snapshot.Owner = identity.Owner
 		snapshot.Chain = identity.Chain

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
 func TestCopyToADiskWithBlockedReadsFails(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testCopyToADiskWithBlockedReadsFails)
+}
+
+func testCopyToADiskWithBlockedReadsFails(t *testing.T) {
 	stores, isResumed := newCluster(t).startStores(2), make(chan struct{})
 	defer close(isResumed)
 	stores[0].uploadRanges(newChain(t, 1), segmentSize.Range(0))
@@ -21,14 +23,18 @@ func TestCopyToADiskWithBlockedReadsFails(t *testing.T) {
 		}
 		return nil
 	})
-	stores[1].publish(&protocol.StoreCommand{Publish: &protocol.Record{Epoch: 2}, Copy: []protocol.CopyRequest{{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}}})
+	request := protocol.CopyRequest{Range: segmentSize.Range(0), Sources: []protocol.Member{stores[0].Member}}
+	stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{request}})
 	stores[1].waitForView("the copy has failed", func(view *sessionView) bool {
 		return len(view.copied) > 0 && view.copied[0].Failure != "" && view.lastReport.DiskBlocked
 	})
 }
 
 func TestStoreReportsThePeersThatItCannotReach(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreReportsThePeersThatItCannotReach)
+}
+
+func testStoreReportsThePeersThatItCannotReach(t *testing.T) {
 	stores := newCluster(t).startStores(2)
 	stores[0].reader.SetStores(append(listStores(stores...), protocol.StoreInfo{Member: protocol.Member{Name: "moved", Address: stores[1].Address}, Connected: true}))
 	stores[0].waitForView("it names the peer", func(view *sessionView) bool {
@@ -38,16 +44,4 @@ func TestStoreReportsThePeersThatItCannotReach(t *testing.T) {
 				return strings.Contains(problem.Message, "cannot reach store moved")
 			})
 	})
-}
-
-func TestStoreServesAgainWhenADisputeEnds(t *testing.T) {
-	t.Parallel()
-	source := newChain(t, 1)
-	s := startNodeStore(t, "node", source)
-	testutil.WaitUntilWithin(t, testTimeout, "the store is suspended", func() bool {
-		s.send(&protocol.StoreCommand{IsDisputed: true})
-		return s.reader.CheckNode() != nil
-	})
-	s.publish(&protocol.StoreCommand{Publish: &protocol.Record{NodeID: "node", Epoch: 2}})
-	requireLedger(t, s, source, 30)
 }

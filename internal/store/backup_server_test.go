@@ -13,11 +13,13 @@ import (
 )
 
 func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
-	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
+	runInBubble(t, testStoreWithAnOrphanObjectRelaysItsRequest)
+}
+
+func testStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
 	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
 	c := newCluster(t)
-	c.diskTimeout = testTimeout
 	stores, client := c.startStores(2), transport.NewBulkClient(c.credentials)
 	defer client.CloseIdleConnections()
 	for id, object := range objects {
@@ -40,7 +42,10 @@ func TestStoreWithAnOrphanObjectRelaysItsRequest(t *testing.T) {
 }
 
 func TestStoreServesASegmentWithoutTheKeyOfItsSource(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreServesASegmentWithoutTheKeyOfItsSource)
+}
+
+func testStoreServesASegmentWithoutTheKeyOfItsSource(t *testing.T) {
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63}), segmentSize.Range(0)
 	c := newCluster(t)
 	s, client := c.startStores(1)[0], transport.NewBulkClient(c.credentials)

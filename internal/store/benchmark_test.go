@@ -42,7 +42,7 @@ func BenchmarkUpload(b *testing.B) {
 			b.SetBytes(totalBytes)
 			for b.Loop() {
 				b.StopTimer()
-				s := newCluster(b).startStore(store.Options{Name: "store", Directory: b.TempDir(), FS: vfs.OS{}})
+				s := newSocketCluster(b).startStore(store.Options{Name: "store", Directory: b.TempDir(), FS: vfs.OS{}})
 				b.StartTimer()
 				runConcurrently(workload.uploaders, len(contents), func(i int) {
 					if err := s.upload(contents[i]); err != nil {
@@ -77,7 +77,7 @@ func runConcurrently(concurrency, count int, run func(i int)) {
 func BenchmarkRestart(b *testing.B) {
 	segmentCount := 2000
 	_, _ = fmt.Sscan(os.Getenv("LEDGERSYNC_BENCH_SEGMENTS"), &segmentCount)
-	source, c := segmenttest.NewChain(b, segmenttest.Parameters{LedgerCount: segmentCount}), newCluster(b)
+	source, c := segmenttest.NewChain(b, segmenttest.Parameters{LedgerCount: segmentCount}), newSocketCluster(b)
 	s := c.startStore(store.Options{Name: "store", Directory: filepath.Join(b.TempDir(), "store"), FS: vfs.OS{}})
 	runConcurrently(32, segmentCount, func(i int) {
 		s.uploadRanges(source, chain.Range{First: chain.Sequence(i + 1), Last: chain.Sequence(i + 1)})
@@ -108,8 +108,9 @@ func BenchmarkFindTransaction(b *testing.B) {
 	}
 	for _, fault := range []string{"healthy", "killed", "paused"} {
 		b.Run(fault, func(b *testing.B) {
-			_, stores := startReplicatedCluster(b, source)
-			if stores[1].listener.isPaused.Store(fault == "paused"); fault == "killed" {
+			stores := newSocketCluster(b).startReplicatedStores(source)
+			stores[1].host.setPaused(fault == "paused")
+			if fault == "killed" {
 				stores[1].stop()
 			}
 			latencies := make([]time.Duration, b.N)

@@ -4,16 +4,17 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/testutil"
 )
 
 func TestBlockedReadIsReportedWhileItLasts(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testBlockedReadIsReportedWhileItLasts)
+}
+
+func testBlockedReadIsReportedWhileItLasts(t *testing.T) {
 	source, ledgers, c := newChain(t, 1), segmentSize.Range(0), newCluster(t)
-	c.diskTimeout = 100 * time.Millisecond
 	s := c.startStore(newMemoryOptions("store"))
 	content := source.WriteSegment(t, ledgers)
 	testutil.WaitUntilWithin(t, testTimeout, "the upload succeeds", func() bool { return s.upload(content) == nil })

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/platform/dial"
+	"ledgersync/internal/platform/memnet"
 	"ledgersync/internal/platform/wait"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -31,7 +36,10 @@ import (
 	"ledgersync/internal/wire/transport"
 )
 
-const segmentSize chain.SegmentSize = 64
+const (
+	segmentSize chain.SegmentSize = 64
+	testNodeID                    = "node"
+)
 
 var (
 	testIdentity = protocol.Identity{FormatVersion: protocol.FormatVersion, Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: segmentSize}
@@ -62,7 +70,7 @@ type sessionView struct {
 	hello          protocol.StoreHello
 	firstReport    protocol.StoreReport
 	lastReport     protocol.StoreReport
-	record         protocol.Record
+	prepared       chain.Sequence
 	held           []chain.Range
 	receipts       map[chain.Range]*chain.Receipt
 	conflicts      []chain.Range
@@ -79,57 +87,107 @@ type sessionView struct {
 	commands    chan *protocol.StoreCommand
 }
 
-// testCluster is a fake coordinator and real stores, on real sockets.
+// testCluster is a fake coordinator, a fake consensus and real stores.
 type testCluster struct {
-	// diskTimeout is the DiskTimeout of the stores. A write of many MiB to a memfs.FS takes seconds of CPU time under the race detector.
-	diskTimeout time.Duration
-	// locateTimeout is their LocateTimeout.
-	locateTimeout time.Duration
-
 	t           testing.TB
+	startHost   func(name string) host
 	credentials *transport.Credentials
-	address     string
-	client      *storeclient.Client
+	// local is the host of the coordinator and of the test's clients.
+	local  host
+	client *storeclient.Client
 	// beforeWatermarkReply, if set, runs after a GetWatermark call has read the watermark.
 	beforeWatermarkReply atomic.Pointer[func()]
 	watermarkCallCount   atomic.Int64
 	withholdsMarks       atomic.Bool
-	// refusesAsDuplicate ends the next session as for a name that is in use.
-	refusesAsDuplicate atomic.Bool
-	hasNoQuorum        atomic.Bool
-	watermark          atomic.Uint32
+	// hasNoQuorum stops the consensus and the coordinator.
+	hasNoQuorum      atomic.Bool
+	cutsOffNewStores atomic.Bool
+	// watermark is what a linearizable read returns.
+	watermark    atomic.Uint32
+	record       atomic.Pointer[protocol.Record]
+	prepareCount atomic.Uint32
 
 	mutex        sync.Mutex
-	nodeID       string
 	settings     protocol.Settings
 	receiptsFrom chain.Sequence
 	sessions     map[string]*sessionView
+	members      []*testMember
 }
 
-func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	return listener
+// host is the network interface of one process.
+type host struct {
+	listener net.Listener
+	dial     dial.Func // nil for that of the operating system
+	// setPaused stops all traffic of listener, as SIGSTOP would.
+	setPaused func(isPaused bool)
 }
 
-func newCluster(t testing.TB) *testCluster {
+// runInBubble runs test on virtual time, beside other tests.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(testTimeout) }) // The clock stops when the test ends, and abandoned calls have timeouts.
+		test(t)
+	})
+}
+
+func runSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { runInBubble(t, test) })
+}
+
+// newMemoryHosts returns a function that starts a process in a network in memory: at a given address, or for any other name on a new host.
+func newMemoryHosts(t testing.TB) func(name string) host {
+	network := memnet.New()
+	var hostCount atomic.Int32
+	return func(name string) host {
+		name, _, isAddress := strings.Cut(name, ":")
+		if !isAddress {
+			name = fmt.Sprint(name, ".", hostCount.Add(1), ".invalid")
+		}
+		server, client := network.StartProcess(name), network.StartProcess(name)
+		t.Cleanup(server.Kill)
+		t.Cleanup(client.Kill)
+		listener, err := server.Listen(7000)
+		requireNoError(t, err)
+		return host{listener: listener, dial: client.Dial, setPaused: func(isPaused bool) {
+			if isPaused {
+				server.Freeze()
+			} else {
+				server.Thaw()
+			}
+		}}
+	}
+}
+
+func newCluster(t testing.TB) *testCluster { return startCluster(t, newMemoryHosts(t)) }
+
+// startMirror returns the URL of an HTTP server.
+func (c *testCluster) startMirror(handle http.HandlerFunc) string {
+	listener, server := c.startHost("mirror").listener, &http.Server{Handler: handle}
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(func() { _ = server.Close() })
+	return "http://" + listener.Addr().String()
+}
+
+func startCluster(t testing.TB, startHost func(name string) host) *testCluster {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	requireNoError(t, err)
-	listener := listen(t)
+	local := startHost("coordinator")
+	credentials = credentials.WithDialer(local.dial)
 	c := &testCluster{
-		t: t, credentials: credentials, address: listener.Addr().String(), client: storeclient.New(credentials),
+		t: t, startHost: startHost, credentials: credentials, local: local, client: storeclient.New(credentials),
 		settings: protocol.Settings{Identity: testIdentity, Replicas: 2}, receiptsFrom: 1, sessions: map[string]*sessionView{},
 	}
-	c.client.StallTimeout = 30 * time.Second
+	c.record.Store(&protocol.Record{InstanceID: "instance", Identity: testIdentity, Epoch: 1})
 	t.Cleanup(c.client.Close)
 	checkQuorum := func(context.Context) error {
 		if c.hasNoQuorum.Load() {
-			return errors.New("no quorum")
+			return errNoQuorum
 		}
 		return nil
 	}
 	mux := http.NewServeMux()
-	transport.HandleAwaitLeadership(mux, func(ctx context.Context, _ string) error { return checkQuorum(ctx) })
+	transport.HandleAwaitLeadership(mux, checkQuorum)
 	transport.HandleSession(mux, protocol.StoreSessionProcedure, c.runSession)
 	transport.HandleCall(mux, protocol.GetWatermarkProcedure, func(ctx context.Context, _ *protocol.Empty) (*protocol.WatermarkReply, error) {
 		c.watermarkCallCount.Add(1)
@@ -144,7 +202,7 @@ func newCluster(t testing.TB) *testCluster {
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
-	go func() { _ = transport.Serve(ctx, listener, credentials, mux) }()
+	go func() { _ = transport.Serve(ctx, local.listener, credentials, mux) }()
 	return c
 }
 
@@ -154,23 +212,24 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 		return err
 	}
 	view := &sessionView{
-		hello: *report.Hello, firstReport: *report, record: *report.Record,
+		hello: *report.Hello, firstReport: *report,
 		receipts: map[chain.Range]*chain.Receipt{}, commands: make(chan *protocol.StoreCommand, 64), hasMarks: wait.NewSignal(),
 	}
 	c.mutex.Lock()
 	c.sessions[view.hello.Name] = view
-	command := &protocol.StoreCommand{NodeID: c.nodeID, Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
+	command := &protocol.StoreCommand{Settings: new(c.settings), Inventory: &protocol.InventoryRequest{ReceiptsFrom: c.receiptsFrom}}
 	c.mutex.Unlock()
-	if c.refusesAsDuplicate.CompareAndSwap(true, false) {
-		return stream.Send(&protocol.StoreCommand{NodeID: command.NodeID, Settings: command.Settings, Publish: &protocol.Record{Epoch: 1, IsDuplicate: true}})
-	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		for c.receiveReport(view, stream) {
 		}
 	}()
-	for stream.Send(command) == nil {
+	for {
+		command.Epoch = cmp.Or(command.Epoch, c.record.Load().Epoch)
+		if stream.Send(command) != nil {
+			return nil
+		}
 		select {
 		case command = <-view.commands:
 		case <-time.After(protocol.HeartbeatInterval):
@@ -184,7 +243,6 @@ func (c *testCluster) runSession(_ context.Context, stream transport.Stream[prot
 			return nil
 		}
 	}
-	return nil
 }
 
 func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[protocol.StoreCommand, protocol.StoreReport]) bool {
@@ -201,9 +259,7 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	view.conflicts, view.verified = append(view.conflicts, report.Conflicts...), append(view.verified, report.Verified...)
 	view.ledgers = append(view.ledgers, report.Ledgers...)
 	view.copied = append(view.copied, report.Copied...)
-	if report.Record != nil {
-		view.record = *report.Record
-	}
+	view.prepared = cmp.Or(report.Prepared, view.prepared)
 	if report.Mirrors != nil {
 		view.mirrors = report.Mirrors
 	}
@@ -224,63 +280,48 @@ func (c *testCluster) receiveReport(view *sessionView, stream transport.Stream[p
 	return true
 }
 
-// pausableListener stops all traffic on its connections while it is paused, as SIGSTOP would.
-type pausableListener struct {
-	net.Listener
-	isPaused atomic.Bool
-}
-
-type pausableConnection struct {
-	net.Conn
-	listener *pausableListener
-	isClosed atomic.Bool
-}
-
-func (l *pausableListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	return &pausableConnection{Conn: connection, listener: l}, err
-}
-
-func (c *pausableConnection) waitUntilResumed() {
-	for c.listener.isPaused.Load() && !c.isClosed.Load() {
-		time.Sleep(5 * time.Millisecond)
-	}
-}
-
-func (c *pausableConnection) Read(buffer []byte) (int, error) {
-	defer c.waitUntilResumed()
-	return c.Conn.Read(buffer)
-}
-
-func (c *pausableConnection) Write(data []byte) (int, error) {
-	c.waitUntilResumed()
-	return c.Conn.Write(data)
-}
-
-func (c *pausableConnection) Close() error {
-	c.isClosed.Store(true)
-	return c.Conn.Close()
-}
-
 type testStore struct {
 	protocol.Member
-	cluster  *testCluster
-	options  store.Options
-	listener *pausableListener
-	reader   *reader.Reader // nil if Run failed to open the directory
-	cancel   context.CancelFunc
-	done     chan struct{}
-	err      error // of Run, once done is closed
+	cluster *testCluster
+	options store.Options
+	host    host
+	member  *testMember
+	reader  *reader.Reader // nil if Run failed to open the directory
+	cancel  context.CancelFunc
+	done    chan struct{}
+	err     error // of Run, once done is closed
 }
 
 // launchStore returns when the store serves or has failed.
 func (c *testCluster) launchStore(options store.Options) *testStore {
+	member := &testMember{cluster: c, wakeSave: wait.NewSignal(), changed: make(chan struct{})}
+	member.isCutOff.Store(c.cutsOffNewStores.Load())
+	options.ReplaceMember(func(memberOptions consensus.Options) store.GroupMember {
+		member.options = memberOptions
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.members = append(c.members, member)
+		return member
+	})
+	s := c.runStore(options, c.local.listener.Addr().String())
+	s.member = member
+	return s
+}
+
+// runStore is launchStore with the consensus that options selects.
+func (c *testCluster) runStore(options store.Options, coordinatorAddress string) *testStore {
+	s := &testStore{cluster: c, options: options, host: c.startHost(cmp.Or(options.Address, options.Name)), done: make(chan struct{})}
+	s.Member = protocol.Member{Name: options.Name, Address: s.host.listener.Addr().String()}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &testStore{cluster: c, options: options, listener: &pausableListener{Listener: listen(c.t)}, cancel: cancel, done: make(chan struct{})}
-	s.Member = protocol.Member{Name: options.Name, Address: s.listener.Addr().String()}
+	if s.host.dial != nil {
+		ctx = dial.WithFunc(ctx, s.host.dial)
+	}
+	s.cancel = cancel
 	readers := make(chan *reader.Reader, 1)
-	options.Listener, options.Coordinators, options.Credentials = s.listener, []string{c.address}, c.credentials
-	options.DiskTimeout, options.LocateTimeout = c.diskTimeout, c.locateTimeout
+	options.NodeID = cmp.Or(options.NodeID, testNodeID)
+	options.Listener = s.host.listener
+	options.Coordinators = []string{coordinatorAddress}
+	options.Credentials = c.credentials.WithDialer(s.host.dial)
 	options.ServeQueries = func(_ context.Context, r *reader.Reader, _ http.Handler) error {
 		readers <- r
 		return nil
@@ -317,12 +358,14 @@ func (c *testCluster) startStores(count int) (stores []*testStore) {
 	for i := range count {
 		stores = append(stores, c.startStore(newMemoryOptions(fmt.Sprint("store-", i))))
 	}
-	record := protocol.Record{Epoch: 1}
+	c.commit(func(record *protocol.Record) {
+		for _, s := range stores {
+			record.Stores = append(record.Stores, protocol.StoreMember{Member: s.Member, State: protocol.MemberActive})
+		}
+	})
 	for _, s := range stores {
-		record.Members = append(record.Members, s.Member)
-	}
-	for _, s := range stores {
-		s.publish(&protocol.StoreCommand{Stores: listStores(stores...), Publish: &record})
+		s.apply(&protocol.StoreCommand{Stores: listStores(stores...)})
+		s.waitForRecord()
 	}
 	return stores
 }
@@ -335,9 +378,18 @@ func listStores(stores ...*testStore) (infos []protocol.StoreInfo) {
 }
 
 func (s *testStore) stop() {
-	s.listener.isPaused.Store(false)
+	s.host.setPaused(false)
 	s.cancel()
 	<-s.done
+}
+
+func (s *testStore) hasEnded() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // checkView evaluates condition on the latest session of this process.
@@ -366,22 +418,12 @@ func (s *testStore) getView() sessionView {
 
 func (s *testStore) send(command *protocol.StoreCommand) { s.getView().commands <- command }
 
-// publish waits for the acknowledgement of the record of command. Like a leader, it sends the command in each
-// session, since a store ends its session if this process stands still for two seconds.
-func (s *testStore) publish(command *protocol.StoreCommand) {
+// apply sends command, and waits until the store has applied its settings, stores, digests and marks.
+func (s *testStore) apply(command *protocol.StoreCommand) {
 	s.cluster.t.Helper()
-	var sentTo chan *protocol.StoreCommand
-	s.waitForView("the record is acknowledged", func(view *sessionView) bool {
-		if sentTo != view.commands {
-			select {
-			case view.commands <- command:
-				sentTo = view.commands
-			default:
-				return false
-			}
-		}
-		return view.record.Epoch == command.Publish.Epoch && view.record.Watermark.Ledger >= command.Publish.Watermark.Ledger
-	})
+	command.Prepare = chain.Sequence(s.cluster.prepareCount.Add(1))
+	s.send(command)
+	s.waitForView("the command is acknowledged", func(view *sessionView) bool { return view.prepared == command.Prepare })
 }
 
 func (s *testStore) waitForSegments(expected ...chain.Range) {
@@ -442,19 +484,30 @@ func computeDigests(source *segmenttest.Chain) (digests []chain.Hash) {
 	return digests
 }
 
-// startReplicatedCluster gives segment i to stores i%3 and (i+1)%3, and reports the whole chain.
+// startReplicatedCluster gives segment i to stores i%3 and (i+1)%3, and commits the whole chain.
 func startReplicatedCluster(t testing.TB, source *segmenttest.Chain) (*testCluster, []*testStore) {
 	c := newCluster(t)
+	return c, c.startReplicatedStores(source)
+}
+
+func (c *testCluster) startReplicatedStores(source *segmenttest.Chain) []*testStore {
+	t := c.t
 	stores := c.startStores(3)
 	last := source.GetRange().Last
 	for i := 0; i <= segmentSize.Index(last); i++ {
 		content := source.WriteSegment(t, segmentSize.Range(i))
 		requireNoError(t, errors.Join(stores[i%3].upload(content), stores[(i+1)%3].upload(content)))
 	}
-	c.watermark.Store(uint32(last))
 	for _, s := range stores {
-		s.send(&protocol.StoreCommand{Digests: computeDigests(source), Reported: last})
-		testutil.WaitUntilWithin(t, testTimeout, "the watermark is reported", func() bool { return s.reader.GetReportedLedger() == last })
+		s.apply(&protocol.StoreCommand{Digests: computeDigests(source)})
 	}
-	return c, stores
+	c.commitWatermark(newWatermark(source, last))
+	for _, s := range stores {
+		s.waitForRecord()
+	}
+	return stores
+}
+
+func newWatermark(source *segmenttest.Chain, ledger chain.Sequence) chain.Watermark {
+	return chain.Watermark{Ledger: ledger, ContentDigest: source.ComputeContentDigest(ledger)}
 }

@@ -14,7 +14,10 @@ import (
 )
 
 func TestFailedCopyIsReportedWithItsCause(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFailedCopyIsReportedWithItsCause)
+}
+
+func testFailedCopyIsReportedWithItsCause(t *testing.T) {
 	stores, ledgers := newCluster(t).startStores(2), segmentSize.Range(0)
 	stores[1].send(&protocol.StoreCommand{Copy: []protocol.CopyRequest{{Range: ledgers, Sources: []protocol.Member{stores[0].Member}}}})
 	view := stores[1].waitForView("the copy has ended", func(view *sessionView) bool { return len(view.copied) > 0 })
@@ -24,11 +27,14 @@ func TestFailedCopyIsReportedWithItsCause(t *testing.T) {
 }
 
 func TestCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testCancelledCopiesNeitherRunNorBlockLaterOnes)
+}
+
+func testCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
 	const copyCount = 40
 	source, stores := newChain(t, 1), newCluster(t).startStores(2)
 	stores[0].uploadRanges(source, segmentSize.Range(0))
-	silent := listen(t)
+	silent := stores[0].cluster.startHost("silent").listener
 	var connectionCount atomic.Int32
 	go func() {
 		var connections []net.Conn
@@ -63,8 +69,7 @@ func TestCancelledCopiesNeitherRunNorBlockLaterOnes(t *testing.T) {
 func TestFailedWriteDelaysTheCopiesOfOtherSegments(t *testing.T) {
 	t.Parallel()
 	for _, cause := range []error{syscall.EDQUOT, syscall.EROFS} {
-		t.Run(cause.Error(), func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, cause.Error(), func(t *testing.T) {
 			c, source := newCluster(t), newChain(t, 2)
 			stores := c.startStores(2)
 			stores[0].uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))

@@ -49,8 +49,7 @@ func TestDamagedSegmentIsDiscardedAndBlamedOnTheDisk(t *testing.T) {
 	}
 	for faultName, injectFault := range segmentFaults {
 		for detectorName, detect := range detectors {
-			t.Run(faultName+"/"+detectorName, func(t *testing.T) {
-				t.Parallel()
+			runSubtest(t, faultName+"/"+detectorName, func(t *testing.T) {
 				_, stores := startReplicatedCluster(t, source)
 				injectFault(t, stores[0], stores[0].listFiles("segments")[0])
 				detect(t, stores)
@@ -59,8 +58,7 @@ func TestDamagedSegmentIsDiscardedAndBlamedOnTheDisk(t *testing.T) {
 				requireAllReads(t, stores[0], source)
 			})
 		}
-		t.Run(faultName+"/scrub", func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, faultName+"/scrub", func(t *testing.T) {
 			options := newMemoryOptions("store")
 			options.ScrubInterval = 20 * time.Millisecond
 			s := newCluster(t).startStore(options)
@@ -72,8 +70,7 @@ func TestDamagedSegmentIsDiscardedAndBlamedOnTheDisk(t *testing.T) {
 			_, err := s.reader.FindTransaction(t.Context(), findFirstTransaction(t, source, 1).Hash)
 			requireError(t, err, reader.ErrUnavailable)
 		})
-		t.Run(faultName+"/upload", func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, faultName+"/upload", func(t *testing.T) {
 			s := newCluster(t).startStore(newMemoryOptions("store"))
 			s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
 			injectFault(t, s, s.listFiles("segments")[0])
@@ -85,7 +82,10 @@ func TestDamagedSegmentIsDiscardedAndBlamedOnTheDisk(t *testing.T) {
 }
 
 func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testDamagedIndexIsFoundAndRebuilt)
+}
+
+func testDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 	source := newChain(t, 3)
 	s := newCluster(t).startStore(newMemoryOptions("store"))
 	findIndexFile := func() string {
@@ -118,7 +118,10 @@ func TestDamagedIndexIsFoundAndRebuilt(t *testing.T) {
 }
 
 func TestCheckNamesAnUnreachableStore(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testCheckNamesAnUnreachableStore)
+}
+
+func testCheckNamesAnUnreachableStore(t *testing.T) {
 	source := newChain(t, 1)
 	_, stores := startReplicatedCluster(t, source)
 	stores[1].stop()

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
@@ -29,7 +28,10 @@ func startScrubbedStore(t *testing.T, source *segmenttest.Chain) (*testStore, *m
 }
 
 func TestReadErrorsRemoveNothing(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testReadErrorsRemoveNothing)
+}
+
+func testReadErrorsRemoveNothing(t *testing.T) {
 	source := newChain(t, 2)
 	s, fileSystem := startScrubbedStore(t, source)
 	expected := s.listFiles("segments")
@@ -55,7 +57,10 @@ func TestReadErrorsRemoveNothing(t *testing.T) {
 }
 
 func TestDamagedCopyIsKeptUntilItIsReplacedOrReadsCorrectly(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testDamagedCopyIsKeptUntilItIsReplacedOrReadsCorrectly)
+}
+
+func testDamagedCopyIsKeptUntilItIsReplacedOrReadsCorrectly(t *testing.T) {
 	source := newChain(t, 2)
 	for name, repair := range map[string]func(s *testStore, path string){
 		"replaced":        func(s *testStore, _ string) { s.uploadRanges(source, segmentSize.Range(0)) },
@@ -79,7 +84,10 @@ func TestDamagedCopyIsKeptUntilItIsReplacedOrReadsCorrectly(t *testing.T) {
 }
 
 func TestSegmentFileThatReturnsIsServedAgain(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testSegmentFileThatReturnsIsServedAgain)
+}
+
+func testSegmentFileThatReturnsIsServedAgain(t *testing.T) {
 	source := newChain(t, 2)
 	s, fileSystem := startScrubbedStore(t, source)
 	path := s.listFiles("segments")[0]
@@ -91,10 +99,13 @@ func TestSegmentFileThatReturnsIsServedAgain(t *testing.T) {
 }
 
 func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testBlockedSyncFailsUploadsAndNamesTheDisk)
+}
+
+func testBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 	source := newChain(t, 3)
 	s, fileSystem := startScrubbedStore(t, source)
-	s.publish(&protocol.StoreCommand{Stores: listStores(s, s.cluster.startStore(newMemoryOptions("peer"))), Publish: &protocol.Record{Epoch: 1}})
+	s.apply(&protocol.StoreCommand{Stores: listStores(s, s.cluster.startStore(newMemoryOptions("peer")))})
 	isResumed := make(chan struct{})
 	fileSystem.SetFault(func(operation, _ string) error {
 		if operation == "sync" {
@@ -102,27 +113,29 @@ func TestBlockedSyncFailsUploadsAndNamesTheDisk(t *testing.T) {
 		}
 		return nil
 	})
-	record := protocol.Record{Epoch: 2, Watermark: chain.Watermark{Ledger: 127}}
-	s.send(&protocol.StoreCommand{Publish: &record})
+	s.cluster.commitWatermark(newWatermark(source, 127))
 	content := source.WriteSegment(t, segmentSize.Range(2))
 	if err := s.upload(content); err == nil || !strings.Contains(err.Error(), vfs.ErrBlocked.Error()) {
 		t.Fatalf("expected a blocked disk, actual %v", err)
 	}
 	s.waitForDiskProblem("the disk of /store does not respond")
-	if view := s.getView(); !view.lastReport.DiskFull || !view.lastReport.DiskBlocked || view.record.Epoch != 1 {
+	if view := s.getView(); !view.lastReport.DiskFull || !view.lastReport.DiskBlocked || s.hasSavedRecord() {
 		t.Errorf("expected an unwritable store without an acknowledgement, actual %+v", view.lastReport)
 	}
 	requireLedger(t, s, source, 100)
 
 	close(isResumed)
 	s.waitForView("it has recovered", func(view *sessionView) bool {
-		return !view.lastReport.DiskFull && len(view.lastReport.Problems) == 0 && view.record.Epoch == record.Epoch
+		return !view.lastReport.DiskFull && len(view.lastReport.Problems) == 0 && s.hasSavedRecord()
 	})
 	requireNoError(t, s.upload(content))
 }
 
 func TestDamagedCopyIsDeletedOnceOtherStoresHaveAllReplicas(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testDamagedCopyIsDeletedOnceOtherStoresHaveAllReplicas)
+}
+
+func testDamagedCopyIsDeletedOnceOtherStoresHaveAllReplicas(t *testing.T) {
 	source, ledgers := newChain(t, 1), segmentSize.Range(0)
 	_, stores := startReplicatedCluster(t, source)
 	flipBit(t, stores[0].options.FS, stores[0].listFiles("segments")[0], 100)

@@ -13,7 +13,10 @@ import (
 
 // Page checksums cover only the first ledger and the offset.
 func TestArchiveFileWithAPageOfAnotherChainIsReadFromAReplica(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testArchiveFileWithAPageOfAnotherChainIsReadFromAReplica)
+}
+
+func testArchiveFileWithAPageOfAnotherChainIsReadFromAReplica(t *testing.T) {
 	const pageBytes = segment.ObjectPageBytes
 	source, ledgers := newChain(t, 1), segmentSize.Range(0)
 	name := archive.File{Category: archive.CategoryLedger, Checkpoint: ledgers.Last}

@@ -62,13 +62,16 @@ func (s *testStore) hasFile(subdirectory, name string) bool {
 }
 
 func TestFilesOfAnotherChainAreNeverDeleted(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFilesOfAnotherChainAreNeverDeleted)
+}
+
+func testFilesOfAnotherChainAreNeverDeleted(t *testing.T) {
 	source, other, short := newChain(t, 2), newOtherChain(t, 2), chain.Range{First: 64, Last: 80}
 	s := prepareDiskStore(t, source, segmentSize.Range(0), segmentSize.Range(1))
 	foundName, shortName := s.writeSegmentFile("found/segments", other, segmentSize.Range(0)), s.writeSegmentFile("segments", other, short)
 	s.writeSegmentFile("found/segments", source, chain.Range{First: 64, Last: 70})
 	s = s.cluster.startStore(s.options)
-	s.publish(&protocol.StoreCommand{Delete: []chain.Range{short}, Publish: &protocol.Record{Epoch: 2, Watermark: s.getView().record.Watermark}})
+	s.apply(&protocol.StoreCommand{Delete: []chain.Range{short}})
 	s.reportReplicatedUntil(127, "found/ is empty", func() bool { return !s.hasFile("segments", shortName) && len(s.listFiles("found/segments")) == 0 })
 	if !s.hasFile("foreign", foundName) || !s.hasFile("foreign", shortName) || len(s.listFiles("foreign")) != 2 {
 		t.Fatalf("expected exactly %s and %s in foreign/", foundName, shortName)
@@ -76,7 +79,10 @@ func TestFilesOfAnotherChainAreNeverDeleted(t *testing.T) {
 }
 
 func TestFoundFileOutlastsADamagedReplacement(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFoundFileOutlastsADamagedReplacement)
+}
+
+func testFoundFileOutlastsADamagedReplacement(t *testing.T) {
 	source, ledgers := newChain(t, 1), segmentSize.Range(0)
 	s := prepareDiskStore(t, source, ledgers)
 	name := s.writeSegmentFile("found/segments", source, ledgers)
@@ -92,7 +98,10 @@ func TestFoundFileOutlastsADamagedReplacement(t *testing.T) {
 }
 
 func TestFileOfAnotherEngineIsNoCopy(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFileOfAnotherEngineIsNoCopy)
+}
+
+func testFileOfAnotherEngineIsNoCopy(t *testing.T) {
 	source, other := newChain(t, 2), newChain(t, 2)
 	other.Engine = "other"
 	ranges := []chain.Range{segmentSize.Range(0), segmentSize.Range(1)}

@@ -57,12 +57,11 @@ func (s *server) newHandler() http.Handler {
 		})
 	}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		s.requestGate.RLock()
-		defer s.requestGate.RUnlock()
-		if s.ctx.Err() != nil {
+		if !s.requestGate.enter() {
 			storeclient.WriteError(response, fmt.Errorf("store %s is stopping", s.options.Name))
 			return
 		}
+		defer s.requestGate.leave()
 		mux.ServeHTTP(response, request)
 	})
 }

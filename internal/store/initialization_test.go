@@ -10,7 +10,10 @@ import (
 )
 
 func TestNewStoreRetriesItsIdentityWithinOneSession(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testNewStoreRetriesItsIdentityWithinOneSession)
+}
+
+func testNewStoreRetriesItsIdentityWithinOneSession(t *testing.T) {
 	options := newMemoryOptions("store")
 	fileSystem := options.FS.(*memfs.FS)
 	var attemptCount atomic.Int32

@@ -4,21 +4,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"ledgersync/internal/consensus"
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/machine"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/store/segmentstore"
 	"ledgersync/internal/wire/protocol"
 )
 
-// newMember returns the store's part of the consensus.
-func (s *server) newMember() *consensus.Member {
-	return consensus.New(consensus.Options{
-		NodeID: s.options.NodeID, Role: consensus.RoleStore, Name: s.options.Name, Address: s.options.Address, Coordinators: s.options.Coordinators,
-		State: s.directory.GetSnapshot().Consensus, Save: s.saveState, Credentials: s.options.Credentials, Logger: s.logger,
-	})
+// groupMember is what a store needs of consensus.Member.
+type groupMember interface {
+	reader.Group
+	RegisterHandler(mux *http.ServeMux)
+	Run(ctx context.Context) error
+	GetStatus() (consensus.Status, <-chan struct{})
+}
+
+func (s *server) newMember() groupMember {
+	options := consensus.Options{
+		NodeID: s.options.NodeID, Role: consensus.RoleStore, Name: s.options.Name, Address: s.options.Address,
+		Coordinators: s.options.Coordinators, Credentials: s.options.Credentials, Logger: s.logger,
+		State: s.initial.Consensus, Save: s.saveState,
+	}
+	if s.options.newMember != nil {
+		return s.options.newMember(options)
+	}
+	return consensus.New(options)
 }
 
 func (s *server) saveState(state consensus.State) error {

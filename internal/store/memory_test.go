@@ -38,7 +38,10 @@ func requireBoundedReads(t *testing.T, holder *testStore, sendRequest func()) {
 }
 
 func TestFilesAreDerivedForPeersWithinTheMemoryBudget(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFilesAreDerivedForPeersWithinTheMemoryBudget)
+}
+
+func testFilesAreDerivedForPeersWithinTheMemoryBudget(t *testing.T) {
 	_, stores := startReplicatedCluster(t, newChain(t, 2))
 	stores[2].stop() // Only stores[1] has the second segment.
 	file := archive.File{Category: archive.CategoryTransactions, Checkpoint: segmentSize.Range(1).Last}
@@ -48,7 +51,10 @@ func TestFilesAreDerivedForPeersWithinTheMemoryBudget(t *testing.T) {
 }
 
 func TestSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testSegmentChecksOfAllRequestsShareTheMemoryBudget)
+}
+
+func testSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
 	_, stores := startReplicatedCluster(t, newChain(t, 1))
 	requireBoundedReads(t, stores[0], func() {
 		if result := stores[0].reader.CheckSegments(t.Context(), segmentSize.Range(0)); len(result.Segments) == 0 {
@@ -58,7 +64,10 @@ func TestSegmentChecksOfAllRequestsShareTheMemoryBudget(t *testing.T) {
 }
 
 func TestStitchedMetaIsReadWithinTheMemoryBudget(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStitchedMetaIsReadWithinTheMemoryBudget)
+}
+
+func testStitchedMetaIsReadWithinTheMemoryBudget(t *testing.T) {
 	source, options := newChain(t, 1), newMemoryOptions("store")
 	options.RequestMemoryBytes, options.CacheBytes = 6<<20, 1
 	s := newCluster(t).startStore(options)
@@ -72,7 +81,10 @@ func TestStitchedMetaIsReadWithinTheMemoryBudget(t *testing.T) {
 }
 
 func TestAbandonedDerivationOfAFileStops(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testAbandonedDerivationOfAFileStops)
+}
+
+func testAbandonedDerivationOfAFileStops(t *testing.T) {
 	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -87,7 +99,10 @@ func TestAbandonedDerivationOfAFileStops(t *testing.T) {
 }
 
 func TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testSmallLedgerDoesNotLowerTheEstimateForDenseSegments)
+}
+
+func testSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{Seed: 1, LedgerCount: 63, MaxTransactions: 500, BucketBytes: 2000})
 	s := startStitchedStore(t, source, segmentSize.Range(0))
 	requireLedger(t, s, source, 1)
@@ -102,7 +117,10 @@ func TestSmallLedgerDoesNotLowerTheEstimateForDenseSegments(t *testing.T) {
 }
 
 func TestBlockedReadsOfOneSegmentLeaveMemoryForThePeersOtherReads(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testBlockedReadsOfOneSegmentLeaveMemoryForThePeersOtherReads)
+}
+
+func testBlockedReadsOfOneSegmentLeaveMemoryForThePeersOtherReads(t *testing.T) {
 	_, stores := startReplicatedCluster(t, newChain(t, 5))
 	stores[2].stop() // Only stores[1] has the segments 1 and 4.
 	readFile := func(ctx context.Context, segmentIndex int) error {

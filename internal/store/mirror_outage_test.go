@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,20 +17,19 @@ func TestOutageOfTheMirrorsIsNotReportedAsAMissingBucket(t *testing.T) {
 	t.Parallel()
 	// The first case ends by the stall timeout of the bucket cache.
 	for _, transientTimeout := range []time.Duration{time.Hour, 2 * time.Second} {
-		t.Run(transientTimeout.String(), func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, transientTimeout.String(), func(t *testing.T) {
 			file, content := newBucketFile(t, 1000)
 			var isUp atomic.Bool
-			mirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			c := newCluster(t)
+			mirrorURL := c.startMirror(func(response http.ResponseWriter, _ *http.Request) {
 				if !isUp.Load() {
 					response.WriteHeader(http.StatusServiceUnavailable)
 				}
 				_, _ = response.Write(content)
-			}))
-			defer mirror.Close()
-			c := newCluster(t)
+			})
 			c.mutex.Lock()
-			c.settings.ReadThrough, c.settings.Mirrors, c.settings.TransientTimeout = true, []protocol.MirrorConfig{{URL: mirror.URL}}, transientTimeout
+			c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirrorURL}}
+			c.settings.TransientTimeout = transientTimeout
 			c.mutex.Unlock()
 			s := c.startStore(store.Options{Name: "store", Directory: t.TempDir(), FS: vfs.OS{}})
 			route := storeclient.BucketRoute{Address: listStores(s)[0].Address}

@@ -7,12 +7,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgersync/internal/sim/generator/generatortest"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/storage/vfs/memfs"
 	"ledgersync/internal/store/reader"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
@@ -39,11 +41,13 @@ func readServedBucket(t *testing.T, s *testStore, hash chain.Hash) ([]byte, erro
 }
 
 func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
-	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
+	runInBubble(t, testObjectIsResumedCopiedServedAndRepaired)
+}
+
+func testObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 	source, ledgers := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}), segmentSize.Range(0)
 	file, objects := source.WriteSegmentWithObjects(t, ledgers)
 	c := newCluster(t)
-	c.diskTimeout = testTimeout
 	stores := c.startStores(2)
 	c.watermark.Store(63)
 	requireError(t, stores[0].upload(file), storeclient.ErrMissingObject)
@@ -51,15 +55,13 @@ func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 		uploadObject := func(content io.ReaderAt) error {
 			return c.client.UploadObject(t.Context(), stores[0].Address, id.String(), content, int64(len(object)), nil)
 		}
-		// The store reads what the sender has written only later, or never if the connection is reset.
-		testutil.WaitUntil(t, "the store has the start of a broken upload", func() bool {
-			if offset, _ := c.client.FetchObjectOffset(t.Context(), stores[0].Address, id.String(), int64(len(object))); offset > int64(len(object)/4) {
-				return true
-			}
-			if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
-				t.Fatal("an incomplete upload succeeded")
-			}
-			return false
+		if uploadObject(brokenSource{object[:len(object)/2]}) == nil {
+			t.Fatal("an incomplete upload succeeded")
+		}
+		testutil.WaitUntil(t, "the store has ended the broken upload", func() bool {
+			const maxUnsentBytes = 1 << 20 // in the buffers of a sender whose source fails
+			offset, err := c.client.FetchObjectOffset(t.Context(), stores[0].Address, id.String(), int64(len(object)))
+			return err == nil && offset > int64(len(object)/2-maxUnsentBytes)
 		})
 		for _, limitBytes := range []int{len(object) * 3 / 4, 0} {
 			content := &countingSource{ReaderAt: bytes.NewReader(object)}
@@ -87,8 +89,44 @@ func TestObjectIsResumedCopiedServedAndRepaired(t *testing.T) {
 	}
 }
 
+func TestRetryOfAnObjectSucceedsBeforeTheStoreHasReadTheBrokenUpload(t *testing.T) {
+	runInBubble(t, testRetryOfAnObjectSucceedsBeforeTheStoreHasReadTheBrokenUpload)
+}
+
+func testRetryOfAnObjectSucceedsBeforeTheStoreHasReadTheBrokenUpload(t *testing.T) {
+	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20})
+	file, objects := source.WriteSegmentWithObjects(t, segmentSize.Range(0))
+	s := newCluster(t).startStore(newMemoryOptions("store"))
+	s.cluster.watermark.Store(63)
+	for id, object := range objects {
+		uploadObject := func(content io.ReaderAt) error {
+			return s.cluster.client.UploadObject(t.Context(), s.Address, id.String(), content, int64(len(object)), nil)
+		}
+		// The store stands in its first write while the sender fails and starts again.
+		var isDelayed atomic.Bool
+		s.options.FS.(*memfs.FS).SetFault(func(operation, path string) error {
+			if operation == "write" && strings.Contains(path, "/objects/") && !isDelayed.Swap(true) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		if uploadObject(brokenSource{object[:1<<20]}) == nil {
+			t.Fatal("an incomplete upload succeeded")
+		}
+		requireNoError(t, uploadObject(bytes.NewReader(object)))
+		requireNoError(t, s.upload(file))
+		actual, err := readServedBucket(t, s, id.Hash)
+		if err != nil || !isDelayed.Load() || !bytes.Equal(actual, source.WriteArchive(t)[archive.GetBucketPath(id.Hash)]) {
+			t.Fatalf("expected the archive's file after a delayed write; error %v, isDelayed %v", err, isDelayed.Load())
+		}
+	}
+}
+
 func TestDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testDerivedBucketsAreServedByEveryStoreOrUnavailable)
+}
+
+func testDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 	const last = 767
 	source := segmenttest.ReplayChain(t, generatortest.Generate(t, last, 4), last)
 	source.NetworkID = archive.ComputeNetworkID(segmenttest.Passphrase)
@@ -112,7 +150,7 @@ func TestDerivedBucketsAreServedByEveryStoreOrUnavailable(t *testing.T) {
 
 	// A new store has cached nothing, and knows only a store that lacks a third of the inputs.
 	late := c.startStore(newMemoryOptions("late"))
-	late.publish(&protocol.StoreCommand{Stores: listStores(late, stores[0]), Publish: &protocol.Record{Epoch: 1}, Reported: last})
+	late.apply(&protocol.StoreCommand{Stores: listStores(late, stores[0])})
 	if _, err := readServedBucket(t, late, merged); !errors.Is(err, reader.ErrUnavailable) || errors.Is(err, reader.ErrNotFound) || !strings.Contains(err.Error(), "derive bucket") {
 		t.Fatalf("expected an unavailable input, actual %v", err)
 	}

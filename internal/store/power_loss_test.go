@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
@@ -43,24 +44,19 @@ func runUntilPowerLoss(t *testing.T, c *testCluster, fileSystem *memfs.FS, sourc
 			}
 			return confirmed
 		}
-		command := &protocol.StoreCommand{
-			Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()], Reported: confirmed.watermark,
-			Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: ledgers.Last, ContentDigest: source.ComputeContentDigest(ledgers.Last)}},
-		}
+		command := &protocol.StoreCommand{Digests: computeDigests(source)[:(ledgers.Last + 1).CheckpointIndex()], Prepare: ledgers.Last}
 		confirmed.segments = append(slices.DeleteFunc(confirmed.segments, func(held chain.Range) bool {
 			if ledgers.Covers(held) {
 				command.Delete = append(command.Delete, held)
 			}
 			return ledgers.Covers(held)
 		}), ledgers)
-		var sentTo chan *protocol.StoreCommand
-		if !waitFor(func(view *sessionView) bool {
-			if sentTo != view.commands { // A leader repeats its record in each session.
-				sentTo = view.commands
-				sentTo <- command
-			}
-			return view.record.Watermark.Ledger == ledgers.Last
-		}) {
+		s.send(command)
+		if !waitFor(func(view *sessionView) bool { return view.prepared == ledgers.Last }) {
+			return confirmed
+		}
+		c.commitWatermark(newWatermark(source, ledgers.Last))
+		if !waitFor(func(*sessionView) bool { return s.hasSavedRecord() }) {
 			return confirmed
 		}
 		confirmed.watermark = ledgers.Last
@@ -77,10 +73,9 @@ func TestPowerLossAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
 		contents[ledgers] = source.WriteSegment(t, ledgers)
 	}
 	uninterrupted := memfs.New()
-	runUntilPowerLoss(t, newCluster(t), uninterrupted, source, contents, steps)
+	synctest.Test(t, func(t *testing.T) { runUntilPowerLoss(t, newCluster(t), uninterrupted, source, contents, steps) })
 	for writeCount := range uninterrupted.GetWriteCount() + 1 {
-		t.Run(fmt.Sprint("writes=", writeCount), func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, fmt.Sprint("writes=", writeCount), func(t *testing.T) {
 			c, fileSystem := newCluster(t), memfs.New()
 			fileSystem.CutPowerAfter(writeCount)
 			confirmed := runUntilPowerLoss(t, c, fileSystem, source, contents, steps)
@@ -96,8 +91,13 @@ func TestPowerLossAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
 func checkRecovery(t *testing.T, s *testStore, source *segmenttest.Chain, confirmed acknowledgements) {
 	defer s.stop()
 	view := s.getView()
-	if view.record.Watermark.Ledger < confirmed.watermark || len(view.firstReport.Problems)+len(view.lastReport.Problems) > 0 {
-		t.Fatalf("expected watermark %d and no problem, actual %+v and %v", confirmed.watermark, view.record, view.lastReport.Problems)
+	stored := s.member.options.State.Record
+	if stored.Watermark.Ledger < confirmed.watermark || len(view.firstReport.Problems)+len(view.lastReport.Problems) > 0 {
+		t.Fatalf("expected watermark %d and no problem, actual %+v and %v", confirmed.watermark, stored, view.lastReport.Problems)
+	}
+	// A leader sets aside such a segment above the watermark.
+	if slices.ContainsFunc(view.unknownOrigins, func(ledgers chain.Range) bool { return ledgers.Last > stored.Watermark.Ledger }) {
+		t.Fatalf("the store has no record of receiving %v", view.unknownOrigins)
 	}
 	for _, ledgers := range confirmed.segments {
 		if view.receipts[ledgers] == nil {
@@ -116,7 +116,6 @@ func checkRecovery(t *testing.T, s *testStore, source *segmenttest.Chain, confir
 	// The digests that survived are a correct prefix, and everything acknowledged is searchable.
 	digestCount := view.firstReport.DigestCount
 	s.send(&protocol.StoreCommand{DigestStart: digestCount, Digests: computeDigests(source)[digestCount:]})
-	s.cluster.watermark.Store(uint32(view.record.Watermark.Ledger))
 	for sequence := chain.Sequence(1); sequence <= confirmed.watermark; sequence += 9 {
 		requireLedger(t, s, source, sequence)
 		requireTransactions(t, s, source, sequence)

@@ -12,7 +12,10 @@ import (
 )
 
 func TestQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer)
+}
+
+func testQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
 	source, ledgers, c := newChain(t, 1), segmentSize.Range(0), newCluster(t)
 	c.withholdsMarks.Store(true)
 	options := newMemoryOptions("store")
@@ -35,7 +38,7 @@ func TestQuarantinedFileOutlastsAnUnmarkedSegmentOfAPeer(t *testing.T) {
 	if s.reportReplicatedUntil(0, "several checks of the file", func() bool { return openCount.Load() > 12 || isDeleted() }); isDeleted() {
 		t.Fatal("the only copy of the stitched content is deleted")
 	}
-	peer.publish(&protocol.StoreCommand{Delete: []chain.Range{ledgers}, Publish: &protocol.Record{NodeID: c.nodeID, Epoch: 1}})
+	peer.apply(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
 	peer.waitForSegments()
 	peer.uploadRanges(source, ledgers)
 	peer.stitch(source, ledgers)

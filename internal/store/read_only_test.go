@@ -10,7 +10,10 @@ import (
 )
 
 func TestStoreStartsOnAReadOnlyDisk(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreStartsOnAReadOnlyDisk)
+}
+
+func testStoreStartsOnAReadOnlyDisk(t *testing.T) {
 	source := newChain(t, 1)
 	s := startStitchedStore(t, source, segmentSize.Range(0))
 	s.stop()
@@ -26,7 +29,10 @@ func TestStoreStartsOnAReadOnlyDisk(t *testing.T) {
 }
 
 func TestStoreStartsWithAnUnreadableAuxiliaryDirectory(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreStartsWithAnUnreadableAuxiliaryDirectory)
+}
+
+func testStoreStartsWithAnUnreadableAuxiliaryDirectory(t *testing.T) {
 	source := newChain(t, 1)
 	for _, name := range []string{"index", "quarantine"} {
 		s := startStitchedStore(t, source, segmentSize.Range(0))

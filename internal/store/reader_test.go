@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/ledgerview"
@@ -123,10 +124,9 @@ func TestEveryReadSurvivesTheLossOfOneStore(t *testing.T) {
 	for name, injectFault := range map[string]func(*testStore){
 		"healthy": func(*testStore) {},
 		"killed":  (*testStore).stop,
-		"paused":  func(s *testStore) { s.listener.isPaused.Store(true) },
+		"paused":  func(s *testStore) { s.host.setPaused(true) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, name, func(t *testing.T) {
 			_, stores := startReplicatedCluster(t, source)
 			// Store 0 has cached the coverage of its peers before the fault, and store 2 has not.
 			_, err := stores[0].reader.FindTransaction(t.Context(), absentHash)
@@ -139,7 +139,10 @@ func TestEveryReadSurvivesTheLossOfOneStore(t *testing.T) {
 }
 
 func TestFindLedgerByTime(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFindLedgerByTime)
+}
+
+func testFindLedgerByTime(t *testing.T) {
 	source := newChain(t, 5)
 	_, stores := startReplicatedCluster(t, source)
 	var closeTimes []int64
@@ -161,7 +164,10 @@ func TestFindLedgerByTime(t *testing.T) {
 }
 
 func TestMissingRangeIsUnavailableAndNeverNotFound(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testMissingRangeIsUnavailableAndNeverNotFound)
+}
+
+func testMissingRangeIsUnavailableAndNeverNotFound(t *testing.T) {
 	source := newChain(t, 6)
 	_, stores := startReplicatedCluster(t, source)
 	stores[1].stop()
@@ -194,13 +200,22 @@ func TestMissingRangeIsUnavailableAndNeverNotFound(t *testing.T) {
 	requireError(t, err, reader.ErrNotFound)
 }
 
-func TestUnstitchedDataIsRefusedUntilTheLeaderReportsIt(t *testing.T) {
-	t.Parallel()
+func TestUnstitchedDataIsRefusedUntilItIsCommitted(t *testing.T) {
+	runInBubble(t, testUnstitchedDataIsRefusedUntilItIsCommitted)
+}
+
+func testUnstitchedDataIsRefusedUntilItIsCommitted(t *testing.T) {
 	source, c := newChain(t, 2), newCluster(t)
 	s := c.startStore(newMemoryOptions("store"))
 	s.uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
-	// A watermark that is persisted may still lack a majority.
-	s.publish(&protocol.StoreCommand{Digests: computeDigests(source), Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: 127}}})
+	s.apply(&protocol.StoreCommand{Digests: computeDigests(source)})
+	// A record that is saved may never be committed, and a restart must not serve it either.
+	uncommitted := *c.record.Load()
+	uncommitted.Watermark = newWatermark(source, 127)
+	s.waitForRecord()
+	requireNoError(t, s.member.options.Save(consensus.State{Record: uncommitted}))
+	s.stop()
+	s = c.startStore(s.options)
 	c.watermark.Store(70)
 	ctx, hash := t.Context(), findFirstTransaction(t, source, 71).Hash
 	bucket := archive.File{Category: archive.CategoryBucket, Bucket: source.Snapshots[127].NewBuckets[0].Hash()}
@@ -222,7 +237,10 @@ func TestUnstitchedDataIsRefusedUntilTheLeaderReportsIt(t *testing.T) {
 }
 
 func TestRestartedStoreServesDataButNoWatermarkWithoutAQuorum(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testRestartedStoreServesDataButNoWatermarkWithoutAQuorum)
+}
+
+func testRestartedStoreServesDataButNoWatermarkWithoutAQuorum(t *testing.T) {
 	source := newChain(t, 3)
 	c, stores := startReplicatedCluster(t, source)
 	stores[0].stop()
@@ -244,8 +262,11 @@ func TestRestartedStoreServesDataButNoWatermarkWithoutAQuorum(t *testing.T) {
 	}
 }
 
-func TestWatermarkCallersNeverShareACallInFlight(t *testing.T) {
-	t.Parallel()
+func TestCallersOfTheLeaderNeverShareACallInFlight(t *testing.T) {
+	runInBubble(t, testCallersOfTheLeaderNeverShareACallInFlight)
+}
+
+func testCallersOfTheLeaderNeverShareACallInFlight(t *testing.T) {
 	c := newCluster(t)
 	s := c.startStore(newMemoryOptions("store"))
 	inFlight, release := make(chan struct{}), make(chan struct{})
@@ -254,13 +275,13 @@ func TestWatermarkCallersNeverShareACallInFlight(t *testing.T) {
 		<-release
 	}))
 	var group sync.WaitGroup
-	group.Go(func() { _, _ = s.reader.GetWatermark(t.Context()) })
+	group.Go(func() { _, _ = s.reader.GetCondition(t.Context()) })
 	<-inFlight
 	c.watermark.Store(500)
 	const callerCount = 200
 	for range callerCount {
 		group.Go(func() {
-			if reply, err := s.reader.GetWatermark(t.Context()); err != nil || reply.Watermark.Ledger != 500 {
+			if reply, err := s.reader.GetCondition(t.Context()); err != nil || reply.Watermark.Ledger != 500 {
 				t.Errorf("watermark: expected 500, actual %d, %v", reply.Watermark.Ledger, err)
 			}
 		})
@@ -273,6 +294,7 @@ func TestWatermarkCallersNeverShareACallInFlight(t *testing.T) {
 	}
 }
 
+// Its readers never wait, so virtual time would not advance.
 func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 	t.Parallel()
 	source, c := newChain(t, 1), newCluster(t)
@@ -315,7 +337,10 @@ func TestReadsContinueWhileSegmentsAreSuperseded(t *testing.T) {
 }
 
 func TestArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
-	// Not parallel: under the race detector, large allocations of concurrent tests stall the whole process.
+	runInBubble(t, testArchiveFileFailsOverInTheMiddleOfARead)
+}
+
+func testArchiveFileFailsOverInTheMiddleOfARead(t *testing.T) {
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 33 << 20}) // a smaller one is read whole when it is opened
 	for faultyIndex := range 2 {
 		_, stores := startReplicatedCluster(t, source)

@@ -3,41 +3,50 @@ package store_test
 import (
 	"testing"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/store/reader"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 )
 
 func TestStoreLearnsTheReportedLedgerFromAPeer(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreLearnsTheReportedLedgerFromAPeer)
+}
+
+func testStoreLearnsTheReportedLedgerFromAPeer(t *testing.T) {
 	source, c := newChain(t, 2), newCluster(t)
 	stores := c.startStores(3)
 	stores[1].uploadRanges(source, segmentSize.Range(0), segmentSize.Range(1))
-	for index, epoch := range []uint64{2, 2, 1} {
-		stores[index].publish(&protocol.StoreCommand{Digests: computeDigests(source), Publish: &protocol.Record{Epoch: epoch, Watermark: chain.Watermark{Ledger: 127}}})
-	}
-	c.watermark.Store(70)
-	testutil.WaitUntil(t, "a client receives the watermark", func() bool {
-		_, err := stores[0].reader.GetWatermark(t.Context())
-		return err == nil
-	})
+	stores[1].apply(&protocol.StoreCommand{Digests: computeDigests(source)})
+	// The holder has saved a record that it has not seen committed.
+	stores[1].member.isCutOff.Store(true)
+	uncommitted := *c.record.Load()
+	uncommitted.Watermark = newWatermark(source, 127)
+	requireNoError(t, stores[1].member.options.Save(consensus.State{Record: uncommitted}))
+	c.commitWatermark(newWatermark(source, 70))
 	c.hasNoQuorum.Store(true)
+	stores[1].stop()
+	stores[1] = c.launchStore(stores[1].options)
 	testutil.WaitUntil(t, "the holder knows the watermark", func() bool { return stores[1].reader.GetReportedLedger() == 70 })
 	requireLedger(t, stores[1], source, 70)
-	if _, err := stores[2].reader.ReadLedger(t.Context(), 70); err == nil {
-		t.Fatal("a store with the record of another leadership has adopted the watermark")
-	}
+	_, err := stores[1].reader.ReadLedger(t.Context(), 71)
+	requireError(t, err, reader.ErrUnavailable)
 }
 
 func TestStoreFetchesMissingDigestsFromAPeer(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreFetchesMissingDigestsFromAPeer)
+}
+
+func testStoreFetchesMissingDigestsFromAPeer(t *testing.T) {
 	source, c := newChain(t, 4), newCluster(t)
 	stores := c.startStores(3)
 	stores[0].uploadRanges(source, segmentSize.Range(3))
 	digests := computeDigests(source)
 	for index, own := range [][]chain.Hash{digests[:1], computeDigests(newOtherChain(t, 4)), digests} {
-		stores[index].publish(&protocol.StoreCommand{Digests: own, Reported: 255, Publish: &protocol.Record{Epoch: 2, Watermark: chain.Watermark{Ledger: 255}}})
+		stores[index].apply(&protocol.StoreCommand{Digests: own})
 	}
+	c.commitWatermark(newWatermark(source, 255))
 	testutil.WaitUntil(t, "ledger 200 is readable", func() bool {
 		_, err := stores[0].reader.ReadLedger(t.Context(), 200)
 		return err == nil

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,9 +34,11 @@ func (c *testCluster) fetchBucket(hash chain.Hash, stores ...*testStore) error {
 }
 
 func TestEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testEveryStoreSuppliesSnapshotsOfUnstitchedSegments)
+}
+
+func testEveryStoreSuppliesSnapshotsOfUnstitchedSegments(t *testing.T) {
 	source, c := newChain(t, 2), newCluster(t)
-	c.locateTimeout = testTimeout // A late peer then causes no miss.
 	stores := c.startStores(3)
 	stores[0].uploadRanges(source, segmentSize.Range(1))
 	stores[2].stop()
@@ -71,12 +72,16 @@ func newBucketFile(t *testing.T, sizeBytes int) (archive.File, []byte) {
 }
 
 func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testReadThroughFetchesABucketOnceAndRepairsIt)
+}
+
+func testReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 	file, content := newBucketFile(t, 2<<20)
 	path := file.Path()
 	for _, contentEncoding := range []string{"identity", "gzip"} {
 		var requestCount atomic.Int64
-		goodMirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		c := newCluster(t)
+		goodMirror := c.startMirror(func(response http.ResponseWriter, request *http.Request) {
 			if !strings.HasSuffix(request.URL.Path, path) {
 				http.NotFound(response, request)
 				return
@@ -84,15 +89,12 @@ func TestReadThroughFetchesABucketOnceAndRepairsIt(t *testing.T) {
 			requestCount.Add(1)
 			response.Header().Set("Content-Encoding", contentEncoding)
 			_, _ = response.Write(content)
-		}))
-		defer goodMirror.Close()
-		truncatingMirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		})
+		truncatingMirror := c.startMirror(func(response http.ResponseWriter, _ *http.Request) {
 			_, _ = response.Write(content[:len(content)/2])
-		}))
-		defer truncatingMirror.Close()
-		c := newCluster(t)
+		})
 		c.mutex.Lock()
-		c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: truncatingMirror.URL}, {URL: goodMirror.URL}}
+		c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: truncatingMirror}, {URL: goodMirror}}
 		c.mutex.Unlock()
 		s := c.startStore(store.Options{Name: "store", Directory: t.TempDir(), FS: vfs.OS{}}) // The cache maps its files.
 
@@ -132,13 +134,15 @@ func retryOnce(attempt func() error) error {
 }
 
 func TestSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet)
+}
+
+func testSecondStoreCopiesAnObjectThatTheFirstHasNotMadeYet(t *testing.T) {
 	file, content := newBucketFile(t, 2<<20)
-	mirror := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(content) }))
-	defer mirror.Close()
 	c := newCluster(t)
+	mirror := c.startMirror(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(content) })
 	c.mutex.Lock()
-	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror.URL}}
+	c.settings.ReadThrough, c.settings.Mirrors = true, []protocol.MirrorConfig{{URL: mirror}}
 	c.mutex.Unlock()
 	first := c.startStore(store.Options{Name: "first", Directory: t.TempDir(), FS: vfs.OS{}})
 	second := c.startStore(store.Options{Name: "second", Directory: t.TempDir(), FS: vfs.OS{}})

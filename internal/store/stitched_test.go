@@ -23,16 +23,13 @@ func newOtherChain(t testing.TB, segmentCount int) *segmenttest.Chain {
 // stitch marks the segments of ranges, which ascend, and reports the end of the last.
 func (s *testStore) stitch(source *segmenttest.Chain, ranges ...chain.Range) {
 	t, last := s.cluster.t, ranges[len(ranges)-1].Last
-	command := &protocol.StoreCommand{
-		Digests: computeDigests(source)[:(last + 1).CheckpointIndex()], Reported: last,
-		Publish: &protocol.Record{NodeID: s.cluster.nodeID, Epoch: 1, Watermark: chain.Watermark{Ledger: last, ContentDigest: source.ComputeContentDigest(last)}},
-	}
+	command := &protocol.StoreCommand{Digests: computeDigests(source)[:(last + 1).CheckpointIndex()]}
 	for _, ledgers := range ranges {
 		command.Stitched = append(command.Stitched, source.OpenSegment(t, ledgers).Info().Receipt.GetSegmentID())
 	}
-	s.cluster.watermark.Store(uint32(last))
-	s.publish(command)
-	testutil.WaitUntilWithin(t, testTimeout, "the watermark is reported", func() bool { return s.reader.GetReportedLedger() == last })
+	s.apply(command)
+	s.cluster.commitWatermark(newWatermark(source, last))
+	s.waitForRecord()
 }
 
 // startStitchedStore returns the only store of a cluster whose coordinator marks nothing but ranges.
@@ -54,7 +51,10 @@ func copyFiles(t *testing.T, source, target *testStore, paths ...string) {
 }
 
 func TestClientsReadNoUnmarkedSegment(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testClientsReadNoUnmarkedSegment)
+}
+
+func testClientsReadNoUnmarkedSegment(t *testing.T) {
 	source, other := newChain(t, 2), newOtherChain(t, 2)
 	s := startStitchedStore(t, source, chain.Range{First: 64, Last: 80})
 	s.uploadRanges(other, segmentSize.Range(0), segmentSize.Range(1))
@@ -83,8 +83,7 @@ func TestRestartKeepsOnlyTheStitchedContent(t *testing.T) {
 	source, other := newChain(t, 3), newOtherChain(t, 3)
 	ranges := []chain.Range{segmentSize.Range(0), segmentSize.Range(1), {First: 128, Last: 140}, {First: 141, Last: 141}}
 	for name, hasMarks := range map[string]bool{"with marks": true, "after an upgrade": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runSubtest(t, name, func(t *testing.T) {
 			s, foreign := startStitchedStore(t, source, ranges...), startStitchedStore(t, other, ranges...)
 			s.stop()
 			foreign.stop()
@@ -108,7 +107,10 @@ func TestRestartKeepsOnlyTheStitchedContent(t *testing.T) {
 }
 
 func TestVerificationFindsUnreadDamage(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testVerificationFindsUnreadDamage)
+}
+
+func testVerificationFindsUnreadDamage(t *testing.T) {
 	ranges := []chain.Range{segmentSize.Range(0), segmentSize.Range(1)}
 	s := startStitchedStore(t, newChain(t, 2), ranges...)
 	flipBit(t, s.options.FS, s.listFiles("segments")[0], 100)
@@ -121,26 +123,55 @@ func TestVerificationFindsUnreadDamage(t *testing.T) {
 	s.waitForSegments(ranges[1])
 }
 
-func TestInventoryTellsCopiedFilesFromUploads(t *testing.T) {
+func TestOnlyTheOwnLogProvesTheOriginOfASegment(t *testing.T) {
 	t.Parallel()
 	source, uploaded, copied := newChain(t, 3), segmentSize.Range(1), segmentSize.Range(2)
-	s, other := startStitchedStore(t, source, segmentSize.Range(0)), startStitchedStore(t, source, copied)
-	s.uploadRanges(source, uploaded)
-	for _, isUpgrade := range []bool{false, true} {
-		s.stop()
-		copyFiles(t, other, s, other.listFiles("segments")...)
-		if isUpgrade {
-			requireNoError(t, s.options.FS.Remove(filepath.Join(s.options.Directory, "received")))
-		}
-		s = s.cluster.startStore(s.options)
-		if unknown := s.getView().unknownOrigins; isUpgrade && len(unknown) > 0 || !isUpgrade && !slices.Equal(unknown, []chain.Range{copied}) {
-			t.Fatalf("upgrade is %v, and the segments of unknown origin are %v", isUpgrade, unknown)
-		}
+	for name, expected := range map[string][]chain.Range{
+		"own log": {copied}, "deleted record": {copied}, "foreign log": {uploaded, copied}, "deleted log": {uploaded, copied},
+	} {
+		runSubtest(t, name, func(t *testing.T) {
+			s, options := startStitchedStore(t, source, segmentSize.Range(0)), newMemoryOptions("store")
+			s.uploadRanges(source, uploaded)
+			options.NodeID = "other"
+			otherCluster := newCluster(t)
+			otherCluster.withholdsMarks.Store(true)
+			other := otherCluster.startStore(options)
+			other.uploadRanges(source, copied)
+			other.stop()
+			s.stop()
+			copyFiles(t, other, s, other.listFiles("segments")...)
+			switch name {
+			case "foreign log":
+				copyFiles(t, other, s, "/store/received")
+			case "deleted log":
+				requireNoError(t, s.options.FS.Remove("/store/received"))
+			case "deleted record": // The stitched segment is then above the stored watermark.
+				requireNoError(t, s.options.FS.Remove("/store/record"))
+			}
+			if actual := s.cluster.startStore(s.options).getView().unknownOrigins; !slices.Equal(actual, expected) {
+				t.Fatalf("segments of unknown origin: expected %v, actual %v", expected, actual)
+			}
+		})
+	}
+}
+
+func TestStoreAtTheAddressOfAnotherIsCheckedOnce(t *testing.T) {
+	runInBubble(t, testStoreAtTheAddressOfAnotherIsCheckedOnce)
+}
+
+func testStoreAtTheAddressOfAnotherIsCheckedOnce(t *testing.T) {
+	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
+	s.reader.SetStores(append(listStores(s), protocol.StoreInfo{Member: protocol.Member{Name: "lost", Address: s.Address}}))
+	if result := s.reader.CheckSegments(t.Context(), segmentSize.Range(0)); len(result.Segments) != 1 || len(result.Problems) != 1 {
+		t.Fatalf("expected 1 copy and 1 store that cannot be checked, actual %+v", result)
 	}
 }
 
 func TestPeerProvesSegmentsThatNoLeaderHasMarked(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testPeerProvesSegmentsThatNoLeaderHasMarked)
+}
+
+func testPeerProvesSegmentsThatNoLeaderHasMarked(t *testing.T) {
 	source, c := newChain(t, 3), newCluster(t)
 	c.withholdsMarks.Store(true)
 	stores := c.startStores(2)

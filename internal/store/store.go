@@ -85,8 +85,9 @@ type Options struct {
 	BucketCacheBytes    int64 // of the buckets that workers query or load, on disk
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
-	DiskTimeout         time.Duration // of one write; the default is diskTimeout
-	LocateTimeout       time.Duration // that of reader.Options
+
+	// newMember replaces consensus.New in tests.
+	newMember func(consensus.Options) groupMember
 }
 
 // server is a running store.
@@ -98,7 +99,7 @@ type server struct {
 
 	directory    *nodestate.Directory
 	initial      nodestate.Snapshot // of directory at the start
-	member       *consensus.Member
+	member       groupMember
 	digests      *statefile.DigestLog
 	reader       *reader.Reader
 	client       *storeclient.Client
@@ -136,9 +137,8 @@ type server struct {
 	// wakeSession makes the session send a report at once.
 	wakeSession wait.Signal
 	// background is the goroutines that commands start.
-	background sync.WaitGroup
-	// requestGate is read-locked by each request, so that none outlives Run.
-	requestGate sync.RWMutex
+	background  sync.WaitGroup
+	requestGate requestGate
 }
 
 // Run runs a store until ctx ends, and then returns nil. It fails with vfs.ErrLocked if the directory is in use,
@@ -162,7 +162,8 @@ func Run(ctx context.Context, options Options) error {
 func run(ctx context.Context, options Options) error {
 	watchdog := vfs.NewWatchdog(options.FS)
 	options.FS = watchdog
-	directory, lock, err := migration.OpenDirectory(options.FS, options.Directory, nodestate.Owner{NodeID: options.NodeID, Role: consensus.RoleStore})
+	owner := nodestate.Owner{NodeID: options.NodeID, Role: consensus.RoleStore}
+	directory, lock, err := migration.OpenDirectory(options.FS, options.Directory, owner)
 	if err != nil {
 		return err
 	}
@@ -175,7 +176,7 @@ func run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	watchdog.SetTimeout(cmp.Or(options.DiskTimeout, diskTimeout), s.reader.HasPeers) // The only store has none that could take its uploads.
+	watchdog.SetTimeout(diskTimeout, s.reader.HasPeers) // The only store has none that could take its uploads.
 	defer s.close()
 	group.Go(func() error { return transport.Serve(ctx, options.Listener, options.Credentials, s.newHandler()) })
 	group.Go(func() error { return s.member.Run(ctx) })
@@ -228,12 +229,12 @@ func openServer(ctx context.Context, options Options, directory *nodestate.Direc
 	s.member = s.newMember()
 	s.bucketCache = bucketcache.New(bucketcache.Options{
 		Directory: filepath.Join(options.Directory, bucketCacheDirectoryName), CapacityBytes: getBucketCacheBytes(&options),
-		Cores: s.cores, ReportDamage: s.reportDiskError,
+		Context: ctx, Cores: s.cores, ReportDamage: s.reportDiskError,
 	})
 	s.reader = reader.New(reader.Options{
 		NodeID: options.NodeID, Name: options.Name, Credentials: options.Credentials, Leader: leader, Group: s.member,
 		FS: options.FS, Directory: options.Directory, State: directory, Digests: s.digests, CheckCache: s.bucketCache.Scrub,
-		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes, LocateTimeout: options.LocateTimeout,
+		PeerMemoryBytes: options.RequestMemoryBytes, CacheBytes: options.CacheBytes,
 	})
 	var err error
 	s.metrics, err = registerMetrics(s)
@@ -263,8 +264,7 @@ func (s *server) openDigests() (err error) {
 func (s *server) close() {
 	s.reader.Close()
 	s.bucketCache.Close()
-	s.requestGate.Lock()
-	defer s.requestGate.Unlock()
+	s.requestGate.close()
 	s.background.Wait()
 	s.flushState()
 	if segments := s.segments.Load(); segments != nil {

@@ -5,12 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,16 +17,16 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/store"
-	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
-	"ledgersync/internal/wire/transport"
 )
 
 func TestConcurrentDuplicateUploadsGiveOneSegment(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testConcurrentDuplicateUploadsGiveOneSegment)
+}
+
+func testConcurrentDuplicateUploadsGiveOneSegment(t *testing.T) {
 	source, registry := newChain(t, 1), prometheus.NewRegistry()
 	options := newMemoryOptions("store")
 	options.Registerer = registry
@@ -66,7 +61,10 @@ func TestConcurrentDuplicateUploadsGiveOneSegment(t *testing.T) {
 }
 
 func TestBadUploadsAreRefusedWithDistinctErrors(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testBadUploadsAreRefusedWithDistinctErrors)
+}
+
+func testBadUploadsAreRefusedWithDistinctErrors(t *testing.T) {
 	source := newChain(t, 2)
 	s := newCluster(t).startStore(newMemoryOptions("store"))
 	s.uploadRanges(source, segmentSize.Range(0))
@@ -99,7 +97,10 @@ func TestBadUploadsAreRefusedWithDistinctErrors(t *testing.T) {
 }
 
 func TestInventoryAfterRestart(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testInventoryAfterRestart)
+}
+
+func testInventoryAfterRestart(t *testing.T) {
 	source, c := newChain(t, 6), newCluster(t)
 	s := c.startStore(newMemoryOptions("store"))
 	short := chain.Range{First: 130, Last: 140}
@@ -123,27 +124,11 @@ func TestInventoryAfterRestart(t *testing.T) {
 	}
 }
 
-func TestRecordFencesEpochsAndKeepsTheWatermark(t *testing.T) {
-	t.Parallel()
-	s := newCluster(t).startStore(newMemoryOptions("store"))
-	s.uploadRanges(newChain(t, 1), segmentSize.Range(0))
-	s.publish(&protocol.StoreCommand{Epoch: 5, Publish: &protocol.Record{Epoch: 5, Watermark: chain.Watermark{Ledger: 63}}})
-	s.publish(&protocol.StoreCommand{Epoch: 6, Publish: &protocol.Record{Epoch: 6, Watermark: chain.Watermark{Ledger: 10}}})
-	for _, stale := range []*protocol.StoreCommand{
-		{Epoch: 5, Reported: 200, Delete: []chain.Range{segmentSize.Range(0)}},
-		{Publish: &protocol.Record{Epoch: 5, Watermark: chain.Watermark{Ledger: 200}}},
-	} {
-		previous := s.getView()
-		previous.commands <- stale
-		view := s.waitForView("a new session starts", func(view *sessionView) bool { return view.commands != previous.commands && view.isComplete })
-		if view.record.Epoch != 6 || view.record.Watermark.Ledger != 63 || len(view.receipts) != 1 || s.reader.GetReportedLedger() != 0 {
-			t.Fatalf("a stale command had an effect: record %+v, %d segments", view.record, len(view.receipts))
-		}
-	}
+func TestCopyFallsBackToAnIntactSource(t *testing.T) {
+	runInBubble(t, testCopyFallsBackToAnIntactSource)
 }
 
-func TestCopyFallsBackToAnIntactSource(t *testing.T) {
-	t.Parallel()
+func testCopyFallsBackToAnIntactSource(t *testing.T) {
 	source, stores := newChain(t, 1), newCluster(t).startStores(4)
 	ledgers := segmentSize.Range(0)
 	stores[1].uploadRanges(source, ledgers)
@@ -157,19 +142,23 @@ func TestCopyFallsBackToAnIntactSource(t *testing.T) {
 }
 
 func TestFullDiskIsReportedAndRecovers(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFullDiskIsReportedAndRecovers)
+}
+
+func testFullDiskIsReportedAndRecovers(t *testing.T) {
 	source := newChain(t, 2)
 	s := newCluster(t).startStore(newMemoryOptions("store"))
 	fileSystem := s.options.FS.(*memfs.FS)
 	s.uploadRanges(source, segmentSize.Range(0))
-	s.publish(&protocol.StoreCommand{Publish: &protocol.Record{Epoch: 1}})
+	s.waitForRecord()
 	fileSystem.SetCapacity(0)
 	requireError(t, s.upload(source.WriteSegment(t, segmentSize.Range(1))), storeclient.ErrDiskFull)
 	s.waitForDiskProblem("no space left in /store")
 	s.waitForView("the disk is full", func(view *sessionView) bool { return view.lastReport.DiskFull })
 	// The watermark and reads need no space.
-	s.publish(&protocol.StoreCommand{Digests: computeDigests(source)[:1], Publish: &protocol.Record{Epoch: 1, Watermark: chain.Watermark{Ledger: 63}}})
-	s.cluster.watermark.Store(63)
+	s.apply(&protocol.StoreCommand{Digests: computeDigests(source)[:1]})
+	s.cluster.commitWatermark(newWatermark(source, 63))
+	s.waitForRecord()
 	requireLedger(t, s, source, 63)
 
 	fileSystem.SetCapacity(1 << 30)
@@ -184,7 +173,10 @@ type misreportingFS struct{ *memfs.FS }
 func (misreportingFS) GetFreeBytes(string) (uint64, error) { return 1 << 40, nil }
 
 func TestFailedWriteLeavesNothingPartial(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testFailedWriteLeavesNothingPartial)
+}
+
+func testFailedWriteLeavesNothingPartial(t *testing.T) {
 	options := newMemoryOptions("store")
 	fileSystem := misreportingFS{memfs.New()}
 	options.FS = fileSystem
@@ -197,64 +189,6 @@ func TestFailedWriteLeavesNothingPartial(t *testing.T) {
 	}
 	fileSystem.SetCapacity(1 << 30)
 	testutil.WaitUntilWithin(t, testTimeout, "an upload succeeds", func() bool { return s.upload(content) == nil })
-}
-
-func readTree(t *testing.T, directory string) map[string]string {
-	tree := map[string]string{}
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			var content []byte
-			content, err = os.ReadFile(path)
-			tree[path] = string(content)
-		}
-		return err
-	}))
-	return tree
-}
-
-func TestForeignDirectoriesAreRefusedUntouched(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	options := store.Options{Name: "store", Directory: t.TempDir(), FS: vfs.OS{}}
-	s := c.startStore(options)
-	s.uploadRanges(newChain(t, 1), segmentSize.Range(0))
-	s.publish(&protocol.StoreCommand{Publish: &protocol.Record{Epoch: 3, Watermark: chain.Watermark{Ledger: 63}}})
-	info, err := store.ReadDirectory(options.Directory)
-	if err != nil || *info.Identity != testIdentity || info.Record.Watermark.Ledger != 63 {
-		t.Fatalf("ReadDirectory returned %+v, %v", info, err)
-	}
-	runRefused := func() error {
-		expected := readTree(t, options.Directory)
-		refused := c.launchStore(options)
-		<-refused.done
-		if !maps.Equal(expected, readTree(t, options.Directory)) {
-			t.Fatalf("the directory changed before the error %v", refused.err)
-		}
-		return refused.err
-	}
-	second := c.launchStore(options)
-	<-second.done
-	requireError(t, second.err, vfs.ErrLocked)
-	// A running store writes in the background, so the files are compared while the test holds the lock.
-	s.stop()
-	lock, err := options.FS.Lock(options.Directory)
-	requireNoError(t, err)
-	requireError(t, runRefused(), vfs.ErrLocked)
-	requireNoError(t, lock.Close())
-
-	c.mutex.Lock()
-	c.settings.Identity.Passphrase = "Another Network"
-	c.mutex.Unlock()
-	identityPath := filepath.Join(options.Directory, "identity.json")
-	for _, expected := range []string{"another chain", "network ID is"} {
-		err := runRefused()
-		if _, isRefused := errors.AsType[*transport.RefusedError](err); !isRefused || !strings.Contains(err.Error(), expected) {
-			t.Fatalf("expected a refusal with %q, actual %v", expected, err)
-		}
-		requireNoError(t, os.RemoveAll(identityPath))
-	}
-	requireNoError(t, os.WriteFile(identityPath, []byte(`{"format_version": 3, "engine": {}}`), 0o600))
-	requireError(t, runRefused(), statefile.ErrUnknownVersion)
 }
 
 // slowFS delays the sync of a file.
@@ -279,16 +213,18 @@ func (f slowFile) Sync() error {
 }
 
 func TestUploadToleratesASlowStoreButNotAPausedOne(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testUploadToleratesASlowStoreButNotAPausedOne)
+}
+
+func testUploadToleratesASlowStoreButNotAPausedOne(t *testing.T) {
 	options := newMemoryOptions("store")
 	fileSystem := &slowFS{FS: options.FS}
 	options.FS = fileSystem
 	s := newCluster(t).startStore(options)
 	content := newChain(t, 1).WriteSegment(t, segmentSize.Range(0))
-	s.cluster.client.StallTimeout = storeclient.DefaultStallTimeout
 	fileSystem.delay.Store(int64(storeclient.DefaultStallTimeout + time.Second))
 	requireNoError(t, s.upload(content))
-	s.listener.isPaused.Store(true)
+	s.host.setPaused(true)
 	s.cluster.client.StallTimeout = 100 * time.Millisecond
 	requireError(t, s.upload(content), storeclient.ErrStalled)
 }
@@ -304,7 +240,10 @@ func (s brokenSource) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func TestInterruptedUploadIsInvisible(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testInterruptedUploadIsInvisible)
+}
+
+func testInterruptedUploadIsInvisible(t *testing.T) {
 	s := newCluster(t).startStore(newMemoryOptions("store"))
 	source := segmenttest.NewChain(t, segmenttest.Parameters{LedgerCount: 63, BucketBytes: 2 << 20})
 	content := source.WriteSegment(t, segmentSize.Range(0))

@@ -9,7 +9,10 @@ import (
 )
 
 func TestStoreStartsWithUnreadableDigests(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testStoreStartsWithUnreadableDigests)
+}
+
+func testStoreStartsWithUnreadableDigests(t *testing.T) {
 	c := newCluster(t)
 	first := c.startStores(1)[0]
 	first.uploadRanges(newChain(t, 1), segmentSize.Range(0))

@@ -20,10 +20,12 @@ func (c pausedContent) ReadAt([]byte, int64) (int, error) {
 }
 
 func TestPausedUploadsReturnTheirCredit(t *testing.T) {
-	t.Parallel()
+	runInBubble(t, testPausedUploadsReturnTheirCredit)
+}
+
+func testPausedUploadsReturnTheirCredit(t *testing.T) {
 	s := newCluster(t).startStores(1)[0]
 	client := s.cluster.client
-	client.StallTimeout = storeclient.DefaultStallTimeout
 	ctx, cancel := context.WithCancel(t.Context())
 	var uploads, grants sync.WaitGroup
 	defer uploads.Wait()

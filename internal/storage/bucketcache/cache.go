@@ -4,6 +4,7 @@
 package bucketcache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ var (
 
 // Options configures a Cache.
 type Options struct {
+	// Context supplies the values of each fetch. It may be nil, and its end has no effect.
+	Context context.Context
 	// Directory holds only the files of the cache.
 	Directory     string
 	CapacityBytes int64
@@ -85,7 +88,7 @@ func New(options Options) *Cache {
 		options.StallTimeout = defaultStallTimeout
 	}
 	c := &Cache{options: options, entries: map[chain.Hash]*entry{}}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(cmp.Or(options.Context, context.Background())))
 	c.removeLeftovers = sync.OnceFunc(func() { _ = os.RemoveAll(options.Directory) }) // A file that stays is verified before any use.
 	return c
 }

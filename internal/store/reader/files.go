@@ -2,7 +2,6 @@ package reader
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -253,6 +252,6 @@ var (
 // poll is one attempt at a search whose miss proves nothing.
 func (o operation[Request, Reply]) poll(ctx context.Context, r *Reader, request *Request, merge mergeFunc[Reply]) {
 	if local := r.local.Load(); local != nil {
-		_ = o.searchOnce(ctx, r, local, time.Now().Add(cmp.Or(r.options.LocateTimeout, locateTimeout)), new(allLedgers), request, merge)
+		_ = o.searchOnce(ctx, r, local, time.Now().Add(locateTimeout), new(allLedgers), request, merge)
 	}
 }

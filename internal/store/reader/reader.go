@@ -19,7 +19,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"ledgersync/internal/nodestate"
 	"ledgersync/internal/platform/admission"
@@ -60,8 +59,6 @@ type Options struct {
 	CacheBytes int64
 	// PeerMemoryBytes bounds the reads that other stores request.
 	PeerMemoryBytes int64
-	// LocateTimeout, unless it is 0, replaces locateTimeout.
-	LocateTimeout time.Duration
 	// CheckCache scrubs the store's bucket cache for CheckDerivedFiles.
 	CheckCache func(ctx context.Context, sink io.Writer) error
 }

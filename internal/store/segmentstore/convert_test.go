@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,7 +18,6 @@ import (
 	"ledgersync/internal/storage/segment/segmenttest"
 	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/storage/vfs/memfs"
-	"ledgersync/internal/store/statefile"
 	"ledgersync/internal/testutil"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
@@ -38,9 +38,10 @@ func loadFormat1Store(t *testing.T) (*memfs.FS, protocol.Identity) {
 		content, err := fs.ReadFile(node, name)
 		return errors.Join(err, vfs.WriteFile(fileSystem, "/"+name, content))
 	}))
-	identity, err := statefile.ReadIdentity(fileSystem, testDirectory)
-	requireNoError(t, err)
-	return fileSystem, *identity
+	var identity protocol.Identity
+	content, err := vfs.ReadFile(fileSystem, path.Join(testDirectory, "identity.json"))
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &identity)))
+	return fileSystem, identity
 }
 
 func openTestStore(t *testing.T, fileSystem vfs.FS, identity protocol.Identity) *Store {

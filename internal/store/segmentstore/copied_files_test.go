@@ -22,7 +22,7 @@ func TestFilesCopiedBeforeOpenSurviveAPowerLoss(t *testing.T) {
 	content, objects := source.WriteSegmentWithObjects(t, source.GetRange())
 	openStore := func(fileSystem vfs.FS) *Store {
 		s, err := Open(Options{
-			FS: fileSystem, Directory: testDirectory, HasRecordedNodeID: true, ReportProblem: func(protocol.Problem) {},
+			FS: fileSystem, Directory: testDirectory, ReportProblem: func(protocol.Problem) {},
 			Identity: protocol.Identity{Engine: "test", Passphrase: segmenttest.Passphrase, SegmentSize: 64},
 		})
 		requireNoError(t, err)

@@ -24,6 +24,7 @@ func TestDeletionOfAMissingFileBlamesTheDisk(t *testing.T) {
 	requireNoError(t, err)
 	defer s.Close()
 	entries := s.listEntries()
+	s.received.add(entries[0].id, entries[1].id)
 	if s.Delete(entries[0].id.Range); len(problems) > 0 {
 		t.Fatalf("expected no problem for an existing file, actual %+v", <-problems)
 	}

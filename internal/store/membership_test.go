@@ -1,0 +1,198 @@
+package store_test
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgersync/internal/migration"
+	"ledgersync/internal/nodestate"
+	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
+	"ledgersync/internal/storage/vfs/memfs"
+	"ledgersync/internal/store"
+	"ledgersync/internal/store/reader"
+	"ledgersync/internal/testutil"
+	"ledgersync/internal/wire/protocol"
+)
+
+// readTree returns the content of each file below directory.
+func readTree(fileSystem vfs.FS, directory string) map[string]string {
+	tree := map[string]string{}
+	names, _ := fileSystem.List(directory)
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if content, err := vfs.ReadFile(fileSystem, path); err == nil {
+			tree[path] = string(content)
+		} else {
+			maps.Copy(tree, readTree(fileSystem, path))
+		}
+	}
+	return tree
+}
+
+// runRefusedStore returns the error of a store that must end by itself.
+func (c *testCluster) runRefusedStore(options store.Options) error {
+	c.t.Helper()
+	s := c.launchStore(options)
+	testutil.WaitUntil(c.t, "the store ends", s.hasEnded)
+	return s.err
+}
+
+func TestUnusableDirectoriesAreRefusedUntouched(t *testing.T) {
+	runInBubble(t, testUnusableDirectoriesAreRefusedUntouched)
+}
+
+func testUnusableDirectoriesAreRefusedUntouched(t *testing.T) {
+	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
+	c, fileSystem := s.cluster, s.options.FS.(*memfs.FS)
+	requireError(t, c.runRefusedStore(s.options), vfs.ErrLocked)
+	s.stop()
+	requireRefusal := func(options store.Options, expected error) {
+		t.Helper()
+		tree := readTree(fileSystem, "/")
+		requireError(t, c.runRefusedStore(options), expected)
+		if !maps.Equal(tree, readTree(fileSystem, "/")) {
+			t.Fatalf("the directory changed before the error %v", expected)
+		}
+	}
+	lock, err := fileSystem.Lock(s.options.Directory)
+	requireNoError(t, err)
+	requireRefusal(s.options, vfs.ErrLocked)
+	requireNoError(t, lock.Close())
+
+	other := s.options
+	other.NodeID = "other"
+	requireRefusal(other, nodestate.ErrOtherNode)
+	requireNoError(t, fileSystem.Remove("/store/identity.json")) // The record names the node too.
+	requireRefusal(other, nodestate.ErrOtherNode)
+	requireNoError(t, vfs.WriteFile(fileSystem, "/store/identity.json", []byte(`{"format_version": 4, "chain": 1}`)))
+	requireRefusal(s.options, nodestate.ErrUnknownVersion)
+}
+
+// The consensus compares the identity of the stored record. These directories have lost it.
+func TestSegmentsOfAnotherChainAreRefusedWithoutARecord(t *testing.T) {
+	t.Parallel()
+	for expected, deletesIdentity := range map[string]bool{"another chain": false, "network ID is": true} {
+		runSubtest(t, expected, func(t *testing.T) {
+			s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
+			s.stop()
+			requireNoError(t, vfs.WriteFile(s.options.FS, "/store/record", nil))
+			if deletesIdentity {
+				requireNoError(t, s.options.FS.Remove("/store/identity.json"))
+			}
+			c, segments := newCluster(t), s.listFiles("segments")
+			c.settings.Identity.Passphrase = "Another Network"
+			c.commit(func(record *protocol.Record) { record.Identity = c.settings.Identity })
+			err := c.runRefusedStore(s.options)
+			if !migration.IsRefusal(err) || !strings.Contains(err.Error(), expected) {
+				t.Fatalf("expected a refusal with %q, actual %v", expected, err)
+			}
+			if actual := s.listFiles("segments"); !slices.Equal(actual, segments) {
+				t.Fatalf("segment files: expected %v, actual %v", segments, actual)
+			}
+		})
+	}
+}
+
+func TestStoreObeysNoSupersededLeader(t *testing.T) {
+	runInBubble(t, testStoreObeysNoSupersededLeader)
+}
+
+func testStoreObeysNoSupersededLeader(t *testing.T) {
+	ledgers := segmentSize.Range(0)
+	s := startStitchedStore(t, newChain(t, 1), ledgers)
+	requireIgnored := func(command *protocol.StoreCommand) {
+		t.Helper()
+		previous := s.getView()
+		previous.commands <- command
+		s.waitForView("a new session starts", func(view *sessionView) bool { return view.commands != previous.commands && view.isComplete })
+		s.waitForSegments(ledgers)
+	}
+	s.cluster.commitEpoch(6)
+	s.waitForRecord()
+	requireIgnored(&protocol.StoreCommand{Epoch: 5, Delete: []chain.Range{ledgers}})
+
+	// After a restart the store cannot tell which epoch is the latest until it hears the consensus.
+	s.stop()
+	s.cluster.cutsOffNewStores.Store(true)
+	s = s.cluster.startStore(s.options)
+	requireIgnored(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
+	s.member.isCutOff.Store(false)
+	s.waitForRecord()
+	s.send(&protocol.StoreCommand{Delete: []chain.Range{ledgers}})
+	s.waitForSegments()
+}
+
+func TestConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
+	runInBubble(t, testConditionOutlastsItsLeaderOnlyForAFailover)
+}
+
+func testConditionOutlastsItsLeaderOnlyForAFailover(t *testing.T) {
+	s := startStitchedStore(t, newChain(t, 1), segmentSize.Range(0))
+	s.cluster.commit(func(record *protocol.Record) { record.Settings.NetworkURLs = []string{"https://rpc.example"} })
+	s.apply(&protocol.StoreCommand{Condition: &protocol.WatermarkReply{State: protocol.StateSynced, Following: true, Target: 63}})
+	requireCurrent := func(expected bool) {
+		t.Helper()
+		reply, err := s.reader.GetWatermark(t.Context())
+		if err != nil || reply.Watermark.Ledger != 63 || (reply.NotCurrent == "") != expected {
+			t.Fatalf("expected watermark 63 and a current node to be %v, actual %+v, error %v", expected, reply, err)
+		}
+	}
+	time.Sleep(time.Minute)
+	requireCurrent(true)
+	s.cluster.local.setPaused(true)
+	time.Sleep(3 * time.Second)
+	requireCurrent(true)
+	time.Sleep(3 * time.Second)
+	requireCurrent(false)
+	_, err := s.reader.GetCondition(t.Context())
+	requireError(t, err, reader.ErrUnavailable)
+}
+
+// damageFile changes one byte of a file, or with a negative offset deletes it.
+func damageFile(t *testing.T, fileSystem vfs.FS, path string, offset int) {
+	if offset < 0 {
+		requireNoError(t, fileSystem.Remove(path))
+	} else {
+		flipBit(t, fileSystem, path, int64(offset))
+	}
+}
+
+// Package nodestate flips every bit of its files. This runs a whole store after the damage of each byte of the small ones.
+func TestNoDamagedStateFileMovesAStitchedSegment(t *testing.T) {
+	t.Parallel()
+	source, ranges := newChain(t, 2), []chain.Range{segmentSize.Range(0), {First: 64, Last: 80}}
+	for _, name := range []string{"identity.json", "record", "digests", "stitched", "received"} {
+		runSubtest(t, name, func(t *testing.T) {
+			s, path := startStitchedStore(t, source, ranges...), "/store/"+name
+			s.stop()
+			s.cluster.withholdsMarks.Store(false)
+			intact, segments := s.options.FS.(*memfs.FS), s.listFiles("segments")
+			tree := readTree(intact, "/store")
+			for offset := -1; offset < min(len(tree[path]), 300); offset++ {
+				options := newMemoryOptions("store")
+				for path, content := range tree {
+					requireNoError(t, options.FS.MkdirAll(filepath.Dir(path)))
+					requireNoError(t, vfs.WriteFile(options.FS, path, []byte(content)))
+				}
+				damageFile(t, options.FS, path, offset)
+				s = s.cluster.startStore(options)
+				s.apply(&protocol.StoreCommand{Digests: computeDigests(source)[:1]})
+				s.waitForRecord()
+				requireLedger(t, s, source, 30)
+				requireLedger(t, s, source, 80)
+				s.stop()
+				if actual := s.listFiles("segments"); !slices.Equal(actual, segments) {
+					t.Fatalf("offset %d: expected the segment files %v, actual %v", offset, segments, actual)
+				}
+				if actual := readTree(options.FS, "/store")["/store/identity.json"]; actual != tree["/store/identity.json"] {
+					t.Fatalf("offset %d: identity.json is not restored: %s", offset, actual)
+				}
+			}
+		})
+	}
+}
