@@ -5,11 +5,19 @@ package scaletest
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"ledgersync/internal/consensus"
+	"ledgersync/internal/replication"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/storage/vfs"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/transport"
 )
@@ -55,12 +63,37 @@ func sendPeriodically(ctx context.Context, wake <-chan struct{}, sendReport func
 type simulatedStore struct {
 	name string
 	wake chan struct{}
+	// address is that of its member of the consensus.
+	address string
 
 	mutex          sync.Mutex
 	indexes        []int // in order of arrival
-	record         protocol.Record
 	digestCount    int
 	digestChecksum uint64
+}
+
+// run runs the store's session, and a real member of the consensus and a real replica, until ctx ends.
+func (s *simulatedStore) run(ctx context.Context, listener net.Listener, credentials *transport.Credentials, template *child) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	member := consensus.New(consensus.Options{
+		NodeID: nodeID, Role: consensus.RoleStore, Name: s.name, Address: s.address, Coordinators: template.Addresses,
+		Save: func(consensus.State) error { return nil }, Credentials: credentials, Logger: slog.Default(),
+	})
+	mux, client := http.NewServeMux(), transport.NewLeaderClient(credentials, template.Addresses)
+	member.RegisterHandler(mux)
+	directory := filepath.Join(template.Directory, s.name)
+	_ = os.Mkdir(directory, 0o700) // Without it, the benchmark's rebuild is only slower.
+	replica := replication.Open(replication.Options{FS: vfs.OS{}, Directory: directory, NodeID: nodeID, Name: s.name})
+	group.Go(func() { _ = transport.Serve(ctx, listener, credentials, mux) })
+	group.Go(func() { _ = member.Run(ctx) })
+	group.Go(func() {
+		replica.Follow(ctx, client, func() *protocol.Record {
+			status, _ := member.GetStatus()
+			return status.Record
+		})
+	})
+	_ = transport.RunSessions(ctx, client, protocol.StoreSessionProcedure, s.newSession)
 }
 
 func (s *simulatedStore) notify() {
@@ -77,18 +110,17 @@ func (s *simulatedStore) addSegment(index int) {
 }
 
 func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreReport, protocol.StoreCommand] {
-	hello := &protocol.StoreHello{Hello: newHello(s.name), Address: s.name}
+	hello := &protocol.StoreHello{Hello: newHello(s.name), Address: s.address, NodeID: nodeID}
 	var inventory *protocol.InventoryRequest
 	var answers []protocol.LedgerHashes
-	sentCount, isComplete, isRecordDue := 0, false, true
+	var prepared chain.Sequence
+	sentCount, isComplete := 0, false
 	buildReport := func() *protocol.StoreReport {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		report := &protocol.StoreReport{Hello: hello, DigestCount: s.digestCount, DigestChecksum: s.digestChecksum}
-		if isRecordDue {
-			report.Record = new(s.record)
-		}
-		hello, isRecordDue, report.Ledgers, answers = nil, false, answers, nil
+		report.Ledgers, report.Prepared = answers, prepared
+		hello, answers, prepared = nil, nil, 0
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
 				report.Held = append(report.Held, protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}})
@@ -120,8 +152,8 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 				answers = append(answers, protocol.LedgerHashes{Query: query, HeaderHash: computeHash(query.Ledger)})
 				s.notify()
 			}
-			if command.Publish != nil {
-				s.record, isRecordDue = *command.Publish, true
+			if command.Prepare > 0 {
+				prepared = command.Prepare
 				s.notify()
 			}
 			return nil
@@ -132,7 +164,7 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 // simulatedWorker commits one segment of each lease at a fixed interval, with or without a leader.
 type simulatedWorker struct {
 	name   string
-	stores map[string]*simulatedStore
+	stores []*simulatedStore
 
 	mutex     sync.Mutex
 	storeList []protocol.StoreInfo
@@ -146,9 +178,10 @@ func (w *simulatedWorker) commitSegments() {
 	var running []protocol.LeaseProgress
 	for _, lease := range w.leases {
 		index := segmentSize.Index(lease.Uploaded + 1)
-		if ranked := protocol.RankStores(w.storeList, uint64(index)); len(ranked) >= replicaCount && lease.Uploaded < lease.Range.Last {
-			for _, member := range ranked[:replicaCount] {
-				w.stores[member.Name].addSegment(index)
+		if len(w.storeList) >= replicaCount && lease.Uploaded < lease.Range.Last {
+			// RankStores would dominate the CPU time of this process with many stores.
+			for _, offset := range []int{0, 1 + index/len(w.stores)%(len(w.stores)-1)} {
+				w.stores[(index+offset)%len(w.stores)].addSegment(index)
 			}
 			lease.Replayed, lease.Uploaded = segmentSize.Range(index).Last, segmentSize.Range(index).Last
 		}

@@ -5,6 +5,8 @@ package scaletest
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,7 +19,6 @@ import (
 	"time"
 
 	"ledgersync/internal/coordinator"
-	"ledgersync/internal/coordinator/catalog"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/wire/protocol"
@@ -27,20 +28,22 @@ import (
 const (
 	segmentCount    = 187_500
 	workerCount     = 1000
-	storeCount      = 16
+	nodeID          = "scale"
 	replicaCount    = 2
 	segmentInterval = 200 * time.Millisecond
 	targetLedger    = chain.Sequence(segmentCount*segmentSize - 1)
 	childVariable   = "SCALETEST_COORDINATOR"
 )
 
+var storeCountFlag = flag.Int("stores", 16, "number of stores")
+
 // child describes one coordinator process.
 type child struct {
-	Index     int
-	Directory string
-	Secret    []byte
-	Addresses []string
-	Peers     []catalog.Peer
+	Index      int
+	Directory  string
+	Secret     []byte
+	Addresses  []string
+	StoreNames []string
 
 	command   *exec.Cmd
 	startTime time.Time
@@ -72,18 +75,17 @@ func runCoordinator(encoded string) error {
 	for ledger := chain.Sequence(63); ledger <= targetLedger; ledger += chain.CheckpointLedgers {
 		anchors = append(anchors, chain.Anchor{Ledger: ledger, Hash: computeHash(ledger)})
 	}
-	self := c.Peers[c.Index]
 	return coordinator.Run(context.Background(), coordinator.Options{
-		Name: self.Name, Listener: listener, Credentials: credentials,
-		Catalog: catalog.Options{Name: self.Name, Directory: c.getCatalogDirectory(), ListenAddress: self.Address, Peers: c.Peers, Credentials: credentials},
-		Engine:  engine.NameReplay, Passphrase: "scale", Stores: storeCount, Workers: workerCount, Replicas: replicaCount,
+		NodeID: nodeID, Name: c.getName(), Address: c.Addresses[c.Index], Coordinators: c.Addresses, StoreNames: c.StoreNames,
+		Directory: c.getDirectory(), Listener: listener, Credentials: credentials,
+		Engine: engine.NameReplay, Passphrase: "scale", Workers: workerCount, Replicas: replicaCount,
 		Mirrors: []protocol.MirrorConfig{{URL: c.Directory}}, TrustedHashes: anchors,
 	})
 }
 
-func (c *child) getCatalogDirectory() string {
-	return filepath.Join(c.Directory, c.Peers[c.Index].Name)
-}
+func (c *child) getName() string { return fmt.Sprint("coordinator-", c.Index) }
+
+func (c *child) getDirectory() string { return filepath.Join(c.Directory, c.getName()) }
 
 func (c *child) start(b *testing.B) {
 	encoded, err := json.Marshal(c)
@@ -108,7 +110,7 @@ func (c *child) kill() (cores, megabytes float64) {
 
 // findFreeAddresses avoids ephemeral ports, which the workers' connections take while a coordinator is down.
 func findFreeAddresses(count int) (addresses []string) {
-	for port := 17000; len(addresses) < count; port++ {
+	for port := 21900; len(addresses) < count; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			addresses = append(addresses, listener.Addr().String())
 			_ = listener.Close()
@@ -117,14 +119,17 @@ func findFreeAddresses(count int) (addresses []string) {
 	return addresses
 }
 
-func startPeers(ctx context.Context, group *sync.WaitGroup, credentials *transport.Credentials, addresses []string) {
-	stores := map[string]*simulatedStore{}
-	for i := range storeCount {
-		store := &simulatedStore{name: fmt.Sprint("store-", i), wake: make(chan struct{}, 1)}
-		stores[store.name] = store
-		group.Go(func() {
-			_ = transport.RunSessions(ctx, transport.NewLeaderClient(credentials, addresses), protocol.StoreSessionProcedure, store.newSession)
-		})
+func startPeers(ctx context.Context, b *testing.B, group *sync.WaitGroup, credentials *transport.Credentials, template *child) {
+	addresses := template.Addresses
+	var stores []*simulatedStore
+	for _, name := range template.StoreNames {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			b.Fatal(err)
+		}
+		store := &simulatedStore{name: name, wake: make(chan struct{}, 1), address: listener.Addr().String()}
+		stores = append(stores, store)
+		group.Go(func() { store.run(ctx, listener, credentials, template) })
 	}
 	workers := make([]*simulatedWorker, workerCount)
 	for i := range workers {
@@ -144,18 +149,18 @@ func startPeers(ctx context.Context, group *sync.WaitGroup, credentials *transpo
 
 // BenchmarkCoordinatorAtFullSize commits 48M ledgers from 1,000 workers at 5,000
 // segments a second. It kills the leader midway and when synced, and then
-// deletes all three catalogs.
+// deletes the directories of all three coordinators.
 func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	template := child{Directory: b.TempDir(), Secret: transport.GenerateSecret()}
-	addresses := findFreeAddresses(6)
-	template.Addresses = addresses[:3]
-	for i, address := range addresses[3:] {
-		template.Peers = append(template.Peers, catalog.Peer{Name: fmt.Sprint("coordinator-", i), Address: address})
+	template.Addresses = findFreeAddresses(3)
+	for i := range *storeCountFlag {
+		template.StoreNames = append(template.StoreNames, fmt.Sprint("store-", i))
 	}
 	children := map[string]*child{}
-	for i, peer := range template.Peers {
+	for i := range template.Addresses {
 		c := template
-		c.Index, children[peer.Name] = i, &c
+		c.Index = i
+		children[c.getName()] = &c
 		c.start(b)
 		defer c.kill()
 	}
@@ -167,13 +172,16 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(b.Context(), 4*time.Minute)
 	defer cancel()
-	startPeers(ctx, &group, credentials, template.Addresses)
+	startPeers(ctx, b, &group, credentials, &template)
 
 	client := transport.NewLeaderClient(credentials, template.Addresses)
 	var last protocol.Status
 	measureSecondsUntil := func(condition func(*protocol.Status) bool) float64 {
 		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			status, err := transport.CallLeader[protocol.Empty, protocol.Status](ctx, client, protocol.GetStatusProcedure, &protocol.Empty{})
+			if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting && ctx.Err() == nil {
+				continue
+			}
 			if err != nil || status.Watermark < last.Watermark || (status.Watermark == last.Watermark && status.ContentDigest != last.ContentDigest) {
 				b.Fatalf("after watermark %d in state %s: status %+v, error %v", last.Watermark, last.State, status, err)
 			}
@@ -200,7 +208,7 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 
 	for _, c := range children {
 		c.kill()
-		if err := os.RemoveAll(c.getCatalogDirectory()); err != nil {
+		if err := os.RemoveAll(c.getDirectory()); err != nil {
 			b.Fatal(err)
 		}
 	}
