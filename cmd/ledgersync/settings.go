@@ -102,7 +102,7 @@ func parseSetting(change *protocol.SettingsChange, argument string) (err error) 
 			return fmt.Errorf("%s is %.40q, expected a positive duration such as 5m", key, value)
 		}
 	case key == "stores":
-		return errors.New("stores is not changed by a command, because it must outlast the catalog; set it in the configuration of every coordinator and restart them")
+		return errors.New("stores is not a setting; run 'ledgersync store add NAME' or 'ledgersync store drain NAME'")
 	default:
 		return fmt.Errorf("unknown key %.40q, expected replicas, network, transient_timeout, publish_grace or store_timeout", key)
 	}

@@ -323,7 +323,10 @@ func (w *fakeWorker) applyCommand(_ context.Context, command *protocol.WorkerCom
 	})
 	for _, lease := range command.Leases {
 		before := lease.Range.First - 1
-		w.leases = append(w.leases, protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: before, Uploaded: before})
+		w.leases = append(
+			w.leases,
+			protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: before, Uploaded: before},
+		)
 		w.received = append(w.received, lease)
 	}
 	return nil

@@ -146,7 +146,10 @@ func TestFailedCopyIsShownAndTriedAgain(t *testing.T) {
 		n, stores := newTestNode(t, 2)
 		stores[1].update(func() { stores[1].copyFailure = "fetch from store-a: connection refused" })
 		upload(listReceipts(0, 0), stores[0])
-		n.waitForProblem(protocol.PartyCluster, "store store-b cannot copy segment 1..63, and tries again: fetch from store-a: connection refused")
+		n.waitForProblem(
+			protocol.PartyCluster,
+			"store store-b cannot copy segment 1..63, and tries again: fetch from store-a: connection refused",
+		)
 		stores[1].update(func() { stores[1].copyFailure = "" })
 		if status := n.waitForWatermark(63); hasErrorBesidesWorkerAbsence(status) {
 			t.Fatalf("expected no error after the copy, actual %+v", status.Errors)

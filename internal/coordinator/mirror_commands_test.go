@@ -43,7 +43,11 @@ func TestFlagsReplaceAChangedMirrorAtTheNextStart(t *testing.T) {
 
 func TestCapsOfAMetaSourceAreNotSilentlyIgnored(t *testing.T) {
 	settings := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
-	if _, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://lake.example", MaxConcurrency: 8}}, 1); err == nil {
+	if _, err := changeSettings(
+		settings,
+		&protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://lake.example", MaxConcurrency: 8}},
+		1,
+	); err == nil {
 		t.Fatal("expected a refusal")
 	}
 }
@@ -60,11 +64,17 @@ func TestLastArchiveBesideABackupIsNotRemoved(t *testing.T) {
 func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		n, stores := newTestNode(t, 1)
-		n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}, {URL: "file://" + t.TempDir()}}
+		n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{
+			{URL: "file://" + t.TempDir()},
+			{URL: "file://" + t.TempDir()},
+		}
 		n.replaceWithNewNode(stores...)
 		n.waitForWatermark(0)
 		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
-		if err := n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL}); err == nil || !strings.Contains(err.Error(), "only meta source") {
+		if err := n.administer(
+			protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL},
+		); err == nil ||
+			!strings.Contains(err.Error(), "only meta source") {
 			t.Fatalf("expected a refusal for the only meta source, actual %v", err)
 		}
 	})
@@ -78,7 +88,11 @@ func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
 func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 	expected := []protocol.MirrorConfig{{URL: "https://a.example/archive"}}
 	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
-		settings, err := changeSettings(protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: url}}}, &protocol.AdminRequest{SetMirror: &expected[0]}, 1)
+		settings, err := changeSettings(
+			protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: url}}},
+			&protocol.AdminRequest{SetMirror: &expected[0]},
+			1,
+		)
 		requireNoError(t, err)
 		if actual := listMirrors(&settings); !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
@@ -112,11 +126,20 @@ func TestMirrorIsRemovedAndRestoredByItsHiddenName(t *testing.T) {
 
 func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 	settings := protocol.NodeSettings{
-		Mirrors:        []protocol.MirrorConfig{{URL: "https://a.example/v1/SecretKey123"}, {URL: "https://a.example/v2"}},
-		MetaSources:    []protocol.MirrorConfig{{URL: "https://b.example/v1/SecretKey123"}, {URL: "https://b.example/lake"}, {URL: "https://b.example/other"}},
+		Mirrors: []protocol.MirrorConfig{{URL: "https://a.example/v1/SecretKey123"}, {URL: "https://a.example/v2"}},
+		MetaSources: []protocol.MirrorConfig{
+			{URL: "https://b.example/v1/SecretKey123"},
+			{URL: "https://b.example/lake"},
+			{URL: "https://b.example/other"},
+		},
 		RemovedMirrors: []string{"https://a.example/v1/***badd4461", "https://b.example/v1/***", "https://b.example/lake"},
 	}
-	if mirrors, sources := listMirrors(&settings), listMetaSources(&settings); !slices.Equal(mirrors, settings.Mirrors[1:]) || !slices.Equal(sources, settings.MetaSources[2:]) {
+	if mirrors, sources := listMirrors(
+		&settings,
+	), listMetaSources(
+		&settings,
+	); !slices.Equal(mirrors, settings.Mirrors[1:]) ||
+		!slices.Equal(sources, settings.MetaSources[2:]) {
 		t.Errorf("expected only the last source of each kind, actual %+v and %+v", mirrors, sources)
 	}
 	_, err := changeSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
@@ -125,7 +148,11 @@ func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 
 func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
 	settings := protocol.NodeSettings{
-		MetaSources:    []protocol.MirrorConfig{{URL: "https://user:secret@b.example/OldLedgers/?key=Secret/Value"}, {URL: "https://b.example/ledgers"}, {URL: "https://b.example/V2"}},
+		MetaSources: []protocol.MirrorConfig{
+			{URL: "https://user:secret@b.example/OldLedgers/?key=Secret/Value"},
+			{URL: "https://b.example/ledgers"},
+			{URL: "https://b.example/V2"},
+		},
 		RemovedMirrors: []string{"https://b.example/***"},
 	}
 	restored, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &settings.MetaSources[1]}, 1)
@@ -139,7 +166,11 @@ func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
 
 func TestLastMirrorIsNotRemovedAsAMetaSource(t *testing.T) {
 	sources := []protocol.MirrorConfig{{URL: "https://a.example/export"}, {URL: "https://b.example/export"}}
-	settings, err := changeSettings(protocol.NodeSettings{Mirrors: sources, MetaSources: sources}, &protocol.AdminRequest{RemoveMirror: sources[0].URL}, 1)
+	settings, err := changeSettings(
+		protocol.NodeSettings{Mirrors: sources, MetaSources: sources},
+		&protocol.AdminRequest{RemoveMirror: sources[0].URL},
+		1,
+	)
 	requireNoError(t, err)
 	if !slices.Equal(sources[1:], listMirrors(&settings)) || !slices.Equal(sources[1:], listMetaSources(&settings)) {
 		t.Errorf("expected only the second source of each kind, actual %+v", settings)

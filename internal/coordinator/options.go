@@ -79,7 +79,7 @@ type Options struct {
 // ConfigurationError reports that the node cannot start without a change of its configuration.
 type ConfigurationError struct{ error }
 
-// FlagError wraps a ConfigurationError or a transport.RefusedError that is due to the values of the flags, and not to the content of a source.
+// FlagError wraps a ConfigurationError or a transport.RefusedError that is due to the flags, and not to the content of a source.
 type FlagError struct{ error }
 
 func (e *FlagError) Unwrap() error { return e.error }

@@ -215,7 +215,8 @@ func (p *passphraseProver) readClonedProof(ctx context.Context, anchor *chain.An
 			continue
 		}
 		size := manifest.Identity.SegmentSize
-		segments, err := clonesource.FetchSegments(ctx, source, chain.Range{First: size.Range(size.Index(anchor.Ledger)).First, Last: anchor.Ledger}, p.survey.options.Directory)
+		ledgers := chain.Range{First: size.Range(size.Index(anchor.Ledger)).First, Last: anchor.Ledger}
+		segments, err := clonesource.FetchSegments(ctx, source, ledgers, p.survey.options.Directory)
 		if err != nil {
 			continue
 		}

@@ -19,7 +19,8 @@ func TestAbsenceOfEveryWorkerIsAnErrorUntilOneConnects(t *testing.T) {
 		worker := node.startWorker("worker", nil)
 		node.waitForStatus("the worker is connected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
 		_ = worker.stop()
-		if progress := node.waitForProblem(protocol.PartyCluster, "no worker is connected").Progress; progress.Limit != "" || progress.SecondsLeft != 0 {
+		progress := node.waitForProblem(protocol.PartyCluster, "no worker is connected").Progress
+		if progress.Limit != "" || progress.SecondsLeft != 0 {
 			t.Errorf("expected no limit and no time left, actual %+v", progress)
 		}
 		node.startWorker("worker", nil)
@@ -33,7 +34,14 @@ func TestBadSnapshotIsNoErrorOnceItsLedgersAreStitched(t *testing.T) {
 	} {
 		workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 		workers.logger, workers.verifiedCheckpoint = slog.Default(), 511
-		(&workerSession{workers: workers}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeBadSnapshot, LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}}, File: &file})
+		(&workerSession{workers: workers}).logResult(
+			now,
+			&protocol.LeaseResult{
+				Outcome:       protocol.OutcomeBadSnapshot,
+				LeaseProgress: protocol.LeaseProgress{Range: chain.Range{First: 128, Last: 255}},
+				File:          &file,
+			},
+		)
 		now = now.Add(minProblemDuration)
 		if present, _ := workers.problems.list(now); len(present) != 1 && file.Range.Last == 0 {
 			t.Errorf("%s: expected an error before the ledgers are stitched, actual %+v", file.Path, present)
@@ -59,7 +67,7 @@ func TestEndedDerivedErrorIsListedAsResolved(t *testing.T) {
 		node.waitForProblem(protocol.PartyCluster, "is not connected")
 		startStores(stores[2])
 		status := node.waitForStatus("the error ends", func(status *protocol.Status) bool { return !hasErrorBesidesWorkerAbsence(status) })
-		if !slices.ContainsFunc(status.ResolvedErrors, func(problem protocol.Problem) bool { return strings.Contains(problem.Message, "is not connected") }) {
+		if !hasProblem(status.ResolvedErrors, "is not connected") {
 			t.Errorf("resolved errors: expected the store's absence, actual %+v", status.ResolvedErrors)
 		}
 	})
@@ -107,7 +115,10 @@ func TestLocalErrorWithAChangingMessageIsOneErrorForEachWorker(t *testing.T) {
 	workers, now := newWorkerSet(newHub(testIdentity, new(protocol.Record)), newPrefix(testSegmentSize, nil), 0, 0), time.Now()
 	workers.logger = slog.Default()
 	failLease := func(name string) {
-		(&workerSession{workers: workers, name: name}).logResult(now, &protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: name + now.String()})
+		(&workerSession{workers: workers, name: name}).logResult(
+			now,
+			&protocol.LeaseResult{Outcome: protocol.OutcomeLocalError, Message: name + now.String()},
+		)
 	}
 	requireCounts := func(expectedPresent, expectedResolved int) {
 		t.Helper()

@@ -115,7 +115,8 @@ func (l *leader) updateSegmentSize(now time.Time) {
 	if !l.isSegmentSizeAssumed {
 		return
 	}
-	if cmp.Or(l.restart.storedSegmentSize, l.options.SourceSegmentSize) != 0 || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
+	isSizeGiven := cmp.Or(l.restart.storedSegmentSize, l.options.SourceSegmentSize) != 0
+	if isSizeGiven || !isRestoreWithoutMirror(listMirrors(&l.nodeSettings)) || len(l.options.CloneSources) == 0 {
 		l.acceptSegmentSize()
 		return
 	}

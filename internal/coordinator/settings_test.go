@@ -15,7 +15,10 @@ func TestSettingsOutlastAConfigurationAndTheCoordinatorsDisk(t *testing.T) {
 		upload(listReceipts(0, 1), stores...)
 		change := &protocol.SettingsChange{Replicas: 3, TransientTimeout: time.Hour, PublishGrace: 2 * time.Hour, StoreTimeout: 3 * time.Hour}
 		requireNoError(t, n.administer(protocol.AdminRequest{ChangeSettings: change}))
-		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir(), MaxMbitPerSecond: 8}}))
+		requireNoError(
+			t,
+			n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "file://" + t.TempDir(), MaxMbitPerSecond: 8}}),
+		)
 		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.Mirrors[0].URL}))
 		expected := n.waitForStatus("every copy exists", func(status *protocol.Status) bool {
 			return status.Watermark == 127 && status.Progress.SegmentsUnderReplicated == 0
@@ -35,7 +38,10 @@ func TestSettingsOutlastAConfigurationAndTheCoordinatorsDisk(t *testing.T) {
 				}
 			}
 		}
-		if err := n.administer(protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 4}}); err == nil || !strings.Contains(err.Error(), "replicas is 4") {
+		if err := n.administer(
+			protocol.AdminRequest{ChangeSettings: &protocol.SettingsChange{Replicas: 4}},
+		); err == nil ||
+			!strings.Contains(err.Error(), "replicas is 4") {
 			t.Fatalf("expected a refusal of more replicas than stores, actual %v", err)
 		}
 	})
@@ -44,8 +50,16 @@ func TestSettingsOutlastAConfigurationAndTheCoordinatorsDisk(t *testing.T) {
 func TestConfigurationOnlyAddsSources(t *testing.T) {
 	first, second := protocol.MirrorConfig{URL: "https://a.example"}, protocol.MirrorConfig{URL: "https://b.example"}
 	stored := protocol.NodeSettings{
-		Revision: 2, Replicas: 3, TransientTimeout: 1, PublishGrace: 2, StoreTimeout: 3,
-		Mirrors: []protocol.MirrorConfig{first}, NetworkURLs: []string{"https://rpc.example"}, RemovedNetworkURLs: []string{"https://old.example"},
+		Revision:         2,
+		Replicas:         3,
+		TransientTimeout: 1,
+		PublishGrace:     2,
+		StoreTimeout:     3,
+		Mirrors: []protocol.MirrorConfig{
+			first,
+		},
+		NetworkURLs:        []string{"https://rpc.example"},
+		RemovedNetworkURLs: []string{"https://old.example"},
 	}
 	options := Options{Replicas: 1, StoreTimeout: 4, Mirrors: []protocol.MirrorConfig{second}, NetworkURLs: stored.RemovedNetworkURLs}
 	expected := stored

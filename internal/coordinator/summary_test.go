@@ -48,10 +48,14 @@ func TestAuditCountersSurviveTheLossOfTheCoordinatorsDisk(t *testing.T) {
 		n.restartEmpty()
 		n.waitForWatermark(511)
 		n.waitForStatus("the running worker has reconnected", func(status *protocol.Status) bool { return len(status.Workers) == 1 })
-		if actual := n.getAudit(); actual.MirrorBytesFetched != 120 || actual.Retries.LeasesLost != expected.Retries.LeasesLost || !actual.CountersSince.Equal(expected.CountersSince) {
+		if actual := n.getAudit(); actual.MirrorBytesFetched != 120 || actual.Retries.LeasesLost != expected.Retries.LeasesLost ||
+			!actual.CountersSince.Equal(expected.CountersSince) {
 			t.Fatalf("expected the counters of %+v, actual %+v", expected, actual)
 		}
-		if status := n.requireWatermark(511); status.Progress.LeasesLost != expected.Retries.LeasesLost || len(status.LostLeases) == 0 || status.LostLeases[0].Worker != "worker-a" {
+		if status := n.requireWatermark(
+			511,
+		); status.Progress.LeasesLost != expected.Retries.LeasesLost || len(status.LostLeases) == 0 ||
+			status.LostLeases[0].Worker != "worker-a" {
 			t.Fatalf("expected the lost lease of worker-a in status, actual %+v and %+v", status.Progress, status.LostLeases)
 		}
 		_ = running.stop()

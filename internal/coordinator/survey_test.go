@@ -8,7 +8,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 )
 
-func TestAnchorsOfTheCatalogVerifyTheSamplesOfASurvey(t *testing.T) {
+func TestSavedAnchorsVerifyTheSamplesOfASurvey(t *testing.T) {
 	var survey surveyor // has no trusted hash
 	var samples []*headerSample
 	for _, checkpoint := range []chain.Sequence{255, 63, 191, 127} {

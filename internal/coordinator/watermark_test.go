@@ -81,7 +81,13 @@ func TestEmptyOrOldCoordinatorIsRebuiltFromTheStores(t *testing.T) {
 			before := n.waitForWatermark(319)
 			n.restartOn(disk)
 			if after := n.requireWatermark(319); after.Epoch <= before.Epoch || after.ContentDigest != before.ContentDigest {
-				t.Fatalf("expected an epoch above %d and digest %s, actual %d and %s", before.Epoch, before.ContentDigest, after.Epoch, after.ContentDigest)
+				t.Fatalf(
+					"expected an epoch above %d and digest %s, actual %d and %s",
+					before.Epoch,
+					before.ContentDigest,
+					after.Epoch,
+					after.ContentDigest,
+				)
 			}
 			upload(listReceipts(5, testSegmentCount-1), stores[0], stores[2])
 			n.waitForStatus("the node is synced", func(status *protocol.Status) bool { return status.State == protocol.StateSynced })
@@ -98,7 +104,10 @@ func TestWipedOnlyStoreIsRepairedBelowAnUnchangedWatermark(t *testing.T) {
 		stores[0].start()
 		n.waitForProblem(protocol.PartyLocalDisk, "store store-a has returned without 8 of its segments")
 		all := chain.Range{First: 1, Last: 511}
-		if status := n.requireWatermark(511); status.State != protocol.StateRepairing || !slices.Equal(status.UnavailableRanges, []chain.Range{all}) {
+		if status := n.requireWatermark(
+			511,
+		); status.State != protocol.StateRepairing ||
+			!slices.Equal(status.UnavailableRanges, []chain.Range{all}) {
 			t.Fatalf("expected repairing %s, actual %s %v", all, status.State, status.UnavailableRanges)
 		}
 		if actual := n.waitForWatermark(511).SyncedLedger; actual != nil {

@@ -123,7 +123,10 @@ func (s *simulatedStore) newSession() transport.SessionHandler[protocol.StoreRep
 		hello, answers, prepared = nil, nil, 0
 		for ; inventory != nil && sentCount < len(s.indexes) && len(report.Changes) < protocol.MaxBatchItems; sentCount++ {
 			if ledgers := segmentSize.Range(s.indexes[sentCount]); !isComplete && ledgers.Last < inventory.ReceiptsFrom {
-				report.Held = append(report.Held, protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}})
+				report.Held = append(
+					report.Held,
+					protocol.HeldRun{First: ledgers.First, Digests: []uint64{newReceipt(s.indexes[sentCount]).GetSegmentID().Digest}},
+				)
 			} else {
 				report.Changes = append(report.Changes, protocol.SegmentChange{Receipt: newReceipt(s.indexes[sentCount])})
 			}
@@ -220,7 +223,10 @@ func (w *simulatedWorker) applyCommand(_ context.Context, command *protocol.Work
 		if index := slices.IndexFunc(w.leases, func(running protocol.LeaseProgress) bool { return running.ID == lease.ID }); index >= 0 {
 			w.leases[index].Range.Last = lease.Range.Last
 		} else if before := lease.Range.First - 1; len(lease.Anchors) > 0 {
-			w.leases = append(w.leases, protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: before, Uploaded: before})
+			w.leases = append(
+				w.leases,
+				protocol.LeaseProgress{ID: lease.ID, Kind: lease.Kind, Range: lease.Range, Replayed: before, Uploaded: before},
+			)
 		}
 	}
 	w.leases = slices.DeleteFunc(w.leases, func(lease protocol.LeaseProgress) bool { return slices.Contains(command.Cancel, lease.ID) })

@@ -105,7 +105,11 @@ func (c *child) kill() (cores, megabytes float64) {
 	_ = c.command.Process.Kill()
 	_ = c.command.Wait()
 	state := c.command.ProcessState
-	return (state.UserTime() + state.SystemTime()).Seconds() / time.Since(c.startTime).Seconds(), float64(state.SysUsage().(*syscall.Rusage).Maxrss) / 1024
+	return (state.UserTime() + state.SystemTime()).Seconds() / time.Since(
+			c.startTime,
+		).Seconds(), float64(
+			state.SysUsage().(*syscall.Rusage).Maxrss,
+		) / 1024
 }
 
 // findFreeAddresses avoids ephemeral ports, which the workers' connections take while a coordinator is down.
@@ -182,7 +186,8 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 			if _, isWaiting := errors.AsType[*transport.RefusedError](err); isWaiting && ctx.Err() == nil {
 				continue
 			}
-			if err != nil || status.Watermark < last.Watermark || (status.Watermark == last.Watermark && status.ContentDigest != last.ContentDigest) {
+			if err != nil || status.Watermark < last.Watermark ||
+				(status.Watermark == last.Watermark && status.ContentDigest != last.ContentDigest) {
 				b.Fatalf("after watermark %d in state %s: status %+v, error %v", last.Watermark, last.State, status, err)
 			}
 			if last = *status; condition(status) {
@@ -199,7 +204,8 @@ func BenchmarkCoordinatorAtFullSize(b *testing.B) {
 		leader.start(b)
 	}
 	isSynced := func(status *protocol.Status) bool {
-		return status.State == protocol.StateSynced && status.Watermark == targetLedger && status.Progress.LedgersCommitted == uint64(targetLedger)
+		return status.State == protocol.StateSynced && status.Watermark == targetLedger &&
+			status.Progress.LedgersCommitted == uint64(targetLedger)
 	}
 	measureSecondsUntil(func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })
 	failOver("midway", func(status *protocol.Status) bool { return status.Progress.Fraction >= 0.5 })

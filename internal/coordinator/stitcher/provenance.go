@@ -63,7 +63,7 @@ func appendProvenanceWithin(runs, added []chain.Provenance, ledgers chain.Range)
 		if run.Range.First > run.Range.Last {
 			break
 		}
-		run.ClonedFrom = httpclient.GetDisplayName(run.ClonedFrom) // The catalog of an earlier version has the keys in a source's path.
+		run.ClonedFrom = httpclient.GetDisplayName(run.ClonedFrom) // A receipt of an earlier release has the keys in a source's path.
 		runs = chain.AppendProvenance(runs, run)
 	}
 	return runs

@@ -37,7 +37,7 @@ func TestProvenanceIsCoalescedAndKeepsTheFirstCopy(t *testing.T) {
 	}
 }
 
-func TestProvenanceHidesAKeyThatTheCatalogRecorded(t *testing.T) {
+func TestProvenanceHidesAKeyThatAReceiptRecorded(t *testing.T) {
 	s, ledgers := New(64, func(chain.Anchor) error { return nil }), chain.Range{First: 1, Last: 63}
 	stored := chain.Provenance{Range: ledgers, Method: chain.MethodExecuted, ClonedFrom: "https://node.example/SecretKey123"}
 	if err := s.Extend(&chain.Receipt{Range: ledgers, CheckpointDigests: make([]chain.Hash, 1), Provenance: []chain.Provenance{stored}}); err != nil {
