@@ -20,7 +20,7 @@ import (
 // change an entry or its file: every later release must open them all.
 var storedNodes = []struct {
 	file, trustedHash, contentDigest, transactionHash string
-	// leaseCount is the counter in the stored catalog, which opening the node must not raise.
+	// leaseCount is the counter of the stored coordinator, which opening the node must not raise.
 	leaseCount int
 }{
 	{
@@ -31,6 +31,13 @@ var storedNodes = []struct {
 	},
 	{
 		file:            "node-format-2.zip",
+		leaseCount:      1,
+		trustedHash:     "703:4590fe755ceb80d2ccb4e57b314ad11991d5d0e235905930e09a4df7f0ae4a67",
+		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
+		transactionHash: "d9c7006adc1619ef85c549f5702c2bea6a0afff1ebf122c8949df9debf7c9b78",
+	},
+	{
+		file:            "node-format-3.zip",
 		leaseCount:      1,
 		trustedHash:     "703:4590fe755ceb80d2ccb4e57b314ad11991d5d0e235905930e09a4df7f0ae4a67",
 		contentDigest:   "e97a8f91e1acbdd6576220d53e35c6e8f48f722b7c2aa13c463a2f445def6786",
@@ -47,13 +54,19 @@ func extractStoredNode(t *testing.T, file, trustedHash string) (directory string
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	directory, mirror := filepath.Join(t.TempDir(), "node"), t.TempDir()
+	directory = filepath.Join(t.TempDir(), "node")
+	requireNoError(t, os.CopyFS(directory, reader))
+	arguments = []string{"sync", "--data", directory, "--mirror", createEmptyMirror(t), "--trusted-hash", trustedHash}
+	return directory, append(arguments, "--listen", "127.0.0.1:0", "--workers", "1")
+}
+
+// createEmptyMirror returns an archive directory with only a root state file.
+func createEmptyMirror(t *testing.T) string {
+	mirror := t.TempDir()
 	rootState := filepath.Join(mirror, archive.RootStatePath)
-	err = errors.Join(os.CopyFS(directory, reader), os.MkdirAll(filepath.Dir(rootState), 0o755), os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return directory, []string{"sync", "--data", directory, "--mirror", mirror, "--trusted-hash", trustedHash, "--listen", "127.0.0.1:0", "--workers", "1"}
+	requireNoError(t, os.MkdirAll(filepath.Dir(rootState), 0o755))
+	requireNoError(t, os.WriteFile(rootState, (&archive.State{CurrentLedger: 63}).Encode(), 0o644))
+	return mirror
 }
 
 func TestStoredNodesOpenWithTheSameDigest(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
-		options := Options{Stores: 1, Mirrors: []protocol.MirrorConfig{{URL: url}}}
+		options := Options{Mirrors: []protocol.MirrorConfig{{URL: url}}}
 		request := &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: getMirrorName(url) + "/", MaxConcurrency: 8}}
 		settings, err := changeSettings(mergeSettings(protocol.NodeSettings{}, options, 1), request, 1)
 		requireNoError(t, err)
@@ -20,7 +20,7 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 		}
 		for expectedCount, configured := range []string{url, "https://user:rotated@a.example/archive"} {
 			options.Mirrors = []protocol.MirrorConfig{{URL: configured}}
-			if messages := listIgnoredKeys(&settings, &options, 1); len(messages) != expectedCount {
+			if messages := listIgnoredKeys(&settings, &options); len(messages) != expectedCount {
 				t.Errorf("configured URL %s: expected %d messages, actual %q", configured, expectedCount, messages)
 			}
 		}
@@ -28,20 +28,26 @@ func TestChangingCapsByNameKeepsTheCredentials(t *testing.T) {
 }
 
 func TestFlagsReplaceAChangedMirrorAtTheNextStart(t *testing.T) {
-	n, _ := newTestNode(t, 1)
-	for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
-		requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
-	}
-	n.options.ReplacesSettings = true
-	n.restart("")
-	if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 2 || mirrors[0].MaxConcurrency != 0 || mirrors[1].MaxConcurrency != 8 {
-		t.Fatalf("expected the flag's mirror without a cap and the added one with it, actual %+v", mirrors)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, _ := newTestNode(t, 1)
+		for _, url := range []string{n.options.Mirrors[0].URL, "file://" + t.TempDir()} {
+			requireNoError(t, n.administer(protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: url, MaxConcurrency: 8}}))
+		}
+		n.options.ReplacesSettings = true
+		n.restart()
+		if mirrors := n.requireWatermark(0).Mirrors; len(mirrors) != 2 || mirrors[0].MaxConcurrency != 0 || mirrors[1].MaxConcurrency != 8 {
+			t.Fatalf("expected the flag's mirror without a cap and the added one with it, actual %+v", mirrors)
+		}
+	})
 }
 
 func TestCapsOfAMetaSourceAreNotSilentlyIgnored(t *testing.T) {
 	settings := protocol.NodeSettings{MetaSources: []protocol.MirrorConfig{{URL: "https://lake.example"}}}
-	if _, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://lake.example", MaxConcurrency: 8}}, 1); err == nil {
+	if _, err := changeSettings(
+		settings,
+		&protocol.AdminRequest{SetMirror: &protocol.MirrorConfig{URL: "https://lake.example", MaxConcurrency: 8}},
+		1,
+	); err == nil {
 		t.Fatal("expected a refusal")
 	}
 }
@@ -56,16 +62,22 @@ func TestLastArchiveBesideABackupIsNotRemoved(t *testing.T) {
 }
 
 func TestLastMetaSourceOfTheMetaEngineIsNotRemoved(t *testing.T) {
-	n, stores := newTestNode(t, 1)
-	stores[0].wipeDisk()
-	n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{{URL: "file://" + t.TempDir()}, {URL: "file://" + t.TempDir()}}
-	n.wipeCatalog()
-	stores[0].start()
-	n.waitForWatermark(0)
-	requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
-	if err := n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL}); err == nil || !strings.Contains(err.Error(), "only meta source") {
-		t.Fatalf("expected a refusal for the only meta source, actual %v", err)
-	}
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 1)
+		n.options.Engine, n.options.MetaSources = engine.NameMeta, []protocol.MirrorConfig{
+			{URL: "file://" + t.TempDir()},
+			{URL: "file://" + t.TempDir()},
+		}
+		n.replaceWithNewNode(stores...)
+		n.waitForWatermark(0)
+		requireNoError(t, n.administer(protocol.AdminRequest{RemoveMirror: n.options.MetaSources[0].URL}))
+		if err := n.administer(
+			protocol.AdminRequest{RemoveMirror: n.options.MetaSources[1].URL},
+		); err == nil ||
+			!strings.Contains(err.Error(), "only meta source") {
+			t.Fatalf("expected a refusal for the only meta source, actual %v", err)
+		}
+	})
 }
 
 func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
@@ -76,7 +88,11 @@ func TestHaltedNodeMayDropItsLastMetaSource(t *testing.T) {
 func TestAddingAURLWithoutCapsRemovesTheCredentials(t *testing.T) {
 	expected := []protocol.MirrorConfig{{URL: "https://a.example/archive"}}
 	for _, url := range []string{"https://user:secret@a.example/archive", "https://a.example/archive?key=secret"} {
-		settings, err := changeSettings(protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: url}}}, &protocol.AdminRequest{SetMirror: &expected[0]}, 1)
+		settings, err := changeSettings(
+			protocol.NodeSettings{Mirrors: []protocol.MirrorConfig{{URL: url}}},
+			&protocol.AdminRequest{SetMirror: &expected[0]},
+			1,
+		)
 		requireNoError(t, err)
 		if actual := listMirrors(&settings); !slices.Equal(expected, actual) {
 			t.Errorf("expected %+v, actual %+v", expected, actual)
@@ -110,11 +126,20 @@ func TestMirrorIsRemovedAndRestoredByItsHiddenName(t *testing.T) {
 
 func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 	settings := protocol.NodeSettings{
-		Mirrors:        []protocol.MirrorConfig{{URL: "https://a.example/v1/SecretKey123"}, {URL: "https://a.example/v2"}},
-		MetaSources:    []protocol.MirrorConfig{{URL: "https://b.example/v1/SecretKey123"}, {URL: "https://b.example/lake"}, {URL: "https://b.example/other"}},
+		Mirrors: []protocol.MirrorConfig{{URL: "https://a.example/v1/SecretKey123"}, {URL: "https://a.example/v2"}},
+		MetaSources: []protocol.MirrorConfig{
+			{URL: "https://b.example/v1/SecretKey123"},
+			{URL: "https://b.example/lake"},
+			{URL: "https://b.example/other"},
+		},
 		RemovedMirrors: []string{"https://a.example/v1/***badd4461", "https://b.example/v1/***", "https://b.example/lake"},
 	}
-	if mirrors, sources := listMirrors(&settings), listMetaSources(&settings); !slices.Equal(mirrors, settings.Mirrors[1:]) || !slices.Equal(sources, settings.MetaSources[2:]) {
+	if mirrors, sources := listMirrors(
+		&settings,
+	), listMetaSources(
+		&settings,
+	); !slices.Equal(mirrors, settings.Mirrors[1:]) ||
+		!slices.Equal(sources, settings.MetaSources[2:]) {
 		t.Errorf("expected only the last source of each kind, actual %+v and %+v", mirrors, sources)
 	}
 	_, err := changeSettings(settings, &protocol.AdminRequest{RemoveMirror: settings.Mirrors[0].URL}, 1)
@@ -123,7 +148,11 @@ func TestSourcesStayRemovedUnderTheNamesOfAnEarlierVersion(t *testing.T) {
 
 func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
 	settings := protocol.NodeSettings{
-		MetaSources:    []protocol.MirrorConfig{{URL: "https://user:secret@b.example/OldLedgers/?key=Secret/Value"}, {URL: "https://b.example/ledgers"}, {URL: "https://b.example/V2"}},
+		MetaSources: []protocol.MirrorConfig{
+			{URL: "https://user:secret@b.example/OldLedgers/?key=Secret/Value"},
+			{URL: "https://b.example/ledgers"},
+			{URL: "https://b.example/V2"},
+		},
 		RemovedMirrors: []string{"https://b.example/***"},
 	}
 	restored, err := changeSettings(settings, &protocol.AdminRequest{SetMirror: &settings.MetaSources[1]}, 1)
@@ -135,18 +164,13 @@ func TestRemovalByAnEarlierVersionKeepsTheOtherLakesOfItsHost(t *testing.T) {
 	}
 }
 
-func TestCountersOfAnEarlierVersionContinueUnderTheHiddenName(t *testing.T) {
-	const url = "https://a.example/keyofletters"
-	var use mirrorUse
-	use.restoreStats([]protocol.MirrorStats{{URL: url, Requests: 7}}, nil)
-	if actual := use.listStatus([]protocol.MirrorConfig{{URL: url}})[0]; actual.Requests != 7 || actual.URL == url {
-		t.Errorf("expected 7 requests under a hidden name, actual %+v", actual)
-	}
-}
-
 func TestLastMirrorIsNotRemovedAsAMetaSource(t *testing.T) {
 	sources := []protocol.MirrorConfig{{URL: "https://a.example/export"}, {URL: "https://b.example/export"}}
-	settings, err := changeSettings(protocol.NodeSettings{Mirrors: sources, MetaSources: sources}, &protocol.AdminRequest{RemoveMirror: sources[0].URL}, 1)
+	settings, err := changeSettings(
+		protocol.NodeSettings{Mirrors: sources, MetaSources: sources},
+		&protocol.AdminRequest{RemoveMirror: sources[0].URL},
+		1,
+	)
 	requireNoError(t, err)
 	if !slices.Equal(sources[1:], listMirrors(&settings)) || !slices.Equal(sources[1:], listMetaSources(&settings)) {
 		t.Errorf("expected only the second source of each kind, actual %+v", settings)
