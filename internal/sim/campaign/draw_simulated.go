@@ -44,6 +44,9 @@ func DrawSimulatedScenario(kind string, seed uint32) (*scenario.Scenario, error)
 	d.shrink()
 	drawFaults(d)
 	d.varyFaults()
+	for index := range d.Mirrors { // A mirror that lags by the whole chain would lack its root state file.
+		d.Mirrors[index].LagCheckpoints = min(d.Mirrors[index].LagCheckpoints, d.Chain.Ledgers.LastCheckpoint().CheckpointIndex())
+	}
 	d.Queries = &scenario.Queries{PerSecond: choose(d, 10.0, 20), Zipf: 1.2}
 	return &d.Scenario, nil
 }
@@ -62,6 +65,9 @@ func (d *drawer) shrink() {
 		shared.Chain.Ledgers = shared.Chain.Ledgers.LastCheckpoint()
 	}
 	scale := float64(d.Chain.Ledgers) / float64(shared.Chain.Ledgers)
+	if d.Cluster.Engine == engine.NameNone {
+		scale = 1 // Its live chain is fast, and a chunk must end before the next checkpoint closes.
+	}
 	d.Cluster.EmulatedReplayMillisecondsPerLedger = math.Round(d.Cluster.EmulatedReplayMillisecondsPerLedger * scale)
 	d.Chain = shared.Chain
 	d.Seed = d.Int64N(1 << 40)
@@ -73,7 +79,6 @@ func (d *drawer) shrink() {
 		if mirror := &d.Mirrors[index]; mirror.ForkFrom != nil {
 			mirror.ForkFrom = new(math.Floor(2**mirror.ForkFrom)/2 + 0.25) // Two forks of each chain suffice.
 		}
-		d.Mirrors[index].LagCheckpoints = min(d.Mirrors[index].LagCheckpoints, d.Chain.Ledgers.CheckpointIndex())
 	}
 }
 

@@ -33,7 +33,7 @@ func (r *run) mayBeBlamed(problem protocol.Problem) bool {
 	case protocol.PartyMirror:
 		return r.Scenario.HasSourceFaults()
 	case protocol.PartyCloneSource:
-		return r.source != nil && len(r.source.Faults) > 0
+		return r.source != nil && r.source.HasFaults()
 	case protocol.PartyReplay:
 		return r.Scenario.Cluster.EngineFailureFraction > 0
 	case protocol.PartyTrust:

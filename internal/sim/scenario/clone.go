@@ -35,6 +35,9 @@ type SourceFault struct {
 	DurationMilliseconds *int `json:"duration_ms,omitempty"`
 }
 
+// HasFaults reports whether the source is faulty or its link is slow.
+func (c *Clone) HasFaults() bool { return len(c.Faults) > 0 || c.SegmentDelayMilliseconds > 0 }
+
 // UsesMirrors reports whether the cluster is configured with the mirrors.
 func (s *Scenario) UsesMirrors() bool { return s.Clone == nil || !s.Clone.OmitMirrors }
 

@@ -33,7 +33,7 @@ func (s *Scenario) GetRunSeed() int64 { return s.Chain.Seed + s.Seed }
 
 // HasSourceFaults reports whether a mirror, a lake or the clone's source is anything but fast and correct.
 func (s *Scenario) HasSourceFaults() bool {
-	hasCloneFaults := s.Clone != nil && len(s.Clone.Faults) > 0
+	hasCloneFaults := s.Clone != nil && s.Clone.HasFaults()
 	return hasCloneFaults || len(s.NoGoodCopy) > 0 || slices.ContainsFunc(s.Mirrors, Mirror.hasFaults)
 }
 

@@ -105,8 +105,8 @@ func newChildCommand(cacheDirectory string) campaign.CommandFunc {
 	return func(ctx context.Context, executable, scenarioPath, reportPath, workDirectory string) *exec.Cmd {
 		encoded, _ := json.Marshal(childRun{scenarioPath, reportPath, workDirectory, cacheDirectory})
 		command := exec.CommandContext(ctx, executable, "-test.run=^TestChild$", "-test.timeout=0")
-		// One thread is the cheapest, and the collector would otherwise take a third of the time.
-		command.Env = append([]string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=tracebacklabels=1"}, os.Environ()...)
+		// One thread is the cheapest, and a run is too short for frequent collections to pay.
+		command.Env = append([]string{"GOMAXPROCS=1", "GOGC=300", "GODEBUG=tracebacklabels=1"}, os.Environ()...)
 		command.Env = append(command.Env, childVariable+"="+string(encoded))
 		return command
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,27 @@ type inode struct {
 	content, durableContent []byte
 	// isShared is true if durableContent may use the array of content, so that an overwrite must copy it first.
 	isShared bool
+	// dirtyStart and dirtyEnd bound the changes since the last sync.
+	dirtyStart, dirtyEnd int64
+}
+
+// sync shares the array of a file that grows. A file that is overwritten in place keeps two, so that no sync copies all of it.
+func (n *inode) sync() {
+	if !n.isShared && len(n.content) == len(n.durableContent) {
+		end := min(n.dirtyEnd, int64(len(n.content)))
+		start := min(n.dirtyStart, end)
+		copy(n.durableContent[start:end], n.content[start:end])
+	} else {
+		n.durableContent = n.content
+		n.isShared = true
+	}
+	n.dirtyStart = math.MaxInt64
+	n.dirtyEnd = 0
+}
+
+func (n *inode) markDirty(start, end int64) {
+	n.dirtyStart = min(n.dirtyStart, start)
+	n.dirtyEnd = max(n.dirtyEnd, end)
 }
 
 // FS implements vfs.FS. Directories are durable once created; directory entries
@@ -200,6 +222,7 @@ func (m *FS) openFile(path string, writable, truncate bool) (opened vfs.File, er
 		}
 		if truncate {
 			node.content = nil
+			node.markDirty(0, math.MaxInt64)
 		}
 		m.openFileCount++
 		opened = &file{owner: m, path: path, node: node, writable: writable}
@@ -369,6 +392,7 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 			f.node.content = f.node.content[:sizeBytes]
 		}
 		byteCount = copy(f.node.content[offset:], data)
+		f.node.markDirty(offset, offset+int64(byteCount))
 		return nil
 	})
 	return byteCount, err
@@ -387,7 +411,7 @@ func (f *file) ReadAt(data []byte, offset int64) (byteCount int, err error) {
 
 func (f *file) Sync() error {
 	return f.run("sync", true, func() error {
-		f.node.durableContent, f.node.isShared = f.node.content, true
+		f.node.sync()
 		return nil
 	})
 }

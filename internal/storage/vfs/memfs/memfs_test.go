@@ -22,3 +22,19 @@ func TestCopyIsDurableAndIndependent(t *testing.T) {
 		t.Errorf("content of the copy: expected old, actual %q and error %v", actual, err)
 	}
 }
+
+func TestOverwritesAreDurableOnlyOnceSynced(t *testing.T) {
+	files := New()
+	if err := vfs.WriteFile(files, "/file", []byte("....")); err != nil {
+		t.Fatal(err)
+	}
+	file, _ := files.OpenReadWrite("/file")
+	for _, offset := range []int64{2, 0, 3} {
+		_, _ = file.WriteAt([]byte("x"), offset)
+		_ = file.Sync()
+	}
+	_, _ = file.WriteAt([]byte("y"), 1)
+	if actual, _ := vfs.ReadFile(files.Reboot(nil), "/file"); string(actual) != "x.xx" {
+		t.Errorf("expected x.xx, actual %q", actual)
+	}
+}
