@@ -163,12 +163,14 @@ func damageFile(t *testing.T, fileSystem vfs.FS, path string, offset int) {
 }
 
 // Package nodestate flips every bit of its files. This runs a whole store after the damage of each byte of the small ones.
-func TestNoDamagedStateFileMovesAStitchedSegment(t *testing.T) {
+func TestNoDamagedStateFileMovesASegment(t *testing.T) {
 	t.Parallel()
 	source, ranges := newChain(t, 2), []chain.Range{segmentSize.Range(0), {First: 64, Last: 80}}
+	unstitched := chain.Range{First: 81, Last: 90}
 	for _, name := range []string{"identity.json", "record", "digests", "stitched", "received"} {
 		runSubtest(t, name, func(t *testing.T) {
 			s, path := startStitchedStore(t, source, ranges...), "/store/"+name
+			s.uploadRanges(source, unstitched)
 			s.stop()
 			s.cluster.withholdsMarks.Store(false)
 			intact, segments := s.options.FS.(*memfs.FS), s.listFiles("segments")
@@ -181,6 +183,10 @@ func TestNoDamagedStateFileMovesAStitchedSegment(t *testing.T) {
 				}
 				damageFile(t, options.FS, path, offset)
 				s = s.cluster.startStore(options)
+				// A leader would set it aside. A deleted log cannot tell it from a file that was copied in.
+				if slices.Contains(s.getView().unknownOrigins, unstitched) != (name == "received" && offset < 0) {
+					t.Fatalf("offset %d: segments of unknown origin are %v", offset, s.getView().unknownOrigins)
+				}
 				s.apply(&protocol.StoreCommand{Digests: computeDigests(source)[:1]})
 				s.waitForRecord()
 				requireLedger(t, s, source, 30)

@@ -12,6 +12,9 @@ import (
 	"ledgersync/internal/store/statefile"
 )
 
+// receivedCopies is how often each ID is written. Nothing else shows the origin of a segment, so one damaged entry must not lose it.
+const receivedCopies = 2
+
 // receivedSet holds the IDs of the unstitched segments that came from the node's own workers or stores. Stitching
 // compares only boundaries, so a file that has appeared in the directory in another way must not extend the prefix.
 type receivedSet struct {
@@ -61,7 +64,7 @@ func (r *receivedSet) add(ids ...chain.SegmentID) {
 		r.ids[id] = true
 	}
 	r.mutex.Unlock()
-	r.log.Add(ids...)
+	r.log.Add(slices.Repeat(ids, receivedCopies)...)
 }
 
 func (r *receivedSet) remove(id chain.SegmentID) {
@@ -78,11 +81,11 @@ func (r *receivedSet) contains(id chain.SegmentID) bool {
 
 func (r *receivedSet) flush() error {
 	r.mutex.Lock()
-	count := len(r.ids)
+	count := len(r.ids) * receivedCopies
 	r.mutex.Unlock()
 	return r.log.Flush(count, func() []chain.SegmentID {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return slices.Collect(maps.Keys(r.ids))
+		return slices.Repeat(slices.Collect(maps.Keys(r.ids)), receivedCopies)
 	})
 }
