@@ -236,6 +236,26 @@ func TestMigrationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	})
 }
 
+func TestFullDiskOnlyDelaysTheMigration(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, _ migrationtest.Release, directory string) {
+		paths := listMemberDirectories(t, filepath.Join(directory, "node"))
+		node := inspectNode(t, paths...)
+		for _, path := range paths[:2] {
+			fileSystem := copyToMemory(t, path)
+			fileSystem.SetCapacity(0)
+			if err := AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames); !vfs.IsDiskFull(err) {
+				t.Fatalf("%s: expected a full disk, actual %v", path, err)
+			}
+			fileSystem.SetCapacity(1 << 20)
+			requireNoError(t, AdoptDirectory(fileSystem, path, node.NodeID, node.StoreNames))
+			snapshot, err := openSnapshot(fileSystem, path, node.NodeID)
+			if err != nil || snapshot.Consensus.Record.Watermark != node.Record.Watermark {
+				t.Fatalf("%s: expected the watermark %+v, actual %+v, error %v", path, node.Record.Watermark, snapshot, err)
+			}
+		}
+	})
+}
+
 // requireNoMixedFormats fails if an earlier release would open a record of the present format.
 func requireNoMixedFormats(t *testing.T, fileSystem vfs.FS, path string) {
 	t.Helper()
