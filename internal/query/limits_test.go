@@ -31,6 +31,10 @@ func (blockedAuditBackend) GetWatermark(context.Context) (protocol.WatermarkRepl
 	return protocol.WatermarkReply{State: protocol.StateSynced, Watermark: chain.Watermark{Ledger: 63}}, nil
 }
 
+func (b blockedAuditBackend) GetCondition(ctx context.Context) (protocol.WatermarkReply, error) {
+	return b.GetWatermark(ctx)
+}
+
 func serveRequest(ctx context.Context, handler http.Handler, method, path, body string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	handler.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body)))

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgersync/internal/consensus"
 	"ledgersync/internal/engine"
 	"ledgersync/internal/query"
 	"ledgersync/internal/sim/generator"
@@ -128,12 +129,15 @@ func startNode(t testing.TB, options nodeOptions) *testNode {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = transport.Serve(t.Context(), leaderListener, credentials, node.newLeader(identity)) })
+	member := &stubMember{node: node, record: &protocol.Record{InstanceID: "instance", Identity: identity}}
 	readers := make(chan *reader.Reader, 1)
 	running.Go(func() {
 		defer close(readers)
 		err := store.Run(t.Context(), store.Options{
 			Name: "store", Directory: directory, Listener: storeListener, Coordinators: []string{leaderListener.Addr().String()}, Credentials: credentials,
+			NodeID: "node", NewMember: func(consensus.Options) store.GroupMember { return member },
 			ServeQueries: func(_ context.Context, backend *reader.Reader, _ http.Handler) error {
+				member.reader.Store(backend)
 				readers <- backend
 				return nil
 			},

@@ -296,13 +296,13 @@ type testStore struct {
 func (c *testCluster) launchStore(options store.Options) *testStore {
 	member := &testMember{cluster: c, wakeSave: wait.NewSignal(), changed: make(chan struct{})}
 	member.isCutOff.Store(c.cutsOffNewStores.Load())
-	options.ReplaceMember(func(memberOptions consensus.Options) store.GroupMember {
+	options.NewMember = func(memberOptions consensus.Options) store.GroupMember {
 		member.options = memberOptions
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.members = append(c.members, member)
 		return member
-	})
+	}
 	s := c.runStore(options, c.local.listener.Addr().String())
 	s.member = member
 	return s

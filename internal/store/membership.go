@@ -15,22 +15,22 @@ import (
 	"ledgersync/internal/wire/protocol"
 )
 
-// groupMember is what a store needs of consensus.Member.
-type groupMember interface {
+// GroupMember is what a store needs of consensus.Member.
+type GroupMember interface {
 	reader.Group
 	RegisterHandler(mux *http.ServeMux)
 	Run(ctx context.Context) error
 	GetStatus() (consensus.Status, <-chan struct{})
 }
 
-func (s *server) newMember() groupMember {
+func (s *server) newMember() GroupMember {
 	options := consensus.Options{
 		NodeID: s.options.NodeID, Role: consensus.RoleStore, Name: s.options.Name, Address: s.options.Address,
 		Coordinators: s.options.Coordinators, Credentials: s.options.Credentials, Logger: s.logger,
 		State: s.initial.Consensus, Save: s.saveState,
 	}
-	if s.options.newMember != nil {
-		return s.options.newMember(options)
+	if s.options.NewMember != nil {
+		return s.options.NewMember(options)
 	}
 	return consensus.New(options)
 }

@@ -86,8 +86,8 @@ type Options struct {
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration // between two passes of the scrub
 
-	// newMember replaces consensus.New in tests.
-	newMember func(consensus.Options) groupMember
+	// NewMember, if not nil, replaces consensus.New. It is for tests.
+	NewMember func(consensus.Options) GroupMember
 }
 
 // server is a running store.
@@ -99,7 +99,7 @@ type server struct {
 
 	directory    *nodestate.Directory
 	initial      nodestate.Snapshot // of directory at the start
-	member       groupMember
+	member       GroupMember
 	digests      *statefile.DigestLog
 	reader       *reader.Reader
 	client       *storeclient.Client
