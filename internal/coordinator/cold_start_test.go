@@ -241,3 +241,38 @@ func TestLossOfAMajorityNeedsTheOperatorsConsent(t *testing.T) {
 		n.requireWatermark(127)
 	})
 }
+
+func TestRefusedStoreIsNotANewNodeAfterTheLossOfTheCoordinator(t *testing.T) {
+	for _, name := range []string{"store-d", "store-a"} { // one that was never added, and one whose name is in use
+		runSubtestInBubble(t, name, func(t *testing.T) {
+			n, stores := newTestNode(t, 3)
+			refused := n.newStore(name)
+			refused.host = "other"
+			refused.start()
+			upload(listReceipts(0, 1), stores...)
+			n.waitForWatermark(127)
+			stopStores(append(stores, refused)...)
+			n.restartEmpty()
+			refused.start()
+			n.requireUnavailable(lateDuration, "store-b")
+			stopStores(refused)
+			startStores(stores...)
+			n.requireWatermark(127)
+		})
+	}
+}
+
+func TestEmptyMajorityFormsANodeOnlyOnceTheIntactStoreIsDeclaredLost(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		n, stores := newTestNode(t, 3)
+		upload(listReceipts(0, 1), stores...)
+		stores[2].waitForWatermark(127)
+		stopStores(stores[2])
+		n.replaceWithNewNode(stores[:2]...)
+		n.requireUnavailable(lateDuration, "store-c")
+		_, err := n.removeLost("store-c", false)
+		requireNoError(t, err)
+		n.requireWatermark(0)
+		n.waitForMembers("store-a", "store-b")
+	})
+}
