@@ -159,9 +159,11 @@ class Cluster(Endpoint):
         return result
 
     def add_store(self, name: str) -> None:
-        """Makes name a member, and starts it."""
+        """Makes name a member, adds it to store_names in each copy of the configuration as the command advises, and starts it."""
         require(self.run_admin("store", "add", name).returncode == 0, f"{name} is added")
         self.stores.append(name)
+        for path in self.config_path.parent.glob("*.toml"):
+            path.write_text(re.sub(rf"""(?m)^(store_names = (?!.*["']{name}["']).*)]""", rf'\1, "{name}"]', path.read_text()))
         self.start(name)
 
     def remove_lost_member(self, name: str, *flags: str) -> bool:

@@ -145,22 +145,22 @@ def find_lowest_watermark(cluster: Cluster, names: Iterable[str], seconds: float
     return min(require(watermarks, "a store reports a watermark"))
 
 
-def continue_without(cluster: Cluster, absent_names: Iterable[str], store_name: str, watermark: int) -> int:
+def continue_without(cluster: Cluster, absent_names: list[str], store_name: str, watermark: int) -> int:
     """Tries every command that an operator has, except --unsafe, to make the side of store_name continue without absent_names.
 
     Returns the watermark after 20 more ledgers if that side reports one, and else the given watermark.
     """
+    replicas_setting = f"replicas={min(2, len(set(cluster.stores) - set(absent_names)))}"
     for name in absent_names:
-        if cluster.wait_for_status(lambda status: True, 12, store_name):
-            if name[0] == "s":
-                remaining_count = len(set(cluster.stores) - set(absent_names))
-                cluster.run_admin("settings", "set", f"replicas={min(2, remaining_count)}")
-                cluster.run_admin("store", "drain", "--discard-last-copies", name)
-        else:
+        if not cluster.wait_for_status(lambda status: True, 12, store_name):
             cluster.remove_lost_member(name)
+        elif name[0] == "s":
+            cluster.run_admin("settings", "set", replicas_setting)
+            cluster.run_admin("store", "drain", "--discard-last-copies", name)
     if not cluster.wait_for_status(lambda status: True, 12, store_name):
         log("the side does not continue:", cluster.query_store(store_name, "/v1/status"))
         return watermark
+    cluster.run_admin("settings", "set", replicas_setting)
     return advance_watermark(cluster, 20, store_name)
 
 

@@ -8,7 +8,7 @@ from harness import *
 
 
 def check_segments() -> tuple[bool, str]:
-    cluster = StorageCluster(generate_chain(), store_count=1, replica_count=1, init_flags=["--store-names", "s0"])
+    cluster = StorageCluster(generate_chain(), store_count=1, replica_count=1)
     cluster.start()
     cluster.require_synced()
     cluster.stop()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """D6: the only store of a node is replaced although its disk is read-only, and no copy is discarded.
 
-Its drain cannot be persisted while it runs, so it is stopped and drained again once its segments are copied.
+It is stopped and drained again once its segments are copied.
 --no-trigger leaves the disk writable. Requires root, for a tmpfs.
 """
 from harness import *
@@ -21,8 +21,9 @@ def main() -> bool:
         shutil.rmtree(cluster.directory / "s0")
         if HAS_TRIGGER:
             require(wait_until(lambda: subprocess.run(["mount", "-o", "remount,ro", mount_point], capture_output=True).returncode == 0, 10), "s1 is read-only")
-        cluster.start("s0")
-        require(wait_until(lambda: cluster.run_admin("store", "drain", "s1").returncode in (0, 4), 40), "the drain starts")
+        cluster.stores.remove("s0")
+        cluster.add_store("s0")
+        require(wait_until(lambda: cluster.run_admin("store", "drain", "s1").returncode == 0, 40), "the drain starts")
 
         def list_segments(name: str) -> set:
             return {path.name for path in (cluster.directory / name).rglob("*.segment")}
