@@ -163,7 +163,17 @@ func (m *Member) logChange(previous, next *Status) {
 	case !next.HasQuorum && next.Cause != previous.Cause:
 		m.options.Logger.Info("no quorum", "cause", next.Cause)
 	case next.HasQuorum && (next.RaftLeader != previous.RaftLeader || !reflect.DeepEqual(next.Voters, previous.Voters)):
-		m.options.Logger.Info("quorum", "generation", next.Generation, "term", next.RaftTerm, "raft_leader", next.RaftLeader, "voters", next.Voters)
+		m.options.Logger.Info(
+			"quorum",
+			"generation",
+			next.Generation,
+			"term",
+			next.RaftTerm,
+			"raft_leader",
+			next.RaftLeader,
+			"voters",
+			next.Voters,
+		)
 	}
 }
 

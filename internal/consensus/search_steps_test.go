@@ -354,7 +354,10 @@ func (s *search) proposeEntries(w world, index, groupIndex int) {
 func (s *search) addSpareStores(next *State) (isChanged bool) {
 	for _, key := range s.keys {
 		if key.Role == RoleStore && next.Record.FindStore(key.Name) == nil {
-			next.Record.Stores = append(next.Record.Stores, protocol.StoreMember{Member: protocol.Member{Name: key.Name}, State: protocol.MemberActive})
+			next.Record.Stores = append(
+				next.Record.Stores,
+				protocol.StoreMember{Member: protocol.Member{Name: key.Name}, State: protocol.MemberActive},
+			)
 			isChanged = true
 		}
 	}

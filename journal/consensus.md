@@ -1,0 +1,116 @@
+# One consensus
+
+## The problem
+
+Release ad0d03ff had two protocols. Embedded etcd elected the leader, and the stores' records were a second, hand-written
+quorum protocol that decided safety. The node also inferred its members from a count, and inferred from polls whether a voter had
+restarted. 95 of the 408 files in `bugs/` are about where these meet, and the watermark could still fall without any operator:
+the leader's host freezes, the other two go on, one of them stops, the other restarts from a copy of its disks, and the first
+continues its term. `watermark-recovery.md` and `catalog-recovery.md` describe that design.
+
+One requirement decides the choice. A process with an old disk must catch up before it votes, and cannot tell that its disk is
+old. So every restart must count as a loss of memory, which no stock consensus server assumes.
+
+| Option | Verdict |
+|---|---|
+| External or embedded etcd alone | It detects no rollback, so the stores' layer would stay |
+| Stateless coordinators, elected through all stores' records | Hand-written Paxos, and each read asks 64 stores |
+| A raft library with its log on disk | An old log votes |
+| `go.etcd.io/raft` in memory, with a new raft ID for each process start | Chosen |
+
+A design review proposed the last one, with a randomized model of 300 lines. The sections below record where the
+product departs from that proposal, and what went wrong on the way.
+
+## Departures from the proposal
+
+**Only a coordinator leads a cold start.** The proposal let any member. Stores are not told each other's addresses, so on a first
+start only a coordinator could. It also means that the only coordinator's disk is always heard, which is the second copy
+of the watermark in a node with one store.
+
+**The end of a link is a failure.** A killed process closes its streams. The raft leader then replaces that voter at once, and
+the voters of a killed leader stand for election one after another, from 50 ms on. Without this, every kill of the raft leader
+costs the reads 1.25 to 2.5 s, where ad0d03ff lost none for a store. It also makes a hand-over at shutdown unnecessary.
+
+**The raft configuration is a function of the live members.** The leader computes the target voters and learners, and proposes the
+difference, always as an explicit joint change whose entry carries the whole State. There are no separate rules for adding,
+promoting, demoting and removing. A silent learner is removed too, and returns through a snapshot, which is as small as an entry.
+
+**Proposals are compared with the last entry when they are appended,** not when they are applied. A disk holds only the last entry,
+which may be uncommitted, and a cold start may adopt it. So each entry must be valid by itself.
+
+**Links carry messages both ways.** A coordinator of ad0d03ff dialed no store, and firewalls may rely on that.
+
+**Timeouts follow the round trip.** Each header echoes the peer's clock. Raft's clock slows down by the same factor, except on an
+established leader, whose heartbeats are pipelined. Slowing that one too was the first idea, and would make followers on fast
+links time out. Exponential backoff of elections was rejected, because recovery after a long partition would take up to 10 s.
+
+**A read sends no heartbeat to learners.** Raft's `ReadIndex` broadcasts to every node. Those messages are dropped before they are
+encoded. A read at a learner costs 6 messages with three voters and 10 with five, with 5 stores as with 64 (measured,
+`TestReadCostsOneRoundToTheVotersWhateverTheNumberOfStores`). Concurrent reads of a process share one request.
+
+**The generation is at least the time in milliseconds.** Safety needs only a number above all that were heard, and the search
+uses the lowest. With counters, a removed member could return with a higher generation than the group's, and be kept out for good.
+
+## The three faults that the proposal handled worse than ad0d03ff
+
+| Fault | Now |
+|---|---|
+| A majority of the voters restart together, and every member runs | A cold start, which begins as soon as the last member answers and takes a few round trips. The only coordinator keeps its term. Restarts in turn need none, since a killed voter is replaced within a round trip |
+| The same beside a dead store | **Remains.** The node waits, and names the store and `member remove --lost`. The dead store may hold the only newer record, if the others came back with old disks |
+| Everything restarts beside a dead coordinator | Continues if that coordinator had been absent for 30 s: the group has then committed that it holds nothing newer. **Remains** if it died in the same failure |
+
+Two other ways to remove the third were rejected. If a cold start needed only the stores, or a majority of the coordinators, the
+watermark could fall although an absent coordinator holds a copy. If a coordinator were forgotten after one failure timeout,
+every orderly shutdown would forget those that stop first, and a restore of offline backups would not wait for them.
+
+Forgetting has a price: if every store and the leading coordinator are rolled back to a time at which another coordinator was
+forgotten, and that one is absent, its newer copy is not heard. The same holds for a store that was added later than every
+surviving record, unless `store_names` lists it. That is the assumption in `docs/guarantees.md`. The same mechanism could remove
+the second fault, but stores are rolled back together far more often than stores and coordinators are, so it should wait
+until the absent store's segments have been copied.
+
+A declared loss is kept in the coordinator's memory only. A stored one would outlive the situation that it was made for.
+
+## Wrong guesses
+
+- **The first State of a generation counted as committed,** because raft treats a snapshot so. It is only in memory, and may hold an
+  entry that no quorum ever wrote. Found by reading. Nothing is reported now until an elected leader's entry commits.
+- **A follower decided itself whether its acknowledgements needed the disk.** A voter with a failing disk then held back the
+  acknowledgement of its own demotion, and never heard that it had committed. The leader now marks messages to learners.
+- **A leader with a failing disk always handed over.** With two voters the successor could commit nothing, so reads stopped too.
+- **Raft's `CheckQuorum` was trusted to end a dead group quickly.** For up to 2.5 s the leader of two voters told a restarted
+  partner that it had a quorum, which delayed the cold start. The leader now says so only while a quorum answers.
+- **A dead voter beside one with a failing disk stopped the watermark for good,** since replacing either needs a commit. The
+  simulator found it in its first 85 runs. After 5 s the leader now gives up its quorum, and a cold start selects other voters.
+- **A coordinator named every store as absent during a plain election,** because followers hear only the leader.
+
+## The exhaustive search
+
+`internal/consensus/search_test.go` explores every history within small bounds. It runs the product's `round`, `roster`,
+`incarnation` and `planConfiguration`. Raft is reduced to its rules, with one uncommitted entry at a time. Any step may be delayed
+forever, which covers frozen processes and partitions. A cold start may begin at any time.
+
+The invariants are stronger than a watermark that never falls: the committed records form one chain, and a group that can confirm a
+read has the last of them. Histories that lose every named copy of a committed record are left out.
+
+Twelve cases have 28.7 million worlds, and none breaks an invariant (measured; about 110 core-seconds).
+
+| Planted defect | Worlds until found | Steps |
+|---|---|---|
+| A cold start from only a majority | 11,705 | 17 |
+| A cold start that hears only the configured members | 55,802 | 24 |
+| A restart that keeps the raft ID | 126,303 | 18 |
+| A cold start that does not hear a removed store with a vote | 162,030 | 16 |
+| The removal of a running majority without `--unsafe` | 291,470 | 16 |
+| No check round | 4,693,648 | 23 |
+
+The last explains why the randomized prototype missed it. Two sealed members must restart, both rejoin the old group as voters
+before the others are sealed, and the new group must have a quorum without them. That needs four members and 23 steps in order.
+
+The first version did not finish four-member cases in 150 s. Two reductions fixed that. A seal's reply arrives at once, since its content
+no longer changes. All checks happen in one step, since a check that passes later would have passed earlier. It also reported two
+false violations: raft IDs overflowed into the next member's, and a late commit whose copies were all gone counted as a divergence.
+
+The search trusts raft and the code around it, so `history_test.go` runs the real machines and library through lost, late and repeated
+messages, crashes, old disks, failing disks, freezes, partitions and needless cold starts. 600 histories had 303,672 reads
+and 3,878 cold starts, with no lower read, and each made progress after its faults (measured).
