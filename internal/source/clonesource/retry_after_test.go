@@ -4,20 +4,20 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/bubble"
 )
 
 // openRefusingSource returns a node or a backup in S3 that gives one reply to every GET, and the count of those requests.
-func openRefusingSource(t *testing.T, isBackup bool, statusCode int, retryAfter, body string) (Source, *atomic.Int64) {
+func openRefusingSource(t testing.TB, isBackup bool, statusCode int, retryAfter, body string) (Source, *atomic.Int64) {
 	t.Helper()
 	requestCount := new(atomic.Int64)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := bubble.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodGet {
 			requestCount.Add(1)
 			writer.Header().Set("Retry-After", retryAfter)
@@ -25,7 +25,6 @@ func openRefusingSource(t *testing.T, isBackup bool, statusCode int, retryAfter,
 			_, _ = io.WriteString(writer, body)
 		}
 	}))
-	t.Cleanup(server.Close)
 	location := server.URL
 	if isBackup {
 		location = "s3://backup?anonymous=true&endpoint=" + server.URL
@@ -58,14 +57,16 @@ func TestSourceSendsNoRequestBeforeRetryAfter(t *testing.T) {
 }
 
 func TestSourceWaitsForAShortRetryAfter(t *testing.T) {
-	source, requestCount := openRefusingSource(t, false, http.StatusTooManyRequests, "1", "")
-	startTime := time.Now()
-	for range 2 {
-		_, _ = source.GetManifest(t.Context()) // Every request is refused.
-	}
-	if count, elapsed := requestCount.Load(), time.Since(startTime); count != 2 || elapsed < time.Second {
-		t.Fatalf("expected 2 requests in at least 1s, actual %d in %s", count, elapsed)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		source, requestCount := openRefusingSource(t, false, http.StatusTooManyRequests, "1", "")
+		startTime := time.Now()
+		for range 2 {
+			_, _ = source.GetManifest(t.Context()) // Every request is refused.
+		}
+		if count, elapsed := requestCount.Load(), time.Since(startTime); count != 2 || elapsed < time.Second {
+			t.Fatalf("expected 2 requests in at least 1s, actual %d in %s", count, elapsed)
+		}
+	})
 }
 
 func TestUnavailableFileOfANodeDelaysNoOtherRequest(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -24,7 +25,7 @@ func fetchLedger(ctx context.Context, source *datalake.Source) error {
 	return source.GetMeta(ctx, []chain.Ledger{ledger})
 }
 
-func openConfiguredSource(t *testing.T, config protocol.MirrorConfig) *datalake.Source {
+func openConfiguredSource(t testing.TB, config protocol.MirrorConfig) *datalake.Source {
 	source := openSource(t, nil, config.URL)
 	requireNoError(t, source.Configure(datalake.Settings{Sources: []protocol.MirrorConfig{config}, TransientTimeout: time.Second}))
 	return source
@@ -109,14 +110,15 @@ func TestFirstObjectHasTheLimitsOfAnyOther(t *testing.T) {
 
 func TestRetryAfterOfTheManifestIsHonored(t *testing.T) {
 	t.Parallel()
-	var requestCount atomic.Int32
-	url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		requestCount.Add(1)
-		writer.Header().Set("Retry-After", "600")
-		writer.WriteHeader(http.StatusTooManyRequests)
-	}))
-	// Without MaxConcurrency, a reply that takes over 200 ms is hedged before its Retry-After is known.
-	if err := fetchLedger(t.Context(), openConfiguredSource(t, protocol.MirrorConfig{URL: url, MaxConcurrency: 1})); err == nil || requestCount.Load() != 1 {
-		t.Fatalf("expected a failure after 1 request, actual %v after %d", err, requestCount.Load())
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		var requestCount atomic.Int32
+		url := startServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			writer.Header().Set("Retry-After", "600")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}))
+		if err := fetchLedger(t.Context(), openConfiguredSource(t, protocol.MirrorConfig{URL: url})); err == nil || requestCount.Load() != 1 {
+			t.Fatalf("expected a failure after 1 request, actual %v after %d", err, requestCount.Load())
+		}
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -30,6 +29,7 @@ import (
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/stellar/sep54"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -53,7 +53,7 @@ var getLedgers = sync.OnceValue(func() (ledgers []chain.Ledger) {
 	return ledgers
 })
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -72,13 +72,11 @@ func writeLake(t *testing.T, ledgersPerBatch int, edit func(records [][]byte)) s
 	return laketest.WriteLake(t, generator.GetPassphrase(parameters), ledgersPerBatch, records[sep54.FirstLedger:])
 }
 
-func startServer(t *testing.T, handler http.Handler) string {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return server.URL
+func startServer(t testing.TB, handler http.Handler) string {
+	return bubble.StartServer(t, handler).URL
 }
 
-func openSource(t *testing.T, networkURLs []string, urls ...string) *datalake.Source {
+func openSource(t testing.TB, networkURLs []string, urls ...string) *datalake.Source {
 	source := datalake.NewSource(generator.GetPassphrase(parameters))
 	t.Cleanup(source.Close)
 	settings := datalake.Settings{NetworkURLs: networkURLs, TransientTimeout: 200 * time.Millisecond}

@@ -76,8 +76,9 @@ func (g *bucketGuard) waitForSize(ctx context.Context, sizeBytes int64) {
 func (f *fetch) verifyBucket(content io.Reader, t *transfer) error {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	ctx, cancel := context.WithCancel(f.pool.lifetime)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(t.ctx))
 	defer cancel()
+	defer context.AfterFunc(f.pool.lifetime, cancel)()
 	f.pool.mutex.Lock()
 	previous, isAwaiting := f.postponedCopies[t.mirror], f.isAwaitingSmallerCopy(t.mirror, time.Now())
 	f.pool.mutex.Unlock()

@@ -4,9 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +16,7 @@ import (
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -25,11 +24,8 @@ func startMirror(t testing.TB, options mirrorserver.Options) (*mirrorserver.Serv
 	t.Helper()
 	handler, err := mirrorserver.New(options)
 	requireNoError(t, err)
-	server := httptest.NewServer(handler)
-	t.Cleanup(func() {
-		handler.Close()
-		server.Close()
-	})
+	server := bubble.StartServer(t, handler)
+	t.Cleanup(handler.Close)
 	return handler, server.URL
 }
 
@@ -75,65 +71,62 @@ func TestMirrorFaults(t *testing.T) {
 	generated := generatortest.Generate(t, 1023, 1)
 	anchors, err := archive.LoadAnchors(generated.TrustedHashesPath, nil)
 	requireNoError(t, err)
-	start := func(t *testing.T, description scenario.Mirror) (*mirrorserver.Server, string) {
+	start := func(t testing.TB, description scenario.Mirror) (*mirrorserver.Server, string) {
 		return startMirror(t, mirrorserver.Options{Directories: []string{generated.ArchiveDirectory}, Mirror: description})
 	}
 
 	for _, kind := range slices.DeleteFunc(slices.Clone(scenario.PermanentFaults), scenario.FaultKind.IsHarmless) {
 		t.Run(string(kind)+" beside a responsive mirror", func(t *testing.T) {
 			t.Parallel()
-			_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
-			_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 5})
-			pool := newPool(t, newConfig(faultyURL, goodURL))
-			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
-			if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
-				testutil.WaitUntil(t, "a file is rejected", func() bool {
-					// A reply that loses to a hedge is never read. Only a mirror that the pool reports as stalled gets more requests.
-					stats := pool.GetStats()[0]
-					if len(stats.RejectedFiles) == 0 && strings.Contains(stats.LastError, "stalled") {
-						requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
-					}
-					return len(stats.RejectedFiles) > 0
-				})
-			} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
-				t.Errorf("expected only transient errors, actual %+v", stats)
-			}
+			bubble.Run(t, func(t *bubble.T) {
+				_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
+				_, goodURL := start(t, scenario.Mirror{LatencyMilliseconds: 5})
+				pool := newPool(t, newConfig(faultyURL, goodURL))
+				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+				if kind != scenario.FaultHTML403 && kind != scenario.FaultHTML500 {
+					testutil.WaitUntil(t, "a file is rejected", func() bool { return len(pool.GetStats()[0].RejectedFiles) > 0 })
+				} else if stats := pool.GetStats()[0]; stats.TransientErrors == 0 || stats.RejectedCount != 0 {
+					t.Errorf("expected only transient errors, actual %+v", stats)
+				}
+			})
 		})
 	}
 	for _, kind := range scenario.PermanentFaults {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
-			if kind.IsHarmless() {
-				pool := newPool(t, newConfig(faultyURL))
-				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
-				if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
-					t.Errorf("expected no rejection, actual %+v", stats)
+			bubble.Run(t, func(t *bubble.T) {
+				_, faultyURL := start(t, scenario.Mirror{Faults: map[scenario.FaultKind]float64{kind: 1}})
+				if kind.IsHarmless() {
+					pool := newPool(t, newConfig(faultyURL))
+					requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+					if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
+						t.Errorf("expected no rejection, actual %+v", stats)
+					}
+					return
 				}
-				return
-			}
-			// The good mirror waits until the fault has reached the pool, or hedges could win every file first.
-			good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 5})
-			faultSeen := make(chan struct{})
-			pool := newPool(t, newConfig(faultyURL, startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-				select {
-				case <-faultSeen:
-					good.ServeHTTP(writer, request)
-				case <-request.Context().Done():
+				// The good mirror waits until the fault has reached the pool, or hedges could win every file first.
+				good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 5})
+				faultSeen := make(chan struct{})
+				pool := newPool(t, newConfig(faultyURL, startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+					select {
+					case <-faultSeen:
+						good.ServeHTTP(writer, request)
+					case <-request.Context().Done():
+					}
+				})))
+				result := make(chan error, 1)
+				go func() { result <- fetchCheckpoints(t.Context(), pool, anchors) }()
+				isTransient := kind == scenario.FaultHTML403 || kind == scenario.FaultHTML500
+				testutil.WaitUntil(t, "the fault is recorded", func() bool {
+					stats := pool.GetStats()[0]
+					return len(stats.RejectedFiles) > 0 || isTransient && stats.TransientErrors > 0
+				})
+				close(faultSeen)
+				requireNoError(t, <-result)
+				if stats := pool.GetStats()[0]; isTransient && stats.RejectedCount != 0 {
+					t.Errorf("expected only transient errors, actual %+v", stats)
 				}
-			})))
-			result := make(chan error, 1)
-			go func() { result <- fetchCheckpoints(t.Context(), pool, anchors) }()
-			isTransient := kind == scenario.FaultHTML403 || kind == scenario.FaultHTML500
-			testutil.WaitUntil(t, "the fault is recorded", func() bool {
-				stats := pool.GetStats()[0]
-				return len(stats.RejectedFiles) > 0 || isTransient && stats.TransientErrors > 0
 			})
-			close(faultSeen)
-			requireNoError(t, <-result)
-			if stats := pool.GetStats()[0]; isTransient && stats.RejectedCount != 0 {
-				t.Errorf("expected only transient errors, actual %+v", stats)
-			}
 		})
 	}
 
@@ -150,95 +143,117 @@ func TestMirrorFaults(t *testing.T) {
 	for name, description := range transientMirrors {
 		t.Run(name+" on the only mirror", func(t *testing.T) {
 			t.Parallel()
-			server, url := start(t, description)
-			pool := newPool(t, newConfig(url))
-			requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
-			if stats, faults := pool.GetStats()[0], server.GetCounters().Faults; stats.RejectedCount != 0 || len(faults) == 0 {
-				t.Errorf("expected faults and no rejection, actual %v and %+v", faults, stats)
-			}
+			bubble.Run(t, func(t *bubble.T) {
+				server, url := start(t, description)
+				pool := newPool(t, newConfig(url))
+				requireNoError(t, fetchCheckpoints(t.Context(), pool, anchors))
+				if stats, faults := pool.GetStats()[0], server.GetCounters().Faults; stats.RejectedCount != 0 || len(faults) == 0 {
+					t.Errorf("expected faults and no rejection, actual %v and %+v", faults, stats)
+				}
+			})
 		})
 	}
 
 	t.Run("five fast mirrors on another chain", func(t *testing.T) {
 		t.Parallel()
-		good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 10})
-		// The good mirror answers only once each fork is rejected. Otherwise a hedge can
-		// win against a fork's only request, whose file is then rightly never judged.
-		forksRejected := make(chan struct{})
-		goodURL := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-			select {
-			case <-forksRejected:
-				good.ServeHTTP(writer, request)
-			case <-request.Context().Done():
+		bubble.Run(t, func(t *bubble.T) {
+			good, _ := start(t, scenario.Mirror{LatencyMilliseconds: 10})
+			// The good mirror answers only once each fork is rejected. Otherwise a hedge can
+			// win against a fork's only request, whose file is then rightly never judged.
+			forksRejected := make(chan struct{})
+			goodURL := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+				select {
+				case <-forksRejected:
+					good.ServeHTTP(writer, request)
+				case <-request.Context().Done():
+				}
+			})
+			urls := []string{goodURL}
+			fork := generatortest.Generate(t, 1023, 2)
+			for range 5 {
+				_, url := startMirror(t, mirrorserver.Options{Directories: []string{fork.ArchiveDirectory}})
+				urls = append(urls, url)
+			}
+			pool := newPool(t, newConfig(urls...))
+			result := make(chan error, 1)
+			go func() {
+				_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchors[1].Ledger, Anchor: &anchors[1]})
+				result <- err
+			}()
+			testutil.WaitUntil(t, "each fork is rejected", func() bool {
+				return !slices.ContainsFunc(pool.GetStats()[1:], func(stats protocol.MirrorStats) bool { return stats.RejectedCount == 0 })
+			})
+			close(forksRejected)
+			requireNoError(t, <-result)
+			for range 4 {
+				for _, anchor := range anchors {
+					_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
+					requireNoError(t, err)
+				}
+			}
+			for _, stats := range pool.GetStats()[1:] {
+				if stats.Requests > 16 || stats.RejectedCount == 0 {
+					t.Errorf("expected a demoted mirror with rejected files, actual %d requests and %d files", stats.Requests, stats.RejectedCount)
+				}
+			}
+			_, actual, err := newPool(
+				t,
+				newConfig(urls[1], goodURL),
+			).GetHeaders(
+				t.Context(),
+				mirror.HeaderRequest{Checkpoint: 63, AvoidMirrors: urls[1:]},
+			)
+			if err != nil || actual != goodURL {
+				t.Errorf("expected headers from %s, actual %s, %v", goodURL, actual, err)
 			}
 		})
-		urls := []string{goodURL}
-		fork := generatortest.Generate(t, 1023, 2)
-		for range 5 {
-			_, url := startMirror(t, mirrorserver.Options{Directories: []string{fork.ArchiveDirectory}})
-			urls = append(urls, url)
-		}
-		pool := newPool(t, newConfig(urls...))
-		result := make(chan error, 1)
-		go func() {
-			_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchors[1].Ledger, Anchor: &anchors[1]})
-			result <- err
-		}()
-		testutil.WaitUntil(t, "each fork is rejected", func() bool {
-			return !slices.ContainsFunc(pool.GetStats()[1:], func(stats protocol.MirrorStats) bool { return stats.RejectedCount == 0 })
-		})
-		close(forksRejected)
-		requireNoError(t, <-result)
-		for range 4 {
-			for _, anchor := range anchors {
-				_, _, err := pool.GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: anchor.Ledger, Anchor: &anchor})
-				requireNoError(t, err)
-			}
-		}
-		for _, stats := range pool.GetStats()[1:] {
-			if stats.Requests > 16 || stats.RejectedCount == 0 {
-				t.Errorf("expected a demoted mirror with rejected files, actual %d requests and %d files", stats.Requests, stats.RejectedCount)
-			}
-		}
-		_, actual, err := newPool(t, newConfig(urls[1], goodURL)).GetHeaders(t.Context(), mirror.HeaderRequest{Checkpoint: 63, AvoidMirrors: urls[1:]})
-		if err != nil || actual != goodURL {
-			t.Errorf("expected headers from %s, actual %s, %v", goodURL, actual, err)
-		}
 	})
 
 	t.Run("no mirror is complete", func(t *testing.T) {
 		t.Parallel()
-		_, firstURL := start(t, scenario.Mirror{MissingShard: []int{0, 2}})
-		_, secondURL := start(t, scenario.Mirror{MissingShard: []int{1, 2}})
-		requireNoError(t, fetchCheckpoints(t.Context(), newPool(t, newConfig(firstURL, secondURL)), anchors))
+		bubble.Run(t, func(t *bubble.T) {
+			_, firstURL := start(t, scenario.Mirror{MissingShard: []int{0, 2}})
+			_, secondURL := start(t, scenario.Mirror{MissingShard: []int{1, 2}})
+			requireNoError(t, fetchCheckpoints(t.Context(), newPool(t, newConfig(firstURL, secondURL)), anchors))
+		})
 	})
 
 	t.Run("no good copy until repair", func(t *testing.T) {
 		t.Parallel()
-		path := archive.GetCheckpointPath(archive.CategoryTransactions, 127)
-		server, url := startMirror(t, mirrorserver.Options{Directories: []string{generated.ArchiveDirectory}, NoGoodCopy: []string{path}})
-		pool := newPool(t, newConfig(url, t.TempDir()))
-		_, err := fetchInput(t.Context(), pool, anchors[1])
-		if failure := requireNoGoodCopy(t, err, protocol.AnswerInvalid, protocol.AnswerMissing); failure.Path != path || failure.Range != (chain.Range{First: 64, Last: 127}) {
-			t.Errorf("expected %s and ledgers 64..127, actual %+v", path, failure)
-		}
-		server.Repair()
-		_, err = fetchInput(t.Context(), pool, anchors[1])
-		requireNoError(t, err)
+		bubble.Run(t, func(t *bubble.T) {
+			path := archive.GetCheckpointPath(archive.CategoryTransactions, 127)
+			server, url := startMirror(t, mirrorserver.Options{Directories: []string{generated.ArchiveDirectory}, NoGoodCopy: []string{path}})
+			pool := newPool(t, newConfig(url, t.TempDir()))
+			_, err := fetchInput(t.Context(), pool, anchors[1])
+			if failure := requireNoGoodCopy(
+				t,
+				err,
+				protocol.AnswerInvalid,
+				protocol.AnswerMissing,
+			); failure.Path != path ||
+				failure.Range != (chain.Range{First: 64, Last: 127}) {
+				t.Errorf("expected %s and ledgers 64..127, actual %+v", path, failure)
+			}
+			server.Repair()
+			_, err = fetchInput(t.Context(), pool, anchors[1])
+			requireNoError(t, err)
+		})
 	})
 
 	t.Run("lag is not held against a mirror", func(t *testing.T) {
 		t.Parallel()
-		_, url := start(t, scenario.Mirror{LagCheckpoints: 4})
-		pool := newPool(t, newConfig(url))
-		requireNoError(t, pool.GetRootStates(t.Context(), true)[0].Err)
-		for _, anchor := range slices.Backward(anchors[len(anchors)-4:]) {
-			_, err := fetchInput(t.Context(), pool, anchor)
-			requireNoGoodCopy(t, err, protocol.AnswerMissing)
-		}
-		if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
-			t.Errorf("expected no rejection, actual %+v", stats)
-		}
+		bubble.Run(t, func(t *bubble.T) {
+			_, url := start(t, scenario.Mirror{LagCheckpoints: 4})
+			pool := newPool(t, newConfig(url))
+			requireNoError(t, pool.GetRootStates(t.Context(), true)[0].Err)
+			for _, anchor := range slices.Backward(anchors[len(anchors)-4:]) {
+				_, err := fetchInput(t.Context(), pool, anchor)
+				requireNoGoodCopy(t, err, protocol.AnswerMissing)
+			}
+			if stats := pool.GetStats()[0]; stats.RejectedCount != 0 {
+				t.Errorf("expected no rejection, actual %+v", stats)
+			}
+		})
 	})
 }
 

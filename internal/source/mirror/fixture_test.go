@@ -7,13 +7,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -25,12 +25,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 func startServer(t testing.TB, handler http.HandlerFunc) string {
-	server := httptest.NewServer(handler)
-	t.Cleanup(func() {
-		server.CloseClientConnections()
-		server.Close()
-	})
-	return server.URL
+	return bubble.StartServer(t, handler).URL
 }
 
 func newConfig(urls ...string) mirror.Config {
@@ -49,7 +44,7 @@ func newPool(t testing.TB, config mirror.Config) *mirror.Pool {
 	return pool
 }
 
-func requireNoGoodCopy(t *testing.T, err error, expected ...protocol.AnswerKind) protocol.FileFailure {
+func requireNoGoodCopy(t testing.TB, err error, expected ...protocol.AnswerKind) protocol.FileFailure {
 	t.Helper()
 	failure, ok := errors.AsType[*mirror.NoGoodCopyError](err)
 	if !ok || len(failure.Failure.Answers) != len(expected) {
@@ -88,7 +83,7 @@ func (b *testBucket) serve(writer http.ResponseWriter, request *http.Request) {
 }
 
 // fetch gets the bucket and checks its content.
-func (b *testBucket) fetch(t *testing.T, pool *mirror.Pool) error {
+func (b *testBucket) fetch(t testing.TB, pool *mirror.Pool) error {
 	var actual []byte
 	err := pool.GetBucket(t.Context(), b.hash, func(content io.Reader) (err error) {
 		actual, err = io.ReadAll(content)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ledgersync/internal/source/mirror"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -19,7 +20,7 @@ func serveFile(file []byte) http.HandlerFunc { return (&testBucket{file: file}).
 
 // startPair returns a pool in which first supplies the first piece of a bucket. It
 // refuses the others until second has been asked for one, or always if isSecondUsable.
-func startPair(t *testing.T, first, second http.HandlerFunc, isSecondUsable bool) *mirror.Pool {
+func startPair(t testing.TB, first, second http.HandlerFunc, isSecondUsable bool) *mirror.Pool {
 	var wasAsked atomic.Bool
 	return newPool(t, newConfig(
 		startServer(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -60,47 +61,60 @@ func TestBucketInPieces(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			pool := startPair(t, bucket.serve, test.second, test.isUsable || test.isCorrupting)
-			requireNoError(t, bucket.fetch(t, pool))
-			stats := pool.GetStats()
-			if stats[0].FilesVerified+stats[1].FilesVerified != 1 {
-				t.Errorf("expected one verified file, actual %+v", stats)
-			}
-			if stats[0].RejectedCount > 0 || test.isCorrupting != (stats[1].RejectedCount > 0) || test.isUsable && stats[1].BytesFetched < 1<<20 {
-				t.Errorf("expected usable=%t and rejected=%t for the second mirror only, actual %+v", test.isUsable, test.isCorrupting, stats)
-			}
+			bubble.Run(t, func(t *bubble.T) {
+				pool := startPair(t, bucket.serve, test.second, test.isUsable || test.isCorrupting)
+				requireNoError(t, bucket.fetch(t, pool))
+				stats := pool.GetStats()
+				if stats[0].FilesVerified+stats[1].FilesVerified != 1 {
+					t.Errorf("expected one verified file, actual %+v", stats)
+				}
+				if stats[0].RejectedCount > 0 || test.isCorrupting != (stats[1].RejectedCount > 0) || test.isUsable && stats[1].BytesFetched < 1<<20 {
+					t.Errorf("expected usable=%t and rejected=%t for the second mirror only, actual %+v", test.isUsable, test.isCorrupting, stats)
+				}
+			})
 		})
 	}
 }
 
 func TestCopyThatCannotBeCompletedIsReplacedByAnother(t *testing.T) {
 	t.Parallel()
-	bucket := newTestBucket(t, 3<<20)
-	recompressed := append(compressBytes(t, bucket.content[:100]), compressBytes(t, bucket.content[100:])...)
-	pool := startPair(t, func(writer http.ResponseWriter, request *http.Request) {
-		if !isFirstPiece(request) {
-			http.NotFound(writer, request)
-			return
-		}
-		serveFile(recompressed)(writer, request)
-	}, bucket.serve, false)
-	requireNoError(t, bucket.fetch(t, pool))
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 3<<20)
+		recompressed := append(compressBytes(t, bucket.content[:100]), compressBytes(t, bucket.content[100:])...)
+		pool := startPair(t, func(writer http.ResponseWriter, request *http.Request) {
+			if !isFirstPiece(request) {
+				http.NotFound(writer, request)
+				return
+			}
+			serveFile(recompressed)(writer, request)
+		}, bucket.serve, false)
+		requireNoError(t, bucket.fetch(t, pool))
+	})
 }
 
 func TestBucketWithoutAGoodCopyNamesEveryMirror(t *testing.T) {
 	t.Parallel()
-	bucket := newTestBucket(t, 3<<20)
-	bucket.file[2<<20] ^= 1
-	requireNoGoodCopy(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, bucket.serve), startServer(t, bucket.serve)))), protocol.AnswerInvalid, protocol.AnswerInvalid)
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 3<<20)
+		bucket.file[2<<20] ^= 1
+		requireNoGoodCopy(
+			t,
+			bucket.fetch(t, newPool(t, newConfig(startServer(t, bucket.serve), startServer(t, bucket.serve)))),
+			protocol.AnswerInvalid,
+			protocol.AnswerInvalid,
+		)
+	})
 }
 
 func TestInterruptedPiecesAreResumed(t *testing.T) {
 	t.Parallel()
-	bucket := newTestBucket(t, 3<<20)
-	interrupt := func(writer http.ResponseWriter, request *http.Request) {
-		bucket.serve(&abortingWriter{ResponseWriter: writer, remainingBytes: 600 << 10}, request)
-	}
-	requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, interrupt), startServer(t, interrupt)))))
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 3<<20)
+		interrupt := func(writer http.ResponseWriter, request *http.Request) {
+			bucket.serve(&abortingWriter{ResponseWriter: writer, remainingBytes: 600 << 10}, request)
+		}
+		requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, interrupt), startServer(t, interrupt)))))
+	})
 }
 
 // abortingWriter closes the connection after remainingBytes.

@@ -17,6 +17,7 @@ import (
 	"ledgersync/internal/source/mirror"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/testutil"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 )
 
@@ -36,22 +37,24 @@ func TestInterruptedBucketIsResumed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var resumeCount atomic.Int32
-			pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-				switch {
-				case request.Header.Get("Range") == "":
-					bucket.sendPart(writer, len(bucket.file)*9/10)
-					interrupt(request)
-				case resumeCount.Add(1) == 1 && name == "reset":
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				default:
-					bucket.serve(writer, request)
+			bubble.Run(t, func(t *bubble.T) {
+				var resumeCount atomic.Int32
+				pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+					switch {
+					case request.Header.Get("Range") == "":
+						bucket.sendPart(writer, len(bucket.file)*9/10)
+						interrupt(request)
+					case resumeCount.Add(1) == 1 && name == "reset":
+						writer.WriteHeader(http.StatusServiceUnavailable)
+					default:
+						bucket.serve(writer, request)
+					}
+				})))
+				requireNoError(t, bucket.fetch(t, pool))
+				if stats := pool.GetStats()[0]; stats.RejectedCount != 0 || resumeCount.Load() == 0 {
+					t.Errorf("expected a Range request and no rejection, actual %d and %+v", resumeCount.Load(), stats)
 				}
-			})))
-			requireNoError(t, bucket.fetch(t, pool))
-			if stats := pool.GetStats()[0]; stats.RejectedCount != 0 || resumeCount.Load() == 0 {
-				t.Errorf("expected a Range request and no rejection, actual %d and %+v", resumeCount.Load(), stats)
-			}
+			})
 		})
 	}
 }
@@ -76,13 +79,15 @@ func TestTransportErrorsAreNotCorruption(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := newConfig(startServer(t, handler), t.TempDir())
-			config.TransientTimeout = 100 * time.Millisecond
-			pool := newPool(t, config)
-			requireNoGoodCopy(t, bucket.fetch(t, pool), protocol.AnswerTransient, protocol.AnswerMissing)
-			if stats := pool.GetStats()[0]; stats.RejectedCount != 0 || stats.TransientErrors == 0 {
-				t.Errorf("expected only transient errors, actual %+v", stats)
-			}
+			bubble.Run(t, func(t *bubble.T) {
+				config := newConfig(startServer(t, handler), t.TempDir())
+				config.TransientTimeout = 100 * time.Millisecond
+				pool := newPool(t, config)
+				requireNoGoodCopy(t, bucket.fetch(t, pool), protocol.AnswerTransient, protocol.AnswerMissing)
+				if stats := pool.GetStats()[0]; stats.RejectedCount != 0 || stats.TransientErrors == 0 {
+					t.Errorf("expected only transient errors, actual %+v", stats)
+				}
+			})
 		})
 	}
 }
@@ -96,16 +101,18 @@ func TestEndlessStreamsAreRejected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-				for block, err := []byte(strings.Repeat(string(member), 100)), error(nil); err == nil; {
-					_, err = writer.Write(block)
-				}
-			})))
-			err := pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
-				_, err := io.Copy(io.Discard, content)
-				return err
+			bubble.Run(t, func(t *bubble.T) {
+				pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+					for block, err := []byte(strings.Repeat(string(member), 100)), error(nil); err == nil; {
+						_, err = writer.Write(block)
+					}
+				})))
+				err := pool.GetBucket(t.Context(), bucket.hash, func(content io.Reader) error {
+					_, err := io.Copy(io.Discard, content)
+					return err
+				})
+				requireNoGoodCopy(t, err, protocol.AnswerInvalid)
 			})
-			requireNoGoodCopy(t, err, protocol.AnswerInvalid)
 		})
 	}
 }
@@ -114,130 +121,143 @@ func TestContentEncoding(t *testing.T) {
 	bucket := newTestBucket(t, 1000)
 	for name, body := range map[string][]byte{"label only": bucket.file, "second layer": compressBytes(t, bucket.file)} {
 		t.Run(name, func(t *testing.T) {
-			requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-				writer.Header().Set("Content-Encoding", "gzip")
-				_, _ = writer.Write(body)
-			})))))
+			bubble.Run(t, func(t *bubble.T) {
+				requireNoError(t, bucket.fetch(t, newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("Content-Encoding", "gzip")
+					_, _ = writer.Write(body)
+				})))))
+			})
 		})
 	}
 }
 
 func TestCached404IsRevalidated(t *testing.T) {
-	bucket := newTestBucket(t, 1000)
-	pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.RawQuery == "" {
-			http.NotFound(writer, request)
-			return
-		}
-		bucket.serve(writer, request)
-	})))
-	requireNoError(t, bucket.fetch(t, pool))
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 1000)
+		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.RawQuery == "" {
+				http.NotFound(writer, request)
+				return
+			}
+			bucket.serve(writer, request)
+		})))
+		requireNoError(t, bucket.fetch(t, pool))
+	})
 }
 
 func TestRetryAfterIsHonored(t *testing.T) {
 	t.Parallel()
-	bucket := newTestBucket(t, 1000)
-	var refusedAt atomic.Pointer[time.Time]
-	config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if now := time.Now(); refusedAt.CompareAndSwap(nil, &now) {
-			writer.Header().Set("Retry-After", "1")
-			writer.WriteHeader(http.StatusTooManyRequests)
-			return
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 1000)
+		var refusedAt atomic.Pointer[time.Time]
+		config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if now := time.Now(); refusedAt.CompareAndSwap(nil, &now) {
+				writer.Header().Set("Retry-After", "1")
+				writer.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			bucket.serve(writer, request)
+		}))
+		requireNoError(t, bucket.fetch(t, newPool(t, config)))
+		if elapsed := time.Since(*refusedAt.Load()); elapsed < time.Second {
+			t.Errorf("expected no success within Retry-After of 1s, actual %s", elapsed)
 		}
-		bucket.serve(writer, request)
-	}))
-	config.Mirrors[0].MaxConcurrency = 1 // Otherwise a second request races a late refusal.
-	requireNoError(t, bucket.fetch(t, newPool(t, config)))
-	if elapsed := time.Since(*refusedAt.Load()); elapsed < time.Second {
-		t.Errorf("expected no success within Retry-After of 1s, actual %s", elapsed)
-	}
+	})
 }
 
 func TestCaps(t *testing.T) {
 	t.Parallel()
-	bucket := newTestBucket(t, 20<<10)
-	var inFlight, excessCount atomic.Int32
-	config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if inFlight.Add(1) > 2 {
-			excessCount.Add(1)
-		}
-		time.Sleep(time.Millisecond)
-		inFlight.Add(-1)
-		bucket.serve(writer, request)
-	}))
-	config.Mirrors[0].MaxConcurrency, config.Mirrors[0].MaxMbitPerSecond = 2, 8
-	pool, start := newPool(t, config), time.Now()
-	var group sync.WaitGroup
-	for range 20 {
-		group.Go(func() {
-			if err := bucket.fetch(t, pool); err != nil {
-				t.Error(err)
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 20<<10)
+		var inFlight, excessCount atomic.Int32
+		config := newConfig(startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if inFlight.Add(1) > 2 {
+				excessCount.Add(1)
 			}
-		})
-	}
-	group.Wait()
-	if elapsed := time.Since(start); excessCount.Load() > 0 || elapsed < 350*time.Millisecond {
-		t.Errorf("expected at most 2 requests and 1 MB/s, actual %d excess requests and 410 kB in %s", excessCount.Load(), elapsed)
-	}
+			time.Sleep(time.Millisecond)
+			inFlight.Add(-1)
+			bucket.serve(writer, request)
+		}))
+		config.Mirrors[0].MaxConcurrency, config.Mirrors[0].MaxMbitPerSecond = 2, 8
+		pool, start := newPool(t, config), time.Now()
+		var group sync.WaitGroup
+		for range 20 {
+			group.Go(func() {
+				if err := bucket.fetch(t, pool); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		if elapsed := time.Since(start); excessCount.Load() > 0 || elapsed < 350*time.Millisecond {
+			t.Errorf("expected at most 2 requests and 1 MB/s, actual %d excess requests and 410 kB in %s", excessCount.Load(), elapsed)
+		}
+	})
 }
 
 func TestAddedMirrorServesWaitingFetch(t *testing.T) {
-	bucket := newTestBucket(t, 1000)
-	failing := startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
-	pool, result := newPool(t, newConfig(failing)), make(chan error)
-	go func() { result <- bucket.fetch(t, pool) }()
-	testutil.WaitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
-	requireNoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
-	requireNoError(t, <-result)
-	if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 {
-		t.Errorf("expected retained statistics and one verified file, actual %+v", stats)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 1000)
+		failing := startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
+		pool, result := newPool(t, newConfig(failing)), make(chan error)
+		go func() { result <- bucket.fetch(t, pool) }()
+		testutil.WaitUntil(t, "the first mirror fails", func() bool { return pool.GetStats()[0].TransientErrors > 1 })
+		requireNoError(t, pool.Configure(newConfig(failing+"/", startServer(t, bucket.serve))))
+		requireNoError(t, <-result)
+		if stats := pool.GetStats(); stats[0].TransientErrors < 2 || stats[1].FilesVerified != 1 {
+			t.Errorf("expected retained statistics and one verified file, actual %+v", stats)
+		}
+	})
 }
 
 func TestConsumerErrors(t *testing.T) {
-	bucket, other := newTestBucket(t, 2<<20), newTestBucket(t, 1000)
-	for _, expected := range []error{&fs.PathError{Op: "write", Path: "cache", Err: syscall.ENOSPC}, errors.New("unknown entry type")} {
-		pool := newPool(t, newConfig(startServer(t, bucket.serve)))
-		actual := pool.GetBucket(t.Context(), bucket.hash, func(io.Reader) error { return expected })
-		if stats := pool.GetStats()[0]; !errors.Is(actual, expected) || stats.RejectedCount != 0 {
-			t.Errorf("expected %v and no rejection, actual %v and %+v", expected, actual, stats)
+	bubble.Run(t, func(t *bubble.T) {
+		bucket, other := newTestBucket(t, 2<<20), newTestBucket(t, 1000)
+		for _, expected := range []error{&fs.PathError{Op: "write", Path: "cache", Err: syscall.ENOSPC}, errors.New("unknown entry type")} {
+			pool := newPool(t, newConfig(startServer(t, bucket.serve)))
+			actual := pool.GetBucket(t.Context(), bucket.hash, func(io.Reader) error { return expected })
+			if stats := pool.GetStats()[0]; !errors.Is(actual, expected) || stats.RejectedCount != 0 {
+				t.Errorf("expected %v and no rejection, actual %v and %+v", expected, actual, stats)
+			}
 		}
-	}
-	pool := newPool(t, newConfig(startServer(t, other.serve)))
-	for _, consumeErr := range []error{errors.New("parse error on wrong content"), nil} {
-		requireNoGoodCopy(t, pool.GetBucket(t.Context(), bucket.hash, func(io.Reader) error { return consumeErr }), protocol.AnswerInvalid)
-	}
+		pool := newPool(t, newConfig(startServer(t, other.serve)))
+		for _, consumeErr := range []error{errors.New("parse error on wrong content"), nil} {
+			requireNoGoodCopy(t, pool.GetBucket(t.Context(), bucket.hash, func(io.Reader) error { return consumeErr }), protocol.AnswerInvalid)
+		}
+	})
 }
 
 func TestCredentialsStayWithTheMirror(t *testing.T) {
-	bucket := newTestBucket(t, 1000)
-	var isDown atomic.Bool
-	target := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if text := fmt.Sprint(request.Header, request.URL); strings.Contains(text, "secret") || strings.Contains(text, "Authorization") {
-			t.Errorf("the redirect target received credentials: %s", text)
+	bubble.Run(t, func(t *bubble.T) {
+		bucket := newTestBucket(t, 1000)
+		var isDown atomic.Bool
+		target := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if text := fmt.Sprint(request.Header, request.URL); strings.Contains(text, "secret") || strings.Contains(text, "Authorization") {
+				t.Errorf("the redirect target received credentials: %s", text)
+			}
+			bucket.serve(writer, request)
+		})
+		origin := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			if _, password, _ := request.BasicAuth(); password != "secret" || request.URL.Query().Get("token") != "secret" ||
+				!strings.HasPrefix(request.URL.Path, "/prefix/bucket/") {
+				t.Errorf("the mirror received %s with password %q", request.URL, password)
+			}
+			if isDown.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			http.Redirect(writer, request, target+"/moved", http.StatusFound)
+		})
+		config := newConfig(strings.Replace(origin, "://", "://user:secret@", 1) + "/prefix/?token=secret")
+		config.TransientTimeout = time.Millisecond
+		pool := newPool(t, config)
+		requireNoError(t, bucket.fetch(t, pool))
+		isDown.Store(true)
+		err := bucket.fetch(t, pool)
+		requireNoGoodCopy(t, err, protocol.AnswerTransient)
+		if text := fmt.Sprint(err, pool.GetStats()); strings.Contains(text, "secret") {
+			t.Errorf("credentials appear in %s", text)
 		}
-		bucket.serve(writer, request)
 	})
-	origin := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if _, password, _ := request.BasicAuth(); password != "secret" || request.URL.Query().Get("token") != "secret" ||
-			!strings.HasPrefix(request.URL.Path, "/prefix/bucket/") {
-			t.Errorf("the mirror received %s with password %q", request.URL, password)
-		}
-		if isDown.Load() {
-			panic(http.ErrAbortHandler)
-		}
-		http.Redirect(writer, request, target+"/moved", http.StatusFound)
-	})
-	config := newConfig(strings.Replace(origin, "://", "://user:secret@", 1) + "/prefix/?token=secret")
-	config.TransientTimeout = time.Millisecond
-	pool := newPool(t, config)
-	requireNoError(t, bucket.fetch(t, pool))
-	isDown.Store(true)
-	err := bucket.fetch(t, pool)
-	requireNoGoodCopy(t, err, protocol.AnswerTransient)
-	if text := fmt.Sprint(err, pool.GetStats()); strings.Contains(text, "secret") {
-		t.Errorf("credentials appear in %s", text)
-	}
 }
 
 func TestNormalizeURL(t *testing.T) {
@@ -279,26 +299,30 @@ func FuzzNormalizeURL(f *testing.F) {
 
 func TestErrorPageIsNamedAsSuch(t *testing.T) {
 	t.Parallel()
-	pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, "\n<!doctype html><title>Maintenance</title>")
-	})))
-	failure := requireNoGoodCopy(t, newTestBucket(t, 1<<10).fetch(t, pool), protocol.AnswerInvalid)
-	if reason := failure.Answers[0].Reason; !strings.Contains(reason, "HTML") {
-		t.Errorf("expected a reason that names HTML, actual %q", reason)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		pool := newPool(t, newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "\n<!doctype html><title>Maintenance</title>")
+		})))
+		failure := requireNoGoodCopy(t, newTestBucket(t, 1<<10).fetch(t, pool), protocol.AnswerInvalid)
+		if reason := failure.Answers[0].Reason; !strings.Contains(reason, "HTML") {
+			t.Errorf("expected a reason that names HTML, actual %q", reason)
+		}
+	})
 }
 
 func TestKeyInThePathAppearsInNoErrorOrStatistic(t *testing.T) {
 	t.Parallel()
-	config := newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Location", "http://host:port/login?key=secret")
-		writer.WriteHeader(http.StatusFound)
-	}) + "/secret")
-	config.TransientTimeout = time.Millisecond
-	pool := newPool(t, config)
-	err := newTestBucket(t, 100).fetch(t, pool)
-	requireNoGoodCopy(t, err, protocol.AnswerTransient)
-	if text := fmt.Sprint(err, pool.GetStats()); strings.Contains(text, "secret") {
-		t.Errorf("the key appears in %s", text)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		config := newConfig(startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Location", "http://host:port/login?key=secret")
+			writer.WriteHeader(http.StatusFound)
+		}) + "/secret")
+		config.TransientTimeout = time.Millisecond
+		pool := newPool(t, config)
+		err := newTestBucket(t, 100).fetch(t, pool)
+		requireNoGoodCopy(t, err, protocol.AnswerTransient)
+		if text := fmt.Sprint(err, pool.GetStats()); strings.Contains(text, "secret") {
+			t.Errorf("the key appears in %s", text)
+		}
+	})
 }

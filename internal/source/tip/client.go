@@ -30,10 +30,7 @@ const (
 
 // Client calls the endpoints of one network. It is safe for concurrent use.
 type Client struct {
-	endpoints  []*endpoint
-	hedgeDelay time.Duration
-	// answerTimeout is slowAnswerTimeout, except in tests.
-	answerTimeout time.Duration
+	endpoints []*endpoint
 	// background bounds the calls that outlast their caller. Close cancels it.
 	background       context.Context
 	cancelBackground context.CancelFunc
@@ -53,7 +50,7 @@ func NewClient(rawURLs ...string) (*Client, error) {
 	if len(rawURLs) == 0 {
 		return nil, errors.New("no network URL is given")
 	}
-	c := &Client{hedgeDelay: staleTimeout, answerTimeout: slowAnswerTimeout, progressTime: time.Now()}
+	c := &Client{progressTime: time.Now()}
 	for _, rawURL := range rawURLs {
 		e, err := newEndpoint(rawURL)
 		if err != nil {
@@ -214,7 +211,7 @@ func (c *Client) recordAnswer(index int) {
 
 // callPreferred calls one endpoint after the other until one answers. That a
 // ledger has not closed yet is an answer, unless another endpoint has reported it, or it was announced.
-// After hedgeDelay without an answer, the next endpoint races the slow one.
+// After staleTimeout without an answer, the next endpoint races the slow one.
 func callPreferred[Result any](ctx context.Context, c *Client, call func(context.Context, *endpoint) (Result, error)) (result Result, err error) {
 	type outcome struct {
 		index  int
@@ -243,7 +240,7 @@ func callPreferred[Result any](ctx context.Context, c *Client, call func(context
 		startNext()
 		var index int
 		select {
-		case <-time.After(c.hedgeDelay):
+		case <-time.After(staleTimeout):
 			continue
 		case ended := <-outcomes:
 			index, result, err = ended.index, ended.result, ended.err
@@ -298,7 +295,7 @@ func callAll[Result any](ctx context.Context, c *Client, call func(context.Conte
 		select {
 		case index := <-endedIndexes:
 			if hasAnswered[index] = failures[index] == nil; hasAnswered[index] && timeout == nil {
-				timeout = time.After(c.answerTimeout)
+				timeout = time.After(slowAnswerTimeout)
 			}
 		case <-timeout:
 			pendingCount = 0

@@ -18,6 +18,7 @@ import (
 	"ledgersync/internal/sim/network"
 	"ledgersync/internal/stellar/archive"
 	"ledgersync/internal/stellar/chain"
+	"ledgersync/internal/testutil/bubble"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -34,16 +35,15 @@ func requireEqual[T any](t testing.TB, name string, expected, actual T) {
 	}
 }
 
-func newTestClient(t *testing.T, handler http.Handler) (*Client, *httptest.Server) {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+func newTestClient(t testing.TB, handler http.Handler) (*Client, *httptest.Server) {
+	server := bubble.StartServer(t, handler)
 	client, err := NewClient(strings.Replace(server.URL, "//", "//user:secret@", 1) + "/secret?key=secret")
 	requireNoError(t, err)
 	t.Cleanup(client.Close)
 	return client, server
 }
 
-func openArchiveFile(t *testing.T, directory string, category archive.Category, checkpoint chain.Sequence) *archive.Decompressor {
+func openArchiveFile(t testing.TB, directory string, category archive.Category, checkpoint chain.Sequence) *archive.Decompressor {
 	content, err := os.ReadFile(filepath.Join(directory, archive.GetCheckpointPath(category, checkpoint)))
 	requireNoError(t, err)
 	file := archive.NewDecompressor(bytes.NewReader(content))
@@ -52,40 +52,42 @@ func openArchiveFile(t *testing.T, directory string, category archive.Category, 
 }
 
 func TestClientAgreesWithTheArchive(t *testing.T) {
-	generated := generatortest.Generate(t, 200, 1)
-	live, err := network.Open(t.Context(), network.Options{Directory: generated.Directory, RetentionLedgers: 100})
-	requireNoError(t, err)
-	defer live.Close()
-	client, _ := newTestClient(t, live)
+	bubble.Run(t, func(t *bubble.T) {
+		generated := generatortest.Generate(t, 200, 1)
+		live, err := network.Open(t.Context(), network.Options{Directory: generated.Directory, RetentionLedgers: 100})
+		requireNoError(t, err)
+		defer live.Close()
+		client, _ := newTestClient(t, live)
 
-	passphrase, err := client.GetPassphrase(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "passphrase", generated.Manifest.Passphrase, passphrase)
-	latest, err := client.GetLatest(t.Context())
-	requireNoError(t, err)
-	requireEqual(t, "latest", Latest{Anchor: chain.Anchor{Ledger: 200, Hash: generated.Manifest.TipHash}, Oldest: 101}, latest)
+		passphrase, err := client.GetPassphrase(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "passphrase", generated.Manifest.Passphrase, passphrase)
+		latest, err := client.GetLatest(t.Context())
+		requireNoError(t, err)
+		requireEqual(t, "latest", Latest{Anchor: chain.Anchor{Ledger: 200, Hash: generated.Manifest.TipHash}, Oldest: 101}, latest)
 
-	anchor, err := client.GetAnchor(t.Context(), 191)
-	requireNoError(t, err)
-	expected, err := archive.ReadHeaders(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryLedger, 191), 191, &anchor)
-	requireNoError(t, err)
-	requireNoError(t, archive.ReadTransactions(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryTransactions, 191), expected))
-	actual, err := client.GetLedgers(t.Context(), 128, 64)
-	requireNoError(t, err)
-	requireNoError(t, archive.ReadResults(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryResults, 191), expected))
-	for index := range actual {
-		if !bytes.Contains(actual[index].Meta, actual[index].Header) {
-			t.Fatalf("ledger %d lacks its meta", actual[index].Sequence)
+		anchor, err := client.GetAnchor(t.Context(), 191)
+		requireNoError(t, err)
+		expected, err := archive.ReadHeaders(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryLedger, 191), 191, &anchor)
+		requireNoError(t, err)
+		requireNoError(t, archive.ReadTransactions(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryTransactions, 191), expected))
+		actual, err := client.GetLedgers(t.Context(), 128, 64)
+		requireNoError(t, err)
+		requireNoError(t, archive.ReadResults(openArchiveFile(t, generated.ArchiveDirectory, archive.CategoryResults, 191), expected))
+		for index := range actual {
+			if !bytes.Contains(actual[index].Meta, actual[index].Header) {
+				t.Fatalf("ledger %d lacks its meta", actual[index].Sequence)
+			}
+			actual[index].Meta = nil
 		}
-		actual[index].Meta = nil
-	}
-	requireEqual(t, "ledgers", expected, actual)
+		requireEqual(t, "ledgers", expected, actual)
 
-	for _, ledger := range []chain.Sequence{100, 201} {
-		_, err := client.GetLedgers(t.Context(), ledger, 1)
-		outside, _ := errors.AsType[*OutOfWindowError](err)
-		requireEqual(t, fmt.Sprint("error ", err), &OutOfWindowError{Ledger: ledger, Window: chain.Range{First: 101, Last: 200}}, outside)
-	}
+		for _, ledger := range []chain.Sequence{100, 201} {
+			_, err := client.GetLedgers(t.Context(), ledger, 1)
+			outside, _ := errors.AsType[*OutOfWindowError](err)
+			requireEqual(t, fmt.Sprint("error ", err), &OutOfWindowError{Ledger: ledger, Window: chain.Range{First: 101, Last: 200}}, outside)
+		}
+	})
 }
 
 func TestBadRepliesGiveErrorsWithoutCredentials(t *testing.T) {
@@ -102,17 +104,19 @@ func TestBadRepliesGiveErrorsWithoutCredentials(t *testing.T) {
 		"no server":   {0, "", "refused"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			client, server := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				writer.WriteHeader(test.status)
-				fmt.Fprint(writer, test.body)
-			}))
-			if test.status == 0 {
-				server.Close()
-			}
-			_, err := client.GetLedgers(t.Context(), 5, 1)
-			if err == nil || !strings.Contains(err.Error(), test.expected) || strings.Contains(err.Error(), "secret") {
-				t.Fatalf("error: expected %q and no credentials, actual %v", test.expected, err)
-			}
+			bubble.Run(t, func(t *bubble.T) {
+				client, server := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					writer.WriteHeader(test.status)
+					fmt.Fprint(writer, test.body)
+				}))
+				if test.status == 0 {
+					server.Close()
+				}
+				_, err := client.GetLedgers(t.Context(), 5, 1)
+				if err == nil || !strings.Contains(err.Error(), test.expected) || strings.Contains(err.Error(), "secret") {
+					t.Fatalf("error: expected %q and no credentials, actual %v", test.expected, err)
+				}
+			})
 		})
 	}
 	for _, rawURL := range []string{"", "user:secret@host", "ftp://user:secret@host", "http://user:secret@host:port"} {
@@ -123,31 +127,35 @@ func TestBadRepliesGiveErrorsWithoutCredentials(t *testing.T) {
 }
 
 func TestRedirectToAnotherOriginIsRefused(t *testing.T) {
-	untrusted := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, `{"result":{"passphrase":"untrusted"}}`)
-	}))
-	defer untrusted.Close()
-	client, _ := newTestClient(t, http.RedirectHandler(untrusted.URL, http.StatusTemporaryRedirect))
-	if passphrase, err := client.GetPassphrase(t.Context()); err == nil || !strings.Contains(err.Error(), "refused a redirect") {
-		t.Fatalf("expected a refused redirect, actual %q, %v", passphrase, err)
-	}
+	bubble.Run(t, func(t *bubble.T) {
+		untrusted := bubble.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(writer, `{"result":{"passphrase":"untrusted"}}`)
+		}))
+		defer untrusted.Close()
+		client, _ := newTestClient(t, http.RedirectHandler(untrusted.URL, http.StatusTemporaryRedirect))
+		if passphrase, err := client.GetPassphrase(t.Context()); err == nil || !strings.Contains(err.Error(), "refused a redirect") {
+			t.Fatalf("expected a refused redirect, actual %q, %v", passphrase, err)
+		}
+	})
 }
 
 func TestPollingDownloadsALargeLatestLedgerOnce(t *testing.T) {
-	var latest, downloadCount atomic.Uint32
-	client, _ := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if body, _ := io.ReadAll(request.Body); bytes.Contains(body, []byte("getHealth")) {
-			fmt.Fprintf(writer, `{"result":{"latestLedger":%d}}`, latest.Load())
-			return
+	bubble.Run(t, func(t *bubble.T) {
+		var latest, downloadCount atomic.Uint32
+		client, _ := newTestClient(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if body, _ := io.ReadAll(request.Body); bytes.Contains(body, []byte("getHealth")) {
+				fmt.Fprintf(writer, `{"result":{"latestLedger":%d}}`, latest.Load())
+				return
+			}
+			downloadCount.Add(1)
+			fmt.Fprintf(writer, `{"result":{"id":"%064x","sequence":%[1]d,"metadataXdr":%q}}`, latest.Load(), strings.Repeat("A", largeMetaBytes))
+		}))
+		for _, expected := range []chain.Sequence{1, 1, 1, 2, 2} {
+			latest.Store(uint32(expected))
+			actual, err := client.GetLatestAnchor(t.Context())
+			requireNoError(t, err)
+			requireEqual(t, "anchor", chain.Anchor{Ledger: expected, Hash: chain.Hash{31: byte(expected)}}, actual)
 		}
-		downloadCount.Add(1)
-		fmt.Fprintf(writer, `{"result":{"id":"%064x","sequence":%[1]d,"metadataXdr":%q}}`, latest.Load(), strings.Repeat("A", largeMetaBytes))
-	}))
-	for _, expected := range []chain.Sequence{1, 1, 1, 2, 2} {
-		latest.Store(uint32(expected))
-		actual, err := client.GetLatestAnchor(t.Context())
-		requireNoError(t, err)
-		requireEqual(t, "anchor", chain.Anchor{Ledger: expected, Hash: chain.Hash{31: byte(expected)}}, actual)
-	}
-	requireEqual(t, "downloads", 2, downloadCount.Load())
+		requireEqual(t, "downloads", 2, downloadCount.Load())
+	})
 }

@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	rpc "github.com/stellar/go-stellar-sdk/protocols/rpc"
+
+	"ledgersync/internal/testutil/bubble"
 )
 
 // interceptPages returns live with the calls of getLedgers passed to intercept, which may answer one and then returns true.
@@ -30,7 +28,6 @@ func interceptPages(live http.Handler, intercept func(http.ResponseWriter, *http
 }
 
 func TestPageShrinksOnAnyFailureAndGrowsAgain(t *testing.T) {
-	live := openNetwork(t, 200, 200)
 	writeError := func(code int) http.HandlerFunc {
 		return func(writer http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(writer, `{"error":{"code":%d,"message":"busy"}}`, code)
@@ -41,57 +38,29 @@ func TestPageShrinksOnAnyFailureAndGrowsAgain(t *testing.T) {
 		"lost connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"internal error":  writeError(-32603),
 		"refusal":         writeError(-32000),
+		"timeout":         func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requirePageShrinksAndGrows(t, live, fail, func(handler http.Handler) *Client {
-				client, _ := newTestClient(t, handler)
-				return client
-			})
+			bubble.Run(t, func(t *bubble.T) { requirePageShrinksAndGrows(t, openNetwork(t, 200, 200), fail) })
 		})
 	}
-	t.Run("timeout", func(t *testing.T) {
-		// The goroutines of live are outside the bubble, so it is called over a socket. The virtual
-		// clock advances only while no connection is open, so only an unanswered request times out.
-		server := httptest.NewServer(live)
-		defer server.Close()
-		proxy := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: &http.Transport{DisableKeepAlives: true}}
-		synctest.Test(t, func(t *testing.T) {
-			waitForCancellation := func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
-			requirePageShrinksAndGrows(t, proxy, waitForCancellation, func(handler http.Handler) *Client {
-				client, err := NewClient(server.URL)
-				requireNoError(t, err)
-				t.Cleanup(client.Close)
-				client.endpoints[0].httpClient.Transport, client.endpoints[0].stallTimeout = handlerTransport{handler}, time.Second
-				return client
-			})
-		})
-	})
-}
-
-// handlerTransport calls its handler on the goroutine of the request.
-type handlerTransport struct{ handler http.Handler }
-
-func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	recorder := httptest.NewRecorder()
-	h.handler.ServeHTTP(recorder, request.Clone(request.Context()))
-	if err := request.Context().Err(); err != nil {
-		return nil, err
-	}
-	return recorder.Result(), nil
 }
 
 // requirePageShrinksAndGrows checks the page sizes of a client of live, while fail answers the requests for large pages and afterwards.
-func requirePageShrinksAndGrows(t *testing.T, live http.Handler, fail http.HandlerFunc, newClient func(http.Handler) *Client) {
+func requirePageShrinksAndGrows(t testing.TB, live http.Handler, fail http.HandlerFunc) {
 	var maxLimit, failureCount atomic.Int64
-	client := newClient(interceptPages(live, func(writer http.ResponseWriter, request *http.Request, call rpc.GetLedgersRequest) bool {
-		if int64(call.Pagination.Limit) <= maxLimit.Load() {
-			return false
-		}
-		failureCount.Add(1)
-		fail(writer, request)
-		return true
-	}))
+	client, _ := newTestClient(
+		t,
+		interceptPages(live, func(writer http.ResponseWriter, request *http.Request, call rpc.GetLedgersRequest) bool {
+			if int64(call.Pagination.Limit) <= maxLimit.Load() {
+				return false
+			}
+			failureCount.Add(1)
+			fail(writer, request)
+			return true
+		}),
+	)
 	getLargestPage := func(callCount int) (largest int) {
 		for range callCount {
 			ledgers, _ := client.GetLedgers(t.Context(), 10, 32)
@@ -109,25 +78,27 @@ func requirePageShrinksAndGrows(t *testing.T, live http.Handler, fail http.Handl
 }
 
 func TestFailureBelowTheStatedWindowIsNotDefinite(t *testing.T) {
-	live := openNetwork(t, 200, 100)
-	for code, isDefinite := range map[int]bool{-32603: false, -32001: false, -32600: true} {
-		client, _ := newTestClient(t, interceptPages(live, func(writer http.ResponseWriter, _ *http.Request, call rpc.GetLedgersRequest) bool {
-			if call.StartLedger > 100 && call.StartLedger <= 200 {
-				return false
+	bubble.Run(t, func(t *bubble.T) {
+		live := openNetwork(t, 200, 100)
+		for code, isDefinite := range map[int]bool{-32603: false, -32001: false, -32600: true} {
+			client, _ := newTestClient(t, interceptPages(live, func(writer http.ResponseWriter, _ *http.Request, call rpc.GetLedgersRequest) bool {
+				if call.StartLedger > 100 && call.StartLedger <= 200 {
+					return false
+				}
+				fmt.Fprintf(writer, `{"error":{"code":%d,"message":"failed"}}`, code)
+				return true
+			}))
+			_, err := client.GetLedgers(t.Context(), 201, 16)
+			if outside, isOutside := errors.AsType[*OutOfWindowError](err); !isOutside || outside.Cause != nil {
+				t.Errorf("code %d for a ledger that has not closed: expected a definite OutOfWindowError, actual %v", code, err)
 			}
-			fmt.Fprintf(writer, `{"error":{"code":%d,"message":"failed"}}`, code)
-			return true
-		}))
-		_, err := client.GetLedgers(t.Context(), 201, 16)
-		if outside, isOutside := errors.AsType[*OutOfWindowError](err); !isOutside || outside.Cause != nil {
-			t.Errorf("code %d for a ledger that has not closed: expected a definite OutOfWindowError, actual %v", code, err)
+			ledgers, err := client.GetLedgers(t.Context(), 150, 16)
+			requireNoError(t, err)
+			requireEqual(t, "page size after a poll", 16, len(ledgers))
+			_, err = client.GetLedgers(t.Context(), 50, 16)
+			if outside, isOutside := errors.AsType[*OutOfWindowError](err); !isOutside || (outside.Cause == nil) != isDefinite {
+				t.Errorf("code %d: expected an OutOfWindowError with isDefinite=%v, actual %v", code, isDefinite, err)
+			}
 		}
-		ledgers, err := client.GetLedgers(t.Context(), 150, 16)
-		requireNoError(t, err)
-		requireEqual(t, "page size after a poll", 16, len(ledgers))
-		_, err = client.GetLedgers(t.Context(), 50, 16)
-		if outside, isOutside := errors.AsType[*OutOfWindowError](err); !isOutside || (outside.Cause == nil) != isDefinite {
-			t.Errorf("code %d: expected an OutOfWindowError with isDefinite=%v, actual %v", code, isDefinite, err)
-		}
-	}
+	})
 }

@@ -6,19 +6,18 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ledgersync/internal/platform/httpclient"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/nodeclient"
 )
 
-func startServer(t *testing.T, pathPrefix string, handler http.HandlerFunc) *nodeclient.Client {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
+func startServer(t testing.TB, pathPrefix string, handler http.HandlerFunc) *nodeclient.Client {
+	server := bubble.StartServer(t, handler)
 	client, err := nodeclient.New(server.URL+pathPrefix, "test-token")
 	if err != nil {
 		t.Fatal(err)
@@ -35,49 +34,56 @@ func TestNewRejectsInvalidURLsWithoutShowingCredentials(t *testing.T) {
 }
 
 func TestRequestHasPathPrefixQueryAndToken(t *testing.T) {
-	client := startServer(t, "/node/", func(writer http.ResponseWriter, request *http.Request) {
-		fmt.Fprintf(writer, `"%s %s"`, request.URL, request.Header.Get("Authorization"))
+	bubble.Run(t, func(t *bubble.T) {
+		client := startServer(t, "/node/", func(writer http.ResponseWriter, request *http.Request) {
+			fmt.Fprintf(writer, `"%s %s"`, request.URL, request.Header.Get("Authorization"))
+		})
+		var actual string
+		if err := client.GetJSON(t.Context(), "/v1/x?a=1", &actual); err != nil || actual != "/node/v1/x?a=1 Bearer test-token" {
+			t.Errorf("actual request %q, error %v", actual, err)
+		}
 	})
-	var actual string
-	if err := client.GetJSON(t.Context(), "/v1/x?a=1", &actual); err != nil || actual != "/node/v1/x?a=1 Bearer test-token" {
-		t.Errorf("actual request %q, error %v", actual, err)
-	}
 }
 
 func TestOnlyTransientFailuresAreRetried(t *testing.T) {
-	var requestCount atomic.Int64
-	client := startServer(t, "", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusConflict}[requestCount.Add(1)-1])
-		fmt.Fprint(writer, `{"code": "not_synced", "message": "above the watermark"}`)
+	bubble.Run(t, func(t *bubble.T) {
+		var requestCount atomic.Int64
+		client := startServer(t, "", func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusConflict}[requestCount.Add(1)-1])
+			fmt.Fprint(writer, `{"code": "not_synced", "message": "above the watermark"}`)
+		})
+		_, err := client.GetStatus(t.Context())
+		if failure, isStatus := errors.AsType[*nodeclient.StatusError](
+			err,
+		); !isStatus || failure.Code != "not_synced" ||
+			requestCount.Load() != 3 {
+			t.Errorf("after %d requests: unexpected error %v", requestCount.Load(), err)
+		}
 	})
-	_, err := client.GetStatus(t.Context())
-	if failure, isStatus := errors.AsType[*nodeclient.StatusError](err); !isStatus || failure.Code != "not_synced" || requestCount.Load() != 3 {
-		t.Errorf("after %d requests: unexpected error %v", requestCount.Load(), err)
-	}
 }
 
 func TestSilentNodeTimesOut(t *testing.T) {
-	for _, hasHeaders := range []bool{false, true} {
-		client := startServer(t, "", func(writer http.ResponseWriter, request *http.Request) {
-			if hasHeaders {
-				_ = http.NewResponseController(writer).Flush()
+	bubble.Run(t, func(t *bubble.T) {
+		for _, hasHeaders := range []bool{false, true} {
+			client := startServer(t, "", func(writer http.ResponseWriter, request *http.Request) {
+				if hasHeaders {
+					_ = http.NewResponseController(writer).Flush()
+				}
+				<-request.Context().Done()
+			})
+			client.RetryTimeout = 0
+			if _, err := client.GetStatus(t.Context()); !errors.Is(err, httpclient.ErrStalled) {
+				t.Errorf("hasHeaders=%t: expected a stall, actual %v", hasHeaders, err)
 			}
-			<-request.Context().Done()
-		})
-		client.RetryTimeout, client.StallTimeout = 0, 50*time.Millisecond
-		if _, err := client.GetStatus(t.Context()); !errors.Is(err, httpclient.ErrStalled) {
-			t.Errorf("hasHeaders=%t: expected a stall, actual %v", hasHeaders, err)
 		}
-	}
+	})
 }
 
 func TestTokenDoesNotFollowARedirectToAnotherOrigin(t *testing.T) {
-	other := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	other := bubble.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = json.NewEncoder(writer).Encode(request.Header.Get("Authorization"))
 	}))
-	defer other.Close()
-	node := httptest.NewServer(http.RedirectHandler(other.URL, http.StatusFound))
-	defer node.Close()
+	node := bubble.StartServer(t, http.RedirectHandler(other.URL, http.StatusFound))
 	client, err := nodeclient.New(node.URL, "token")
 	if err != nil {
 		t.Fatal(err)
@@ -90,21 +96,23 @@ func TestTokenDoesNotFollowARedirectToAnotherOrigin(t *testing.T) {
 }
 
 func TestRetryTimeoutRestartsAfterProgress(t *testing.T) {
-	const retryTimeout, bodyBytes = 500 * time.Millisecond, 3
-	var requestCount atomic.Int64
-	client := startServer(t, "", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Length", fmt.Sprint(bodyBytes))
-		if requestCount.Load() == 1 {
-			time.Sleep(retryTimeout)
+	bubble.Run(t, func(t *bubble.T) {
+		const retryTimeout, bodyBytes = 500 * time.Millisecond, 3
+		var requestCount atomic.Int64
+		client := startServer(t, "", func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Length", fmt.Sprint(bodyBytes))
+			if requestCount.Load() == 1 {
+				time.Sleep(retryTimeout)
+			}
+			_, _ = writer.Write(make([]byte, requestCount.Add(1)))
+		})
+		client.RetryTimeout = retryTimeout
+		err := client.Get(t.Context(), "/", func(body io.Reader) error {
+			_, err := io.ReadAll(body)
+			return err
+		})
+		if err != nil {
+			t.Fatalf("after %d requests that each received more: %v", requestCount.Load(), err)
 		}
-		_, _ = writer.Write(make([]byte, requestCount.Add(1)))
 	})
-	client.RetryTimeout = retryTimeout
-	err := client.Get(t.Context(), "/", func(body io.Reader) error {
-		_, err := io.ReadAll(body)
-		return err
-	})
-	if err != nil {
-		t.Fatalf("after %d requests that each received more: %v", requestCount.Load(), err)
-	}
 }

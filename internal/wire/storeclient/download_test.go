@@ -2,7 +2,6 @@ package storeclient_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -14,15 +13,20 @@ import (
 
 	"ledgersync/internal/stellar/chain"
 	"ledgersync/internal/storage/segment/segmenttest"
+	"ledgersync/internal/testutil/bubble"
 	"ledgersync/internal/wire/protocol"
 	"ledgersync/internal/wire/storeclient"
 	"ledgersync/internal/wire/transport"
 )
 
-func TestInterruptedDownload(t *testing.T) {
-	expected := bytes.Repeat([]byte("0123456789"), 100_000)
+func newCredentials(t *bubble.T) *transport.Credentials {
 	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
 	segmenttest.RequireNoError(t, err)
+	return credentials.WithDialer(t.Dial)
+}
+
+func TestInterruptedDownload(t *testing.T) {
+	expected := bytes.Repeat([]byte("0123456789"), 100_000)
 	for name, testCase := range map[string]struct {
 		secondTag           string
 		stalls, isResumable bool
@@ -32,36 +36,41 @@ func TestInterruptedDownload(t *testing.T) {
 		"stall":        {stalls: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			segmenttest.RequireNoError(t, err)
-			handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-				if request.Header.Get("Range") != "" {
-					response.Header().Set("ETag", testCase.secondTag)
-					http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(expected))
-					return
+			bubble.Run(t, func(t *bubble.T) {
+				credentials, listener := newCredentials(t), t.Listen()
+				handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+					if request.Header.Get("Range") != "" {
+						response.Header().Set("ETag", testCase.secondTag)
+						http.ServeContent(response, request, "", time.Time{}, bytes.NewReader(expected))
+						return
+					}
+					response.Header().Set("ETag", `"first"`)
+					response.Header().Set("Content-Length", strconv.Itoa(len(expected)))
+					if _, _ = response.Write(expected[:len(expected)*9/10]); testCase.stalls {
+						<-request.Context().Done()
+					}
+					panic(http.ErrAbortHandler)
+				})
+				go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
+				client := storeclient.New(credentials)
+				defer client.Close()
+				var actual []byte
+				stores := []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}
+				err := client.FetchBucket(
+					t.Context(),
+					storeclient.ListBucketRoutes(stores, 0),
+					chain.Hash{1},
+					storeclient.ScopeNode,
+					func(content io.Reader) (err error) {
+						actual, err = io.ReadAll(content)
+						return err
+					},
+				)
+				if (err == nil) != testCase.isResumable || bytes.Equal(actual, expected) != testCase.isResumable ||
+					errors.Is(err, storeclient.ErrStalled) != testCase.stalls {
+					t.Fatalf("read %d of %d bytes, error %v", len(actual), len(expected), err)
 				}
-				response.Header().Set("ETag", `"first"`)
-				response.Header().Set("Content-Length", strconv.Itoa(len(expected)))
-				if _, _ = response.Write(expected[:len(expected)*9/10]); testCase.stalls {
-					<-request.Context().Done()
-				}
-				panic(http.ErrAbortHandler)
 			})
-			go func() { _ = transport.Serve(t.Context(), listener, credentials, handler) }()
-			client := storeclient.New(credentials)
-			defer client.Close()
-			if client.StallTimeout = time.Minute; testCase.stalls {
-				client.StallTimeout = 200 * time.Millisecond
-			}
-			var actual []byte
-			stores := []protocol.StoreInfo{{Member: protocol.Member{Address: listener.Addr().String()}, Connected: true}}
-			err = client.FetchBucket(context.Background(), storeclient.ListBucketRoutes(stores, 0), chain.Hash{1}, storeclient.ScopeNode, func(content io.Reader) (err error) {
-				actual, err = io.ReadAll(content)
-				return err
-			})
-			if (err == nil) != testCase.isResumable || bytes.Equal(actual, expected) != testCase.isResumable || errors.Is(err, storeclient.ErrStalled) != testCase.stalls {
-				t.Fatalf("read %d of %d bytes, error %v", len(actual), len(expected), err)
-			}
 		})
 	}
 }
@@ -91,16 +100,18 @@ func (c slowConnection) Write(data []byte) (int, error) {
 
 func TestPartOfATLSRecordIsProgress(t *testing.T) {
 	t.Parallel()
-	credentials, err := transport.DeriveCredentials(transport.GenerateSecret())
-	segmenttest.RequireNoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	segmenttest.RequireNoError(t, err)
-	handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(make([]byte, 24<<10)) })
-	go func() { _ = transport.Serve(t.Context(), slowListener{listener}, credentials, handler) }()
-	client := storeclient.New(credentials)
-	defer client.Close()
-	segmenttest.RequireNoError(t, client.FetchSegment(t.Context(), listener.Addr().String(), chain.Range{First: 1, Last: 63}, func(content io.Reader, _ int64) error {
-		_, err := io.Copy(io.Discard, content)
-		return err
-	}))
+	bubble.Run(t, func(t *bubble.T) {
+		credentials, listener := newCredentials(t), t.Listen()
+		handler := http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(make([]byte, 24<<10)) })
+		go func() { _ = transport.Serve(t.Context(), slowListener{listener}, credentials, handler) }()
+		client := storeclient.New(credentials)
+		defer client.Close()
+		segmenttest.RequireNoError(
+			t,
+			client.FetchSegment(t.Context(), listener.Addr().String(), chain.Range{First: 1, Last: 63}, func(content io.Reader, _ int64) error {
+				_, err := io.Copy(io.Discard, content)
+				return err
+			}),
+		)
+	})
 }
