@@ -41,7 +41,7 @@ class Browser:
         return self.call_method("Runtime.evaluate", expression=expression, returnByValue=True)["result"].get("value")
 
     def wait_for_lookup(self) -> None:
-        wait_until(lambda: self.evaluate_script('document.getElementById("lookup")?.ariaBusy === "false"'), "rendered (lookup)", 30)
+        require_within(lambda: self.evaluate_script('document.getElementById("lookup")?.ariaBusy === "false"'), "rendered (lookup)", 30)
 
     def open_url(self, url: str) -> None:
         """Replaces the tab with a new one that shows url."""

@@ -15,7 +15,7 @@ USER_ID = 65532
 
 def start_confined_store(node, root, text, mounts):
     """Starts s0 of node with the directory flags in text. These and mounts are relative to root."""
-    for path in (node.directory, root.parent):
+    for path in (WORK_DIRECTORY, node.directory, root.parent):
         path.chmod(0o755)
     for mount in mounts:
         (root / mount).mkdir(parents=True, exist_ok=True)
